@@ -1,0 +1,8 @@
+//! The `admin-cli` commands.
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {}
+}

@@ -1,0 +1,8 @@
+//! The `artist-cli` commands.
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    match command {}
+}

@@ -1,0 +1,1 @@
+//! The `console` part of Rushes.

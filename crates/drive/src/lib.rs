@@ -1,0 +1,1 @@
+//! The `drive` part of Rushes.

@@ -1,0 +1,43 @@
+//! The one encoding for messages and stored records: a version byte, then MessagePack.
+//!
+//! Fields are written by name, so a later release can add one with `#[serde(default)]` and still
+//! read what is stored today. Renaming a field or a variant is a format change.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub const RECORD_VERSION: u8 = 1;
+
+/// Deeper than any record nests, and shallow enough that hostile input cannot exhaust the stack.
+const MAX_DEPTH: usize = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("the record is empty")]
+    Empty,
+    #[error(
+        "the record has format version {0}, and this release reads {RECORD_VERSION}; upgrade Rushes"
+    )]
+    UnknownVersion(u8),
+    #[error("the record is malformed: {0}")]
+    Malformed(#[from] rmp_serde::decode::Error),
+}
+
+pub fn encode<T: Serialize + ?Sized>(record: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(128);
+    bytes.push(RECORD_VERSION);
+    rmp_serde::encode::write_named(&mut bytes, record).expect("records are plain data");
+    bytes
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match bytes.split_first() {
+        None => Err(DecodeError::Empty),
+        Some((&RECORD_VERSION, body)) => {
+            let mut decoder = rmp_serde::Deserializer::from_read_ref(body);
+            decoder.set_max_depth(MAX_DEPTH);
+            Ok(T::deserialize(&mut decoder)?)
+        }
+        Some((&version, _)) => Err(DecodeError::UnknownVersion(version)),
+    }
+}

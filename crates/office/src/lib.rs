@@ -1,0 +1,1 @@
+//! The `office` part of Rushes.

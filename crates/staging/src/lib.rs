@@ -1,0 +1,1 @@
+//! The `staging` part of Rushes.
