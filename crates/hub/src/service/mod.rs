@@ -1,0 +1,1 @@
+//! The server that workstations, stores and administrators talk to.
