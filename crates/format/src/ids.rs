@@ -24,6 +24,12 @@ pub struct FileRef {
     pub size: u64,
 }
 
+impl BlockId {
+    pub fn of(sealed_bytes: &[u8]) -> Self {
+        Self(blake3::hash(sealed_bytes).into())
+    }
+}
+
 impl fmt::Display for BlockId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&hex::encode(self.0))

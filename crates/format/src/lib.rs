@@ -2,11 +2,26 @@
 //!
 //! Nothing here does I/O, reads a clock or draws a random number.
 
+mod block;
 pub mod codec;
+mod compression;
+pub mod cut;
+mod error;
 mod ids;
+mod index;
 mod machine;
 mod receipt;
+mod tree;
 
+pub use block::{
+    BLOCK_VERSION, BlockKind, Child, MAX_BLOCK_BYTES, MAX_ENTRIES, MAX_PLAIN_BYTES, VerifiedBlock,
+};
+pub use error::{BlockError, TreeTooLarge};
 pub use ids::{BlockId, BlockKey, FileRef, StudioSecret};
+pub use index::{Entry, Index, MAX_FILE_BYTES, MAX_HEIGHT, Target};
 pub use machine::{DiskId, MachineId, Role};
 pub use receipt::{Holder, Receipt, ReceiptKey};
+pub use tree::{FAN_OUT, Sealer, TreeBuilder};
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,222 @@
+//! Index blocks: the tree that says which block holds each byte of a file.
+//!
+//! An index covers its head, then each entry in turn. Its opened body is
+//!
+//! ```text
+//! head length u32 | head
+//! until the end: tag u8 | length u64 | (not for a hole) key [32] | (for an index) height u8
+//! ```
+//! The ids are in the block's clear header, one for each entry that is not a hole.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockError, BlockId, BlockKey, BlockKind, Child, FileRef, MAX_ENTRIES, MAX_PLAIN_BYTES,
+    StudioSecret, VerifiedBlock,
+};
+
+/// The largest size that `stat` can report.
+pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
+
+/// Bounds the fetches and the recursion that finding one byte can cost.
+pub const MAX_HEIGHT: u8 = 16;
+
+const HOLE_TAG: u8 = 0;
+const DATA_TAG: u8 = 1;
+const INDEX_TAG: u8 = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Index {
+    /// The first bytes of the file. Only a root has any.
+    pub head: Bytes,
+    pub entries: Vec<Entry>,
+}
+
+/// A run of a file's bytes, never empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub length: u64,
+    pub target: Target,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    /// Zeros, stored nowhere.
+    Hole,
+    Data {
+        id: BlockId,
+        key: BlockKey,
+    },
+    /// `height` is the longest chain of index blocks from this one down. It lets a writer reuse
+    /// the subtree unread and still keep the new tree balanced.
+    Index {
+        id: BlockId,
+        key: BlockKey,
+        height: u8,
+    },
+}
+
+impl FileRef {
+    /// Opens this file's root block, and checks that it covers the file exactly.
+    pub fn open_root(&self, block: &VerifiedBlock) -> Result<Index, BlockError> {
+        let index = block.open_index(&self.key)?;
+        if index.length() != self.size {
+            return Err(block.malformed("it is not the length of its file"));
+        }
+        Ok(index)
+    }
+}
+
+impl Entry {
+    pub fn hole(length: u64) -> Self {
+        Self { length, target: Target::Hole }
+    }
+
+    /// The block behind this entry, unless it is a hole.
+    pub fn child(&self) -> Option<Child> {
+        match self.target {
+            Target::Hole => None,
+            Target::Data { id, .. } => Some(Child { id, kind: BlockKind::Data }),
+            Target::Index { id, .. } => Some(Child { id, kind: BlockKind::Index }),
+        }
+    }
+
+    /// Opens the data block that this entry names, and checks that it is as long as promised.
+    pub fn open_data(&self, block: &VerifiedBlock) -> Result<Bytes, BlockError> {
+        let Target::Data { key, .. } = self.target else {
+            return Err(block.malformed("its parent does not name it as data"));
+        };
+        let data = block.open_data(&key)?;
+        if data.len() as u64 != self.length {
+            return Err(block.malformed("it is not the length that its parent states"));
+        }
+        Ok(data)
+    }
+
+    /// Opens the index block that this entry names, and checks that it is the subtree promised.
+    pub fn open_index(&self, block: &VerifiedBlock) -> Result<Index, BlockError> {
+        let Target::Index { key, height, .. } = self.target else {
+            return Err(block.malformed("its parent does not name it as an index"));
+        };
+        let index = block.open_index(&key)?;
+        if !index.head.is_empty() || index.length() != self.length || index.height() != height {
+            return Err(block.malformed("it is not the subtree that its parent states"));
+        }
+        Ok(index)
+    }
+
+    pub(crate) fn height(&self) -> u8 {
+        match self.target {
+            Target::Index { height, .. } => height,
+            Target::Hole | Target::Data { .. } => 0,
+        }
+    }
+}
+
+impl VerifiedBlock {
+    /// The content of an index block. Readers of a file use [`FileRef::open_root`] and
+    /// [`Entry::open_index`], which also check it against its parent.
+    pub fn open_index(&self, key: &BlockKey) -> Result<Index, BlockError> {
+        let (plain, children) = self.open(BlockKind::Index, key)?;
+        Index::parse(plain, children).map_err(|problem| self.malformed(problem))
+    }
+}
+
+impl Index {
+    /// How many bytes of the file this index covers, its head included.
+    pub fn length(&self) -> u64 {
+        let head = self.head.len() as u64;
+        self.entries.iter().fold(head, |sum, entry| sum.saturating_add(entry.length))
+    }
+
+    /// Each entry with its offset from the start of what this index covers.
+    pub fn located(&self) -> impl Iterator<Item = (u64, &Entry)> {
+        self.entries.iter().scan(self.head.len() as u64, |next, entry| {
+            let offset = *next;
+            *next += entry.length;
+            Some((offset, entry))
+        })
+    }
+
+    pub(crate) fn height(&self) -> u8 {
+        self.entries.iter().map(Entry::height).max().unwrap_or(0).saturating_add(1)
+    }
+
+    pub(crate) fn is_within_limits(&self) -> bool {
+        self.length() <= MAX_FILE_BYTES && self.height() <= MAX_HEIGHT
+    }
+
+    pub(crate) fn seal(&self, secret: &StudioSecret) -> (VerifiedBlock, BlockKey) {
+        let mut plain = Vec::with_capacity(4 + self.head.len() + 42 * self.entries.len());
+        plain.put_u32_le(self.head.len() as u32);
+        plain.put_slice(&self.head);
+        for entry in &self.entries {
+            let (tag, key, height) = match entry.target {
+                Target::Hole => (HOLE_TAG, None, None),
+                Target::Data { key, .. } => (DATA_TAG, Some(key), None),
+                Target::Index { key, height, .. } => (INDEX_TAG, Some(key), Some(height)),
+            };
+            plain.put_u8(tag);
+            plain.put_u64_le(entry.length);
+            plain.extend(key.iter().flat_map(|key| key.0).chain(height));
+        }
+        let children: Vec<Child> = self.entries.iter().filter_map(Entry::child).collect();
+        VerifiedBlock::seal(secret, BlockKind::Index, &children, &plain)
+    }
+
+    fn parse(mut plain: Bytes, children: Vec<Child>) -> Result<Self, &'static str> {
+        let head_len = plain.try_get_u32_le().map_err(cut_short)? as usize;
+        if head_len > plain.len() {
+            return Err("its head is longer than its body");
+        }
+        let head = plain.split_to(head_len);
+        let mut children = children.into_iter();
+        let mut entries = Vec::with_capacity(children.len());
+        while !plain.is_empty() {
+            if entries.len() == MAX_ENTRIES {
+                return Err("it has too many entries");
+            }
+            entries.push(parse_entry(&mut plain, &mut children)?);
+        }
+        if children.next().is_some() {
+            return Err(CHILDREN_DIFFER);
+        }
+        let index = Self { head, entries };
+        index.is_within_limits().then_some(index).ok_or("its tree is too long or too deep")
+    }
+}
+
+/// The store's receipt covers the clear children, so they must be exactly what a reader needs.
+const CHILDREN_DIFFER: &str = "its entries and its clear children differ";
+
+fn parse_entry(
+    plain: &mut Bytes,
+    children: &mut impl Iterator<Item = Child>,
+) -> Result<Entry, &'static str> {
+    let tag = plain.try_get_u8().map_err(cut_short)?;
+    let length = plain.try_get_u64_le().map_err(cut_short)?;
+    if length == 0 {
+        return Err("it has an empty entry");
+    }
+    if tag == HOLE_TAG {
+        return Ok(Entry::hole(length));
+    }
+    let mut key = BlockKey([0; 32]);
+    plain.try_copy_to_slice(&mut key.0).map_err(cut_short)?;
+    let target = match (tag, children.next()) {
+        (DATA_TAG, _) if length > MAX_PLAIN_BYTES as u64 => {
+            return Err("an entry is longer than a block may be");
+        }
+        (DATA_TAG, Some(Child { id, kind: BlockKind::Data })) => Target::Data { id, key },
+        (INDEX_TAG, Some(Child { id, kind: BlockKind::Index })) => {
+            Target::Index { id, key, height: plain.try_get_u8().map_err(cut_short)? }
+        }
+        _ => return Err(CHILDREN_DIFFER),
+    };
+    Ok(Entry { length, target })
+}
+
+fn cut_short(_: bytes::TryGetError) -> &'static str {
+    "its body is cut short"
+}

@@ -1,0 +1,153 @@
+//! Writing files: data into blocks, and entries into a balanced tree of index blocks.
+
+use bytes::Bytes;
+
+use crate::{
+    BlockKind, Entry, FileRef, Index, StudioSecret, Target, TreeTooLarge, VerifiedBlock, cut,
+};
+
+/// The most entries that a writer puts in one index block: about 19 KB, covering 256 MiB of data.
+pub const FAN_OUT: usize = 256;
+
+/// Seals content under a studio's secret. Equal content gives equal blocks.
+#[derive(Clone, Debug)]
+pub struct Sealer {
+    secret: StudioSecret,
+}
+
+impl Sealer {
+    pub fn new(secret: StudioSecret) -> Self {
+        Self { secret }
+    }
+
+    /// Seals up to [`crate::MAX_PLAIN_BYTES`] as a data block, whatever they are.
+    pub fn seal_data(&self, data: &[u8]) -> (VerifiedBlock, Entry) {
+        let (block, key) = VerifiedBlock::seal(&self.secret, BlockKind::Data, &[], data);
+        let target = Target::Data { id: block.id(), key };
+        (block, Entry { length: data.len() as u64, target })
+    }
+
+    /// As [`Self::seal_data`], but zeros become a hole, which needs no block.
+    pub fn seal_sparse(&self, data: &[u8]) -> (Option<VerifiedBlock>, Entry) {
+        // Comparing slices is a `memcmp`, which stops at the first byte of real data.
+        static ZEROS: [u8; 4096] = [0; 4096];
+        if data.chunks(ZEROS.len()).all(|chunk| chunk == &ZEROS[..chunk.len()]) {
+            return (None, Entry::hole(data.len() as u64));
+        }
+        let (block, entry) = self.seal_data(data);
+        (Some(block), entry)
+    }
+
+    /// Seals a whole file that is in memory. Children come before their parents, the root last.
+    pub fn seal_file(&self, content: &[u8]) -> (FileRef, Vec<VerifiedBlock>) {
+        let size = content.len() as u64;
+        let mut tree = TreeBuilder::new(self.clone());
+        let mut blocks = Vec::new();
+        for range in cut::block_ranges(size) {
+            let (block, entry) =
+                self.seal_sparse(&content[range.start as usize..range.end as usize]);
+            blocks.extend(block);
+            tree.push(entry);
+        }
+        let head = Bytes::copy_from_slice(&content[..cut::head_length(size) as usize]);
+        let (file, index_blocks) = tree.finish(head).expect("what fits in memory fits in a tree");
+        blocks.extend(index_blocks);
+        (file, blocks)
+    }
+}
+
+/// Builds a file's index from its entries, given in order from the end of the head.
+///
+/// An entry may be a whole subtree of another file, which is reused unread. Full nodes split in
+/// half, as in a B-tree, so the height stays logarithmic however many edits a file has had.
+pub struct TreeBuilder {
+    sealer: Sealer,
+    /// Entries with no parent yet. `levels[h]` holds heights up to `h`, and comes before
+    /// `levels[h - 1]` in the file.
+    levels: Vec<Vec<Entry>>,
+    sealed: Vec<VerifiedBlock>,
+}
+
+impl TreeBuilder {
+    pub fn new(sealer: Sealer) -> Self {
+        Self { sealer, levels: Vec::new(), sealed: Vec::new() }
+    }
+
+    /// Appends an entry. Neighbouring holes merge, and an empty entry is dropped.
+    pub fn push(&mut self, entry: Entry) {
+        if entry.length == 0 {
+            return;
+        }
+        let height = usize::from(entry.height());
+        while let Some(level) = self.levels.iter().take(height).position(|l| !l.is_empty()) {
+            self.close(level);
+        }
+        self.append(height, entry);
+    }
+
+    /// The index blocks sealed so far, for a caller that sends them on as it goes.
+    pub fn take_blocks(&mut self) -> Vec<VerifiedBlock> {
+        std::mem::take(&mut self.sealed)
+    }
+
+    /// Seals the root, with the file's first [`cut::head_length`] bytes. Returns the index blocks
+    /// not yet taken, children before their parents and the root last.
+    pub fn finish(mut self, head: Bytes) -> Result<(FileRef, Vec<VerifiedBlock>), TreeTooLarge> {
+        // Whatever fits stays in the root, so a file that is often appended to fills its nodes.
+        let mut level = 0;
+        while self.levels.iter().map(Vec::len).sum::<usize>() > FAN_OUT {
+            self.close(level);
+            level += 1;
+        }
+        let root = Index { head, entries: self.levels.into_iter().rev().flatten().collect() };
+        if !root.is_within_limits() {
+            return Err(TreeTooLarge);
+        }
+        let (block, key) = root.seal(&self.sealer.secret);
+        let file = FileRef { root: block.id(), key, size: root.length() };
+        self.sealed.push(block);
+        Ok((file, self.sealed))
+    }
+
+    fn append(&mut self, level: usize, entry: Entry) {
+        if self.levels.len() <= level {
+            self.levels.resize_with(level + 1, Vec::new);
+        }
+        let entries = &mut self.levels[level];
+        match entries.last_mut() {
+            Some(last) if last.target == Target::Hole && entry.target == Target::Hole => {
+                last.length = last.length.saturating_add(entry.length);
+            }
+            _ => entries.push(entry),
+        }
+        // A second node's worth is held back, so that `close` can leave both at least half full.
+        if entries.len() == 2 * FAN_OUT {
+            let node = entries.drain(..FAN_OUT).collect();
+            self.raise(level, node);
+        }
+    }
+
+    /// Gives every entry waiting at `level` a parent.
+    fn close(&mut self, level: usize) {
+        let mut entries = std::mem::take(&mut self.levels[level]);
+        let split_at = if entries.len() > FAN_OUT { entries.len() / 2 } else { entries.len() };
+        let rest = entries.split_off(split_at);
+        self.raise(level, entries);
+        self.raise(level, rest);
+    }
+
+    fn raise(&mut self, level: usize, entries: Vec<Entry>) {
+        let parent = match entries[..] {
+            [] => return,
+            [only] => only,
+            _ => {
+                let node = Index { head: Bytes::new(), entries };
+                let (block, key) = node.seal(&self.sealer.secret);
+                let target = Target::Index { id: block.id(), key, height: node.height() };
+                self.sealed.push(block);
+                Entry { length: node.length(), target }
+            }
+        };
+        self.append(level + 1, parent);
+    }
+}
