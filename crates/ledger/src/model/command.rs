@@ -1,0 +1,78 @@
+//! What the replicated log holds, and what applying it gives back.
+
+use rushes_format::{BlockId, MachineId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Access, Actor, Applicant, Event, FileId, Invitation, InvitationId, Member, Outcome, Position,
+    Refusal, ReservationId, Submission, Time,
+};
+
+/// Every command is safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Judged in order. Replied to with [`Reply::Outcomes`], one for each.
+    Submit { actor: Actor, submissions: Vec<Submission> },
+    /// Replied to with [`Reply::Done`].
+    Manage { actor: Actor, action: Action },
+    /// Enrols the first hub of an empty studio. Replied to with [`Reply::Joined`].
+    Found(Applicant),
+    /// Replied to with [`Reply::Joined`].
+    Join { invitation: InvitationId, applicant: Applicant },
+    /// The service has checked a store receipt for each of these roots.
+    Archived { roots: Vec<BlockId> },
+}
+
+/// For a studio admin, unless it says otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    Invite(Invitation),
+    CancelInvitation(InvitationId),
+    /// For good. It also ends the machine's reservations.
+    Revoke(MachineId),
+    /// Any machine, for itself.
+    SetAddress(String),
+    /// Creates the user if need be. `None` leaves a right as it is.
+    SetUser {
+        user: String,
+        admin: Option<bool>,
+        all_projects: Option<bool>,
+    },
+    /// Also for the project's admins. `None` takes the access away.
+    Grant {
+        user: String,
+        project: FileId,
+        access: Option<Access>,
+    },
+    /// Also for the project's admins, and for the holder's user from any machine.
+    BreakReservation(ReservationId),
+    /// Anyone who may read the scope. With no office, the actor's own.
+    Warm {
+        office: Option<String>,
+        scope: FileId,
+        at: Option<Time>,
+    },
+    Unwarm {
+        office: Option<String>,
+        scope: FileId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Outcomes(Vec<Outcome>),
+    Joined(Member),
+    Done,
+    /// The whole command was turned down, and nothing was recorded.
+    Refused(Refusal),
+}
+
+/// The result of one log entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    pub position: Position,
+    pub time: Time,
+    /// One for each command. Their updates hold at `position`.
+    pub replies: Vec<Reply>,
+    pub events: Vec<Event>,
+}

@@ -1,0 +1,188 @@
+//! Files and folders as the hub knows them, with their conflicts and history.
+
+use std::collections::BTreeMap;
+
+use rushes_format::{FileRef, MachineId};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::limits::{MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES};
+use crate::{FileId, Name, OpId, Place, Time};
+
+/// All that a workstation needs to show and open one file or folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: FileId,
+    pub parent: FileId,
+    pub name: Name,
+    pub content: Content,
+    pub attributes: Attributes,
+    /// The current content's number in the file's history. It only rises.
+    pub version: u64,
+    /// What a save of this version names as its base. A side that a resolve chose keeps its own
+    /// operation here, so its author's next save is no conflict.
+    pub made_by: OpId,
+    pub author: Author,
+    pub committed: Time,
+    /// The open conflict: what did not become the current version. Empty if there is none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sides: Vec<Side>,
+}
+
+impl Entry {
+    pub fn is_folder(&self) -> bool {
+        self.content == Content::Folder
+    }
+
+    pub fn is_conflicted(&self) -> bool {
+        !self.sides.is_empty()
+    }
+
+    pub fn place(&self) -> Place {
+        Place { folder: self.parent, name: self.name.clone() }
+    }
+}
+
+/// A file may become a symlink and back, as `ln -sf` does. A folder stays a folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Folder,
+    /// A file of no bytes. It has no blocks, so it needs no receipt.
+    Empty,
+    Blocks(FileRef),
+    Symlink(ByteBuf),
+}
+
+impl Content {
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Folder | Self::Empty => 0,
+            Self::Blocks(file) => file.size,
+            Self::Symlink(target) => target.len() as u64,
+        }
+    }
+
+    pub fn blocks(&self) -> Option<FileRef> {
+        match self {
+            Self::Blocks(file) => Some(*file),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    /// Permission bits only.
+    pub mode: u32,
+    /// Since the Unix epoch, as the saving workstation gave it. The hub never sets it.
+    pub modified_ns: i64,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub xattrs: BTreeMap<ByteBuf, ByteBuf>,
+}
+
+impl Attributes {
+    pub fn is_within_limits(&self) -> bool {
+        let bytes: usize = self.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
+        bytes <= MAX_XATTR_BYTES
+            && self.xattrs.keys().all(|name| (1..=MAX_XATTR_NAME_BYTES).contains(&name.len()))
+    }
+
+    pub fn patch(&mut self, patch: &AttributePatch) {
+        self.mode = patch.mode.unwrap_or(self.mode);
+        self.modified_ns = patch.modified_ns.unwrap_or(self.modified_ns);
+        for (name, value) in &patch.xattrs {
+            match value {
+                Some(value) => self.xattrs.insert(name.clone(), value.clone()),
+                None => self.xattrs.remove(name),
+            };
+        }
+    }
+}
+
+/// Only what is named changes, so two people's changes to different attributes both hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributePatch {
+    pub mode: Option<u32>,
+    pub modified_ns: Option<i64>,
+    /// `None` removes the attribute.
+    pub xattrs: BTreeMap<ByteBuf, Option<ByteBuf>>,
+}
+
+/// Who did something, taken from the enrolment and never from the operation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    pub user: String,
+    pub workstation: String,
+    pub machine: MachineId,
+}
+
+/// One line of work that lost. A save based on `op` takes its place; both stay in history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Side {
+    pub op: OpId,
+    /// Its number in the file's history.
+    pub version: u64,
+    /// `None` if this side is that the file should not exist.
+    pub content: Option<Content>,
+    pub modified_ns: i64,
+    pub author: Author,
+    pub committed: Time,
+    pub reason: ConflictReason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ConflictReason {
+    #[error("saved from an outdated version")]
+    OutdatedBase,
+    #[error("two files were created with one name")]
+    BothCreated,
+    #[error("edited on one workstation and deleted on another")]
+    EditedAndDeleted,
+    #[error("the save arrived after its reservation had ended")]
+    ReservationEnded,
+    #[error("saved while a conflict was open")]
+    AlreadyConflicted,
+}
+
+/// One item of a file's history. Every kind takes the next number, from 1, so any can be restored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub number: u64,
+    pub kind: VersionKind,
+    pub op: OpId,
+    /// `None` for a deletion, applied or not.
+    pub content: Option<Content>,
+    pub attributes: Attributes,
+    pub author: Author,
+    pub committed: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VersionKind {
+    Saved,
+    /// Brought back from the item of this number.
+    Restored(u64),
+    /// The side of this number, chosen by a resolve.
+    Chosen(u64),
+    Deleted,
+    Side(ConflictReason),
+    /// What a program had written when it, or its machine, died.
+    Unfinished,
+}
+
+impl VersionKind {
+    /// Whether the item became the file's state, as opposed to being only kept.
+    pub fn took_effect(self) -> bool {
+        !matches!(self, Self::Side(_) | Self::Unfinished)
+    }
+}
+
+/// How, when and by whom a file or folder went to the trash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    pub op: OpId,
+    /// Its number in the file's history.
+    pub version: u64,
+    pub author: Author,
+    pub committed: Time,
+}

@@ -1,0 +1,22 @@
+//! Plain data: what is stored, sent and shown. Renaming a field or a variant is a format change.
+
+mod command;
+mod entry;
+mod feed;
+mod ids;
+mod name;
+mod operation;
+mod outcome;
+mod query;
+mod studio;
+
+pub use command::*;
+pub use entry::*;
+pub use feed::*;
+pub use ids::*;
+pub use name::*;
+pub use operation::*;
+pub use outcome::*;
+pub use query::*;
+pub use serde_bytes::ByteBuf;
+pub use studio::*;

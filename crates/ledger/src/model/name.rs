@@ -1,0 +1,123 @@
+//! File names: kept as first typed, compared without regard to case or Unicode composition.
+
+use std::fmt;
+
+use caseless::Caseless;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use unicode_normalization::UnicodeNormalization;
+
+use crate::FileId;
+use crate::limits::MAX_NAME_BYTES;
+
+/// One valid path component. `==` compares spelling; compare [`Name::key`]s for "the same name".
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "ByteBuf")]
+pub struct Name(#[serde(serialize_with = "serde_bytes::serialize")] Vec<u8>);
+
+/// Equal for names that one folder cannot hold together. Listings are in this order.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NameKey(#[serde(with = "serde_bytes")] pub Vec<u8>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NameError {
+    #[error("a name may have {MAX_NAME_BYTES} bytes at most")]
+    TooLong,
+    #[error("a name may not be empty, `.` or `..`, or contain `/` or a zero byte")]
+    Invalid,
+}
+
+impl Name {
+    pub fn new(bytes: impl Into<Vec<u8>>) -> Result<Self, NameError> {
+        let bytes = bytes.into();
+        if bytes.len() > MAX_NAME_BYTES {
+            Err(NameError::TooLong)
+        } else if matches!(&bytes[..], b"" | b"." | b"..")
+            || bytes.iter().any(|byte| matches!(byte, b'/' | 0))
+        {
+            Err(NameError::Invalid)
+        } else {
+            Ok(Self(bytes))
+        }
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn key(&self) -> NameKey {
+        NameKey(match str::from_utf8(&self.0) {
+            Ok(text) if !text.is_ascii() => {
+                text.nfd().default_case_fold().nfc().collect::<String>().into_bytes()
+            }
+            _ => self.0.to_ascii_lowercase(),
+        })
+    }
+
+    /// `shot.exr` becomes `shot (note).exr`, its stem shortened if the name would be too long.
+    pub fn with_note(&self, note: &str) -> Self {
+        const MAX_NOTE_BYTES: usize = 160;
+        const MAX_EXTENSION_BYTES: usize = 32;
+
+        let note = note[..note.floor_char_boundary(MAX_NOTE_BYTES)].replace(['/', '\0'], "_");
+        let note = format!(" ({note})");
+        let dot = self.0.iter().rposition(|&byte| byte == b'.');
+        let dot = dot.filter(|&at| at > 0 && self.0.len() - at <= MAX_EXTENSION_BYTES);
+        let (stem, extension) = self.0.split_at(dot.unwrap_or(self.0.len()));
+        let room = MAX_NAME_BYTES - note.len() - extension.len();
+        let kept = str::from_utf8(stem)
+            .map_or(room.min(stem.len()), |text| text.floor_char_boundary(room));
+        Self([&stem[..kept], note.as_bytes(), extension].concat())
+    }
+}
+
+impl TryFrom<ByteBuf> for Name {
+    type Error = NameError;
+
+    fn try_from(bytes: ByteBuf) -> Result<Self, NameError> {
+        Self::new(bytes.into_vec())
+    }
+}
+
+/// Control characters are escaped, so that a name cannot drive a terminal.
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        String::from_utf8_lossy(&self.0).chars().try_for_each(|c| match c.is_control() {
+            true => write!(f, "{}", c.escape_default()),
+            false => write!(f, "{c}"),
+        })
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{self}\"")
+    }
+}
+
+/// A name in a folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub folder: FileId,
+    pub name: Name,
+}
+
+/// Names from the root down, as they were when the path was made.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DrivePath(pub Vec<Name>);
+
+impl DrivePath {
+    /// Relative to the root, with no leading slash and nothing escaped.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.0.iter().map(Name::as_bytes).collect::<Vec<_>>().join(&b'/')
+    }
+}
+
+impl fmt::Display for DrivePath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.0.is_empty() {
+            return f.write_str("/");
+        }
+        self.0.iter().try_for_each(|name| write!(f, "/{name}"))
+    }
+}

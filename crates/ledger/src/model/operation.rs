@@ -1,0 +1,195 @@
+//! What workstations ask the hub to do to the tree.
+//!
+//! Any file or folder id in an operation may be an alias: a folder that merged with another, or a
+//! file that lost the race for its name. The hub follows aliases, so queued work still lands.
+
+use std::time::Duration;
+
+use rushes_format::Receipt;
+use serde::{Deserialize, Serialize};
+
+use crate::{AttributePatch, Attributes, Content, FileId, Name, OpId, Place, ReservationId};
+
+/// Once it may have been sent it is never altered: the hub answers a repeat with the first verdict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operation {
+    pub id: OpId,
+    /// The reservation that the work was done under. If it has ended, a save or a delete becomes
+    /// a conflict even on a current base.
+    pub reservation: Option<ReservationId>,
+    pub change: Change,
+}
+
+/// One attempt at an operation. Only `operation` is its identity; the rest may differ each time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    pub operation: Operation,
+    /// For a save of [`Content::Blocks`], unless that is already the content of the file or of the
+    /// file it consumes. The hub's service removes a store receipt whose proof is wrong.
+    pub receipt: Option<Receipt>,
+    /// Operations, still undecided as far as the sender knows, that must be decided first. Within
+    /// one batch it is not needed: whatever shares a file, name or folder with a held one waits.
+    pub after: Vec<OpId>,
+}
+
+impl From<Operation> for Submission {
+    fn from(operation: Operation) -> Self {
+        Self { operation, receipt: None, after: Vec::new() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Save(Box<Save>),
+    /// Merges with a folder already at that name. Beside a file, it takes a spare name.
+    MakeFolder {
+        folder: FileId,
+        place: Place,
+        attributes: Attributes,
+    },
+    /// Makes no version; the last writer wins. A time meant for `base` is not put on other content.
+    SetAttributes {
+        file: FileId,
+        base: Option<OpId>,
+        patch: AttributePatch,
+    },
+    /// To a name that the sender saw free; replacing a file is a [`Save`] that consumes its source.
+    /// Refused if the file is no longer at `from`. If another file has taken `to`, this one becomes
+    /// a side of it.
+    Rename {
+        file: FileId,
+        from: Place,
+        to: Place,
+    },
+    /// To the trash. An outdated `base` makes a conflict. A folder needs no base, and must be empty.
+    Delete {
+        file: FileId,
+        base: Option<OpId>,
+    },
+    /// Covers only the sides in `seen`, and only while `current` is the file's `made_by`.
+    Resolve {
+        file: FileId,
+        current: OpId,
+        seen: Vec<OpId>,
+        keep: Keep,
+    },
+    /// Makes history item `version` current, bringing the file and its folders back from the trash
+    /// if need be. Refused unless `base` is current; `None` means that the file is in the trash.
+    Restore {
+        file: FileId,
+        version: u64,
+        base: Option<OpId>,
+    },
+    /// For `term` from now. If the sender holds exactly this scope, extends it, never shortening.
+    Reserve {
+        scope: FileId,
+        term: Duration,
+    },
+    Release {
+        reservation: ReservationId,
+    },
+    /// An advisory whole-file lock between machines, for [`crate::limits::LOCK_LEASE`]. Locking
+    /// again changes the mode. Refused as stale if `base` is given and is not current.
+    Lock {
+        file: FileId,
+        mode: LockMode,
+        base: Option<OpId>,
+    },
+    Unlock {
+        file: FileId,
+    },
+    /// Restarts the leases. Its verdict is not recorded, so one id may be sent many times.
+    RenewLocks {
+        files: Vec<FileId>,
+    },
+}
+
+/// Every way of putting content at a name, creation and symlinks included.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Save {
+    pub file: FileId,
+    /// The operation that made the version which the program read, queued or committed; `None` to
+    /// create. Naming the file's own deletion brings it back with no conflict.
+    pub base: Option<OpId>,
+    /// Used only to create the file, or to create it again. A save never moves a file.
+    pub place: Place,
+    pub content: Content,
+    pub attributes: Attributes,
+    pub kind: SaveKind,
+    pub backup: Option<Backup>,
+    /// The committed file that was renamed onto this one. It goes to the trash in the same step,
+    /// unless someone has changed it meanwhile.
+    pub consumes: Option<Consumed>,
+}
+
+impl Save {
+    /// An ordinary save with no backup, consuming nothing.
+    pub fn new(
+        file: FileId,
+        base: Option<OpId>,
+        place: Place,
+        content: Content,
+        attributes: Attributes,
+    ) -> Self {
+        let kind = SaveKind::Ordinary;
+        Self { file, base, place, content, attributes, kind, backup: None, consumes: None }
+    }
+}
+
+impl From<Save> for Change {
+    fn from(save: Save) -> Self {
+        Self::Save(Box::new(save))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SaveKind {
+    Ordinary,
+    /// The creation of a lock file: refused, with no conflict, if the name is taken.
+    Exclusive,
+    /// Kept in history and reported to its author; the file stays as it is.
+    Unfinished,
+}
+
+/// The old content, which the program renamed away before it refilled the name.
+///
+/// It is already in the saved file's history, so it needs no receipt and never makes a conflict:
+/// if its own base is outdated, or its name is taken, it is left out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backup {
+    /// A new id, or the earlier backup that this one replaces.
+    pub file: FileId,
+    pub base: Option<OpId>,
+    pub place: Place,
+    /// The operation that made the version which was renamed away.
+    pub of: OpId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consumed {
+    pub file: FileId,
+    pub base: OpId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    Current,
+    /// This side becomes the current version; if it is a deletion, the file goes to the trash.
+    Side(OpId),
+    /// The current version stays, and these sides become files beside it.
+    Both(Vec<KeptSide>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptSide {
+    pub side: OpId,
+    pub file: FileId,
+    /// A spare name is used if this one is taken.
+    pub name: Name,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockMode {
+    Shared,
+    Exclusive,
+}

@@ -1,0 +1,112 @@
+//! What the hub says to an operation.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Author, ConflictReason, DrivePath, FileId, OpId, ReservationId, Time, Update};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Final. `updates` is the state of everything that the operation touched or named, at the
+    /// reply's position even for a repeat: apply them in order, and drop the operation's overlay.
+    Decided { verdict: Verdict, updates: Vec<Update> },
+    /// Nothing happened and nothing was recorded. Keep the operation, and send it again later.
+    Held(Hold),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// `file` is where the change landed. It differs from the operation's id after a merge.
+    Committed {
+        file: FileId,
+    },
+    /// The content is in the open conflict of `file`, and in its history.
+    Conflict {
+        file: FileId,
+        reason: ConflictReason,
+    },
+    /// An unfinished save, kept in the history of `file` under this number.
+    Kept {
+        file: FileId,
+        version: u64,
+    },
+    Reserved(Box<Reservation>),
+    /// A release, a lock or an unlock.
+    Done,
+    /// The locks in `lost` have lapsed and been taken.
+    Renewed {
+        lost: Vec<FileId>,
+    },
+    /// Nothing changed. An ordinary save within the limits is never refused.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Hold {
+    #[error("{0}; it will be sent when that ends")]
+    Reserved(Box<Reservation>),
+    #[error("its blocks are not on stable storage yet")]
+    NoReceipt,
+    #[error("it follows an earlier change that is waiting")]
+    Behind(OpId),
+    #[error("you may not write in this project; ask an administrator for access")]
+    Forbidden,
+    /// The hub was restored from before the folder was made: send a `MakeFolder` with this id.
+    #[error("the hub does not know its folder yet")]
+    UnknownFolder(FileId),
+    #[error("the file's conflict has too many sides; resolve it first")]
+    TooManySides,
+}
+
+/// Why an operation, an action or a query was turned down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Also the answer about anything in a project that the asker may not see.
+    #[error("it does not exist, or has been deleted")]
+    NotFound,
+    #[error("that name is taken; choose another")]
+    NameTaken,
+    #[error("someone else moved or renamed it first")]
+    Moved,
+    #[error("a folder cannot be moved into itself; someone else moved the destination first")]
+    Cycle,
+    #[error("someone else has files in the folder, so it was kept")]
+    NotEmpty,
+    #[error("it has an open conflict; see `rushes conflicts`")]
+    Conflicted,
+    #[error("it has changed meanwhile; look again, and retry")]
+    Stale,
+    #[error("{0}")]
+    Reserved(Box<Reservation>),
+    #[error("it is locked by {} on {}", .0.user, .0.workstation)]
+    Locked(Author),
+    #[error("you do not have the access for that; ask an administrator")]
+    Forbidden,
+    #[error("this machine is not enrolled, or was revoked; join again with a new invitation")]
+    NotEnrolled,
+    #[error("the invitation is unknown, used up or expired; ask for a new one")]
+    BadInvitation,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// The sole right of one workstation to commit in a file or a folder tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    pub id: ReservationId,
+    pub scope: FileId,
+    /// The folders above the scope, its project first. Nobody else may move them.
+    pub ancestors: Vec<FileId>,
+    pub path: DrivePath,
+    pub holder: Author,
+    /// The log index at which it was first granted.
+    pub granted_index: u64,
+    pub granted: Time,
+    pub until: Time,
+}
+
+impl std::fmt::Display for Reservation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { path, holder, until, .. } = self;
+        write!(f, "{path} is reserved by {} on {} until {until}", holder.user, holder.workstation)
+    }
+}

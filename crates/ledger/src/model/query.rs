@@ -1,0 +1,154 @@
+//! Questions to the hub, and their answers.
+
+use rushes_format::BlockId;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::{
+    AuditRecord, Change, Deletion, DrivePath, Entry, FileId, Invitation, Member, Notice, Position,
+    Reservation, Time, Unarchived, User, Version, WarmOrder,
+};
+
+/// Where a paged answer goes on. Start with the default; its bytes mean nothing to the asker.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor(pub ByteBuf);
+
+/// A page may be empty and still have a `next`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    pub next: Option<Cursor>,
+}
+
+/// Each is answered by the [`Answer`] of the same name, unless it says otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// A folder's entries, in the order of their name keys. A folder in the trash is `NotFound`.
+    List {
+        folder: FileId,
+        from: Cursor,
+    },
+    /// One file by id, in the trash or not.
+    File(FileId),
+    /// [`Answer::File`] for a path; failing a live one, the last deleted at that path.
+    Lookup(DrivePath),
+    /// Oldest first.
+    History {
+        file: FileId,
+        from: Cursor,
+    },
+    /// [`Answer::Files`]: the open conflicts at or under a file or folder.
+    Conflicts {
+        under: FileId,
+        from: Cursor,
+    },
+    /// [`Answer::Files`]: what was deleted under a folder, in no useful order.
+    Trash {
+        under: FileId,
+        from: Cursor,
+    },
+    /// [`Answer::Files`]: every live file and folder under a folder, parents first.
+    Tree {
+        under: FileId,
+        from: Cursor,
+    },
+    /// The changes that take a file, or everything under a folder, back to its content at a time.
+    /// Files made since go to the trash; renames are not undone. Submit each as an operation.
+    RestorePlan {
+        under: FileId,
+        at: Time,
+        from: Cursor,
+    },
+    /// The active ones that the asker may see.
+    Reservations {
+        from: Cursor,
+    },
+    /// The asker's own with a number above `after`, oldest first. For more, ask again.
+    Notices {
+        after: u64,
+    },
+    /// Whether this position is in the hub's history.
+    Knows(Position),
+    /// [`Answer::Rights`]: the asker's own.
+    Rights,
+    /// Revoked ones too.
+    Members {
+        from: Cursor,
+    },
+    /// For studio admins.
+    Users {
+        from: Cursor,
+    },
+    /// For studio admins: those that can still be used.
+    Invitations {
+        from: Cursor,
+    },
+    /// For studio admins: records with a number above `after`, oldest first.
+    Audit {
+        after: u64,
+    },
+    WarmOrders {
+        from: Cursor,
+    },
+    Unarchived {
+        from: Cursor,
+    },
+    /// [`Answer::Roots`]: those of these committed roots that are not archived yet.
+    UnarchivedAmong(Vec<BlockId>),
+    Totals,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    List(Page<Entry>),
+    File(Box<Located>),
+    Files(Page<Located>),
+    History(Page<Version>),
+    RestorePlan(Page<RestoreStep>),
+    Reservations(Page<Reservation>),
+    Notices(Vec<Notice>),
+    Knows(bool),
+    Rights(User),
+    Members(Page<Member>),
+    Users(Page<User>),
+    Invitations(Page<Invitation>),
+    Audit(Vec<AuditRecord>),
+    WarmOrders(Page<WarmOrder>),
+    Unarchived(Page<Unarchived>),
+    Roots(Vec<BlockId>),
+    Totals(Totals),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Located {
+    pub entry: Entry,
+    pub path: DrivePath,
+    /// Set if it is in the trash; `entry` is then its last state.
+    pub deleted: Option<Deletion>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreStep {
+    pub path: DrivePath,
+    /// A `Restore` or a `Delete`.
+    pub change: Change,
+}
+
+/// Running counts for the whole studio.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Log time.
+    pub time: Time,
+    pub files: u64,
+    pub folders: u64,
+    /// Of current versions, holes included.
+    pub bytes: u64,
+    pub conflicts: u64,
+    pub reservations: u64,
+    pub unarchived: u64,
+    /// Operations decided.
+    pub operations: u64,
+    /// The numbers of the latest notice and audit record.
+    pub last_notice: u64,
+    pub last_audit: u64,
+}

@@ -1,0 +1,179 @@
+//! The studio's machines, people, invitations and standing orders.
+
+use std::collections::BTreeMap;
+
+use rushes_format::{BlockId, Holder, MachineId, Role};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::{Audience, Author, DrivePath, FileId, Time};
+
+/// Who is acting: the authenticated machine, with its enrolled user's rights.
+///
+/// A hub has every right. Only a hub may name a `user`, to act with that person's rights instead.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Actor {
+    pub machine: MachineId,
+    pub user: Option<String>,
+}
+
+impl From<MachineId> for Actor {
+    fn from(machine: MachineId) -> Self {
+        Self { machine, user: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: MachineId,
+    /// Unique among machines that are not revoked.
+    pub name: String,
+    pub role: Role,
+    pub office: Option<String>,
+    /// Workstations only.
+    pub user: Option<String>,
+    /// `host:port`, as other machines should dial it.
+    pub address: Option<String>,
+    pub public_key: ByteBuf,
+    pub joined: Time,
+    pub revoked: Option<Time>,
+    /// The machine whose place this one took. A workstation or a store is revoked by that; a hub
+    /// only gives up its name, and is revoked once it is no longer a voter.
+    pub replaces: Option<MachineId>,
+}
+
+/// What a machine says of itself when it enrols.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applicant {
+    /// Drawn by the hub's service. A repeat, known by its key, gets the first id.
+    pub id: MachineId,
+    pub name: String,
+    pub address: Option<String>,
+    pub public_key: ByteBuf,
+}
+
+/// The hash of an invitation's secret. The secret itself is never in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct InvitationId(#[serde(with = "serde_bytes")] pub [u8; 32]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invitation {
+    pub id: InvitationId,
+    pub role: Role,
+    pub office: Option<String>,
+    /// If absent, a workstation's user is named after it, and must be new.
+    pub user: Option<String>,
+    /// Given to the user on joining. An invitation never takes a right away.
+    pub all_projects: bool,
+    pub admin: bool,
+    pub uses_left: u32,
+    pub expires: Time,
+    /// The name of the machine that the newcomer replaces, and whose name it may take.
+    pub replace: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Access {
+    Viewer,
+    Editor,
+    /// Also grants access, breaks reservations, and renames or deletes the project.
+    Admin,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub name: String,
+    /// Runs the studio, and is an admin of every project.
+    pub admin: bool,
+    /// Creates, renames and deletes projects, and is an editor of all of them.
+    pub all_projects: bool,
+    /// A project is a folder in the root. [`FileId::ROOT`] stands for the files directly in it.
+    pub projects: BTreeMap<FileId, Access>,
+}
+
+impl User {
+    pub fn access(&self, project: FileId) -> Option<Access> {
+        let everywhere = match (self.admin, self.all_projects) {
+            (true, _) => Some(Access::Admin),
+            (false, true) => Some(Access::Editor),
+            (false, false) => None,
+        };
+        everywhere.max(self.projects.get(&project).copied())
+    }
+
+    pub fn may_create_projects(&self) -> bool {
+        self.admin || self.all_projects
+    }
+
+    pub fn admits(&self, audience: &Audience) -> bool {
+        match audience {
+            Audience::Everyone => true,
+            Audience::Project(project) => self.access(*project).is_some(),
+            Audience::User(name) => *name == self.name,
+        }
+    }
+}
+
+/// A standing order to keep a file or folder tree in an office.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WarmOrder {
+    pub office: String,
+    pub scope: FileId,
+    pub path: DrivePath,
+    /// When to start; at once if absent.
+    pub at: Option<Time>,
+    pub ordered_by: Author,
+    pub ordered: Time,
+}
+
+/// Content that was committed on an office receipt, and that the store has not confirmed yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unarchived {
+    pub root: BlockId,
+    pub size: u64,
+    pub file: FileId,
+    pub author: Author,
+    pub office: Option<String>,
+    pub holders: Vec<Holder>,
+    pub committed: Time,
+}
+
+/// Something that one person must be told.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// Rises across the studio.
+    pub number: u64,
+    pub user: String,
+    pub time: Time,
+    pub file: FileId,
+    pub path: DrivePath,
+    /// Whose operation caused it.
+    pub by: Author,
+    pub kind: NoticeKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NoticeKind {
+    #[error("has a conflict: {0}; see `rushes conflicts`")]
+    Conflict(crate::ConflictReason),
+    #[error("was left unfinished; what was written is version {version} in `rushes history`")]
+    Unfinished { version: u64 },
+    #[error("was deleted while someone else was working in it, so it was kept")]
+    FolderKept,
+    #[error("was given this name because its own was taken")]
+    SpareName,
+    #[error("was not moved: {0}")]
+    NotMoved(crate::Refusal),
+    #[error("is no longer reserved: an administrator ended the reservation")]
+    ReservationBroken,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditRecord {
+    pub number: u64,
+    pub time: Time,
+    pub by: Author,
+    /// One word, such as `invite`, `revoke`, `reserve` or `restore`.
+    pub action: String,
+    pub detail: String,
+}
