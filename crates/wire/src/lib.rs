@@ -1,1 +1,31 @@
-//! The `wire` part of Rushes.
+//! Calls between the machines of a studio, over TCP with mutual TLS 1.3.
+//!
+//! This crate knows no Rushes message: a [`Protocol`] names the types, a [`Server`] answers them
+//! and a [`Connection`] calls them. Many calls share one connection. Messages of one [`Priority`]
+//! arrive in the order sent, and a more urgent message overtakes a long one in mid-flight.
+//!
+//! Nothing is retried or stored here. When a connection ends, its open calls fail, and the caller
+//! cannot tell whether the other side acted on them.
+
+mod certificates;
+mod client;
+mod error;
+mod frame;
+mod identity;
+mod link;
+mod outbox;
+mod protocol;
+mod responder;
+mod server;
+mod socket;
+pub mod testing;
+mod tls;
+
+pub use certificates::{Authority, Certificate, Fingerprint, MachineKey, PublicKey};
+pub use client::{Call, Connection, Expect, MAX_OPEN_CALLS};
+pub use error::{Error, Result};
+pub use identity::{Credentials, Identity, Peer};
+pub use protocol::{Message, Priority, Protocol};
+pub use responder::Responder;
+pub use server::{Listener, Server};
+pub use socket::RoundTrip;

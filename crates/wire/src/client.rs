@@ -1,0 +1,313 @@
+//! The calling end of a connection.
+
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::marker::PhantomData;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rushes_format::{MachineId, Role};
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
+use tokio::net::ToSocketAddrs;
+use tokio::sync::{Semaphore, mpsc};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use crate::frame::{CREDIT_REPLIES, CallId, Kind, Packet, REPLY_WINDOW};
+use crate::link::{HANDSHAKE_TIMEOUT, Link, Receiver, TLS_BUFFER_BYTES};
+use crate::outbox::Outgoing;
+use crate::protocol::Limits;
+use crate::socket::Socket;
+use crate::{
+    Error, Fingerprint, Identity, Message, Peer, Priority, Protocol, Result, RoundTrip,
+    certificates, tls,
+};
+
+/// Calls beyond this many on one connection fail with [`Error::Busy`].
+pub const MAX_OPEN_CALLS: usize = 8192;
+const MAX_UNSENT_NOTIFICATIONS: usize = 8192;
+
+/// Who must be at the other end.
+#[derive(Clone, Copy, Debug)]
+pub enum Expect {
+    Role(Role),
+    Machine(MachineId),
+}
+
+/// Cheap to clone. It closes, after sending what is queued, when the last clone and the last of
+/// its calls are dropped.
+pub struct Connection<P> {
+    shared: Arc<Shared>,
+    protocol: PhantomData<fn() -> P>,
+}
+
+struct Shared {
+    link: Arc<Link>,
+    peer: Peer,
+    calls: OpenCalls,
+    next_call: AtomicU64,
+    notification_room: Arc<Semaphore>,
+}
+
+/// Where each open call's replies go.
+#[derive(Clone, Default)]
+struct OpenCalls(Arc<Mutex<HashMap<CallId, mpsc::Sender<Packet>>>>);
+
+impl<P: Protocol> Connection<P> {
+    /// Returns once the other machine has proved who it is. To save a round trip it does not wait
+    /// for that machine's verdict on this one: a refusal fails the first call.
+    pub async fn connect(
+        address: impl ToSocketAddrs + Display,
+        identity: &Identity,
+        expect: Expect,
+    ) -> Result<Self> {
+        let settings = identity.tls().client.clone();
+        let (stream, peer) = dial::<P>(address, settings, identity.source_ip(), expect).await?;
+        let revoked = Error::Untrusted(peer.revocation_notice());
+        if identity.is_revoked(peer.id) {
+            return Err(revoked);
+        }
+        let (identity, id) = (identity.clone(), peer.id);
+        Ok(Self::start(stream, peer, async move {
+            identity.revocation_of(id).await;
+            revoked
+        }))
+    }
+
+    /// Connects to a hub of the studio whose authority has this fingerprint, without a certificate.
+    pub async fn connect_as_applicant(
+        address: impl ToSocketAddrs + Display,
+        authority: Fingerprint,
+    ) -> Result<Self> {
+        let settings = tls::applicant(authority);
+        let (stream, peer) = dial::<P>(address, settings, None, Expect::Role(Role::Hub)).await?;
+        Ok(Self::start(stream, peer, std::future::pending()))
+    }
+
+    fn start(
+        stream: TlsStream<Socket>,
+        peer: Peer,
+        interruption: impl Future<Output = Error> + Send + 'static,
+    ) -> Self {
+        let link = Link::new(Limits::of::<P>(), stream.get_ref().0.gauge());
+        let calls = OpenCalls::default();
+        let shared = Shared {
+            link: link.clone(),
+            peer,
+            calls: calls.clone(),
+            next_call: AtomicU64::new(1),
+            notification_room: Arc::new(Semaphore::new(MAX_UNSENT_NOTIFICATIONS)),
+        };
+        tokio::spawn(async move { link.run(stream, calls, interruption).await });
+        Self { shared: Arc::new(shared), protocol: PhantomData }
+    }
+
+    /// Queues a request. Any failure is reported by [`Call::next`].
+    pub fn call(&self, request: P::Request, payload: Bytes, priority: Priority) -> Call<P> {
+        let id = self.shared.next_call.fetch_add(1, Ordering::Relaxed);
+        // Beyond the window there is room for the message that ends the call.
+        let (sender, replies) = mpsc::channel(REPLY_WINDOW + 1);
+        let link = &self.shared.link;
+        let sent =
+            Packet::encode(Kind::Request, id, &request, payload, link.limits).and_then(|packet| {
+                self.shared.calls.open(id, sender)?;
+                link.send(priority, packet)
+            });
+        Call { connection: self.clone(), id, priority, replies, taken: 0, over: sent.err() }
+    }
+
+    /// A call with one reply.
+    pub async fn ask(
+        &self,
+        request: P::Request,
+        payload: Bytes,
+        priority: Priority,
+    ) -> Result<Message<P::Response>> {
+        self.call(request, payload, priority).next().await
+    }
+
+    /// Queues a request that gets no reply, and is lost if the connection ends first.
+    pub fn notify(&self, request: P::Request, payload: Bytes, priority: Priority) -> Result<()> {
+        let link = &self.shared.link;
+        let packet = Packet::encode(Kind::Notification, 0, &request, payload, link.limits)?;
+        let room = self.shared.notification_room.clone().try_acquire_owned();
+        let room = room.map_err(|_| Error::Busy)?;
+        link.send(priority, Outgoing { packet, taken: None, _room: Some(room) })
+    }
+
+    pub fn peer(&self) -> &Peer {
+        &self.shared.peer
+    }
+
+    /// When bytes last arrived, even part of a message.
+    pub fn last_heard(&self) -> Instant {
+        self.shared.link.gauge.last_heard()
+    }
+
+    pub fn round_trip(&self) -> Option<RoundTrip> {
+        self.shared.link.gauge.round_trip()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.shared.link.check_open().is_err()
+    }
+
+    /// Waits for the connection to end, and says why it did.
+    pub async fn closed(&self) -> Error {
+        self.shared.link.closed.cancelled().await;
+        self.shared.link.close_here()
+    }
+
+    /// Ends the connection at once, failing its calls.
+    pub fn close(&self) {
+        self.shared.link.close_here();
+    }
+
+    /// Whether the two are clones of one connection.
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.shared, &other.shared)
+    }
+}
+
+impl<P> Clone for Connection<P> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone(), protocol: PhantomData }
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.link.close_when_idle();
+    }
+}
+
+async fn dial<P: Protocol>(
+    address: impl ToSocketAddrs + Display,
+    settings: Arc<ClientConfig>,
+    source_ip: Option<IpAddr>,
+    expect: Expect,
+) -> Result<(TlsStream<Socket>, Peer)> {
+    let shown = address.to_string();
+    let unreachable = |cause| Error::Unreachable { address: shown.clone(), cause };
+    let handshake = async {
+        let socket = open_socket(address, source_ip).await?;
+        let name = ServerName::try_from(certificates::SERVER_NAME).expect("a valid host name");
+        let connector = TlsConnector::from(settings);
+        let connector = connector.with_alpn(vec![P::NAME.into()]);
+        connector.connect(name, socket).await
+    };
+    let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake))
+        .await
+        .map_err(|_| unreachable(format!("no answer in {HANDSHAKE_TIMEOUT:?}")))?
+        .map_err(|error| match error.into() {
+            Error::Lost(cause) => unreachable(cause),
+            other => other,
+        })?;
+
+    let session = stream.get_mut().1;
+    session.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+    let chain = session.peer_certificates().expect("TLS 1.3 servers always show a certificate");
+    let peer = certificates::subject(&chain[0])?;
+    let wanted = match expect {
+        Expect::Role(role) if role != peer.role => format!("a {role}"),
+        Expect::Machine(id) if id != peer.id => format!("machine {id}"),
+        _ => return Ok((stream, peer)),
+    };
+    Err(Error::Untrusted(format!("{shown} is the {} {}, not {wanted}", peer.role, peer.name)))
+}
+
+/// Tries each address that the name resolves to.
+async fn open_socket(
+    address: impl ToSocketAddrs,
+    source_ip: Option<IpAddr>,
+) -> std::io::Result<Socket> {
+    let mut result = Err(std::io::Error::other("the name has no address"));
+    for candidate in tokio::net::lookup_host(address).await?.collect::<Vec<_>>() {
+        result = Socket::connect(candidate, source_ip).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+impl OpenCalls {
+    fn open(&self, id: CallId, replies: mpsc::Sender<Packet>) -> Result<()> {
+        let mut calls = self.0.lock();
+        if calls.len() >= MAX_OPEN_CALLS {
+            return Err(Error::Busy);
+        }
+        calls.insert(id, replies);
+        Ok(())
+    }
+}
+
+impl Receiver for OpenCalls {
+    async fn receive(&mut self, packet: Packet) -> Result<()> {
+        let replies = match packet.kind {
+            Kind::Reply => self.0.lock().get(&packet.call).cloned(),
+            Kind::LastReply | Kind::End => self.0.lock().remove(&packet.call),
+            _ => return Err(packet.unexpected()),
+        };
+        match replies.map(|replies| replies.try_send(packet)) {
+            Some(Err(mpsc::error::TrySendError::Full(_))) => {
+                Err(Error::Malformed("more replies than the caller allowed".into()))
+            }
+            // A reply may cross its call's cancellation.
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A request and its replies. Dropping it cancels the call.
+pub struct Call<P> {
+    connection: Connection<P>,
+    id: CallId,
+    priority: Priority,
+    replies: mpsc::Receiver<Packet>,
+    taken: usize,
+    over: Option<Error>,
+}
+
+impl<P: Protocol> Call<P> {
+    /// The next reply, or [`Error::Ended`] after the last. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Message<P::Response>> {
+        if let Some(reason) = &self.over {
+            return Err(reason.clone());
+        }
+        let packet = tokio::select! {
+            biased;
+            Some(packet) = self.replies.recv() => packet,
+            reason = self.connection.closed() => self.replies.try_recv().map_err(|_| reason)?,
+        };
+        if packet.kind == Kind::Reply {
+            self.taken += 1;
+            if self.taken.is_multiple_of(CREDIT_REPLIES) {
+                self.connection.shared.link.signal(Priority::Waiting, Kind::Credit, self.id);
+            }
+        } else {
+            self.over = Some(Error::Ended);
+        }
+        if packet.kind == Kind::End { Err(Error::Ended) } else { packet.decode() }
+    }
+
+    pub fn connection(&self) -> &Connection<P> {
+        &self.connection
+    }
+}
+
+impl<P> Drop for Call<P> {
+    fn drop(&mut self) {
+        let Shared { link, calls, .. } = &*self.connection.shared;
+        let was_open = calls.0.lock().remove(&self.id).is_some();
+        if was_open && !link.withdraw(self.id) {
+            // In the request's own lane, so that it cannot arrive first.
+            link.signal(self.priority, Kind::Cancel, self.id);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Who this machine is, and whom it no longer trusts.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rushes_format::{MachineId, Role};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::tls::Tls;
+use crate::{Certificate, Error, MachineKey, Result, certificates};
+
+/// A machine, as its certificate describes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: MachineId,
+    pub role: Role,
+    pub name: String,
+    /// Empty for a machine that belongs to no office.
+    pub office: String,
+}
+
+/// What a machine keeps on disk to prove who it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Credentials {
+    pub authority: Certificate,
+    pub certificate: Certificate,
+    pub key: MachineKey,
+}
+
+/// Cheap to clone. Clones share one certificate and one set of revoked machines.
+#[derive(Clone)]
+pub struct Identity {
+    shared: Arc<Shared>,
+    source_ip: Option<IpAddr>,
+}
+
+struct Shared {
+    peer: Peer,
+    tls: RwLock<Arc<Tls>>,
+    revoked: watch::Sender<BTreeSet<MachineId>>,
+}
+
+impl Identity {
+    pub fn new(credentials: &Credentials) -> Result<Self> {
+        let shared = Shared {
+            peer: certificates::subject(&credentials.certificate.0)?,
+            tls: RwLock::new(Arc::new(Tls::new(credentials)?)),
+            revoked: watch::Sender::default(),
+        };
+        Ok(Self { shared: Arc::new(shared), source_ip: None })
+    }
+
+    /// Makes outgoing connections leave from `ip`, unless it is a wildcard.
+    pub fn with_source_ip(mut self, ip: IpAddr) -> Self {
+        self.source_ip = (!ip.is_unspecified()).then_some(ip);
+        self
+    }
+
+    pub fn peer(&self) -> &Peer {
+        &self.shared.peer
+    }
+
+    pub fn id(&self) -> MachineId {
+        self.shared.peer.id
+    }
+
+    /// Uses a renewed certificate for new connections. Open ones carry on.
+    pub fn renew(&self, credentials: &Credentials) -> Result<()> {
+        if certificates::subject(&credentials.certificate.0)? != self.shared.peer {
+            return Err(Error::certificate("the renewed certificate names another machine"));
+        }
+        *self.shared.tls.write() = Arc::new(Tls::new(credentials)?);
+        Ok(())
+    }
+
+    /// Refuses these machines from now on, and ends their open connections. Ids are never reused,
+    /// so the set only grows, and an outdated list cannot let a machine back in.
+    pub fn revoke(&self, machines: impl IntoIterator<Item = MachineId>) {
+        self.shared.revoked.send_if_modified(|revoked| {
+            let before = revoked.len();
+            revoked.extend(machines);
+            revoked.len() > before
+        });
+    }
+
+    pub fn is_revoked(&self, machine: MachineId) -> bool {
+        self.shared.revoked.borrow().contains(&machine)
+    }
+
+    /// Returns once `machine` is revoked.
+    pub async fn revocation_of(&self, machine: MachineId) {
+        let mut revoked = self.shared.revoked.subscribe();
+        drop(revoked.wait_for(|revoked| revoked.contains(&machine)).await);
+    }
+
+    pub(crate) fn tls(&self) -> Arc<Tls> {
+        self.shared.tls.read().clone()
+    }
+
+    pub(crate) fn source_ip(&self) -> Option<IpAddr> {
+        self.source_ip
+    }
+}
+
+impl Peer {
+    pub(crate) fn revocation_notice(&self) -> String {
+        format!(
+            "{} has been revoked from this studio; ask an administrator for a new invitation",
+            self.name
+        )
+    }
+}
+
+impl std::fmt::Debug for Identity {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.shared.peer.fmt(f)
+    }
+}

@@ -1,0 +1,192 @@
+//! One TLS connection, the same at both ends: one task owns the stream, writes what others queue,
+//! and hands what it reads to the client's or the server's rules.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Buf;
+use metrics::{Counter, counter};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::frame::{CallId, Kind, MAX_CHUNK_BYTES, Packet, PacketReader};
+use crate::outbox::{Outbox, Outgoing};
+use crate::protocol::Limits;
+use crate::socket::Gauge;
+use crate::{Error, Priority, Result};
+
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Lets rustls encrypt a whole frame before it writes.
+pub(crate) const TLS_BUFFER_BYTES: usize = 2 * MAX_CHUNK_BYTES;
+/// How long a closing side stays to deliver its reason.
+const GOODBYE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_GOODBYE_CHARS: usize = 250;
+
+pub(crate) struct Link {
+    pub limits: Limits,
+    pub gauge: Arc<Gauge>,
+    /// Cancelled once `reason` is set.
+    pub closed: CancellationToken,
+    reason: OnceLock<Error>,
+    state: Mutex<State>,
+    wake_writer: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    outbox: Outbox,
+    close_when_idle: bool,
+}
+
+/// The client's or the server's reaction to a message. An error ends the connection.
+pub(crate) trait Receiver: Send {
+    fn receive(&mut self, packet: Packet) -> impl Future<Output = Result<()>> + Send;
+}
+
+impl Link {
+    pub fn new(limits: Limits, gauge: Arc<Gauge>) -> Arc<Self> {
+        Arc::new(Self {
+            limits,
+            gauge,
+            closed: CancellationToken::new(),
+            reason: OnceLock::new(),
+            state: Mutex::default(),
+            wake_writer: Notify::new(),
+        })
+    }
+
+    pub fn send(&self, priority: Priority, message: impl Into<Outgoing>) -> Result<()> {
+        let mut state = self.state.lock();
+        self.check_open()?;
+        state.outbox.push(priority, message.into());
+        drop(state);
+        self.wake_writer.notify_one();
+        Ok(())
+    }
+
+    /// Sends a message with no body. On a closed connection it has nothing left to say.
+    pub fn signal(&self, priority: Priority, kind: Kind, call: CallId) {
+        let _ = self.send(priority, Packet::signal(kind, call));
+    }
+
+    /// See [`Outbox::withdraw`].
+    pub fn withdraw(&self, call: CallId) -> bool {
+        self.state.lock().outbox.withdraw(call)
+    }
+
+    pub fn check_open(&self) -> Result<()> {
+        self.reason.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// The first reason given is the one that everybody sees.
+    pub fn close(&self, reason: Error) -> Error {
+        let reason = self.reason.get_or_init(|| reason).clone();
+        self.state.lock().outbox = Outbox::default();
+        self.closed.cancel();
+        self.wake_writer.notify_one();
+        reason
+    }
+
+    pub fn close_when_idle(&self) {
+        self.state.lock().close_when_idle = true;
+        self.wake_writer.notify_one();
+    }
+
+    /// Runs the connection until it fails, is closed, or `interruption` gives a reason to end it.
+    pub async fn run(
+        &self,
+        stream: impl AsyncRead + AsyncWrite,
+        mut receiver: impl Receiver,
+        interruption: impl Future<Output = Error>,
+    ) -> Error {
+        let (reader, writer) = tokio::io::split(stream);
+        let mut packets = PacketReader::new(reader, self.limits);
+        let mut writing = std::pin::pin!(self.write(writer));
+        let reason = tokio::select! {
+            biased;
+            reason = interruption => reason,
+            () = self.closed.cancelled() => self.close_here(),
+            Err(reason) = self.read(&mut packets, &mut receiver) => reason,
+            result = &mut writing => {
+                return self.close(result.err().unwrap_or_else(|| self.close_here()));
+            }
+        };
+        let reason = self.close(reason);
+        drop(receiver);
+        if is_worth_telling(&reason) {
+            // Closing a socket with unread bytes resets it, which could destroy the goodbye.
+            let (mut reader, mut sink) = (packets.into_inner(), tokio::io::sink());
+            let parting = async { tokio::join!(writing, tokio::io::copy(&mut reader, &mut sink)) };
+            let _ = tokio::time::timeout(GOODBYE_TIMEOUT, parting).await;
+        }
+        reason
+    }
+
+    pub fn close_here(&self) -> Error {
+        self.close(Error::Lost("this machine closed it".into()))
+    }
+
+    async fn read(
+        &self,
+        packets: &mut PacketReader<impl AsyncRead + Unpin>,
+        receiver: &mut impl Receiver,
+    ) -> Result<std::convert::Infallible> {
+        let received = self.counter("rushes_wire_received_bytes_total");
+        loop {
+            let packet = packets.next().await?;
+            received.increment(packet.body_bytes() as u64);
+            if packet.kind == Kind::Goodbye {
+                return Err(Error::Refused(printable(&String::from_utf8_lossy(&packet.head))));
+            }
+            receiver.receive(packet).await?;
+            // The socket's own reads are not counted against the task's turn.
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<()> {
+        let sent = self.counter("rushes_wire_sent_bytes_total");
+        loop {
+            let (next, close_when_idle) = {
+                let mut state = self.state.lock();
+                (state.outbox.next_write(), state.close_when_idle)
+            };
+            if let Some((copied, slice)) = next {
+                sent.increment((copied.len() + slice.len()) as u64);
+                writer.write_all_buf(&mut Buf::chain(copied.as_slice(), slice)).await?;
+                writer.flush().await?;
+            } else if let Some(reason) = self.reason.get() {
+                writer.write_all(&self.goodbye_frame(reason)).await?;
+                return Ok(writer.shutdown().await?);
+            } else if close_when_idle {
+                return Ok(writer.shutdown().await?);
+            } else {
+                self.wake_writer.notified().await;
+            }
+        }
+    }
+
+    fn goodbye_frame(&self, reason: &Error) -> Vec<u8> {
+        let head = printable(&reason.to_string()).into();
+        let mut frame = Vec::new();
+        let mut packet = Packet { head, ..Packet::signal(Kind::Goodbye, 0) };
+        packet.cut_frame(crate::frame::GOODBYE_LANE, true, &mut frame);
+        frame
+    }
+
+    fn counter(&self, name: &'static str) -> Counter {
+        counter!(name, "protocol" => self.limits.protocol)
+    }
+}
+
+/// Whether the other side is at fault, and would otherwise never learn why it was dropped.
+fn is_worth_telling(reason: &Error) -> bool {
+    matches!(reason, Error::Untrusted(_) | Error::Malformed(_) | Error::TooLarge { .. })
+}
+
+/// A reason can quote the other side's bytes, and ends up in logs and terminals.
+fn printable(text: &str) -> String {
+    text.chars().filter(|c| !c.is_control()).take(MAX_GOODBYE_CHARS).collect()
+}

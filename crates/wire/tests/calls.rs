@@ -1,0 +1,242 @@
+//! Calls over real loopback connections.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use rushes_format::Role;
+use rushes_wire::testing::TestStudio;
+use rushes_wire::*;
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::mpsc;
+
+const NOTHING: Bytes = Bytes::new();
+const HUB: Expect = Expect::Role(Role::Hub);
+
+struct Toy;
+
+impl Protocol for Toy {
+    const NAME: &'static str = "toy/1";
+    const MAX_PAYLOAD_BYTES: usize = 32 << 20;
+    const CALLERS: &'static [Role] = &[Role::Workstation];
+    type Request = Ask;
+    type Response = String;
+}
+
+/// The same name with other types and limits: a peer that breaks the protocol.
+struct Mistaken;
+
+impl Protocol for Mistaken {
+    const NAME: &'static str = Toy::NAME;
+    const MAX_PAYLOAD_BYTES: usize = 64 << 20;
+    type Request = u32;
+    type Response = String;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Ask {
+    Echo,
+    Count(u32),
+    Hang,
+    Record(String),
+}
+
+struct Rig {
+    studio: TestStudio,
+    hub: Identity,
+    listener: Listener,
+    events: mpsc::UnboundedReceiver<String>,
+}
+
+async fn answer(
+    peer: Arc<Peer>,
+    request: Message<Ask>,
+    responder: Responder<Toy>,
+    events: mpsc::UnboundedSender<String>,
+) {
+    match request.head {
+        Ask::Echo => responder.finish(peer.name.clone(), request.payload, Priority::Save),
+        Ask::Count(replies) => {
+            for n in 0..replies {
+                responder
+                    .send(n.to_string(), NOTHING, Priority::ALL[n as usize % 5])
+                    .await
+                    .unwrap();
+            }
+        }
+        Ask::Hang => {
+            responder.send("hanging".into(), NOTHING, Priority::Waiting).await.unwrap();
+            responder.cancelled().await;
+            let _ = events.send("cancelled".into());
+        }
+        Ask::Record(text) => events.send(text).unwrap(),
+    }
+}
+
+impl Rig {
+    fn new() -> Self {
+        let studio = TestStudio::new();
+        let hub = studio.hub();
+        let (sender, events) = mpsc::unbounded_channel();
+        let listener = Server::bind(SocketAddr::from(([127, 0, 0, 1], 0)), &hub)
+            .unwrap()
+            .serve(move |peer, request, responder| answer(peer, request, responder, sender.clone()))
+            .start();
+        Self { studio, hub, listener, events }
+    }
+
+    async fn connect_as<P: Protocol>(&self, identity: &Identity) -> Result<Connection<P>> {
+        Connection::connect(self.listener.local_addr(), identity, HUB).await
+    }
+
+    async fn connect<P: Protocol>(&self) -> Connection<P> {
+        self.connect_as(&self.studio.workstation("soho")).await.unwrap()
+    }
+}
+
+async fn refusal(connection: &Connection<Toy>) -> String {
+    match connection.ask(Ask::Echo, NOTHING, Priority::Waiting).await {
+        Err(Error::Refused(reason)) => reason,
+        other => panic!("expected a refusal, got {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn payloads_of_every_size_and_priority_arrive_whole() {
+    let rig = Rig::new();
+    let connection = rig.connect::<Toy>().await;
+    let sizes = [0, 1, 8191, 8192, 131_060, 131_072, 131_073, 1 << 20, (4 << 20) + 77];
+    let calls: Vec<_> = (sizes.into_iter().zip(Priority::ALL.into_iter().rev().cycle()))
+        .map(|(size, priority)| {
+            let payload: Bytes = (0..size).map(|at| (at % 251) as u8).collect();
+            (connection.call(Ask::Echo, payload.clone(), priority), payload)
+        })
+        .collect();
+    for (mut call, payload) in calls {
+        let reply = call.next().await.unwrap();
+        assert_eq!(reply.head, "workstation-2");
+        assert!(reply.payload == payload);
+        assert_eq!(call.next().await.unwrap_err(), Error::Ended);
+    }
+    let round_trip = connection.round_trip().unwrap();
+    assert!(Duration::ZERO < round_trip.minimum && round_trip.minimum <= round_trip.smoothed);
+}
+
+#[tokio::test]
+async fn an_unread_call_keeps_its_order_and_blocks_no_other() {
+    let rig = Rig::new();
+    let connection = rig.connect::<Toy>().await;
+    let mut unread = connection.call(Ask::Count(1000), NOTHING, Priority::Waiting);
+    for _ in 0..200 {
+        connection.ask(Ask::Echo, NOTHING, Priority::Warming).await.unwrap();
+    }
+    for n in 0..1000 {
+        assert_eq!(unread.next().await.unwrap().head, n.to_string());
+    }
+    assert_eq!(unread.next().await.unwrap_err(), Error::Ended);
+}
+
+#[tokio::test]
+async fn an_urgent_message_overtakes_a_long_one() {
+    let mut rig = Rig::new();
+    let connection = rig.connect::<Toy>().await;
+    let long = Bytes::from(vec![0; Toy::MAX_PAYLOAD_BYTES]);
+    connection.notify(Ask::Record("long".into()), long, Priority::Warming).unwrap();
+    tokio::task::yield_now().await;
+    connection.notify(Ask::Record("urgent".into()), NOTHING, Priority::Waiting).unwrap();
+    drop(connection);
+    assert_eq!(rig.events.recv().await.unwrap(), "urgent");
+    assert_eq!(rig.events.recv().await.unwrap(), "long");
+}
+
+#[tokio::test]
+async fn dropping_a_call_cancels_it_and_stopping_the_server_fails_it() {
+    let mut rig = Rig::new();
+    let connection = rig.connect::<Toy>().await;
+    connection.ask(Ask::Hang, NOTHING, Priority::Repair).await.unwrap();
+    assert_eq!(rig.events.recv().await.unwrap(), "cancelled");
+
+    let mut call = connection.call(Ask::Hang, NOTHING, Priority::Repair);
+    call.next().await.unwrap();
+    rig.listener.stop().await;
+    assert!(matches!(call.next().await, Err(Error::Lost(_))));
+    assert!(connection.is_closed());
+}
+
+#[tokio::test]
+async fn strangers_and_wrong_roles_are_told_why() {
+    let rig = Rig::new();
+    let address = rig.listener.local_addr();
+    let foreign = TestStudio::new();
+    let error = rig.connect_as::<Toy>(&foreign.workstation("soho")).await.err().unwrap();
+    assert!(error.to_string().contains("not enrolled in this studio"), "{error}");
+
+    let fingerprint = |studio: &TestStudio| studio.authority().certificate().fingerprint();
+    let applicant = Connection::connect_as_applicant(address, fingerprint(&rig.studio)).await;
+    assert!(refusal(&applicant.unwrap()).await.contains("run `rushes join`"));
+    let misled = Connection::<Toy>::connect_as_applicant(address, fingerprint(&foreign)).await;
+    assert!(matches!(misled, Err(Error::Untrusted(_))));
+
+    let store = rig.connect_as(&rig.studio.store()).await.unwrap();
+    assert!(refusal(&store).await.contains("is a store"));
+    let wrong = Connection::<Toy>::connect(address, &rig.hub, Expect::Role(Role::Store)).await;
+    assert!(wrong.err().unwrap().to_string().contains("is the hub hub-1, not a store"));
+}
+
+#[tokio::test]
+async fn a_certificate_from_another_authority_or_past_its_time_is_refused() {
+    let rig = Rig::new();
+    let peer = rig.studio.workstation("soho").peer().clone();
+    let good = rig.studio.authority().issue(&peer).unwrap();
+    let signed = |authority: &Authority, expires| Credentials {
+        certificate: authority.sign(&peer, &good.key.public().unwrap(), expires).unwrap(),
+        ..good.clone()
+    };
+    let hour = Duration::from_secs(3600);
+
+    let foreign = signed(TestStudio::new().authority(), SystemTime::now() + hour);
+    let connection = rig.connect_as::<Toy>(&Identity::new(&foreign).unwrap()).await.unwrap();
+    assert!(matches!(connection.closed().await, Error::Refused(_)));
+
+    let identity =
+        Identity::new(&signed(rig.studio.authority(), SystemTime::now() - hour)).unwrap();
+    let connection: Connection<Toy> = rig.connect_as(&identity).await.unwrap();
+    assert!(connection.closed().await.to_string().contains("expired"));
+
+    identity.renew(&good).unwrap();
+    let connection = rig.connect_as::<Toy>(&identity).await.unwrap();
+    connection.ask(Ask::Echo, NOTHING, Priority::Waiting).await.unwrap();
+}
+
+#[tokio::test]
+async fn revocation_ends_open_connections_and_refuses_new_ones() {
+    let rig = Rig::new();
+    let workstation = rig.studio.workstation("soho");
+    let open = rig.connect_as::<Toy>(&workstation).await.unwrap();
+    open.ask(Ask::Echo, NOTHING, Priority::Waiting).await.unwrap();
+
+    rig.hub.revoke([workstation.id()]);
+    assert!(open.closed().await.to_string().contains("has been revoked"));
+    let again = rig.connect_as(&workstation).await.unwrap();
+    assert!(refusal(&again).await.contains("has been revoked"));
+}
+
+#[tokio::test]
+async fn bad_messages_get_a_reason_and_the_server_carries_on() {
+    let rig = Rig::new();
+    let too_long = Bytes::from(vec![0; Toy::MAX_PAYLOAD_BYTES + 1]);
+    for (payload, reason) in [(NOTHING, "malformed"), (too_long.clone(), "over the limit")] {
+        let connection = rig.connect::<Mistaken>().await;
+        let error = connection.ask(999, payload, Priority::Waiting).await.unwrap_err();
+        assert!(matches!(&error, Error::Refused(text) if text.contains(reason)), "{error}");
+    }
+    let mut plain = tokio::net::TcpStream::connect(rig.listener.local_addr()).await.unwrap();
+    plain.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+
+    let connection = rig.connect::<Toy>().await;
+    let error = connection.ask(Ask::Echo, too_long, Priority::Waiting).await.unwrap_err();
+    assert!(matches!(error, Error::TooLarge { .. }));
+    connection.ask(Ask::Echo, NOTHING, Priority::Waiting).await.unwrap();
+}
