@@ -1,1 +1,28 @@
-//! The `staging` part of Rushes.
+//! The bytes of files that this workstation is writing, or has saved and not yet archived.
+//!
+//! A [`Draft`] is a map of extents over its base: references into stored files, holes, and bytes
+//! in spool files on this disk. Writing never fetches anything. A [`Snapshot`] is that map at one
+//! moment, and later writes cannot alter it.
+//!
+//! This crate knows no names, versions or network. Its caller keeps each snapshot's record.
+
+mod area;
+mod change_log;
+mod draft;
+mod extents;
+mod memo;
+mod plan;
+mod seal;
+mod snapshot;
+mod spool;
+mod stored;
+
+pub use area::Staging;
+pub use draft::{Draft, MAX_FILE_BYTES, WeakDraft};
+pub use extents::Piece;
+pub use seal::BlockSink;
+pub use snapshot::{Retained, Snapshot};
+pub use stored::BlockSource;
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,123 @@
+//! The staging folder: what start-up finds in it, and when its files may be deleted.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use crate::change_log;
+use crate::spool::{Spool, SpoolName};
+use crate::{Draft, Snapshot};
+
+/// One workstation's staged bytes.
+///
+/// Start-up is [`open`](Self::open); then [`decode`](Self::decode) and retain each recorded
+/// snapshot, and [`recover`](Self::recover) each draft that was open; then
+/// [`finish_recovery`](Self::finish_recovery). Nothing is deleted before that last call.
+pub struct Staging {
+    folder: Arc<Folder>,
+    found: Mutex<Found>,
+}
+
+#[derive(Default)]
+struct Found {
+    spools: Vec<Arc<Spool>>,
+    change_logs: Vec<PathBuf>,
+}
+
+pub(crate) struct Folder {
+    pub path: PathBuf,
+    pub handle: File,
+    spools: Mutex<BTreeMap<SpoolName, Weak<Spool>>>,
+    may_delete: AtomicBool,
+    full: AtomicBool,
+}
+
+impl Staging {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let folder = Arc::new(Folder {
+            path: path.to_owned(),
+            handle: File::open(path)?,
+            spools: Mutex::default(),
+            may_delete: false.into(),
+            full: false.into(),
+        });
+        let mut found = Found::default();
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            if let Some(name) = entry.file_name().to_str().and_then(SpoolName::parse) {
+                let spool = Spool::existing(&folder, name, entry.metadata()?.len());
+                folder.register(&spool);
+                found.spools.push(spool);
+            } else if change_log::is_log(&entry.path()) {
+                found.change_logs.push(entry.path());
+            }
+        }
+        Ok(Self { folder, found: Mutex::new(found) })
+    }
+
+    /// Starts a draft over `base`. `id` must differ from that of every draft before it.
+    pub fn draft(&self, id: u64, base: &Snapshot) -> Draft {
+        Draft::new(&self.folder, id, base.extents.as_ref().clone(), 0)
+    }
+
+    /// Reads back what [`Snapshot::encode`] wrote.
+    pub fn decode(&self, record: &[u8]) -> io::Result<Snapshot> {
+        Snapshot::decode(&self.folder, record)
+    }
+
+    /// What draft `id` held when the process died, as far as that reached the disk. The result
+    /// is for taking a snapshot, not for writing.
+    pub fn recover(&self, id: u64) -> io::Result<Option<Draft>> {
+        let recovered = change_log::replay(&self.folder, id)?;
+        Ok(recovered.map(|(extents, revision)| Draft::new(&self.folder, id, extents, revision)))
+    }
+
+    /// Deletes every file that no snapshot or draft has claimed since [`open`](Self::open).
+    pub fn finish_recovery(&self) -> io::Result<()> {
+        self.folder.may_delete.store(true, SeqCst);
+        let found = std::mem::take(&mut *self.found.lock());
+        found.change_logs.iter().try_for_each(fs::remove_file)
+    }
+
+    /// While set, changes fail with ENOSPC, which leaves the last of the disk to finish saves.
+    pub fn set_full(&self, full: bool) {
+        self.folder.full.store(full, SeqCst);
+    }
+
+    /// Stops deleting, so that drafts still open at shutdown are recovered at the next start.
+    pub fn close(&self) {
+        self.folder.may_delete.store(false, SeqCst);
+    }
+}
+
+impl Folder {
+    pub fn spool(&self, name: SpoolName) -> Option<Arc<Spool>> {
+        self.spools.lock().get(&name)?.upgrade()
+    }
+
+    pub fn register(&self, spool: &Arc<Spool>) {
+        self.spools.lock().insert(spool.name, Arc::downgrade(spool));
+    }
+
+    pub fn unregister(&self, name: SpoolName) {
+        self.spools.lock().remove(&name);
+    }
+
+    pub fn may_delete(&self) -> bool {
+        self.may_delete.load(SeqCst)
+    }
+
+    pub fn check_room(&self) -> io::Result<()> {
+        match self.full.load(SeqCst) {
+            true => Err(io::Error::from_raw_os_error(libc::ENOSPC)),
+            false => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Where each byte of a file comes from. Gaps between extents are holes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rushes_format::FileRef;
+use serde::{Deserialize, Serialize};
+
+use crate::area::Folder;
+use crate::spool::{Spool, SpoolName};
+
+/// One stretch of a read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Piece {
+    Bytes(Bytes),
+    Zeros(u64),
+    /// Still to be read from a stored file, which may need the network.
+    Stored {
+        file: FileRef,
+        offset: u64,
+        len: u64,
+    },
+}
+
+/// `S` is a live spool in memory, and its name on disk.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Source<S = Arc<Spool>> {
+    Stored { file: FileRef, offset: u64 },
+    Spooled { spool: S, offset: u64 },
+    Inline(Bytes),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Extent<S = Arc<Spool>> {
+    pub start: u64,
+    pub len: u64,
+    pub source: Source<S>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Extents {
+    by_start: BTreeMap<u64, Extent>,
+    len: u64,
+}
+
+/// The stored form of [`Extents`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExtentsRecord {
+    len: u64,
+    extents: Vec<Extent<SpoolName>>,
+}
+
+impl Extent {
+    pub fn end(&self) -> u64 {
+        self.start + self.len
+    }
+
+    /// The part inside `range`, which must overlap this extent.
+    fn clip(&self, range: &Range<u64>) -> Self {
+        let start = self.start.max(range.start);
+        let (skip, len) = (start - self.start, self.end().min(range.end) - start);
+        let mut source = self.source.clone();
+        match &mut source {
+            Source::Stored { offset, .. } | Source::Spooled { offset, .. } => *offset += skip,
+            Source::Inline(bytes) => *bytes = bytes.slice(skip as usize..(skip + len) as usize),
+        }
+        Self { start, len, source }
+    }
+
+    fn runs_into(&self, next: &Self) -> bool {
+        let same_source = match (&self.source, &next.source) {
+            (Source::Stored { file: a, offset }, Source::Stored { file: b, offset: next }) => {
+                a == b && offset + self.len == *next
+            }
+            (Source::Spooled { spool: a, offset }, Source::Spooled { spool: b, offset: next }) => {
+                Arc::ptr_eq(a, b) && offset + self.len == *next
+            }
+            _ => false,
+        };
+        same_source && self.end() == next.start
+    }
+
+    pub fn read(&self) -> io::Result<Piece> {
+        Ok(match &self.source {
+            &Source::Stored { file, offset } => Piece::Stored { file, offset, len: self.len },
+            Source::Inline(bytes) => Piece::Bytes(bytes.clone()),
+            Source::Spooled { spool, offset } => {
+                let mut bytes = vec![0; self.len as usize];
+                spool.read(*offset, &mut bytes)?;
+                Piece::Bytes(bytes.into())
+            }
+        })
+    }
+
+    pub fn to_record(&self) -> Extent<SpoolName> {
+        let source = match &self.source {
+            &Source::Stored { file, offset } => Source::Stored { file, offset },
+            Source::Inline(bytes) => Source::Inline(bytes.clone()),
+            Source::Spooled { spool, offset } => {
+                Source::Spooled { spool: spool.name, offset: *offset }
+            }
+        };
+        Extent { start: self.start, len: self.len, source }
+    }
+}
+
+impl Extent<SpoolName> {
+    /// Finds the spool. `None` if its bytes are not all there, or the record contradicts itself.
+    pub fn resolve(&self, folder: &Folder) -> Option<Extent> {
+        let (source, offset, available) = match &self.source {
+            &Source::Stored { file, offset } => {
+                (Source::Stored { file, offset }, offset, file.size)
+            }
+            Source::Inline(bytes) => (
+                Source::Inline(bytes.slice(..bytes.len().min(self.len as usize))),
+                0,
+                bytes.len() as u64,
+            ),
+            &Source::Spooled { spool, offset } => {
+                let spool = folder.spool(spool)?;
+                let available = spool.len();
+                (Source::Spooled { spool, offset }, offset, available)
+            }
+        };
+        let whole = self.len > 0 && offset.checked_add(self.len)? <= available;
+        let fits = self.start.checked_add(self.len)? <= crate::MAX_FILE_BYTES;
+        (whole && fits).then_some(Extent { start: self.start, len: self.len, source })
+    }
+}
+
+impl ExtentsRecord {
+    /// The map, and whether every extent's bytes were found. Those not found become holes.
+    pub fn resolve(&self, folder: &Folder) -> (Extents, bool) {
+        let mut extents = Extents::default();
+        let mut complete = self.len <= crate::MAX_FILE_BYTES;
+        for record in &self.extents {
+            match record.resolve(folder) {
+                Some(extent) => extents.put(extent),
+                None => complete = false,
+            }
+        }
+        extents.set_len(self.len.min(crate::MAX_FILE_BYTES));
+        (extents, complete)
+    }
+}
+
+impl Extents {
+    pub fn whole(len: u64, source: Source) -> Self {
+        let mut extents = Self::default();
+        if len > 0 {
+            extents.put(Extent { start: 0, len, source });
+        }
+        extents
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Extent> {
+        self.by_start.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Extent> {
+        self.by_start.values_mut()
+    }
+
+    /// The extents inside `range`, clipped to it.
+    pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
+        let straddling = self.by_start.range(..range.start).next_back();
+        let first = straddling.filter(|(_, e)| e.end() > range.start && !range.is_empty());
+        let keys = first.map_or(range.start, |(&start, _)| start)..range.end.max(range.start);
+        self.by_start.range(keys).map(move |(_, extent)| extent.clip(&range))
+    }
+
+    /// Bytes `offset..offset + len`, as far as the file goes, as a file of their own.
+    pub fn slice(&self, offset: u64, len: u64) -> Self {
+        let len = len.min(self.len.saturating_sub(offset));
+        let shifted = self.within(offset..offset + len).map(|mut extent| {
+            extent.start -= offset;
+            (extent.start, extent)
+        });
+        Self { by_start: shifted.collect(), len }
+    }
+
+    pub fn put(&mut self, mut extent: Extent) {
+        self.clear(extent.start..extent.end());
+        self.len = self.len.max(extent.end());
+        if self.by_start.get(&extent.end()).is_some_and(|next| extent.runs_into(next)) {
+            extent.len += self.by_start.remove(&extent.end()).map_or(0, |next| next.len);
+        }
+        match self.by_start.range_mut(..extent.start).next_back() {
+            Some((_, previous)) if previous.runs_into(&extent) => previous.len += extent.len,
+            _ => drop(self.by_start.insert(extent.start, extent)),
+        }
+    }
+
+    /// Makes `range` a hole.
+    pub fn clear(&mut self, range: Range<u64>) {
+        while let Some((&start, last)) = self.by_start.range(..range.end).next_back()
+            && last.end() > range.start
+            && !range.is_empty()
+        {
+            let last = self.by_start.remove(&start).expect("found just above");
+            for outside in [last.start..range.start, range.end..last.end()] {
+                if !outside.is_empty() {
+                    self.by_start.insert(outside.start, last.clip(&outside));
+                }
+            }
+        }
+    }
+
+    pub fn set_len(&mut self, len: u64) {
+        self.clear(len..self.len);
+        self.len = len;
+    }
+
+    /// Every byte, in order.
+    pub fn read(&self) -> io::Result<Vec<Piece>> {
+        let mut pieces = Vec::with_capacity(self.by_start.len());
+        let mut position = 0;
+        for extent in self.iter() {
+            if extent.start > position {
+                pieces.push(Piece::Zeros(extent.start - position));
+            }
+            pieces.push(extent.read()?);
+            position = extent.end();
+        }
+        if self.len > position {
+            pieces.push(Piece::Zeros(self.len - position));
+        }
+        Ok(pieces)
+    }
+
+    pub fn to_record(&self) -> ExtentsRecord {
+        ExtentsRecord { len: self.len, extents: self.iter().map(Extent::to_record).collect() }
+    }
+}

@@ -1,0 +1,120 @@
+//! One immutable content, its stored record, and its claim on spools.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rushes_format::{FileRef, codec};
+
+use crate::area::Folder;
+use crate::extents::{Extents, ExtentsRecord, Piece, Source};
+use crate::memo::Memo;
+use crate::spool::Spool;
+
+/// Cheap to clone, and readable for as long as it is held. The default is an empty file.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    pub(crate) extents: Arc<Extents>,
+    pub(crate) revision: u64,
+    pub(crate) memo: Option<Arc<Memo>>,
+}
+
+/// Keeps a recorded snapshot's spools on disk. Dropping it keeps them too, for the next start;
+/// only [`release`](Self::release) lets them go.
+#[derive(Default)]
+pub struct Retained {
+    spools: Vec<Arc<Spool>>,
+    revision: u64,
+    memo: Option<Arc<Memo>>,
+}
+
+impl Snapshot {
+    pub fn stored(file: FileRef) -> Self {
+        Self::detached(Extents::whole(file.size, Source::Stored { file, offset: 0 }))
+    }
+
+    pub(crate) fn detached(extents: Extents) -> Self {
+        Self { extents: extents.into(), revision: 0, memo: None }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.extents.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Its draft's revision when it was taken.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Up to `len` bytes from `offset`; fewer only at the end of the file.
+    pub fn read(&self, offset: u64, len: u64) -> io::Result<Vec<Piece>> {
+        self.extents.slice(offset, len).read()
+    }
+
+    /// The stored file that this is an exact copy of, if any.
+    pub fn as_stored(&self) -> Option<FileRef> {
+        let first = self.extents.iter().next()?;
+        match first.source {
+            Source::Stored { file, .. } if first.len == file.size && file.size == self.len() => {
+                Some(file)
+            }
+            _ => None,
+        }
+    }
+
+    /// The record from which [`Staging::decode`](crate::Staging::decode) rebuilds it.
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&self.extents.to_record())
+    }
+
+    pub(crate) fn decode(folder: &Folder, record: &[u8]) -> io::Result<Self> {
+        let record: ExtentsRecord = codec::decode(record).map_err(io::Error::other)?;
+        let (extents, complete) = record.resolve(folder);
+        if !complete {
+            let folder = folder.path.display();
+            return Err(io::Error::other(format!("its bytes are missing from {folder}")));
+        }
+        for extent in extents.iter() {
+            if let Source::Spooled { spool, offset } = &extent.source {
+                spool.assume_durable_below(offset + extent.len);
+            }
+        }
+        Ok(Self::detached(extents))
+    }
+
+    pub fn retain(&self) -> Retained {
+        let spools = self.extents.iter().filter_map(|extent| match &extent.source {
+            Source::Spooled { spool, .. } => Some((spool.name, spool.clone())),
+            _ => None,
+        });
+        let spools: Vec<_> = spools.collect::<BTreeMap<_, _>>().into_values().collect();
+        for spool in &spools {
+            spool.retained.fetch_add(1, SeqCst);
+        }
+        Retained { spools, revision: self.revision, memo: self.memo.clone() }
+    }
+}
+
+impl Retained {
+    /// Whether the record needs files beside it.
+    pub fn has_spools(&self) -> bool {
+        !self.spools.is_empty()
+    }
+
+    /// Reunites the snapshot, decoded from its record, with the blocks that its draft has sealed.
+    pub fn attach(&self, decoded: Snapshot) -> Snapshot {
+        Snapshot { revision: self.revision, memo: self.memo.clone(), ..decoded }
+    }
+
+    /// Call this once the record's deletion is durable.
+    pub fn release(self) {
+        for spool in &self.spools {
+            spool.retained.fetch_sub(1, SeqCst);
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Random edits against a plain byte vector, then the cases that the model cannot see.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, RngCore, SeedableRng};
+use rushes_format::{BlockId, FileRef, Sealer, StudioSecret, VerifiedBlock};
+use tempfile::TempDir;
+
+use crate::stored::StoredFiles;
+use crate::{BlockSink, BlockSource, Piece, Snapshot, Staging};
+
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Default)]
+struct Store {
+    blocks: Arc<Mutex<HashMap<BlockId, VerifiedBlock>>>,
+    added_bytes: Arc<AtomicUsize>,
+    fetched_bytes: Arc<AtomicUsize>,
+}
+
+impl BlockSource for Store {
+    async fn fetch(&self, id: BlockId) -> io::Result<VerifiedBlock> {
+        let block = self.blocks.lock().get(&id).cloned().ok_or(io::ErrorKind::NotFound)?;
+        self.fetched_bytes.fetch_add(block.bytes().len(), SeqCst);
+        Ok(block)
+    }
+}
+
+impl BlockSink for Store {
+    async fn add(&mut self, block: VerifiedBlock) -> io::Result<()> {
+        self.added_bytes.fetch_add(block.bytes().len(), SeqCst);
+        self.blocks.lock().insert(block.id(), block);
+        Ok(())
+    }
+}
+
+impl Store {
+    async fn seal(&self, snapshot: &Snapshot) -> FileRef {
+        snapshot.seal(&sealer(), self, &mut self.clone()).await.unwrap()
+    }
+
+    async fn bytes(&self, pieces: io::Result<Vec<Piece>>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for piece in pieces.unwrap() {
+            let start = bytes.len();
+            match piece {
+                Piece::Bytes(piece) => bytes.extend_from_slice(&piece),
+                Piece::Zeros(len) => bytes.resize(start + len as usize, 0),
+                Piece::Stored { file, offset, len } => {
+                    bytes.resize(start + len as usize, 0);
+                    StoredFiles::new(self).read(file, offset, &mut bytes[start..]).await.unwrap();
+                }
+            }
+        }
+        bytes
+    }
+
+    async fn content(&self, snapshot: &Snapshot) -> Vec<u8> {
+        self.bytes(snapshot.read(0, u64::MAX)).await
+    }
+
+    /// Bytes added and fetched since the last call.
+    fn traffic(&self) -> (u64, u64) {
+        (self.added_bytes.swap(0, SeqCst) as u64, self.fetched_bytes.swap(0, SeqCst) as u64)
+    }
+}
+
+fn sealer() -> Sealer {
+    Sealer::new(StudioSecret([7; 32]))
+}
+
+fn started() -> (TempDir, Staging) {
+    let folder = TempDir::new().unwrap();
+    let staging = Staging::open(folder.path()).unwrap();
+    staging.finish_recovery().unwrap();
+    (folder, staging)
+}
+
+fn noise(rng: &mut StdRng, len: u64) -> Vec<u8> {
+    let mut bytes = vec![0; len as usize];
+    rng.fill_bytes(&mut bytes);
+    bytes
+}
+
+/// Sizes of every magnitude, often on or beside a boundary of the cutting.
+fn size(rng: &mut StdRng) -> u64 {
+    match rng.random_range(0..4) {
+        0 => rng.random_range(0..64),
+        1 => rng.random_range(0..300_000),
+        2 => rng.random_range(0..3 * MIB),
+        _ => {
+            [64 << 10, 120 << 10, MIB, 2 * MIB][rng.random_range(0..4)] + rng.random_range(0..3) - 1
+        }
+    }
+}
+
+fn overwrite(model: &mut Vec<u8>, offset: u64, data: &[u8]) {
+    if !data.is_empty() {
+        let end = offset as usize + data.len();
+        model.resize(end.max(model.len()), 0);
+        model[offset as usize..end].copy_from_slice(data);
+    }
+}
+
+fn window(model: &[u8], offset: u64, len: u64) -> std::ops::Range<usize> {
+    (offset as usize).min(model.len())..((offset + len) as usize).min(model.len())
+}
+
+async fn check_random_edits(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let ((folder, staging), store) = (started(), Store::default());
+    let mut saves = vec![(Snapshot::default(), Vec::new())];
+    let (mut draft, mut model) = (staging.draft(0, &saves[0].0), Vec::new());
+    for step in 1..60 {
+        let (offset, len) = (size(rng), size(rng));
+        let (earlier, earlier_model) = saves[rng.random_range(0..saves.len())].clone();
+        match rng.random_range(0..14) {
+            0..5 => {
+                let offset = if rng.random_ratio(1, 4) { model.len() as u64 } else { offset };
+                let data = noise(rng, len);
+                draft.write(offset, &data).unwrap();
+                overwrite(&mut model, offset, &data);
+            }
+            5 => {
+                draft.set_len(offset + len).unwrap();
+                model.resize((offset + len) as usize, 0);
+            }
+            6 => {
+                draft.punch_hole(offset, len).unwrap();
+                let window = window(&model, offset, len);
+                model[window].fill(0);
+            }
+            7 => {
+                let (source, bytes) = match rng.random() {
+                    true => (earlier, earlier_model),
+                    false => (draft.excerpt(0, u64::MAX), model.clone()),
+                };
+                let (to, len) = (if rng.random() { offset } else { size(rng) }, 2 * len);
+                let data = &bytes[window(&bytes, offset, len)];
+                assert_eq!(draft.copy_from(&source, offset, to, len).unwrap(), data.len() as u64);
+                overwrite(&mut model, to, data);
+            }
+            8 | 9 => saves.push((draft.snapshot().unwrap(), model.clone())),
+            10 => saves.push((Snapshot::stored(store.seal(&earlier).await), earlier_model)),
+            11 => drop(draft.seal_settled(draft.revision(), &sealer(), &mut store.clone()).await),
+            12 => (draft, model) = (staging.draft(step, &earlier), earlier_model),
+            _ => {
+                let read = store.bytes(draft.read(offset, len)).await;
+                assert!(read == model[window(&model, offset, len)], "seed {seed}, step {step}");
+            }
+        }
+    }
+
+    // A second opening of the folder sees what a start after a crash would.
+    let restarted = Staging::open(folder.path()).unwrap();
+    if let Some(recovered) = restarted.recover(draft.id()).unwrap() {
+        assert!(store.content(&recovered.snapshot().unwrap()).await == model, "seed {seed}");
+    } else {
+        assert_eq!(draft.revision(), 0, "seed {seed}");
+    }
+    saves.push((draft.snapshot().unwrap(), model));
+    for (snapshot, model) in &saves {
+        let decoded = restarted.decode(&snapshot.encode()).unwrap();
+        let sealed = Snapshot::stored(store.seal(snapshot).await);
+        for form in [snapshot, &decoded, &sealed] {
+            assert!(store.content(form).await == *model, "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn drafts_snapshots_records_and_sealed_files_all_match_a_plain_vector() {
+    for seed in 0..40 {
+        check_random_edits(seed).await;
+    }
+}
+
+#[tokio::test]
+async fn s10_a_small_edit_of_a_huge_file_moves_one_block_and_a_copy_moves_none() {
+    let ((_folder, staging), store) = (started(), Store::default());
+    let draft = staging.draft(1, &Snapshot::default());
+    draft.write(0, &noise(&mut StdRng::seed_from_u64(1), 2 * MIB)).unwrap();
+    let clip = Snapshot::stored(store.seal(&draft.snapshot().unwrap()).await);
+    let draft = staging.draft(2, &clip);
+    for number in 2..3000 {
+        draft.copy_from(&clip, MIB, number * MIB, MIB).unwrap();
+    }
+    let huge = store.seal(&draft.snapshot().unwrap()).await;
+    store.traffic();
+
+    let edit = staging.draft(3, &Snapshot::stored(huge));
+    edit.write(1500 * MIB + 5, &[1; 4096]).unwrap();
+    assert_eq!(store.traffic(), (0, 0));
+    store.seal(&edit.snapshot().unwrap()).await;
+    let (added, fetched) = store.traffic();
+    assert!(added < MIB * 5 / 4 && fetched < MIB * 5 / 4, "{added} added, {fetched} fetched");
+
+    let copy = staging.draft(4, &Snapshot::default());
+    for offset in (0..huge.size).step_by(1 << 30) {
+        copy.copy_from(&Snapshot::stored(huge), offset, offset, 1 << 30).unwrap();
+    }
+    assert_eq!(store.seal(&copy.snapshot().unwrap()).await, huge);
+    assert_eq!(store.traffic(), (0, 0));
+}
+
+#[tokio::test]
+async fn blocks_sealed_while_writing_are_not_sealed_again_unless_they_change() {
+    let ((_folder, staging), store) = (started(), Store::default());
+    let mut content = noise(&mut StdRng::seed_from_u64(2), 8 * MIB);
+    let draft = staging.draft(1, &Snapshot::default());
+    draft.write(0, &content).unwrap();
+    draft.seal_settled(draft.revision(), &sealer(), &mut store.clone()).await.unwrap();
+    assert!(store.traffic().0 > 7 * MIB);
+
+    draft.write(3 * MIB, b"patch").unwrap();
+    overwrite(&mut content, 3 * MIB, b"patch");
+    assert_eq!(store.seal(&draft.snapshot().unwrap()).await, sealer().seal_file(&content).0);
+    assert!(store.traffic().0 < MIB * 5 / 4);
+}
+
+#[test]
+fn spools_stay_until_their_snapshot_is_released_and_its_readers_are_gone() {
+    let (folder, staging) = started();
+    let files = || std::fs::read_dir(folder.path()).unwrap().count();
+    let save = |staging: &Staging, id| {
+        let draft = staging.draft(id, &Snapshot::default());
+        draft.write(0, &[1; MIB as usize]).unwrap();
+        draft.snapshot().unwrap()
+    };
+    let (kept, orphan) = (save(&staging, 1), save(&staging, 2));
+    let record = kept.encode();
+    drop((kept.retain(), orphan.retain(), kept, orphan, staging));
+    assert_eq!(files(), 2);
+
+    let staging = Staging::open(folder.path()).unwrap();
+    let reader = staging.decode(&record).unwrap();
+    let retained = reader.retain();
+    staging.finish_recovery().unwrap();
+    retained.release();
+    assert_eq!(files(), 1);
+    assert_eq!(reader.read(5, 1).unwrap(), [Piece::Bytes(vec![1].into())]);
+    drop(reader);
+    assert_eq!(files(), 0);
+    assert!(staging.decode(&record).is_err());
+}
+
+#[test]
+fn s8_a_full_disk_refuses_writes_and_still_finishes_the_save() {
+    let (_folder, staging) = started();
+    let draft = staging.draft(1, &Snapshot::default());
+    draft.write(0, b"kept").unwrap();
+    staging.set_full(true);
+    assert_eq!(draft.write(4, b"more").unwrap_err().raw_os_error(), Some(libc::ENOSPC));
+    assert_eq!(draft.snapshot().unwrap().len(), 4);
+    assert_eq!(draft.write(u64::MAX, b"x").unwrap_err().raw_os_error(), Some(libc::EFBIG));
+}
+
+#[test]
+fn a_stored_record_still_reads() {
+    let (_folder, staging) = started();
+    let record = hex::decode(STORED_RECORD).unwrap();
+    let pieces = staging.decode(&record).unwrap().read(0, 99).unwrap();
+    assert_eq!(pieces, [Piece::Zeros(2), Piece::Bytes("hi".into()), Piece::Zeros(3)]);
+}
+
+const STORED_RECORD: &str = "0182a36c656e07a7657874656e74739183a5737461727402a36c656e02\
+                             a6736f7572636581a6496e6c696e65c4026869";
