@@ -1,0 +1,37 @@
+//! Who is calling, and when.
+
+use std::time::Duration;
+
+use rushes_ledger::Time;
+
+/// Both clocks, read once for each call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Since the Unix epoch. It stamps files and drives warnings, and may be wrong.
+    pub wall_ns: i64,
+    /// Since any fixed moment, never decreasing. Every delay is measured on it.
+    pub steady: Duration,
+}
+
+impl Now {
+    pub fn wall(self) -> Time {
+        Time(u64::try_from(self.wall_ns / 1_000_000).unwrap_or(0))
+    }
+}
+
+/// A whole process, not a thread. The start time tells apart two users of one pid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProcessId {
+    pub pid: u32,
+    pub started: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Caller {
+    pub uid: u32,
+    pub process: ProcessId,
+    /// Its parent first.
+    pub ancestors: Vec<ProcessId>,
+    /// The executable's file name, such as `bash`.
+    pub program: String,
+}

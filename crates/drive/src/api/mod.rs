@@ -1,0 +1,16 @@
+//! The values that cross this crate's boundary.
+
+mod caller;
+mod node;
+mod runtime;
+mod stop;
+
+pub use caller::{Caller, Now, ProcessId};
+pub use node::{
+    Content, DraftId, Flush, HandleId, Listed, NodeId, OpenFlags, Opened, Saved, Seen, SnapshotId,
+    SnapshotTicket, Stat,
+};
+pub use runtime::{
+    Invalidation, Notice, QueuedChange, QueuedState, Row, Source, Status, Task, Writes,
+};
+pub use stop::{Errno, Need, Refusal, Stop};

@@ -1,0 +1,119 @@
+//! What the drive asks of the runtime, and what it reports to people.
+
+use rushes_format::FileRef;
+use rushes_ledger::{DrivePath, FileId, Name, OpId, Outcome, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{Content, DraftId, NodeId, SnapshotId};
+
+/// One durable key and its value. `None` deletes the key.
+pub type Row = (Vec<u8>, Option<Vec<u8>>);
+
+/// To be committed in one transaction, in the order in which they were taken.
+#[derive(Debug, Default)]
+pub struct Writes {
+    pub rows: Vec<Row>,
+    /// The rows hold news from the hub, so no program may be answered until they are synced.
+    pub changes_view: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Watch the folder in the feed, and only then list it, at [`crate::Drive::position`] or
+    /// later. Give each page to `handle_page`, or the failure to `handle_listing_failed`.
+    List(FileId),
+    /// The folder has left the view.
+    Unwatch(FileId),
+    /// Seal it if it is staged, and get a receipt. Answer with `handle_published`, trying until
+    /// that is possible. Each must run independently of the others, small ones first.
+    Publish {
+        source: Source,
+        size: u64,
+    },
+    /// Nothing refers to it any more: stop publishing it, and delete it once the writes taken so
+    /// far are synced.
+    DropSnapshot(SnapshotId),
+    /// Its last writer has gone. Delete it once the writes taken so far are synced.
+    DropDraft(DraftId),
+    Invalidate(Invalidation),
+    /// Show it on the desktop.
+    Notify(Notice),
+    /// The outcome of a [`crate::Drive::request`].
+    Answer {
+        request: OpId,
+        outcome: Outcome,
+    },
+    /// This machine's save of `content` is now on the hub, which says when it is archived.
+    Committed {
+        file: FileId,
+        content: FileRef,
+    },
+}
+
+/// Content that needs a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Snapshot(SnapshotId),
+    Blocks(FileRef),
+}
+
+/// Something that the kernel may have cached has changed, other than as the call being made asked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Invalidation {
+    /// The name has appeared, gone, or now leads to another node or version.
+    Name {
+        folder: NodeId,
+        name: Name,
+    },
+    Attributes(NodeId),
+    /// Anything in the folder may have changed.
+    Folder(NodeId),
+    /// Another machine has let go of its lock, so a waiter may try again.
+    Unlocked(NodeId),
+}
+
+/// Something that the person at this workstation should know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub time: Time,
+    pub path: DrivePath,
+    /// Reads on from the path: "was not written: …".
+    pub text: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub online: bool,
+    /// Changes that the hub has not decided, held ones included.
+    pub queued: u64,
+    /// Those held by the hub, or waiting behind one that is.
+    pub held: u64,
+    pub queued_bytes: u64,
+    /// Files that a program has changed and not closed.
+    pub open_drafts: u64,
+    pub oldest_queued: Option<Time>,
+    /// The first few queued changes, held ones first.
+    pub changes: Vec<QueuedChange>,
+    /// Refused writes among them, oldest first.
+    pub notices: Vec<Notice>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QueuedChange {
+    pub id: OpId,
+    pub path: DrivePath,
+    /// One word: `save`, `mkdir`, `attributes`, `rename` or `delete`.
+    pub action: &'static str,
+    /// A save's.
+    pub content: Option<Content>,
+    pub queued: Time,
+    pub state: QueuedState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum QueuedState {
+    Uploading,
+    Waiting,
+    /// Why, in words.
+    Held(String),
+}

@@ -1,0 +1,102 @@
+//! The lists of names and programs that get special treatment, and the drive's bounds.
+
+use rushes_ledger::Name;
+use serde::{Deserialize, Serialize};
+
+/// In patterns `*` stands for any run of characters, and letter case is ignored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Files that stay on this workstation.
+    pub local_names: Vec<String>,
+    /// Files whose creation the hub decides.
+    pub lock_names: Vec<String>,
+    /// Files that are not sent at once, and not at all if they are deleted or renamed first.
+    pub temporary_names: Vec<String>,
+    /// Programs that save on a person's behalf, so what they read themselves is no base.
+    pub shells: Vec<String>,
+    /// Programs whose reads do not count as the person's.
+    pub previewers: Vec<String>,
+    /// Past this many entries, the folders used longest ago are forgotten.
+    pub max_view_entries: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let list = |words: &str| words.split_whitespace().map(String::from).collect();
+        Self {
+            local_names: list(".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx"),
+            lock_names: list("*.lck *.prlock *.lock"),
+            temporary_names: list("*~ *@ *.tmp *.tmp.* *.temp *.temp.* tmp_* *-journal .#* 4913"),
+            shells: list("sh bash dash zsh fish ksh csh tcsh ash busybox"),
+            previewers: list(
+                "*thumbnail* tumblerd tracker-* localsearch* baloo* nautilus dolphin thunar nemo \
+                 kioworker kioslave* gvfsd* updatedb* recollindex clamd clamscan",
+            ),
+            max_view_entries: 1_000_000,
+        }
+    }
+}
+
+impl Settings {
+    pub(crate) fn is_local(&self, name: &Name) -> bool {
+        any_matches(&self.local_names, name.as_bytes())
+    }
+
+    pub(crate) fn is_lock(&self, name: &Name) -> bool {
+        any_matches(&self.lock_names, name.as_bytes())
+    }
+
+    pub(crate) fn is_temporary(&self, name: &Name) -> bool {
+        any_matches(&self.temporary_names, name.as_bytes())
+    }
+
+    pub(crate) fn is_shell(&self, program: &str) -> bool {
+        any_matches(&self.shells, program.as_bytes())
+    }
+
+    pub(crate) fn is_previewer(&self, program: &str) -> bool {
+        any_matches(&self.previewers, program.as_bytes())
+    }
+}
+
+fn any_matches(patterns: &[String], text: &[u8]) -> bool {
+    patterns.iter().any(|pattern| matches(pattern.as_bytes(), text))
+}
+
+/// Matches the pieces between stars from left to right, each as early as it can.
+fn matches(pattern: &[u8], text: &[u8]) -> bool {
+    let mut pieces = pattern.split(|&byte| byte == b'*');
+    let first = pieces.next().unwrap_or_default();
+    let Some(last) = pieces.next_back() else { return text.eq_ignore_ascii_case(first) };
+    let Some(end) = text.len().checked_sub(last.len()).filter(|&end| end >= first.len()) else {
+        return false;
+    };
+    let mut middle = &text[first.len()..end];
+    text[..first.len()].eq_ignore_ascii_case(first)
+        && text[end..].eq_ignore_ascii_case(last)
+        && pieces.filter(|piece| !piece.is_empty()).all(|piece| {
+            let found = middle.windows(piece.len()).position(|at| at.eq_ignore_ascii_case(piece));
+            found.inspect(|at| middle = &middle[at + piece.len()..]).is_some()
+        })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::matches;
+
+    #[test]
+    fn stars_match_any_run_and_case_is_ignored() {
+        for (pattern, text, expected) in [
+            ("Thumbs.db", "thumbs.DB", true),
+            ("*.lock", "index.lock", true),
+            ("*.lock", "index.locks", false),
+            ("*.temp.*", "o.x7.temp.exr", true),
+            ("*.temp.*", "o.temp", false),
+            ("a*a", "a", false),
+            ("*", "", true),
+        ] {
+            assert_eq!(matches(pattern.as_bytes(), text.as_bytes()), expected, "{pattern} {text}");
+        }
+    }
+}
