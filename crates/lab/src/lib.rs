@@ -1,8 +1,18 @@
-//! The `lab` commands.
+//! A whole studio on one machine, and the tools that break it and measure it.
+//!
+//! The lab drives the `rushes` binary as an administrator would: every node is a separate
+//! process, and every read and save goes through a real mount.
+//!
+//! - [`studio`] starts nodes, wires them together and injects faults.
+//! - [`load`] plays the programs that use the drive.
+//! - `bench` measures, `chaos` checks the promises under faults, and `demo` shows the main job.
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
+pub mod bench;
+mod command;
+pub mod load;
+pub mod parallel;
+pub mod studio;
+pub mod units;
 
-pub fn run(command: Command) -> anyhow::Result<()> {
-    match command {}
-}
+pub use command::{Command, run};
+pub use studio::{Lab, Links, Node, Role, Spec, TemporaryLab, Traffic};

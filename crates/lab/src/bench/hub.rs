@@ -1,0 +1,12 @@
+//! `bench hub`: commit rate, failover and latency of a large hub.
+
+use anyhow::{Result, bail};
+
+use super::Report;
+
+#[derive(clap::Args)]
+pub struct Arguments {}
+
+pub fn run(_arguments: Arguments, _seed: u64) -> Result<Report> {
+    bail!("this benchmark is not written yet")
+}

@@ -1,0 +1,111 @@
+//! The `rushes lab` commands.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit};
+
+use crate::studio::{Lab, Spec, delay_line, temporary};
+use crate::{bench, load};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a studio, and leave it running
+    Up {
+        #[command(flatten)]
+        lab: Folder,
+        #[command(flatten)]
+        spec: Box<Spec>,
+        /// Print lab.json instead of a table
+        #[arg(long)]
+        json: bool,
+    },
+    /// End every process of a lab, and remove its mounts and namespaces
+    Down(Folder),
+    /// Kill nodes without warning
+    Kill(Nodes),
+    /// Shut nodes down cleanly
+    Stop(Nodes),
+    /// Freeze nodes
+    Pause(Nodes),
+    /// Wake frozen nodes
+    Resume(Nodes),
+    /// Start nodes again; a wiped one comes back as a replacement
+    Start(Nodes),
+    /// Kill nodes and erase their disks
+    Wipe(Nodes),
+    /// Silently drop nodes' traffic, or offices' uplinks
+    Cut(Nodes),
+    /// Undo `cut`
+    Heal(Nodes),
+    /// Measure the drive in a lab made for the purpose
+    Bench(Box<bench::Arguments>),
+    #[command(hide = true)]
+    DelayLine(delay_line::Arguments),
+    #[command(hide = true)]
+    Janitor(Folder),
+    #[command(hide = true)]
+    Program,
+}
+
+#[derive(clap::Args)]
+pub struct Folder {
+    /// The lab's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Nodes {
+    #[command(flatten)]
+    lab: Folder,
+    /// Names from lab.json, such as hub-1, store-1 or soho-3; `cut` and `heal` also take offices
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+}
+
+impl Nodes {
+    fn apply(self, fault: impl FnOnce(&Lab, &[String]) -> Result<()>) -> Result<()> {
+        fault(&Lab::open(&self.lab.dir)?, &self.names)
+    }
+}
+
+pub fn run(command: Command) -> Result<()> {
+    // A large lab holds a descriptor for each node.
+    let limit = rustix::process::getrlimit(Resource::Nofile);
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    match command {
+        Command::Up { lab, spec, json } => describe(&Lab::up(&lab.dir, &spec)?, json),
+        Command::Down(lab) => Lab::open(&lab.dir)?.down(),
+        Command::Kill(nodes) => nodes.apply(Lab::kill),
+        Command::Stop(nodes) => nodes.apply(Lab::stop),
+        Command::Pause(nodes) => nodes.apply(Lab::pause),
+        Command::Resume(nodes) => nodes.apply(Lab::resume),
+        Command::Start(nodes) => nodes.apply(Lab::start),
+        Command::Wipe(nodes) => nodes.apply(Lab::wipe),
+        Command::Cut(nodes) => nodes.apply(Lab::cut),
+        Command::Heal(nodes) => nodes.apply(Lab::heal),
+        Command::Bench(arguments) => bench::run(*arguments),
+        Command::DelayLine(arguments) => delay_line::run(arguments),
+        Command::Janitor(lab) => temporary::run_janitor(&lab.dir),
+        Command::Program => load::program::serve(),
+    }
+}
+
+fn describe(lab: &Lab, json: bool) -> Result<()> {
+    let state = lab.state()?;
+    if json {
+        println!("{}", serde_json::to_string_pretty(&state)?);
+        return Ok(());
+    }
+    println!("{} nodes are up; lab.json in {} lists them.", state.nodes.len(), lab.dir().display());
+    for office in &state.offices {
+        let workstations = lab.workstations(&office.name)?;
+        if let Some(mount) = workstations.first().and_then(|first| first.mount.as_ref()) {
+            let count = workstations.len();
+            println!("  {}: {count} workstations, the first at {}", office.name, mount.display());
+        }
+    }
+    println!("To end it: rushes lab down --dir {}", lab.dir().display());
+    Ok(())
+}

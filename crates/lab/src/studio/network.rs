@@ -1,0 +1,270 @@
+//! The lab's wires: namespaces, shaping, cuts and byte counters.
+//!
+//! ```text
+//! hub-1 ─┐                                   ┌─ soho-1
+//! store-1┴─ core router ══ uplink ══ soho router ┴─ soho-2
+//! ```
+//!
+//! Sites are routed, not bridged. A bridge would need a neighbour entry for every pair of machines,
+//! which overflows the kernel's shared table long before 1,000 workstations. No namespace has a
+//! route to anything outside the lab.
+
+use std::fmt::Write;
+use std::fs::{self, File};
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::thread::LinkNameSpaceType;
+use serde::Serialize;
+
+use super::state::{Node, State};
+use super::{Lab, process};
+use crate::parallel;
+use crate::units::{KIB, MIB, Rate};
+
+pub const PORT_INTERFACE: &str = "eth0";
+pub const UPLINK_INTERFACE: &str = "uplink";
+const NAMESPACES: &str = "/run/netns";
+
+/// Both ends of every cable share this address, so frames arrive without ARP.
+const CABLE_END: &str = "address 02:00:00:00:00:01";
+
+/// A shaper must pass a whole offloaded packet, or it spends CPU cutting each into 45.
+const SMALLEST_BURST_BYTES: u64 = 128 * KIB;
+/// Enough to ride out a late timer, too little to hide a block's time on the wire.
+const BURST: Duration = Duration::from_micros(500);
+const SMALLEST_QUEUE_BYTES: u64 = MIB;
+/// About what a deep-buffered switch and a leased line's router hold.
+const PORT_QUEUE: Duration = Duration::from_millis(10);
+const UPLINK_QUEUE: Duration = Duration::from_millis(50);
+/// Packets that may wait for a delay line to be scheduled.
+const DELAY_LINE_RING_PACKETS: u32 = 10_000;
+
+const TOOL_PATIENCE: Duration = Duration::from_secs(300);
+
+/// The kernel's count of what has entered and left a machine or an office.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Traffic {
+    pub rx_bytes: u64,
+    pub tx_bytes: u64,
+}
+
+impl std::ops::Sub for Traffic {
+    type Output = Traffic;
+
+    fn sub(self, earlier: Traffic) -> Traffic {
+        Traffic {
+            rx_bytes: self.rx_bytes - earlier.rx_bytes,
+            tx_bytes: self.tx_bytes - earlier.tx_bytes,
+        }
+    }
+}
+
+/// Runs `work` in a network namespace, which its sockets and children keep. Mounts stay shared
+/// with the caller, unlike under `ip netns exec`.
+pub fn inside<T: Send>(netns: Option<&str>, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    let Some(name) = netns else { return work() };
+    let enter_and_work = || {
+        let namespace = File::open(Path::new(NAMESPACES).join(name))
+            .with_context(|| format!("network namespace {name} is gone; is the lab up?"))?;
+        rustix::thread::move_into_link_name_space(
+            namespace.as_fd(),
+            Some(LinkNameSpaceType::Network),
+        )
+        .with_context(|| format!("cannot enter network namespace {name}, which needs root"))?;
+        work()
+    };
+    std::thread::scope(|scope| scope.spawn(enter_and_work).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+pub fn traffic(netns: Option<&str>, interface: Option<&str>) -> Result<Traffic> {
+    let interface = interface.context("a loopback lab has no byte counters: use --namespaces")?;
+    let table = inside(netns, || Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
+    let label = format!("{interface}:");
+    let row = table.lines().find_map(|line| line.trim_start().strip_prefix(&label));
+    let mut counters = row.with_context(|| format!("{interface} is gone"))?.split_whitespace();
+    let mut counter = |skip| anyhow::Ok(counters.nth(skip).context("too few counters")?.parse()?);
+    Ok(Traffic { rx_bytes: counter(0)?, tx_bytes: counter(7)? })
+}
+
+fn router(state: &State, site: usize) -> String {
+    match site.checked_sub(1).and_then(|office| state.offices[office].netns.clone()) {
+        Some(office_router) => office_router,
+        None => format!("{}core", state.addresses.prefix()),
+    }
+}
+
+fn shaper(device: &str, rate: Option<Rate>, queue: Duration) -> String {
+    let Some(rate) = rate else { return String::new() };
+    format!(
+        "qdisc add dev {device} root tbf rate {}bit burst {} limit {}\n",
+        rate.bits_per_second,
+        rate.bytes_in(BURST).max(SMALLEST_BURST_BYTES),
+        rate.bytes_in(queue).max(SMALLEST_QUEUE_BYTES),
+    )
+}
+
+fn bring_up(device: &str) -> String {
+    format!("link set {device} arp off addrgenmode none\nlink set {device} up\n")
+}
+
+impl Lab {
+    /// Feeds `script` to `ip` or `tc` in a namespace.
+    fn batch(&self, tool: &str, netns: Option<&str>, script: &str) -> Result<()> {
+        if script.is_empty() {
+            return Ok(());
+        }
+        let mut command = Command::new(tool);
+        command.args(["-batch", "-"]);
+        inside(netns, || process::run(&mut command, script, &self.logs(), TOOL_PATIENCE)).map(drop)
+    }
+
+    /// Makes every site's router and every uplink.
+    pub(super) fn build_backbone(&self, state: &State) -> Result<()> {
+        if !state.addresses.in_namespaces {
+            return Ok(());
+        }
+        for site in 0..=state.offices.len() {
+            let name = router(state, site);
+            self.batch("ip", None, &format!("netns add {name}"))?;
+            inside(Some(&name), || Ok(fs::write("/proc/sys/net/ipv4/ip_forward", "1")?))?;
+        }
+        (1..=state.offices.len()).try_for_each(|site| self.build_uplink(state, site))
+    }
+
+    fn build_uplink(&self, state: &State, site: usize) -> Result<()> {
+        let links = state.spec.links;
+        let (core, office) = (router(state, 0), router(state, site));
+        let core_device = format!("office{site}");
+        let ends = [
+            (&core, core_device.as_str(), state.addresses.site_range(site), site),
+            (&office, UPLINK_INTERFACE, "default".to_owned(), 0),
+        ];
+        if let Some(rtt) = links.delay() {
+            for (netns, device, ..) in &ends {
+                let script = format!(
+                    "tuntap add {device} mode tun vnet_hdr\n\
+                     link set {device} txqueuelen {DELAY_LINE_RING_PACKETS}"
+                );
+                self.batch("ip", Some(netns), &script)?;
+            }
+            self.start_delay_line(
+                state,
+                [(&core, &core_device), (&office, UPLINK_INTERFACE)],
+                rtt,
+            )?;
+        } else {
+            let script = format!(
+                "link add {core_device} {CABLE_END} type veth \
+                 peer name {UPLINK_INTERFACE} {CABLE_END} netns {office}"
+            );
+            self.batch("ip", Some(&core), &script)?;
+        }
+        for (netns, device, range, far_site) in ends {
+            let gateway = state.addresses.host(far_site, 0);
+            let route = format!("route add {range} via {gateway} dev {device} onlink");
+            self.batch("ip", Some(netns), &(bring_up(device) + &route))?;
+            self.batch("tc", Some(netns), &shaper(device, links.uplink, UPLINK_QUEUE))?;
+        }
+        Ok(())
+    }
+
+    /// Gives each node a namespace and a cable to its site's router.
+    pub(super) fn plug_in(&self, state: &State, nodes: &[Node]) -> Result<()> {
+        if !state.addresses.in_namespaces {
+            return Ok(());
+        }
+        let rate = state.spec.links.port_rate();
+        parallel::each(nodes, |node| {
+            let netns = node.netns.as_deref().context("a node has no namespace")?;
+            let site = state.site(node.office.as_deref())?;
+            let (router, gateway) = (router(state, site), state.addresses.host(site, 0));
+            let ip = node.address.ip();
+            let port = format!("port{}", ip.to_bits() - gateway.to_bits());
+            let router_side = format!(
+                "netns add {netns}\n\
+                 link add {port} {CABLE_END} type veth \
+                 peer name {PORT_INTERFACE} {CABLE_END} netns {netns}\n\
+                 {}route add {ip} dev {port}",
+                bring_up(&port)
+            );
+            self.batch("ip", Some(&router), &router_side)?;
+            self.batch("tc", Some(&router), &shaper(&port, rate, PORT_QUEUE))?;
+            let node_side = format!(
+                "link set lo up\n{}address add {ip} dev {PORT_INTERFACE}\n\
+                 route add default via {gateway} dev {PORT_INTERFACE} onlink",
+                bring_up(PORT_INTERFACE)
+            );
+            self.batch("ip", Some(netns), &node_side)?;
+            self.batch("tc", Some(netns), &shaper(PORT_INTERFACE, rate, PORT_QUEUE))
+        })
+        .map(drop)
+    }
+
+    /// Makes the network drop what `after` says is cut, given that it drops what `before` says.
+    pub(super) fn apply_cuts(&self, before: &State, after: &State) -> Result<()> {
+        let (was, is) = (cuts(before)?, cuts(after)?);
+        if !after.addresses.in_namespaces {
+            return self.set_firewall(after, &is);
+        }
+        for (verb, these, those) in [("add", &is, &was), ("del", &was, &is)] {
+            for Cut { range, router_site } in these.iter().filter(|cut| !those.contains(cut)) {
+                let script =
+                    format!("rule {verb} from {range} blackhole\nrule {verb} to {range} blackhole");
+                self.batch("ip", Some(&router(after, *router_site)), &script)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Loopback has no router to drop in. Dropping on arrival keeps the sender unaware.
+    fn set_firewall(&self, state: &State, cuts: &[Cut]) -> Result<()> {
+        let table = format!("ip {}cuts", state.addresses.prefix());
+        let mut script = format!("add table {table}\ndelete table {table}\n");
+        if !cuts.is_empty() {
+            writeln!(script, "table {table} {{\nchain cuts {{\ntype filter hook input priority 0")?;
+            for Cut { range, .. } in cuts {
+                writeln!(script, "ip saddr {range} ip daddr != {range} drop")?;
+                writeln!(script, "ip daddr {range} ip saddr != {range} drop")?;
+            }
+            script.push_str("}\n}\n");
+        }
+        process::run(Command::new("nft").args(["-f", "-"]), &script, &self.logs(), TOOL_PATIENCE)
+            .context("cutting a loopback lab uses nftables")
+            .map(drop)
+    }
+
+    pub(super) fn remove_network(&self, state: &State) -> Result<()> {
+        if !state.addresses.in_namespaces {
+            return if state.ever_cut { self.set_firewall(state, &[]) } else { Ok(()) };
+        }
+        let routers = (0..=state.offices.len()).map(|site| router(state, site));
+        let names = state.nodes.iter().filter_map(|node| node.netns.clone()).chain(routers);
+        let present: Vec<String> =
+            names.filter(|name| Path::new(NAMESPACES).join(name).exists()).collect();
+        parallel::each(&present, |name| self.batch("ip", None, &format!("netns delete {name}")))
+            .map(drop)
+    }
+}
+
+/// Addresses that can reach only each other, and the router that enforces it.
+#[derive(PartialEq)]
+struct Cut {
+    range: String,
+    router_site: usize,
+}
+
+fn cuts(state: &State) -> Result<Vec<Cut>> {
+    let offices = state.offices.iter().zip(1..).filter(|(office, _)| office.cut);
+    let offices = offices
+        .map(|(_, site)| Ok(Cut { range: state.addresses.site_range(site), router_site: 0 }));
+    let nodes = state.nodes.iter().filter(|node| node.cut).map(|node| {
+        let router_site = state.site(node.office.as_deref())?;
+        Ok(Cut { range: node.address.ip().to_string(), router_site })
+    });
+    offices.chain(nodes).collect()
+}

@@ -1,0 +1,168 @@
+//! What a lab should look like: the flags of `lab up`, also built by tests and benchmarks.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::addresses::{MAX_MACHINES_PER_SITE, MAX_OFFICES};
+use crate::units::{GIB, Rate, parse_size};
+
+const MAX_HUBS: usize = 7;
+const MAX_OFFICE_NAME_BYTES: usize = 24;
+const MAX_RTT: Duration = Duration::from_secs(2);
+const DEFAULT_LAN: Rate = Rate::mbit(10_000);
+
+#[derive(Clone, Debug, Serialize, Deserialize, clap::Args)]
+pub struct Spec {
+    /// Offices and how many workstations each has
+    #[arg(long, value_delimiter = ',', default_value = "soho=16,leith=2", value_name = "NAME=N")]
+    pub offices: Vec<OfficeSize>,
+    /// Machines with a cache and no mount, by office
+    #[arg(long, value_delimiter = ',', value_name = "NAME=N")]
+    pub peers: Vec<OfficeSize>,
+    /// Hub replicas
+    #[arg(long, default_value_t = 3)]
+    pub hubs: usize,
+    /// Each workstation's block cache
+    #[arg(long = "cache", default_value = "2GiB", value_parser = parse_size, value_name = "SIZE")]
+    pub cache_bytes: u64,
+    #[command(flatten)]
+    pub links: Links,
+    /// Give each workstation a tmpfs of this size in place of a folder on disk (needs root)
+    #[arg(long = "tmpfs", value_parser = parse_size, value_name = "SIZE")]
+    pub tmpfs_bytes: Option<u64>,
+    /// Let offices warm new versions by themselves
+    #[arg(long)]
+    pub auto_warm: bool,
+    /// Have each node serve Prometheus metrics, at the address given in lab.json
+    #[arg(long)]
+    pub metrics: bool,
+    /// An extra argument for every `rushes mount`, such as --mount-arg=--lan-first=off
+    #[arg(long = "mount-arg", allow_hyphen_values = true, value_name = "ARGUMENT")]
+    pub mount_arguments: Vec<String>,
+    /// An extra argument for every `rushes hub run`
+    #[arg(long = "hub-arg", allow_hyphen_values = true, value_name = "ARGUMENT")]
+    pub hub_arguments: Vec<String>,
+    /// An extra argument for `rushes store run`
+    #[arg(long = "store-arg", allow_hyphen_values = true, value_name = "ARGUMENT")]
+    pub store_arguments: Vec<String>,
+    /// Extra environment variables for every node
+    #[arg(skip)]
+    pub environment: Vec<(String, String)>,
+    /// The `rushes` that the nodes run [default: this one]
+    #[arg(long, value_name = "FILE")]
+    pub binary: Option<PathBuf>,
+}
+
+/// The network between the nodes. With nothing set, they use loopback addresses.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::Args)]
+pub struct Links {
+    /// Shape each office's uplink to this rate, in network namespaces (needs root)
+    #[arg(long, value_name = "RATE")]
+    pub uplink: Option<Rate>,
+    /// Shape each machine's port to this rate [default with --uplink: 10gbit]
+    #[arg(long, value_name = "RATE")]
+    pub lan: Option<Rate>,
+    /// Add this round trip to each uplink
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    pub rtt: Option<Duration>,
+    /// Use network namespaces even if nothing is shaped, to count each machine's bytes
+    #[arg(long)]
+    pub namespaces: bool,
+}
+
+impl Links {
+    pub fn need_namespaces(&self) -> bool {
+        self.namespaces || self.uplink.is_some() || self.lan.is_some() || self.rtt.is_some()
+    }
+
+    pub fn port_rate(&self) -> Option<Rate> {
+        self.lan.or(self.uplink.map(|_| DEFAULT_LAN))
+    }
+
+    /// The round trip that a delay line must add, if any.
+    pub fn delay(&self) -> Option<Duration> {
+        self.rtt.filter(|rtt| !rtt.is_zero())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OfficeSize {
+    pub name: String,
+    pub machines: usize,
+}
+
+impl FromStr for OfficeSize {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<OfficeSize, String> {
+        let invalid = || format!("{text:?} is not an office and a count, such as soho=16");
+        let (name, count) = text.split_once('=').ok_or_else(invalid)?;
+        let machines = count.trim().parse().map_err(|_| invalid())?;
+        Ok(OfficeSize { name: name.trim().to_owned(), machines })
+    }
+}
+
+impl Spec {
+    /// Three hub replicas, a store and these offices, on loopback addresses.
+    pub fn new(offices: &[(&str, usize)]) -> Spec {
+        Spec {
+            offices: offices
+                .iter()
+                .map(|&(name, machines)| OfficeSize { name: name.to_owned(), machines })
+                .collect(),
+            peers: Vec::new(),
+            hubs: 3,
+            cache_bytes: 2 * GIB,
+            links: Links::default(),
+            tmpfs_bytes: None,
+            auto_warm: false,
+            metrics: false,
+            mount_arguments: Vec::new(),
+            hub_arguments: Vec::new(),
+            store_arguments: Vec::new(),
+            environment: Vec::new(),
+            binary: None,
+        }
+    }
+
+    pub(super) fn peers_in(&self, office: &str) -> usize {
+        let peers = self.peers.iter().filter(|peers| peers.name == office);
+        peers.fold(0, |total, peers| total.saturating_add(peers.machines))
+    }
+
+    pub(super) fn check(&self) -> Result<()> {
+        ensure!((1..=MAX_HUBS).contains(&self.hubs), "--hubs must be from 1 to {MAX_HUBS}");
+        ensure!(self.offices.len() <= MAX_OFFICES, "a lab has at most {MAX_OFFICES} offices");
+        ensure!(self.links.rtt <= Some(MAX_RTT), "--rtt must be {MAX_RTT:?} or less");
+        ensure!(self.tmpfs_bytes != Some(0), "--tmpfs 0 would have no limit: give a size");
+        let mut names = BTreeSet::new();
+        for OfficeSize { name, machines } in &self.offices {
+            ensure!(
+                name.len() <= MAX_OFFICE_NAME_BYTES
+                    && name.starts_with(|c: char| c.is_ascii_alphabetic())
+                    && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c)),
+                "office {name:?}: use up to {MAX_OFFICE_NAME_BYTES} letters, digits and dashes, \
+                 starting with a letter"
+            );
+            ensure!(names.insert(name), "office {name} is listed twice");
+            ensure!(
+                machines.saturating_add(self.peers_in(name)) <= MAX_MACHINES_PER_SITE,
+                "office {name}: a lab office has at most {MAX_MACHINES_PER_SITE} machines"
+            );
+        }
+        for OfficeSize { name, .. } in &self.peers {
+            ensure!(names.contains(name), "--peers names {name:?}, which is not in --offices");
+        }
+        ensure!(
+            rustix::process::geteuid().is_root()
+                || !(self.links.need_namespaces() || self.tmpfs_bytes.is_some()),
+            "shaped links, namespaces and --tmpfs need root: use sudo, or leave those flags out"
+        );
+        Ok(())
+    }
+}

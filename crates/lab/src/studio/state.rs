@@ -1,0 +1,246 @@
+//! `lab.json`: the one record of a lab, read by outside scripts and by every lab command.
+//!
+//! It is written before anything is started and replaced atomically, so `down` can clean up after
+//! a crash at any point.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::net::SocketAddrV4;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::addresses::{Addresses, MAX_MACHINES_PER_SITE, METRICS_PORT, NODE_PORT};
+use super::network::{PORT_INTERFACE, UPLINK_INTERFACE};
+use super::process::Process;
+use super::spec::Spec;
+
+const VERSION: u32 = 1;
+pub const FILE: &str = "lab.json";
+pub const DISKS: &str = "disks";
+pub const MOUNTS: &str = "mounts";
+pub const LOGS: &str = "logs";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Hub,
+    Store,
+    Workstation,
+    /// An office machine with a cache and no mount.
+    Peer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub office: Option<String>,
+    pub pid: Option<u32>,
+    pub mount: Option<PathBuf>,
+    pub data: PathBuf,
+    pub netns: Option<String>,
+    pub interface: Option<String>,
+    pub user: Option<String>,
+    pub address: SocketAddrV4,
+    pub metrics: Option<SocketAddrV4>,
+    pub log: PathBuf,
+    /// Added to the node's command line at its next start.
+    pub arguments: Vec<String>,
+    pub paused: bool,
+    pub cut: bool,
+    /// Whether the hub knows this name, so that an empty disk must come as a replacement.
+    pub enrolled: bool,
+}
+
+impl Node {
+    /// The folder, or tmpfs, that holds `data`.
+    pub fn disk(&self) -> &Path {
+        self.data.parent().expect("a data folder is inside its disk")
+    }
+
+    pub(super) fn process(&self) -> Option<Process> {
+        Process::logging_to(self.pid?, &self.log)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process().is_some()
+    }
+
+    /// Whether its log shows a panic, in this run of it or an earlier one.
+    pub fn has_panicked(&self) -> bool {
+        fs::read(&self.log).is_ok_and(|log| String::from_utf8_lossy(&log).contains(" panicked at "))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Office {
+    pub name: String,
+    pub netns: Option<String>,
+    pub interface: Option<String>,
+    pub cut: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct State {
+    version: u32,
+    /// False once `down` has finished.
+    pub up: bool,
+    pub nodes: Vec<Node>,
+    pub offices: Vec<Office>,
+    pub(super) addresses: Addresses,
+    /// Set before the first cut is made, so that `down` knows to look for a firewall table.
+    pub(super) ever_cut: bool,
+    pub binary: PathBuf,
+    pub spec: Spec,
+}
+
+impl State {
+    pub(super) fn plan(dir: &Path, spec: &Spec, number: u8) -> Result<State> {
+        let addresses = Addresses { number, in_namespaces: spec.links.need_namespaces() };
+        let offices = spec.offices.iter().map(|office| Office {
+            name: office.name.clone(),
+            netns: addresses.namespace(&format!("{}.router", office.name)),
+            interface: addresses.in_namespaces.then(|| UPLINK_INTERFACE.to_owned()),
+            cut: false,
+        });
+        let binary = match &spec.binary {
+            Some(path) => path.canonicalize().with_context(|| format!("cannot find {path:?}"))?,
+            None => std::env::current_exe()?,
+        };
+        let mut state = State {
+            version: VERSION,
+            up: true,
+            nodes: Vec::new(),
+            offices: offices.collect(),
+            addresses,
+            ever_cut: false,
+            binary,
+            spec: spec.clone(),
+        };
+        let mut groups = vec![(Role::Hub, None, spec.hubs), (Role::Store, None, 1)];
+        for office in &spec.offices {
+            groups.push((Role::Workstation, Some(office.name.as_str()), office.machines));
+            groups.push((Role::Peer, Some(office.name.as_str()), spec.peers_in(&office.name)));
+        }
+        for (role, office, count) in groups {
+            for _ in 0..count {
+                state.add_node(dir, role, office)?;
+            }
+        }
+        let mut names = BTreeSet::new();
+        let offices = state.offices.iter().map(|office| &office.name);
+        for name in state.nodes.iter().map(|node| &node.name).chain(offices) {
+            ensure!(names.insert(name), "two things would be named {name}: rename that office");
+        }
+        Ok(state)
+    }
+
+    pub(super) fn add_node(
+        &mut self,
+        dir: &Path,
+        role: Role,
+        office: Option<&str>,
+    ) -> Result<Node> {
+        let (stem, arguments) = match (role, office) {
+            (Role::Hub, None) => ("hub".to_owned(), self.spec.hub_arguments.clone()),
+            (Role::Store, None) => ("store".to_owned(), self.spec.store_arguments.clone()),
+            (Role::Workstation, Some(office)) => {
+                (office.to_owned(), self.spec.mount_arguments.clone())
+            }
+            (Role::Peer, Some(office)) => (format!("{office}-peer"), Vec::new()),
+            _ => bail!("workstations and peers belong to an office; hubs and stores do not"),
+        };
+        let neighbours = || self.nodes.iter().filter(|node| node.office.as_deref() == office);
+        let host = neighbours().count() + 1;
+        ensure!(host <= MAX_MACHINES_PER_SITE, "there is no address left for another {stem}");
+        let name = format!("{stem}-{}", neighbours().filter(|node| node.role == role).count() + 1);
+        let ip = self.addresses.host(self.site(office)?, host);
+        let node = Node {
+            role,
+            office: office.map(str::to_owned),
+            pid: None,
+            mount: (role == Role::Workstation).then(|| dir.join(MOUNTS).join(&name)),
+            data: dir.join(DISKS).join(&name).join("data"),
+            netns: self.addresses.namespace(&name),
+            interface: self.addresses.in_namespaces.then(|| PORT_INTERFACE.to_owned()),
+            user: office.map(|_| format!("user-{name}")),
+            address: SocketAddrV4::new(ip, NODE_PORT),
+            metrics: self.spec.metrics.then_some(SocketAddrV4::new(ip, METRICS_PORT)),
+            log: dir.join(LOGS).join(format!("{name}.log")),
+            arguments,
+            paused: false,
+            cut: false,
+            enrolled: false,
+            name,
+        };
+        self.nodes.push(node.clone());
+        Ok(node)
+    }
+
+    pub(super) fn site(&self, office: Option<&str>) -> Result<usize> {
+        let Some(name) = office else { return Ok(0) };
+        let index = self.offices.iter().position(|office| office.name == name);
+        Ok(1 + index.with_context(|| format!("this lab has no office {name:?}: see its {FILE}"))?)
+    }
+
+    fn index_of(&self, name: &str) -> Result<usize> {
+        let index = self.nodes.iter().position(|node| node.name == name);
+        index.with_context(|| format!("this lab has no node {name:?}: its {FILE} lists them"))
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node> {
+        Ok(&self.nodes[self.index_of(name)?])
+    }
+
+    pub(super) fn node_mut(&mut self, name: &str) -> Result<&mut Node> {
+        let index = self.index_of(name)?;
+        Ok(&mut self.nodes[index])
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub(super) fn load(dir: &Path) -> Result<State> {
+        let path = dir.join(FILE);
+        let text = fs::read(&path).with_context(|| {
+            format!("no lab in {}; `rushes lab up --dir` makes one", dir.display())
+        })?;
+        let state: State = serde_json::from_slice(&text)
+            .with_context(|| format!("{} was not written by `rushes lab`", path.display()))?;
+        ensure!(
+            state.version == VERSION,
+            "{} has version {}: use the rushes that made it",
+            path.display(),
+            state.version
+        );
+        Ok(state)
+    }
+
+    pub(super) fn save(&self, dir: &Path) -> Result<()> {
+        let draft = dir.join(format!(".{FILE}.new"));
+        fs::write(&draft, serde_json::to_vec_pretty(self)?)
+            .and_then(|()| fs::rename(&draft, dir.join(FILE)))
+            .with_context(|| format!("cannot write {FILE} in {}", dir.display()))
+    }
+}
+
+/// Keeps other lab commands from changing `lab.json` until dropped.
+pub struct Lock(File);
+
+impl Lock {
+    pub fn take(dir: &Path) -> Result<Lock> {
+        let folder = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
+        folder.lock()?;
+        Ok(Lock(folder))
+    }
+}
+
+impl Drop for Lock {
+    /// Closing is not enough while a child that has not yet called `exec` shares the descriptor.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}

@@ -1,0 +1,1 @@
+//! Backing the hub up and restoring it.

@@ -1,0 +1,1 @@
+//! Conflicting saves, and resolving them.

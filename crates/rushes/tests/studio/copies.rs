@@ -1,0 +1,1 @@
+//! Three copies of the working set, and repair.

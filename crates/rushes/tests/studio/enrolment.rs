@@ -1,0 +1,1 @@
+//! Inviting, joining and revoking machines.

@@ -1,0 +1,1 @@
+//! Real footage, large files and sparse files.

@@ -1,0 +1,1 @@
+//! Hub replicas that die, or return with old or empty disks.

@@ -1,0 +1,1 @@
+//! Commits on the word of office machines.

@@ -1,0 +1,1 @@
+//! Lock files, `flock` and `fcntl` locks.

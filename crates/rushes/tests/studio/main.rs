@@ -1,0 +1,29 @@
+//! End-to-end tests. Each starts its own studio of real processes and works through real mounts.
+//! They need root, for FUSE, cuts and namespaces; `scripts/test` sets a machine up for them.
+
+pub mod support;
+
+mod access;
+mod backup;
+mod commands;
+mod conflicts;
+mod console;
+mod copies;
+mod crowd;
+mod damage;
+mod enrolment;
+mod footage;
+mod hub_faults;
+mod import;
+mod lab;
+mod lan_first;
+mod locks;
+mod names;
+mod offline;
+mod posix_suites;
+mod programs;
+mod reading;
+mod reservations;
+mod s3;
+mod saving;
+mod smb;

@@ -1,0 +1,1 @@
+//! File names, links and attributes.

@@ -1,0 +1,1 @@
+//! Working without the hub.

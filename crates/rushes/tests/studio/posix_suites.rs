@@ -1,0 +1,1 @@
+//! Outside test suites for file systems.

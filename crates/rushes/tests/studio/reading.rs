@@ -1,0 +1,1 @@
+//! Whole versions for readers.

@@ -1,0 +1,1 @@
+//! Reserving files and folders.

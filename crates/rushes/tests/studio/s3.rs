@@ -1,0 +1,1 @@
+//! A store on an S3 bucket.

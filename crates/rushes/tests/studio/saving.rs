@@ -1,0 +1,1 @@
+//! Saving, in every style.

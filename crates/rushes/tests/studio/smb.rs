@@ -1,0 +1,1 @@
+//! A mount shared through Samba.

@@ -1,0 +1,94 @@
+//! What every end-to-end test uses. Helpers panic on failure, at the caller's line.
+
+mod studio;
+
+use std::fmt::Debug;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::time::Duration;
+use std::{fs, io};
+
+pub use rushes_lab::load::program::Handle;
+pub use rushes_lab::load::{Content, Program, SaveStyle};
+pub use rushes_lab::units::{GIB, KIB, MIB, Rate};
+pub use rushes_lab::{Lab, Links, Role, Spec};
+pub use serde_json::{Value, json};
+
+pub use self::studio::{Studio, Workstation};
+
+pub const RUSHES: &str = env!("CARGO_BIN_EXE_rushes");
+
+/// How long something that must happen may take, on a small and busy machine.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Incompressible bytes that are the same for the same seed.
+pub fn random_bytes(seed: u64, length: u64) -> Vec<u8> {
+    Content::new(seed).bytes(length as usize)
+}
+
+/// Waits for `condition` to hold. `what` finishes the sentence "timed out waiting until".
+#[track_caller]
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    wait_for(what, || condition().then_some(()));
+}
+
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let found = rushes_lab::parallel::retry(PATIENCE, || attempt().ok_or(anyhow::anyhow!("")));
+    let Ok(found) = found else { panic!("timed out waiting until {what}") };
+    found
+}
+
+/// The errno of a call that must fail.
+#[track_caller]
+pub fn errno<T: Debug>(result: io::Result<T>) -> i32 {
+    let error = result.expect_err("the call should have failed");
+    let Some(errno) = error.raw_os_error() else { panic!("not an errno: {error}") };
+    errno
+}
+
+/// The names in a folder, sorted.
+#[track_caller]
+pub fn names_in(folder: impl AsRef<Path>) -> Vec<String> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name());
+    let mut names: Vec<String> = entries.map(|name| name.to_string_lossy().into_owned()).collect();
+    names.sort();
+    names
+}
+
+/// A `rushes` command line, ready for [`succeed`] or [`fail`].
+pub fn rushes(arguments: &[&str]) -> Command {
+    let mut command = Command::new(RUSHES);
+    command.args(arguments);
+    command
+}
+
+/// Runs a command that must succeed, and returns its standard output.
+#[track_caller]
+pub fn succeed(command: &mut Command) -> String {
+    String::from_utf8_lossy(&finish(command, true).stdout).into_owned()
+}
+
+/// Runs a command that must fail by exiting, and returns its standard error.
+#[track_caller]
+pub fn fail(command: &mut Command) -> String {
+    String::from_utf8_lossy(&finish(command, false).stderr).into_owned()
+}
+
+#[track_caller]
+fn finish(command: &mut Command, should_succeed: bool) -> Output {
+    const PANICKED: i32 = 101;
+    let output = match command.stdin(Stdio::null()).output() {
+        Ok(output) => output,
+        Err(error) => panic!("cannot run {command:?}: {error}"),
+    };
+    let exited = output.status.code().is_some_and(|code| code != PANICKED);
+    assert!(
+        exited && output.status.success() == should_succeed,
+        "{command:?} ended with {}\n{}{}",
+        output.status,
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr),
+    );
+    output
+}
