@@ -91,6 +91,10 @@ impl Staging {
         self.folder.full.store(full, SeqCst);
     }
 
+    pub fn is_full(&self) -> bool {
+        self.folder.full.load(SeqCst)
+    }
+
     /// Stops deleting, so that drafts still open at shutdown are recovered at the next start.
     pub fn close(&self) {
         self.folder.may_delete.store(false, SeqCst);

@@ -1,0 +1,102 @@
+//! What a mount may ask of its workstation.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+
+use rushes_drive::{Content, DraftId, Drive, Need, Now, Opened, SnapshotTicket};
+use rushes_staging::{Draft, Snapshot};
+
+use crate::{Invalidations, Parts};
+
+/// A running workstation. Cheap to clone, and usable from any thread.
+#[derive(Clone)]
+pub struct Workstation(pub(crate) Arc<Parts>);
+
+/// The local disk, which is what limits a save.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl Workstation {
+    /// Makes calls into the drive, and sets going whatever they ask for. It does not nest.
+    pub fn with_drive<R>(&self, call: impl FnOnce(&mut Drive, Now) -> R) -> R {
+        self.0.local.with_drive(call)
+    }
+
+    /// Returns once the call that stopped with `need` is worth making again.
+    pub async fn satisfy(&self, need: Need) {
+        self.0.local.satisfy(need).await;
+    }
+
+    /// Returns once everything that the drive has been told is on disk.
+    pub async fn durable(&self) {
+        let journal = &self.0.local.journal;
+        journal.durable(journal.mark()).await;
+    }
+
+    /// As [`Self::durable`], and quicker, for a thread that may block.
+    pub fn durable_blocking(&self) {
+        let journal = &self.0.local.journal;
+        journal.durable_blocking(journal.mark());
+    }
+
+    /// Returns once the hub's news is on disk, and so may be shown. Usually it already is.
+    pub async fn showable(&self) {
+        self.0.local.journal.durable(self.0.local.view_mark()).await;
+    }
+
+    pub fn showable_blocking(&self) {
+        self.0.local.journal.durable_blocking(self.0.local.view_mark());
+    }
+
+    /// ENOSPC if a new save could not be finished. Ask before opening a file to write.
+    pub fn check_room(&self) -> io::Result<()> {
+        self.0.local.journal.headroom.ensure()
+    }
+
+    /// The draft of an open, made if it is new. Call it in the [`Self::with_drive`] that opened it.
+    pub fn open_draft(&self, opened: &Opened) -> io::Result<Draft> {
+        let staged = &self.0.local.staged;
+        if let Some(content) = &opened.starts_as {
+            staged.add_draft(staged.staging.draft(opened.draft.0, &self.bytes_of(content)?));
+        }
+        self.draft(opened.draft)
+    }
+
+    /// A draft that a writer has open. It stays readable for as long as the caller holds it.
+    pub fn draft(&self, id: DraftId) -> io::Result<Draft> {
+        Ok(self.0.local.staged.draft(id)?.draft)
+    }
+
+    /// Call it in the [`Self::with_drive`] that gave the content: staged bytes go once committed,
+    /// unless someone holds them.
+    pub fn bytes_of(&self, content: &Content) -> io::Result<Snapshot> {
+        self.0.local.bytes_of(content)
+    }
+
+    /// Takes the snapshot and hands it to the drive; follow it with [`Self::durable`]. It blocks
+    /// on a sync only for a large save.
+    pub fn save(&self, ticket: SnapshotTicket) -> io::Result<()> {
+        self.0.local.save(ticket)
+    }
+
+    /// For the one thread that notifies the kernel. It ends when the workstation stops.
+    pub fn invalidations(&self) -> Receiver<Invalidations> {
+        self.0.local.invalidations()
+    }
+
+    pub fn space(&self) -> io::Result<Space> {
+        let disk = rustix::fs::statvfs(&self.0.data)?;
+        let (total_bytes, free_bytes) =
+            (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
+        Ok(Space { total_bytes, free_bytes })
+    }
+
+    pub fn control_socket(&self) -> &Path {
+        &self.0.control_socket
+    }
+}

@@ -1,0 +1,242 @@
+//! The half of a workstation that needs no network: the drive, its journal and its staged bytes.
+//!
+//! Every call into the drive goes through [`Local::with_drive`], which passes the drive's writes
+//! to the journal in order, and its tasks to whoever runs them.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, mpsc as blocking};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use rushes_drive::{Content, Drive, Invalidation, Need, Now, SnapshotTicket, Task};
+use rushes_format::MachineId;
+use rushes_ledger::{OpId, Outcome};
+use rushes_staging::{Snapshot, Staging};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+
+use crate::journal::{Journal, Table, Write};
+use crate::staged::Staged;
+
+/// What the kernel must forget. Drop it once that is done: `rushes sync` may be waiting.
+pub struct Invalidations {
+    pub items: Vec<Invalidation>,
+    _done: Option<oneshot::Sender<()>>,
+}
+
+pub(crate) struct Local {
+    drive: Mutex<Drive>,
+    pub journal: Arc<Journal>,
+    pub staged: Staged,
+    started: Instant,
+    /// The journal's mark of the last news from the hub.
+    view_mark: AtomicU64,
+    /// Bounded by the drive: it has at most a few tasks for each queued change or folder.
+    tasks: mpsc::UnboundedSender<Task>,
+    kernel: Mutex<Option<blocking::Sender<Invalidations>>>,
+    pub requests: Mutex<HashMap<OpId, oneshot::Sender<Outcome>>>,
+    changed: Notify,
+    pub has_batch: Notify,
+    next_timer: watch::Sender<Option<Duration>>,
+}
+
+impl Local {
+    /// Reads the data folder back. Deletes nothing until [`Self::finish_recovery`].
+    pub fn open(
+        data: &Path,
+        machine: MachineId,
+        settings: rushes_drive::Settings,
+    ) -> anyhow::Result<(Self, mpsc::UnboundedReceiver<Task>)> {
+        let folder = data.join("staging");
+        let staging =
+            Staging::open(&folder).with_context(|| format!("cannot open {}", folder.display()))?;
+        let staging = Arc::new(staging);
+        let journal = Journal::open(data, staging.clone())?;
+        let drive = Drive::recover(settings, machine, rand::random(), journal.rows(Table::Drive)?)
+            .with_context(|| format!("cannot read the queue in {}", data.display()))?;
+        // A new journal or staging folder must keep its name through a power cut.
+        std::fs::File::open(data)?.sync_all()?;
+        let (tasks, task_receiver) = mpsc::unbounded_channel();
+        let local = Self {
+            drive: Mutex::new(drive),
+            staged: Staged::load(staging, journal.clone())?,
+            journal,
+            started: Instant::now(),
+            view_mark: 0.into(),
+            tasks,
+            kernel: Mutex::default(),
+            requests: Mutex::default(),
+            changed: Notify::new(),
+            has_batch: Notify::new(),
+            next_timer: watch::Sender::new(None),
+        };
+        Ok((local, task_receiver))
+    }
+
+    /// Saves what the last run's open drafts hold, then deletes all that nothing refers to.
+    pub fn finish_recovery(
+        &self,
+        also_kept: &BTreeSet<rushes_drive::SnapshotId>,
+    ) -> anyhow::Result<()> {
+        for ticket in self.with_drive(|drive, now| drive.recover_drafts(now)) {
+            let draft = self.staged.staging.recover(ticket.draft.0)?;
+            let content = draft.map(|draft| self.staged.record(&draft)).transpose()?;
+            self.with_drive(|drive, now| drive.handle_snapshot(now, ticket, content));
+        }
+        let queued: BTreeSet<_> = self.peek(|drive| drive.snapshots().collect());
+        for id in self.staged.snapshot_ids() {
+            if !queued.contains(&id) && !also_kept.contains(&id) {
+                self.staged.drop_snapshot(id);
+            }
+        }
+        self.journal.durable_blocking(self.journal.mark());
+        Ok(self.staged.staging.finish_recovery()?)
+    }
+
+    pub fn now(&self) -> Now {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { wall_ns: wall.as_nanos() as i64, steady: self.started.elapsed() }
+    }
+
+    pub fn peek<R>(&self, look: impl FnOnce(&Drive) -> R) -> R {
+        look(&self.drive.lock())
+    }
+
+    pub fn with_drive<R>(&self, call: impl FnOnce(&mut Drive, Now) -> R) -> R {
+        let mut drive = self.drive.lock();
+        let result = call(&mut drive, self.now());
+
+        let writes = drive.take_writes();
+        if !writes.rows.is_empty() {
+            let rows = writes.rows.into_iter();
+            let mark = self.journal.append(rows.map(|(key, value)| Write::Row {
+                table: Table::Drive,
+                key,
+                value,
+            }));
+            if writes.changes_view {
+                self.view_mark.store(mark, SeqCst);
+            }
+        }
+        self.route_tasks(&mut drive);
+        if drive.has_batch() {
+            self.has_batch.notify_one();
+        }
+        let timer = drive.next_timer();
+        // A timer that fires early does no harm, so only an earlier one is worth a wake-up.
+        self.next_timer.send_if_modified(|armed| {
+            let is_earlier = timer.is_some_and(|at| armed.is_none_or(|armed| at < armed));
+            if is_earlier {
+                *armed = timer;
+            }
+            is_earlier
+        });
+        drop(drive);
+        self.changed.notify_waiters();
+        result
+    }
+
+    fn route_tasks(&self, drive: &mut Drive) {
+        let mut items = Vec::new();
+        while let Some(task) = drive.poll_task() {
+            match task {
+                Task::Invalidate(invalidation) => items.push(invalidation),
+                Task::DropDraft(draft) => self.staged.drop_draft(draft),
+                Task::Answer { request, outcome } => {
+                    self.requests.lock().remove(&request).map(|asker| asker.send(outcome));
+                }
+                // It fails only at shutdown, and the next start asks for the task again.
+                task => drop(self.tasks.send(task)),
+            }
+        }
+        if !items.is_empty() {
+            self.tell_kernel(Invalidations { items, _done: None });
+        }
+    }
+
+    pub async fn run_timers(&self) {
+        let mut timers = self.next_timer.subscribe();
+        loop {
+            let armed = *timers.borrow_and_update();
+            let due = tokio::time::sleep_until((self.started + armed.unwrap_or_default()).into());
+            tokio::select! {
+                _ = timers.changed() => {}
+                () = due, if armed.is_some() => self.with_drive(|drive, now| {
+                    self.next_timer.send_replace(None);
+                    drive.handle_timer(now);
+                }),
+            }
+        }
+    }
+
+    /// Waits until `check`, which is run again after every call into the drive, gives something.
+    pub async fn until<R>(&self, mut check: impl FnMut(&Drive) -> Option<R>) -> R {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(result) = self.peek(&mut check) {
+                return result;
+            }
+            changed.await;
+        }
+    }
+
+    pub async fn satisfy(&self, need: Need) {
+        let met = self.until(|drive| drive.is_met(self.now(), need).then_some(()));
+        match need {
+            Need::Release { until, .. } => {
+                drop(tokio::time::timeout_at((self.started + until).into(), met).await)
+            }
+            Need::Listing(_) | Need::Decision(_) => met.await,
+        }
+    }
+
+    pub fn view_mark(&self) -> u64 {
+        self.view_mark.load(SeqCst)
+    }
+
+    pub fn bytes_of(&self, content: &Content) -> io::Result<Snapshot> {
+        match content {
+            Content::Blocks(file) => Ok(Snapshot::stored(*file)),
+            Content::Staged { snapshot, .. } => self.staged.snapshot(*snapshot),
+            Content::Empty | Content::Folder | Content::Symlink(_) => Ok(Snapshot::default()),
+        }
+    }
+
+    pub fn save(&self, ticket: SnapshotTicket) -> io::Result<()> {
+        let open = self.staged.draft(ticket.draft);
+        let saving = open.as_ref().ok().map(|open| open.saving.clone());
+        let _in_order = saving.as_ref().map(|saving| saving.lock());
+        let content = open.and_then(|open| self.staged.record(&open.draft));
+        self.with_drive(|drive, now| {
+            drive.handle_snapshot(now, ticket, content.as_ref().ok().cloned())
+        });
+        content.map(drop)
+    }
+
+    pub fn invalidations(&self) -> blocking::Receiver<Invalidations> {
+        let (sender, receiver) = blocking::channel();
+        *self.kernel.lock() = Some(sender);
+        receiver
+    }
+
+    /// Returns once the kernel has forgotten everything that has changed so far.
+    pub async fn kernel_caught_up(&self) {
+        let (done, dropped) = oneshot::channel();
+        // Behind the drive's lock, so that it follows the invalidations of a call under way.
+        self.peek(|_| self.tell_kernel(Invalidations { items: Vec::new(), _done: Some(done) }));
+        let _ = dropped.await;
+    }
+
+    fn tell_kernel(&self, invalidations: Invalidations) {
+        self.kernel.lock().as_ref().map(|kernel| kernel.send(invalidations));
+    }
+
+    pub fn close(&self) {
+        self.kernel.lock().take();
+        self.staged.staging.close();
+        self.journal.close();
+    }
+}

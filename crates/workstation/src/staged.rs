@@ -1,0 +1,147 @@
+//! The drafts and snapshots that the drive knows by number, and their records in the journal.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rushes_drive::{Content, DraftId, SnapshotId};
+use rushes_staging::{Draft, Retained, Snapshot, Staging};
+
+use crate::journal::{Journal, Write};
+
+/// Snapshots past this are read back from the journal, so a long queue takes little memory.
+const MAX_RESIDENT_BYTES: usize = 8 << 20;
+
+pub(crate) struct Staged {
+    pub staging: Arc<Staging>,
+    journal: Arc<Journal>,
+    drafts: Mutex<HashMap<DraftId, OpenDraft>>,
+    snapshots: Arc<Mutex<Snapshots>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct OpenDraft {
+    pub draft: Draft,
+    /// Held from a snapshot until the drive has it, so that saves reach the drive in order.
+    pub saving: Arc<Mutex<()>>,
+}
+
+#[derive(Default)]
+struct Snapshots {
+    by_id: HashMap<SnapshotId, Recorded>,
+    next_id: u64,
+    resident_bytes: usize,
+}
+
+#[derive(Default)]
+struct Recorded {
+    retained: Retained,
+    /// With the size of its record.
+    resident: Option<(Snapshot, usize)>,
+    /// The draft that it was taken of, in this run.
+    origin: Option<DraftId>,
+}
+
+impl Staged {
+    /// Claims the spools of every recorded snapshot.
+    pub fn load(staging: Arc<Staging>, journal: Arc<Journal>) -> anyhow::Result<Self> {
+        let recorded = journal.snapshots()?;
+        let staged = Self { staging, journal, drafts: Mutex::default(), snapshots: Arc::default() };
+        let mut snapshots = staged.snapshots.lock();
+        for (id, spooled) in recorded {
+            // A damaged save must not keep the others from being sent. Publishing reports it.
+            let snapshot = spooled.then(|| staged.read_back(SnapshotId(id)).ok()).flatten();
+            let retained = snapshot.map(|snapshot| snapshot.retain()).unwrap_or_default();
+            snapshots.by_id.insert(SnapshotId(id), Recorded { retained, ..Recorded::default() });
+            snapshots.next_id = snapshots.next_id.max(id + 1);
+        }
+        drop(snapshots);
+        Ok(staged)
+    }
+
+    pub fn add_draft(&self, draft: Draft) {
+        let id = DraftId(draft.id());
+        self.drafts.lock().insert(id, OpenDraft { draft, saving: Arc::default() });
+    }
+
+    pub fn draft(&self, id: DraftId) -> io::Result<OpenDraft> {
+        self.drafts.lock().get(&id).cloned().ok_or_else(|| io::Error::other("the draft has gone"))
+    }
+
+    pub fn drop_draft(&self, id: DraftId) {
+        let draft = self.drafts.lock().remove(&id);
+        self.journal.afterwards(move || drop(draft));
+    }
+
+    /// Takes a snapshot and puts its record in the journal, ahead of whatever will refer to it.
+    pub fn record(&self, draft: &Draft) -> io::Result<Content> {
+        let snapshot = draft.snapshot()?;
+        if snapshot.is_empty() {
+            return Ok(Content::Empty);
+        }
+        if let Some(file) = snapshot.as_stored() {
+            return Ok(Content::Blocks(file));
+        }
+        let (record, retained, size) = (snapshot.encode(), snapshot.retain(), snapshot.len());
+        let spooled = retained.has_spools();
+        let (resident, origin) = (Some((snapshot, record.len())), Some(DraftId(draft.id())));
+
+        let mut snapshots = self.snapshots.lock();
+        let id = SnapshotId(snapshots.next_id);
+        snapshots.next_id += 1;
+        snapshots.resident_bytes += record.len();
+        snapshots.by_id.insert(id, Recorded { retained, resident, origin });
+        let is_over_budget = snapshots.resident_bytes > MAX_RESIDENT_BYTES;
+        drop(snapshots);
+
+        self.journal.append([Write::PutSnapshot { id: id.0, spooled, record }]);
+        if is_over_budget {
+            let snapshots = self.snapshots.clone();
+            self.journal.afterwards(move || snapshots.lock().evict(id));
+        }
+        Ok(Content::Staged { snapshot: id, size })
+    }
+
+    pub fn snapshot(&self, id: SnapshotId) -> io::Result<Snapshot> {
+        let gone = || io::Error::other("the saved bytes are no longer staged");
+        if let Some((snapshot, _)) =
+            &self.snapshots.lock().by_id.get(&id).ok_or_else(gone)?.resident
+        {
+            return Ok(snapshot.clone());
+        }
+        let decoded = self.read_back(id)?;
+        Ok(self.snapshots.lock().by_id.get(&id).ok_or_else(gone)?.retained.attach(decoded))
+    }
+
+    pub fn origin(&self, id: SnapshotId) -> Option<DraftId> {
+        self.snapshots.lock().by_id.get(&id)?.origin
+    }
+
+    pub fn snapshot_ids(&self) -> Vec<SnapshotId> {
+        self.snapshots.lock().by_id.keys().copied().collect()
+    }
+
+    pub fn drop_snapshot(&self, id: SnapshotId) {
+        let mut snapshots = self.snapshots.lock();
+        snapshots.evict(id);
+        let Some(recorded) = snapshots.by_id.remove(&id) else { return };
+        drop(snapshots);
+        self.journal.append([Write::DeleteSnapshot(id.0)]);
+        self.journal.afterwards(move || recorded.retained.release());
+    }
+
+    fn read_back(&self, id: SnapshotId) -> io::Result<Snapshot> {
+        self.staging.decode(&self.journal.snapshot(id.0).map_err(io::Error::other)?)
+    }
+}
+
+impl Snapshots {
+    fn evict(&mut self, id: SnapshotId) {
+        if let Some((_, bytes)) =
+            self.by_id.get_mut(&id).and_then(|recorded| recorded.resident.take())
+        {
+            self.resident_bytes -= bytes;
+        }
+    }
+}
