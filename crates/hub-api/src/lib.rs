@@ -1,1 +1,21 @@
-//! The `hub-api` part of Rushes.
+//! How the rest of a studio talks to the hub: the protocol, a client that follows the leader, and
+//! what joining leaves on a machine's disk.
+//!
+//! This crate knows nothing of Raft or of the hub's database.
+
+mod client;
+mod enrolment;
+mod error;
+pub mod join;
+pub mod protocol;
+mod report;
+mod token;
+
+pub use client::{Answered, Feed, FeedItem, HubClient, Watcher};
+pub use enrolment::{
+    Enrolment, EnrolmentError, GossipKey, Secrets, default_data_folder, default_port,
+};
+pub use error::HubError;
+pub use protocol::{Contact, HubStatus, Roster, Step};
+pub use report::{MachineStatus, REPORT_INTERVAL, Report};
+pub use token::{InvitationSecret, Token, TokenError};

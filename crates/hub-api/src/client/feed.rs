@@ -1,0 +1,244 @@
+//! Following the hub: listings and changes in one order, across failovers.
+//!
+//! A listing arrives at its own place among the changes, so a reader that applies items as they
+//! come never misses a change and never applies one twice.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rushes_ledger::{Entry, FileId, Position};
+use rushes_wire::{Call, Priority};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::HubClient;
+use super::link::HubConnection;
+use crate::protocol::{FeedId, FeedMessage, FeedOrder, HubProtocol, Request, Response, unpack};
+use crate::{HubError, Step};
+
+const MAX_UNREAD_ITEMS: usize = 16;
+const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
+
+/// Positions never go back, except at a `Reset` that says that history was lost.
+#[derive(Debug)]
+pub enum FeedItem {
+    /// Everything that concerns this follower up to `position`. It may be empty. One follows
+    /// every resubscription that missed nothing.
+    Changes { steps: Vec<Step>, position: Position },
+    /// A whole folder at exactly `position`, the feed's current one.
+    Listing { folder: FileId, position: Position, entries: Vec<Entry> },
+    /// The hub refused the listing, or could not be reached for it.
+    NotListed { folder: FileId, error: HubError },
+    /// Changes before `position` were missed: treat every folder as stale, and ask again for
+    /// reservations, rights, notices and warm orders. Watches stay.
+    Reset { position: Position, history_lost: bool },
+    /// The hub is out of reach. The next `Changes` or `Reset` means that it is back.
+    Offline(HubError),
+}
+
+pub struct Feed {
+    items: mpsc::Receiver<FeedItem>,
+    watcher: Watcher,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// Steers a [`Feed`]. Cheap to clone; its calls never wait, and work from any thread.
+#[derive(Clone, Default)]
+pub struct Watcher(Arc<Mutex<Wishes>>);
+
+/// What to ask for again after a failover.
+#[derive(Default)]
+struct Wishes {
+    watched: HashSet<FileId>,
+    unlisted: HashSet<FileId>,
+    unreached: Option<Position>,
+    subscription: Option<(HubConnection, FeedId)>,
+    /// Wakes the task while there is no subscription, so that it can fail a listing at once.
+    listing_wanted: Arc<tokio::sync::Notify>,
+}
+
+impl Feed {
+    pub(super) fn start(hub: HubClient, position: Position) -> Self {
+        let (sender, items) = mpsc::channel(MAX_UNREAD_ITEMS);
+        let watcher = Watcher::default();
+        let follower = Follower { hub, watcher: watcher.clone(), position, items: sender };
+        Self { items, watcher, _task: AbortOnDropHandle::new(tokio::spawn(follower.run())) }
+    }
+
+    /// Cancel-safe.
+    pub async fn next(&mut self) -> FeedItem {
+        match self.items.recv().await {
+            Some(item) => item,
+            // The follower ends only with the runtime.
+            None => std::future::pending().await,
+        }
+    }
+
+    pub fn watcher(&self) -> Watcher {
+        self.watcher.clone()
+    }
+}
+
+impl Watcher {
+    /// Watches `folder` and asks for its listing. One `Listing` or `NotListed` answers all the
+    /// calls made before it arrives.
+    pub fn list(&self, folder: FileId) {
+        let mut wishes = self.0.lock();
+        wishes.watched.insert(folder);
+        if wishes.unlisted.insert(folder) {
+            wishes.send(FeedOrder::List(folder));
+            wishes.listing_wanted.notify_one();
+        }
+    }
+
+    /// Watches `folder` from some moment soon, without listing it.
+    pub fn watch(&self, folder: FileId) {
+        let mut wishes = self.0.lock();
+        if wishes.watched.insert(folder) {
+            wishes.send(FeedOrder::Watch(folder));
+        }
+    }
+
+    /// A folder whose listing is on its way stays watched.
+    pub fn unwatch(&self, folder: FileId) {
+        let mut wishes = self.0.lock();
+        if !wishes.unlisted.contains(&folder) && wishes.watched.remove(&folder) {
+            wishes.send(FeedOrder::Unwatch(folder));
+        }
+    }
+
+    /// Makes the feed report a position at or after this one promptly, even if nothing watched
+    /// has changed. Use it with [`HubClient::catch_up`].
+    pub fn reach(&self, position: Position) {
+        let mut wishes = self.0.lock();
+        wishes.unreached = wishes.unreached.max(Some(position));
+        wishes.send(FeedOrder::Reach(position));
+    }
+}
+
+impl Wishes {
+    fn send(&self, order: FeedOrder) {
+        if let Some((connection, feed)) = &self.subscription {
+            let request = Request::Steer { feed: *feed, order };
+            if connection.notify(request, Bytes::new(), Priority::Waiting).is_err() {
+                // A new subscription will carry every wish.
+                connection.close();
+            }
+        }
+    }
+}
+
+struct Follower {
+    hub: HubClient,
+    watcher: Watcher,
+    position: Position,
+    items: mpsc::Sender<FeedItem>,
+}
+
+impl Follower {
+    async fn run(mut self) {
+        loop {
+            match self.hub.connection().await {
+                Ok(connection) => {
+                    let error = self.follow(&connection).await;
+                    self.watcher.0.lock().subscription = None;
+                    if let Err(error) = error {
+                        tracing::debug!(%error, "the feed was interrupted");
+                        if !error.is_transient() {
+                            self.fail_listings(&error).await;
+                        }
+                        sleep(RESUBSCRIBE_DELAY).await;
+                    }
+                }
+                Err(reason) => self.sit_out(reason).await,
+            }
+        }
+    }
+
+    async fn sit_out(&mut self, reason: HubError) {
+        self.deliver(FeedItem::Offline(reason.clone())).await;
+        let listing_wanted = self.watcher.0.lock().listing_wanted.clone();
+        loop {
+            self.fail_listings(&reason).await;
+            tokio::select! {
+                biased;
+                () = self.hub.online() => return,
+                () = listing_wanted.notified() => {}
+            }
+        }
+    }
+
+    async fn fail_listings(&mut self, error: &HubError) {
+        let unlisted = std::mem::take(&mut self.watcher.0.lock().unlisted);
+        for folder in unlisted {
+            self.deliver(FeedItem::NotListed { folder, error: error.clone() }).await;
+        }
+    }
+
+    fn subscribe(&self, connection: &HubConnection) -> Call<HubProtocol> {
+        let mut wishes = self.watcher.0.lock();
+        let (feed, folders) = (FeedId(rand::random()), wishes.watched.iter().copied().collect());
+        let request = Request::Follow { feed, after: self.position, folders };
+        let call = connection.call(request, Bytes::new(), Priority::Waiting);
+        wishes.subscription = Some((connection.clone(), feed));
+        let orders = wishes.unlisted.iter().copied().map(FeedOrder::List);
+        orders.chain(wishes.unreached.map(FeedOrder::Reach)).for_each(|order| wishes.send(order));
+        call
+    }
+
+    /// Returns when the client leaves this connection, or the subscription fails.
+    async fn follow(&mut self, connection: &HubConnection) -> Result<(), HubError> {
+        let mut call = self.subscribe(connection);
+        let mut listing = Vec::new();
+        loop {
+            let message = tokio::select! {
+                biased;
+                () = self.hub.detached_from(connection) => return Ok(()),
+                message = call.next() => message?,
+            };
+            let Response::Feed(message) = unpack(message)? else {
+                return Err(HubError::wrong_reply());
+            };
+            if let Some(item) = self.handle(message, &mut listing) {
+                self.deliver(item).await;
+            }
+        }
+    }
+
+    fn handle(&mut self, message: FeedMessage, listing: &mut Vec<Entry>) -> Option<FeedItem> {
+        let mut wishes = self.watcher.0.lock();
+        let item = match message {
+            FeedMessage::Changes { steps, position } => {
+                self.position = position;
+                FeedItem::Changes { steps, position }
+            }
+            FeedMessage::Reset { position, history_lost } => {
+                self.position = position;
+                wishes.unreached.take_if(|_| history_lost);
+                FeedItem::Reset { position, history_lost }
+            }
+            FeedMessage::Page { folder, entries, is_last } => {
+                listing.extend(entries);
+                is_last.then(|| wishes.unlisted.remove(&folder))?;
+                let entries = std::mem::take(listing);
+                FeedItem::Listing { folder, position: self.position, entries }
+            }
+            FeedMessage::NotListed { folder, refusal } => {
+                listing.clear();
+                wishes.unlisted.remove(&folder);
+                FeedItem::NotListed { folder, error: refusal.into() }
+            }
+        };
+        wishes.unreached.take_if(|wanted| wanted.index <= self.position.index);
+        Some(item)
+    }
+
+    async fn deliver(&self, item: FeedItem) {
+        // The receiver goes only when this task is being aborted.
+        let _ = self.items.send(item).await;
+    }
+}

@@ -1,0 +1,286 @@
+//! Choosing a replica, and deciding when the hub is out of reach.
+//!
+//! One task owns this. It is attached to one replica, which pulses. When that replica falls
+//! silent, fails or does not lead, the task dials the others without letting go of it, and moves
+//! only to a better one. So a lone slow or dead replica costs a short wait and no error.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rushes_format::Role;
+use rushes_wire::{Call, Connection, Expect, Identity, Priority};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::protocol::{HubProtocol, Leader, Pulse, Request, Response, unpack};
+use crate::{Enrolment, HubError, Roster};
+
+/// Two missed pulses and a half.
+const SUSPECT_AFTER: Duration = Duration::from_millis(1000);
+/// How long other replicas get to answer after that. The two add up to under two seconds.
+const SILENT_GRACE: Duration = Duration::from_millis(900);
+/// How long replicas get to answer at the start, or after a connection has ended.
+const DIAL_GRACE: Duration = Duration::from_millis(1900);
+/// Short, because a fresh attempt beats waiting for the kernel to back off and resend.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(100);
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
+/// A revoked machine would otherwise fill the hub's log with refusals.
+const REFUSED_REDIAL_DELAY: Duration = Duration::from_secs(30);
+
+pub(super) type HubConnection = Connection<HubProtocol>;
+
+#[derive(Clone)]
+pub(super) enum Link {
+    Starting,
+    Attached(HubConnection),
+    /// The connection ended, and another replica may yet answer.
+    Moving,
+    Down(HubError),
+}
+
+impl Link {
+    pub fn is_attached_to(&self, connection: &HubConnection) -> bool {
+        matches!(self, Self::Attached(current) if current.is_same(connection))
+    }
+}
+
+struct Attachment {
+    address: String,
+    pulses: Call<HubProtocol>,
+    leader: Leader,
+}
+
+impl Attachment {
+    fn suspect_at(&self) -> Instant {
+        Instant::from_std(self.pulses.connection().last_heard()) + SUSPECT_AFTER
+    }
+
+    fn is_silent(&self) -> bool {
+        Instant::now() >= self.suspect_at()
+    }
+}
+
+struct Failure {
+    reason: HubError,
+    is_refusal: bool,
+}
+
+impl From<rushes_wire::Error> for Failure {
+    fn from(error: rushes_wire::Error) -> Self {
+        Self { is_refusal: matches!(error, rushes_wire::Error::Refused(_)), reason: error.into() }
+    }
+}
+
+impl From<HubError> for Failure {
+    fn from(reason: HubError) -> Self {
+        Self { reason, is_refusal: false }
+    }
+}
+
+type Dialled = (String, Result<(Call<HubProtocol>, Pulse), Failure>);
+
+pub(super) struct LinkKeeper {
+    enrolment: Enrolment,
+    identity: Identity,
+    link: watch::Sender<Link>,
+    roster: watch::Sender<Arc<Roster>>,
+    current: Option<Attachment>,
+    dials: JoinSet<Dialled>,
+    dialling: HashSet<String>,
+    redial_at: Instant,
+    redial_delay: Duration,
+    /// Set while no replica is being heard. It counts from when this process noticed, so that
+    /// waking from a pause is not mistaken for an outage.
+    give_up_at: Option<Instant>,
+    /// The most telling failure since a replica was last heard.
+    failure: Option<Failure>,
+}
+
+impl LinkKeeper {
+    pub fn new(
+        enrolment: &Enrolment,
+        identity: &Identity,
+    ) -> (Self, watch::Receiver<Link>, watch::Receiver<Arc<Roster>>) {
+        let (link, links) = watch::channel(Link::Starting);
+        let (roster, rosters) = watch::channel(Arc::new(enrolment.last_roster()));
+        let keeper = Self {
+            enrolment: enrolment.clone(),
+            identity: identity.clone(),
+            link,
+            roster,
+            current: None,
+            dials: JoinSet::new(),
+            dialling: HashSet::new(),
+            redial_at: Instant::now(),
+            redial_delay: MIN_REDIAL_DELAY,
+            give_up_at: None,
+            failure: None,
+        };
+        (keeper, links, rosters)
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let wake_at = self.review();
+            let pulse = async { Some(next_pulse(&mut self.current.as_mut()?.pulses).await) };
+            tokio::select! {
+                biased;
+                Some(pulse) = pulse => self.handle_pulse(pulse),
+                Some(Ok(dialled)) = self.dials.join_next() => self.handle_dialled(dialled),
+                () = sleep_until(wake_at) => {}
+            }
+        }
+    }
+
+    /// Publishes the link's state, starts any dials that are due, and says when to look again.
+    fn review(&mut self) -> Instant {
+        let now = Instant::now();
+        if let Some(current) = self.current.as_ref().filter(|current| !current.is_silent()) {
+            let (suspect_at, leads) = (current.suspect_at(), current.leader == Leader::Here);
+            self.announce_attachment(current);
+            (self.give_up_at, self.failure) = (None, None);
+            if leads {
+                (self.redial_at, self.redial_delay) = (now, MIN_REDIAL_DELAY);
+                return suspect_at;
+            }
+            self.dial_others_if_due(now);
+            return suspect_at.min(self.redial_at);
+        }
+
+        if self.give_up_at.is_none() {
+            let grace = if self.current.is_some() { SILENT_GRACE } else { DIAL_GRACE };
+            (self.give_up_at, self.redial_at) = (Some(now + grace), now);
+        } else if self.give_up_at <= Some(now) || (self.current.is_none() && self.dials.is_empty())
+        {
+            self.announce_outage();
+        }
+        self.dial_others_if_due(now);
+        self.give_up_at.filter(|at| *at > now).map_or(self.redial_at, |at| at.min(self.redial_at))
+    }
+
+    fn announce_attachment(&self, current: &Attachment) {
+        let connection = current.pulses.connection();
+        if !self.link.borrow().is_attached_to(connection) {
+            tracing::info!(replica = connection.peer().name, "attached to the hub");
+            self.link.send_replace(Link::Attached(connection.clone()));
+        }
+    }
+
+    fn announce_outage(&self) {
+        let reason = match &self.failure {
+            Some(failure) => failure.reason.clone(),
+            None => HubError::Offline("no replica answers; check the network".into()),
+        };
+        self.link.send_if_modified(|link| {
+            let is_news = !matches!(link, Link::Down(_));
+            if is_news {
+                tracing::warn!(%reason, "working offline");
+            }
+            *link = Link::Down(reason);
+            is_news
+        });
+    }
+
+    fn dial_others_if_due(&mut self, now: Instant) {
+        if now < self.redial_at {
+            return;
+        }
+        let addresses = self.enrolment.hub_addresses(&self.roster.borrow());
+        addresses.into_iter().for_each(|address| self.dial(address));
+        // Jitter keeps a whole studio from dialling in step.
+        self.redial_at = now + self.redial_delay.mul_f64(rand::random_range(0.5..1.0));
+        self.redial_delay = (self.redial_delay * 2).min(MAX_REDIAL_DELAY);
+    }
+
+    fn dial(&mut self, address: String) {
+        let is_in_use = (self.current.as_ref())
+            .is_some_and(|current| current.address == address && !current.is_silent());
+        if is_in_use || !self.dialling.insert(address.clone()) {
+            return;
+        }
+        let identity = self.identity.clone();
+        self.dials.spawn(async move {
+            let attached = timeout(DIAL_TIMEOUT, attach(&address, &identity)).await;
+            let silent = |_| Err(HubError::Offline(format!("{address} does not answer")).into());
+            let attached = attached.unwrap_or_else(silent);
+            (address, attached)
+        });
+    }
+
+    fn handle_pulse(&mut self, pulse: Result<Pulse, Failure>) {
+        let pulse = match pulse {
+            Ok(pulse) => pulse,
+            Err(failure) => {
+                self.current = None;
+                self.note(failure);
+                if matches!(*self.link.borrow(), Link::Attached(_)) {
+                    self.link.send_replace(Link::Moving);
+                }
+                return;
+            }
+        };
+        if let Some(roster) = pulse.roster {
+            self.identity.revoke(roster.revoked.iter().copied());
+            if **self.roster.borrow() != roster {
+                self.roster.send_replace(Arc::new(roster));
+            }
+        }
+        if let Leader::At(address) = &pulse.leader {
+            self.dial(address.clone());
+        }
+        if let Some(current) = &mut self.current {
+            current.leader = pulse.leader;
+        }
+    }
+
+    fn handle_dialled(&mut self, (address, attached): Dialled) {
+        self.dialling.remove(&address);
+        let (pulses, pulse) = match attached {
+            Ok(attached) => attached,
+            Err(failure) => return self.note(failure),
+        };
+        let rank = |leader: &Leader| match leader {
+            Leader::Here => 2,
+            Leader::At(_) => 1,
+            Leader::Unknown => 0,
+        };
+        let is_better = (self.current.as_ref()).is_none_or(|current| {
+            current.is_silent() || rank(&pulse.leader) > rank(&current.leader)
+        });
+        if is_better {
+            self.current = Some(Attachment { address, pulses, leader: Leader::Unknown });
+            self.handle_pulse(Ok(pulse));
+        }
+    }
+
+    /// A refusal says more than a replica's reason for waiting, and that more than a dead port.
+    fn note(&mut self, failure: Failure) {
+        if failure.is_refusal && self.current.is_none() {
+            self.redial_at = Instant::now() + REFUSED_REDIAL_DELAY;
+        }
+        let weight = |failure: &Failure| {
+            (failure.is_refusal, !matches!(failure.reason, HubError::Offline(_)))
+        };
+        if self.failure.as_ref().is_none_or(|earlier| weight(&failure) >= weight(earlier)) {
+            self.failure = Some(failure);
+        }
+    }
+}
+
+async fn attach(address: &str, identity: &Identity) -> Result<(Call<HubProtocol>, Pulse), Failure> {
+    let connection = HubConnection::connect(address, identity, Expect::Role(Role::Hub)).await?;
+    let mut pulses = connection.call(Request::Attach, Bytes::new(), Priority::Waiting);
+    let pulse = next_pulse(&mut pulses).await?;
+    Ok((pulses, pulse))
+}
+
+async fn next_pulse(pulses: &mut Call<HubProtocol>) -> Result<Pulse, Failure> {
+    match unpack(pulses.next().await?)? {
+        Response::Pulse(pulse) => Ok(pulse),
+        _ => Err(HubError::wrong_reply().into()),
+    }
+}

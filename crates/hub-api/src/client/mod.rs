@@ -1,0 +1,252 @@
+//! A machine's link to the hub. It keeps nothing that matters: callers own their retries.
+
+mod feed;
+mod link;
+mod upkeep;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rushes_format::{BlockId, Receipt};
+use rushes_ledger::{Action, Answer, Cursor, Outcome, Page, Position, Query, Refusal, Submission};
+use rushes_wire::{Identity, Priority};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+pub use self::feed::{Feed, FeedItem, Watcher};
+use self::link::{HubConnection, Link, LinkKeeper};
+use crate::protocol::{Reply, Request, Response, unpack};
+use crate::{Enrolment, EnrolmentError, HubError, MachineStatus, Report, Roster};
+
+/// How long a request waits for an election while replicas can be reached.
+const MAX_LEADERLESS_TIME: Duration = Duration::from_secs(5);
+const LEADERLESS_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A replica that pulses and does not answer for this long is stuck.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Cheap to clone. It stays attached to the leader, or to any serving replica while there is
+/// none. It notices silence within two seconds, and from then on every request fails at once.
+#[derive(Clone)]
+pub struct HubClient {
+    link: watch::Receiver<Link>,
+    roster: watch::Receiver<Arc<Roster>>,
+    user: Option<String>,
+    /// Ends the background tasks with the last clone.
+    _running: Arc<DropGuard>,
+}
+
+/// What the hub said, and the log position at which it holds.
+#[derive(Clone, Debug)]
+pub struct Answered<T> {
+    pub position: Position,
+    pub value: T,
+}
+
+impl HubClient {
+    /// For a running node. It also keeps the node's address current at the hub, its certificate
+    /// renewed and its roster on disk. Returns at once; call it inside a Tokio runtime.
+    pub fn for_node(enrolment: &Enrolment, identity: &Identity) -> Self {
+        let stop = CancellationToken::new();
+        let client = Self::start(enrolment, identity, &stop);
+        // The tasks' own clone must not keep them running.
+        let unowned = Arc::new(CancellationToken::new().drop_guard());
+        let inner = Self { _running: unowned, ..client.clone() };
+        let upkeep = upkeep::run(inner, enrolment.clone(), identity.clone());
+        tokio::spawn(stop.run_until_cancelled_owned(upkeep));
+        client
+    }
+
+    /// For a command, which may share the folder with a running node and so writes nothing to it.
+    pub fn for_command(enrolment: &Enrolment) -> Result<Self, EnrolmentError> {
+        Ok(Self::start(enrolment, &enrolment.identity()?, &CancellationToken::new()))
+    }
+
+    fn start(enrolment: &Enrolment, identity: &Identity, stop: &CancellationToken) -> Self {
+        let (keeper, link, roster) = LinkKeeper::new(enrolment, identity);
+        tokio::spawn(stop.clone().run_until_cancelled_owned(keeper.run()));
+        Self { link, roster, user: None, _running: Arc::new(stop.clone().drop_guard()) }
+    }
+
+    /// A client with `user`'s rights and name. The hub allows this only to hubs.
+    pub fn acting_as(&self, user: &str) -> Self {
+        Self { user: Some(user.into()), ..self.clone() }
+    }
+
+    /// True too during a brief change of replica, but not before the first contact.
+    pub fn is_online(&self) -> bool {
+        matches!(*self.link.borrow(), Link::Attached(_) | Link::Moving)
+    }
+
+    /// Why the hub is out of reach, such as that this machine was revoked.
+    pub fn offline_reason(&self) -> Option<HubError> {
+        match &*self.link.borrow() {
+            Link::Down(reason) => Some(reason.clone()),
+            _ => None,
+        }
+    }
+
+    /// Returns once a replica is attached.
+    pub async fn online(&self) {
+        drop(self.link.clone().wait_for(|link| matches!(link, Link::Attached(_))).await);
+    }
+
+    /// Returns once the hub is out of reach.
+    pub async fn offline(&self) {
+        drop(self.link.clone().wait_for(|link| matches!(link, Link::Down(_))).await);
+    }
+
+    /// Starts as what was last saved, so it is useful offline. Its revocations are applied to
+    /// the identity.
+    pub fn roster(&self) -> watch::Receiver<Arc<Roster>> {
+        self.roster.clone()
+    }
+
+    /// One outcome for each submission. Keep a batch under 4 MiB encoded.
+    pub async fn submit(
+        &self,
+        submissions: Vec<Submission>,
+        at_least: Position,
+    ) -> Result<Answered<Vec<Outcome>>, HubError> {
+        let count = submissions.len();
+        let request = Request::Submit { submissions, at_least, user: self.user.clone() };
+        match self.request(request, Priority::Save).await? {
+            Response::Outcomes { position, outcomes } if outcomes.len() == count => {
+                Ok(Answered { position, value: outcomes })
+            }
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    /// Answers at or after `at_least`.
+    pub async fn query(
+        &self,
+        query: Query,
+        at_least: Position,
+    ) -> Result<Answered<Answer>, HubError> {
+        let Answered { position, value } = self.query_or_refusal(query, at_least).await?;
+        Ok(Answered { position, value: value? })
+    }
+
+    /// Like [`Self::query`], for a caller that needs the position of a refusal too.
+    pub async fn query_or_refusal(
+        &self,
+        query: Query,
+        at_least: Position,
+    ) -> Result<Answered<Result<Answer, Refusal>>, HubError> {
+        let request = Request::Query { query, at_least, user: self.user.clone() };
+        match self.request(request, Priority::Waiting).await? {
+            Response::Answer { position, answer } => Ok(Answered { position, value: answer }),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    /// Gathers the pages of a query, stopping at the first that takes it to `limit` items. Later
+    /// pages may hold at later positions.
+    pub async fn query_pages<T>(
+        &self,
+        limit: usize,
+        query: impl Fn(Cursor) -> Query,
+        page: impl Fn(Answer) -> Option<Page<T>>,
+    ) -> Result<Vec<T>, HubError> {
+        let (mut items, mut next, mut at_least) =
+            (Vec::new(), Some(Cursor::default()), Position::default());
+        while let Some(from) = next.filter(|_| items.len() < limit) {
+            let answered = self.query(query(from), at_least).await?;
+            let page = page(answered.value).ok_or_else(HubError::wrong_reply)?;
+            items.extend(page.items);
+            (next, at_least) = (page.next, answered.position);
+        }
+        Ok(items)
+    }
+
+    pub async fn manage(&self, action: Action) -> Result<Position, HubError> {
+        self.request_position(Request::Manage { action, user: self.user.clone() }).await
+    }
+
+    /// A position that includes every commit made before this call.
+    pub async fn catch_up(&self) -> Result<Position, HubError> {
+        self.request_position(Request::CatchUp).await
+    }
+
+    /// Tells the hub that these roots are in the store, each with the store's receipt.
+    pub async fn archived(&self, roots: Vec<(BlockId, Receipt)>) -> Result<Position, HubError> {
+        self.request_position(Request::Archived(roots)).await
+    }
+
+    /// For studio admins.
+    pub async fn machines(&self) -> Result<Vec<MachineStatus>, HubError> {
+        match self.request(Request::Machines, Priority::ReadAhead).await? {
+            Response::Machines(machines) => Ok(machines),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    /// What the attached replica says of the hub.
+    pub async fn status(&self) -> Result<crate::HubStatus, HubError> {
+        match self.request(Request::Status, Priority::Waiting).await? {
+            Response::Status(status) => Ok(status),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    /// Dropped if the hub is out of reach; the next one says the same.
+    pub fn report(&self, report: Report) {
+        if let Link::Attached(connection) = &*self.link.borrow() {
+            let _ =
+                connection.notify(Request::Report(report.into()), Bytes::new(), Priority::Repair);
+        }
+    }
+
+    /// Follows changes after `after`: the latest position on this machine's disk, or the default.
+    pub fn follow(&self, after: Position) -> Feed {
+        Feed::start(self.clone(), after)
+    }
+
+    async fn request_position(&self, request: Request) -> Result<Position, HubError> {
+        match self.request(request, Priority::Waiting).await? {
+            Response::Position(position) => Ok(position),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    /// Sends `request` again after a failover. Every request is safe to repeat.
+    async fn request(&self, request: Request, priority: Priority) -> Reply {
+        let deadline = Instant::now() + MAX_LEADERLESS_TIME;
+        let attempts = async {
+            loop {
+                let connection = self.connection().await?;
+                let reply = tokio::select! {
+                    biased;
+                    reply = connection.ask(request.clone(), Bytes::new(), priority) => reply,
+                    () = self.detached_from(&connection) => continue,
+                };
+                match reply.map_err(HubError::from).and_then(unpack) {
+                    Err(error) if error.is_transient() && Instant::now() < deadline => {
+                        let _ =
+                            timeout(LEADERLESS_RETRY_DELAY, self.detached_from(&connection)).await;
+                    }
+                    reply => return reply,
+                }
+            }
+        };
+        let stuck = |_| HubError::Unavailable(format!("no answer in {REQUEST_TIMEOUT:?}"));
+        timeout(REQUEST_TIMEOUT, attempts).await.map_err(stuck)?
+    }
+
+    /// Waits only while the link is undecided, which the link keeper bounds.
+    async fn connection(&self) -> Result<HubConnection, HubError> {
+        let mut link = self.link.clone();
+        let decided = link.wait_for(|link| matches!(link, Link::Attached(_) | Link::Down(_))).await;
+        match decided.as_deref() {
+            Ok(Link::Attached(connection)) => Ok(connection.clone()),
+            Ok(Link::Down(reason)) => Err(reason.clone()),
+            _ => Err(HubError::Offline("this process is stopping".into())),
+        }
+    }
+
+    async fn detached_from(&self, connection: &HubConnection) {
+        drop(self.link.clone().wait_for(|link| !link.is_attached_to(connection)).await);
+    }
+}

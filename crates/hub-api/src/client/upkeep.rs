@@ -1,0 +1,100 @@
+//! A running node's chores: its address, its certificate and its copy of the roster.
+
+use std::error::Error;
+use std::time::{Duration, SystemTime};
+
+use rushes_format::Role;
+use rushes_ledger::Action;
+use rushes_wire::{Authority, Identity, Priority};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::HubClient;
+use crate::protocol::{Request, Response};
+use crate::{Enrolment, HubError, Roster};
+
+const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(6 * 60 * 60);
+const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// An office's first addresses change with every arrival, and need not be saved each time.
+const MIN_PEERS_SAVE_INTERVAL: Duration = Duration::from_secs(10);
+
+type Outcome = Result<(), Box<dyn Error + Send + Sync>>;
+
+pub(super) async fn run(hub: HubClient, enrolment: Enrolment, identity: Identity) {
+    tokio::join!(save_rosters(&hub, &enrolment), keep_current(&hub, enrolment.clone(), &identity));
+}
+
+async fn save_rosters(hub: &HubClient, enrolment: &Enrolment) {
+    let mut rosters = hub.roster();
+    let mut saved = enrolment.last_roster();
+    while rosters.wait_for(|roster| **roster != saved).await.is_ok() {
+        let roster = Roster::clone(&rosters.borrow());
+        let durably = differ_beyond_peers(&roster, &saved);
+        saved = roster.clone();
+        let enrolment = enrolment.clone();
+        if let Ok(Err(error)) =
+            spawn_blocking(move || enrolment.save_roster(&roster, durably)).await
+        {
+            tracing::warn!(%error, "cannot save the roster");
+        }
+        let urgent = rosters.wait_for(|roster| differ_beyond_peers(roster, &saved));
+        drop(tokio::time::timeout(MIN_PEERS_SAVE_INTERVAL, urgent).await);
+    }
+}
+
+fn differ_beyond_peers(a: &Roster, b: &Roster) -> bool {
+    (&a.hubs, &a.stores, &a.revoked) != (&b.hubs, &b.stores, &b.revoked)
+}
+
+async fn keep_current(hub: &HubClient, mut enrolment: Enrolment, identity: &Identity) {
+    loop {
+        hub.online().await;
+        let chores = async {
+            announce_address(hub, &mut enrolment).await?;
+            renew_if_due(hub, &mut enrolment, identity).await
+        };
+        let delay = match chores.await {
+            Ok(()) => RENEWAL_CHECK_INTERVAL,
+            Err(error) => {
+                tracing::warn!(%error, "cannot bring this machine's enrolment up to date");
+                RETRY_DELAY
+            }
+        };
+        sleep(delay).await;
+    }
+}
+
+/// A hub replica's address is part of the Raft membership, so it is never changed this way.
+async fn announce_address(hub: &HubClient, enrolment: &mut Enrolment) -> Outcome {
+    let copy = enrolment.clone();
+    let address = spawn_blocking(move || copy.advertised_address()).await??;
+    if enrolment.member.role == Role::Hub || enrolment.member.address.as_ref() == Some(&address) {
+        return Ok(());
+    }
+    hub.manage(Action::SetAddress(address.clone())).await?;
+    let mut moved = enrolment.clone();
+    moved.member.address = Some(address);
+    replace(enrolment, moved).await
+}
+
+/// Renewing early means that a machine can be switched off for most of a year.
+async fn renew_if_due(hub: &HubClient, enrolment: &mut Enrolment, identity: &Identity) -> Outcome {
+    let due = enrolment.credentials.certificate.expires()? - Authority::CERTIFICATE_LIFE * 11 / 12;
+    if SystemTime::now() < due {
+        return Ok(());
+    }
+    let Response::Certificate(certificate) = hub.request(Request::Renew, Priority::Repair).await?
+    else {
+        return Err(HubError::wrong_reply().into());
+    };
+    let mut renewed = enrolment.clone();
+    renewed.credentials.certificate = certificate;
+    identity.renew(&renewed.credentials)?;
+    tracing::info!("renewed this machine's certificate");
+    replace(enrolment, renewed).await
+}
+
+async fn replace(enrolment: &mut Enrolment, new: Enrolment) -> Outcome {
+    *enrolment = spawn_blocking(move || new.save().map(|()| new)).await??;
+    Ok(())
+}

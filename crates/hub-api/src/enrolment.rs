@@ -1,0 +1,237 @@
+//! What joining leaves in a machine's data folder, which only its owner may enter.
+//!
+//! `enrolment` holds the keys and is synced whenever it is replaced. `roster` holds what the hub
+//! last said, for starting offline; a crash may lose it, which costs only its freshness.
+
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{self, Write};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::{env, fmt};
+
+use rushes_format::{ReceiptKey, Role, StudioSecret, codec};
+use rushes_ledger::Member;
+use rushes_wire::{Authority, Credentials, Identity};
+use serde::{Deserialize, Serialize};
+
+use crate::Roster;
+
+const ENROLMENT_FILE: &str = "enrolment";
+const ROSTER_FILE: &str = "roster";
+const OWNER_ONLY: u32 = 0o700;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolment {
+    /// The data folder.
+    #[serde(skip)]
+    pub folder: PathBuf,
+    /// This machine's id, name, role, office and user, as they were when it joined.
+    pub member: Member,
+    pub credentials: Credentials,
+    pub secrets: Secrets,
+    /// Where the hub was when this machine joined. See [`Self::hub_addresses`].
+    pub hubs: Vec<String>,
+    pub listen: SocketAddr,
+    /// `host:port`, if it was given. See [`Self::advertised_address`].
+    pub advertise: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Secrets {
+    pub studio: StudioSecret,
+    pub gossip: GossipKey,
+    /// Hubs and stores only.
+    pub receipts: Option<ReceiptKey>,
+    /// Hubs only.
+    pub authority: Option<Authority>,
+}
+
+/// Authenticates gossip.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GossipKey(#[serde(with = "serde_bytes")] pub [u8; 32]);
+
+#[derive(Debug, thiserror::Error)]
+pub enum EnrolmentError {
+    #[error(
+        "{0} belongs to no studio; run `rushes join TOKEN`, or name another folder with --data"
+    )]
+    NotEnrolled(PathBuf),
+    #[error("{0} is already enrolled; name an empty folder with --data")]
+    AlreadyEnrolled(PathBuf),
+    #[error("{folder} belongs to a {found}, not a {wanted}; name another folder with --data")]
+    WrongRole { folder: PathBuf, found: Role, wanted: Role },
+    #[error("{path} is damaged: {cause}; join again into an empty folder")]
+    Damaged { path: PathBuf, cause: String },
+    #[error("cannot use {path}: {cause}")]
+    Disk { path: PathBuf, cause: io::Error },
+    #[error("this account has no home folder; name a data folder with --data")]
+    NoHome,
+    #[error("cannot tell this machine's address: {0}; give it with --advertise HOST:PORT")]
+    NoAddress(String),
+}
+
+type Result<T> = std::result::Result<T, EnrolmentError>;
+
+/// Where a node keeps its data unless told otherwise: `~/.local/share/rushes/ROLE`.
+pub fn default_data_folder(role: Role) -> Result<PathBuf> {
+    let shared = env::var_os("XDG_DATA_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    let shared = shared.or_else(|| Some(env::home_dir()?.join(".local/share")));
+    Ok(shared.ok_or(EnrolmentError::NoHome)?.join("rushes").join(role.to_string()))
+}
+
+/// Different for each role, so that one machine can have all three.
+pub fn default_port(role: Role) -> u16 {
+    match role {
+        Role::Hub => 7700,
+        Role::Store => 7701,
+        Role::Workstation => 7702,
+    }
+}
+
+impl Enrolment {
+    pub fn load(folder: &Path) -> Result<Self> {
+        let path = folder.join(ENROLMENT_FILE);
+        let bytes = fs::read(&path).map_err(|cause| match cause.kind() {
+            io::ErrorKind::NotFound => EnrolmentError::NotEnrolled(folder.into()),
+            _ => EnrolmentError::Disk { path: path.clone(), cause },
+        })?;
+        let stored = codec::decode(&bytes)
+            .map_err(|cause| EnrolmentError::Damaged { path, cause: cause.to_string() })?;
+        Ok(Self { folder: folder.into(), ..stored })
+    }
+
+    /// Loads `folder`, or the role's default folder, and checks that it is that role's.
+    pub fn load_as(role: Role, folder: Option<&Path>) -> Result<Self> {
+        let folder =
+            folder.map_or_else(|| default_data_folder(role), |folder| Ok(folder.into()))?;
+        let enrolment = Self::load(&folder)?;
+        match enrolment.member.role {
+            found if found == role => Ok(enrolment),
+            found => Err(EnrolmentError::WrongRole { folder, found, wanted: role }),
+        }
+    }
+
+    /// Makes a private folder for a new enrolment, and refuses one that has an enrolment.
+    pub fn prepare_folder(folder: &Path) -> Result<()> {
+        if folder.join(ENROLMENT_FILE).exists() {
+            return Err(EnrolmentError::AlreadyEnrolled(folder.into()));
+        }
+        let prepare = || {
+            DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(folder)?;
+            fs::set_permissions(folder, Permissions::from_mode(OWNER_ONLY))?;
+            File::open(folder.join(".."))?.sync_all()
+        };
+        prepare().map_err(|cause| EnrolmentError::Disk { path: folder.into(), cause })
+    }
+
+    pub fn save(&self) -> Result<()> {
+        self.replace_file(ENROLMENT_FILE, &codec::encode(self), File::sync_all)
+    }
+
+    /// Call this once in a process and share the result, so that a revocation or a renewal
+    /// reaches every connection.
+    pub fn identity(&self) -> Result<Identity> {
+        let identity = Identity::new(&self.credentials).map_err(|cause| {
+            let path = self.folder.join(ENROLMENT_FILE);
+            EnrolmentError::Damaged { path, cause: cause.to_string() }
+        })?;
+        identity.revoke(self.last_roster().revoked);
+        Ok(identity.with_source_ip(self.listen.ip()))
+    }
+
+    /// What the hub last said; empty if that was lost.
+    pub fn last_roster(&self) -> Roster {
+        let bytes = fs::read(self.folder.join(ROSTER_FILE)).unwrap_or_default();
+        codec::decode(&bytes).unwrap_or_default()
+    }
+
+    /// `durably` is for a change that an offline start cannot do without.
+    pub fn save_roster(&self, roster: &Roster, durably: bool) -> Result<()> {
+        let sync = |file: &File| if durably { file.sync_all() } else { Ok(()) };
+        self.replace_file(ROSTER_FILE, &codec::encode(roster), sync)
+    }
+
+    /// The replicas in `roster`, then any others that were known at joining.
+    pub fn hub_addresses(&self, roster: &Roster) -> Vec<String> {
+        let mut addresses: Vec<_> = roster.hubs.iter().map(|hub| hub.address.clone()).collect();
+        let known = addresses.clone();
+        addresses.extend(self.hubs.iter().filter(|address| !known.contains(address)).cloned());
+        addresses
+    }
+
+    /// Where others should dial this machine, as `host:port`. With no route to the hub, as when a
+    /// laptop starts offline, it is the address that the machine joined with. May resolve names.
+    pub fn advertised_address(&self) -> Result<String> {
+        advertised_address(self.advertise.as_deref(), self.listen, &self.hubs)
+            .or_else(|error| self.member.address.clone().ok_or(error))
+    }
+
+    fn replace_file(
+        &self,
+        name: &str,
+        bytes: &[u8],
+        sync: impl Fn(&File) -> io::Result<()>,
+    ) -> Result<()> {
+        let path = self.folder.join(name);
+        let replace = || {
+            let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
+            file.write_all(bytes)?;
+            sync(file.as_file())?;
+            file.persist(&path)?;
+            sync(&File::open(&self.folder)?)
+        };
+        replace().map_err(|cause| EnrolmentError::Disk { path: path.clone(), cause })
+    }
+}
+
+/// The address given; else the one listened on; else, for a wildcard, the one that faces the hub.
+pub(crate) fn advertised_address(
+    given: Option<&str>,
+    listen: SocketAddr,
+    hubs: &[String],
+) -> Result<String> {
+    if let Some(given) = given {
+        return Ok(given.into());
+    }
+    if !listen.ip().is_unspecified() {
+        return Ok(listen.to_string());
+    }
+    // Connecting a UDP socket picks a route and sends nothing.
+    let facing = |hub: &String| {
+        let socket = UdpSocket::bind((listen.ip(), 0))?;
+        socket.connect(hub)?;
+        socket.local_addr()
+    };
+    let local = hubs.iter().find_map(|hub| facing(hub).ok());
+    let local = local
+        .ok_or_else(|| EnrolmentError::NoAddress(format!("no route to {}", hubs.join(", "))))?;
+    Ok(SocketAddr::new(local.ip().to_canonical(), listen.port()).to_string())
+}
+
+impl Secrets {
+    /// For a new studio.
+    pub fn generate() -> rushes_wire::Result<Self> {
+        Ok(Self {
+            studio: StudioSecret(rand::random()),
+            gossip: GossipKey(rand::random()),
+            receipts: Some(ReceiptKey(rand::random())),
+            authority: Some(Authority::generate()?),
+        })
+    }
+
+    /// Only those that a machine in `role` needs.
+    pub fn shared_with(&self, role: Role) -> Self {
+        Self {
+            receipts: self.receipts.clone().filter(|_| role != Role::Workstation),
+            authority: self.authority.clone().filter(|_| role == Role::Hub),
+            ..self.clone()
+        }
+    }
+}
+
+impl fmt::Debug for GossipKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("GossipKey(..)")
+    }
+}

@@ -1,0 +1,47 @@
+//! Why a request to the hub failed.
+
+use rushes_ledger::Refusal;
+use serde::{Deserialize, Serialize};
+
+/// After `Offline`, `Unavailable` or `NotLeader`, a command may still have been applied. Every
+/// command is safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum HubError {
+    #[error("the hub is out of reach: {0}")]
+    Offline(String),
+    #[error("the hub is not ready: {0}")]
+    Unavailable(String),
+    /// With the leader's address, if the replica knows one.
+    #[error("the hub has no leader; check that a majority of its replicas are running")]
+    NotLeader(Option<String>),
+    /// The position that was given is not in the hub's history.
+    #[error("the hub has lost changes that this machine has seen; it was restored or overridden")]
+    HistoryLost,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("the request or its answer is too large; send less at a time")]
+    TooLarge,
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl HubError {
+    /// Whether the same request may work later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Offline(_) | Self::Unavailable(_) | Self::NotLeader(_))
+    }
+
+    pub(crate) fn wrong_reply() -> Self {
+        Self::Failed("the hub answered another question; check that it runs this release".into())
+    }
+}
+
+impl From<rushes_wire::Error> for HubError {
+    fn from(error: rushes_wire::Error) -> Self {
+        match error {
+            rushes_wire::Error::TooLarge { .. } => Self::TooLarge,
+            rushes_wire::Error::Malformed(_) => Self::Failed(error.to_string()),
+            _ => Self::Offline(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Trading an invitation for an enrolment. The applicant's private key never leaves it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rushes_ledger::Member;
+use rushes_wire::{
+    Certificate, Connection, Credentials, Fingerprint, MachineKey, Priority, Protocol, PublicKey,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::enrolment::advertised_address;
+use crate::{Enrolment, EnrolmentError, HubError, InvitationSecret, Roster, Secrets, Token};
+
+/// Long enough for an election, or for a replica to start.
+const MAX_JOIN_TIME: Duration = Duration::from_secs(20);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The only protocol that a machine without a certificate may use.
+pub struct JoinProtocol;
+
+impl Protocol for JoinProtocol {
+    const NAME: &'static str = "rushes-join/1";
+    /// An admission carries the list of revoked machines.
+    const MAX_HEAD_BYTES: usize = 256 << 10;
+    const MAX_PAYLOAD_BYTES: usize = 0;
+    type Request = Application;
+    type Response = Result<Box<Admission>, HubError>;
+}
+
+/// Safe to repeat: the hub knows a repeat by its key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Application {
+    pub secret: InvitationSecret,
+    pub name: String,
+    pub address: String,
+    pub key: PublicKey,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    pub member: Member,
+    pub authority: Certificate,
+    pub certificate: Certificate,
+    pub secrets: Secrets,
+    pub roster: Roster,
+}
+
+/// What the joining machine chooses for itself.
+pub struct Settings {
+    pub folder: PathBuf,
+    pub name: String,
+    pub listen: SocketAddr,
+    pub advertise: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum JoinError {
+    #[error(transparent)]
+    Hub(#[from] HubError),
+    #[error(transparent)]
+    Enrolment(#[from] EnrolmentError),
+    #[error(transparent)]
+    Key(#[from] rushes_wire::Error),
+}
+
+/// Enrols this machine and saves the result in its data folder.
+pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinError> {
+    let Settings { folder, name, listen, advertise } = settings;
+    Enrolment::prepare_folder(&folder)?;
+    let key = MachineKey::generate()?;
+    let address = advertised_address(advertise.as_deref(), listen, &token.hubs)?;
+    let application = Application { secret: token.secret, name, address, key: key.public()? };
+
+    let Admission { member, authority, certificate, secrets, roster } =
+        *apply_to_leader(token, &application).await?;
+    let credentials = Credentials { authority, certificate, key };
+    let hubs = token.hubs.clone();
+    let mut enrolment = Enrolment { folder, member, credentials, secrets, hubs, listen, advertise };
+    enrolment.hubs = enrolment.hub_addresses(&roster);
+    enrolment.save_roster(&roster, true)?;
+    enrolment.save()?;
+    Ok(enrolment)
+}
+
+async fn apply_to_leader(
+    token: &Token,
+    application: &Application,
+) -> Result<Box<Admission>, HubError> {
+    let deadline = Instant::now() + MAX_JOIN_TIME;
+    loop {
+        let mut failure = HubError::NotLeader(None);
+        for address in &token.hubs {
+            let mut result = apply(address, token.authority, application).await;
+            if let Err(HubError::NotLeader(Some(leader))) = &result {
+                result = apply(&leader.clone(), token.authority, application).await;
+            }
+            match result {
+                Err(error) if error.is_transient() => failure = error,
+                settled => return settled,
+            }
+        }
+        if Instant::now() > deadline {
+            return Err(failure);
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn apply(
+    address: &str,
+    authority: Fingerprint,
+    application: &Application,
+) -> Result<Box<Admission>, HubError> {
+    let exchange = async {
+        let hub = Connection::<JoinProtocol>::connect_as_applicant(address, authority).await?;
+        hub.ask(application.clone(), Bytes::new(), Priority::Waiting).await?.head
+    };
+    let silent = |_| HubError::Offline(format!("{address} does not answer"));
+    timeout(ATTEMPT_TIMEOUT, exchange).await.map_err(silent)?
+}

@@ -1,0 +1,216 @@
+//! The messages between an enrolled machine and a hub replica.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rushes_format::{BlockId, MachineId, Receipt, codec};
+use rushes_ledger::{
+    Action, Answer, Entry, FileId, News, Outcome, Position, Query, Refusal, Submission,
+};
+use rushes_wire::{Certificate, Message, Protocol};
+use serde::{Deserialize, Serialize};
+
+use crate::{HubError, MachineStatus, Report};
+
+/// How often an attached client hears from its replica.
+pub const PULSE_INTERVAL: Duration = Duration::from_millis(400);
+pub const MAX_WATCHED_FOLDERS: usize = 200_000;
+/// The limit on a reply before compression.
+pub const MAX_REPLY_BYTES: usize = 32 << 20;
+/// Shorter replies are not worth compressing.
+const MIN_COMPRESSED_BYTES: usize = 4 << 10;
+
+pub struct HubProtocol;
+
+impl Protocol for HubProtocol {
+    const NAME: &'static str = "rushes-hub/1";
+    const MAX_HEAD_BYTES: usize = 8 << 20;
+    const MAX_PAYLOAD_BYTES: usize = MAX_REPLY_BYTES;
+    type Request = Request;
+    /// The [`Reply`] itself is the payload.
+    type Response = Packing;
+}
+
+/// `at_least` is the latest position that the asker has seen. `user` lets a hub, and nobody else,
+/// act with one person's rights.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with a [`Response::Pulse`] at every [`PULSE_INTERVAL`], and at any news.
+    Attach,
+    Submit {
+        submissions: Vec<Submission>,
+        at_least: Position,
+        user: Option<String>,
+    },
+    Query {
+        query: Query,
+        at_least: Position,
+        user: Option<String>,
+    },
+    Manage {
+        action: Action,
+        user: Option<String>,
+    },
+    /// Answered with a position that includes every commit made so far.
+    CatchUp,
+    Archived(Vec<(BlockId, Receipt)>),
+    /// Answered with a stream of [`Response::Feed`].
+    Follow {
+        feed: FeedId,
+        after: Position,
+        folders: Vec<FileId>,
+    },
+    /// A notification.
+    Steer {
+        feed: FeedId,
+        order: FeedOrder,
+    },
+    /// A notification.
+    Report(Box<Report>),
+    /// For studio admins.
+    Machines,
+    /// Answered even by a replica that is waiting.
+    Status,
+    Renew,
+}
+
+pub type Reply = Result<Response, HubError>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Pulse(Pulse),
+    Outcomes { position: Position, outcomes: Vec<Outcome> },
+    Answer { position: Position, answer: Result<Answer, Refusal> },
+    Position(Position),
+    Feed(FeedMessage),
+    Machines(Vec<MachineStatus>),
+    Status(HubStatus),
+    Certificate(Certificate),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pulse {
+    pub leader: Leader,
+    /// In the first pulse, and whenever it has changed.
+    pub roster: Option<Roster>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leader {
+    Here,
+    At(String),
+    #[default]
+    Unknown,
+}
+
+/// Whom a machine may need to reach, and whom it must refuse.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub hubs: Vec<Contact>,
+    pub stores: Vec<Contact>,
+    /// A few machines of the asker's office to start gossip with, running ones first. The asker
+    /// may be among them.
+    pub peers: Vec<Contact>,
+    pub revoked: Vec<MachineId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    pub id: MachineId,
+    /// `host:port`.
+    pub address: String,
+}
+
+/// One replica's account of the hub.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HubStatus {
+    /// The replica that answered.
+    pub replica: String,
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+    pub learners: Vec<String>,
+    /// Why the replica is not serving yet.
+    pub waiting_for: Option<String>,
+    pub position: u64,
+}
+
+/// Drawn at random for each subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FeedId(pub u64);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FeedOrder {
+    Watch(FileId),
+    Unwatch(FileId),
+    /// Watch the folder, and send its listing at its place in the feed.
+    List(FileId),
+    /// Send a `Changes` at or after this position, even an empty one.
+    Reach(Position),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FeedMessage {
+    Changes {
+        steps: Vec<Step>,
+        position: Position,
+    },
+    /// The pages of one listing come together, and all hold at the position last sent.
+    Page {
+        folder: FileId,
+        entries: Vec<Entry>,
+        is_last: bool,
+    },
+    NotListed {
+        folder: FileId,
+        refusal: Refusal,
+    },
+    Reset {
+        position: Position,
+        history_lost: bool,
+    },
+}
+
+/// What one log position changed, as far as one follower may and wants to know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub position: Position,
+    pub news: Vec<News>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Packing {
+    Plain,
+    Zstd,
+}
+
+/// A reply that is over the limit becomes [`HubError::TooLarge`].
+pub fn pack(reply: &Reply) -> (Packing, Bytes) {
+    let plain = codec::encode(reply);
+    if plain.len() > MAX_REPLY_BYTES {
+        return pack(&Err(HubError::TooLarge));
+    }
+    if plain.len() >= MIN_COMPRESSED_BYTES
+        && let Ok(compressed) = zstd::bulk::compress(&plain, 1)
+        && compressed.len() < plain.len()
+    {
+        return (Packing::Zstd, compressed.into());
+    }
+    (Packing::Plain, plain.into())
+}
+
+pub fn unpack(message: Message<Packing>) -> Reply {
+    let malformed =
+        |cause: String| HubError::Failed(format!("the hub's reply is malformed: {cause}"));
+    let plain = match message.head {
+        Packing::Plain => message.payload,
+        Packing::Zstd => {
+            let claimed = zstd::zstd_safe::get_frame_content_size(&message.payload);
+            let bytes = claimed.ok().flatten().filter(|&bytes| bytes <= MAX_REPLY_BYTES as u64);
+            let bytes = bytes.ok_or_else(|| malformed("its size is absent or too large".into()))?;
+            zstd::bulk::decompress(&message.payload, bytes as usize)
+                .map_err(|error| malformed(error.to_string()))?
+                .into()
+        }
+    };
+    codec::decode(&plain).map_err(|error| malformed(error.to_string()))?
+}

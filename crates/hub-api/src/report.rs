@@ -1,0 +1,44 @@
+//! What machines say about themselves for the console. None of it enters the log, and nothing
+//! depends on it being right.
+
+use std::time::Duration;
+
+use rushes_ledger::Member;
+use serde::{Deserialize, Serialize};
+
+/// How often a running node should report.
+pub const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Totals count from the start of the reporting process.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Report {
+    /// Pulled from the store, over the office's uplink.
+    pub pulled_bytes_total: u64,
+    /// Sent to the store.
+    pub uploaded_bytes_total: u64,
+    /// Sent to other machines of the office.
+    pub served_bytes_total: u64,
+    pub cache_bytes: u64,
+    pub cache_capacity_bytes: u64,
+    /// Blocks that this machine is the keeper of, by their copies in the office: one, two, more.
+    pub kept_blocks_by_copies: [u64; 3],
+    pub repairs_waiting: u64,
+    pub repaired_blocks_total: u64,
+    pub queued_saves: u64,
+    pub held_saves: u64,
+    /// How long the oldest save that is not committed has waited.
+    pub oldest_unsent_s: Option<u64>,
+    pub warmed_bytes_total: u64,
+    pub warming_bytes_left: u64,
+}
+
+/// A machine as the hub's leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineStatus {
+    pub member: Member,
+    pub online: bool,
+    /// The latest since this replica started, and its age.
+    pub report: Option<Report>,
+    pub report_age_s: u64,
+}
