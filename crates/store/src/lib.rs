@@ -1,1 +1,20 @@
-//! The `store` part of Rushes.
+//! The block service: the studio's one complete copy, and the scheduler of every office's uplink.
+//!
+//! A store keeps no state of its own. What it has acknowledged is synced in the [`Bucket`], so a
+//! crash loses only transfers in flight, and any store over the same bucket can take its place.
+//! It has no key to any block, and knows nothing of names or versions.
+
+mod bucket;
+mod client;
+mod protocol;
+mod reach;
+mod server;
+mod uplink;
+mod walk;
+mod wanted;
+
+pub use bucket::{Backend, Bucket, S3Settings};
+pub use client::{StoreClient, StoreError, Walked};
+pub use protocol::{MAX_IDS, MAX_OBJECT_BYTES};
+pub use reach::Reach;
+pub use server::serve;

@@ -1,0 +1,274 @@
+//! The store as other machines use it. No call waits on a store that is known to be unreachable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rushes_format::{BlockId, MAX_BLOCK_BYTES, Receipt, VerifiedBlock};
+use rushes_wire::{Connection, Identity, Message, Priority};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::protocol::{MAX_IDS, Request, Response, Store};
+use crate::reach::{Line, Reach};
+
+/// A block this small is sent at once: asking first would cost more than sending it.
+const MAX_UNOFFERED_BYTES: usize = 160 << 10;
+/// Every request is safe to repeat, and is repeated if its connection breaks or its bytes are wrong.
+const MAX_TRIES: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("the store cannot be reached")]
+    Unreachable,
+    #[error("the store has no sound copy of it")]
+    NotFound,
+    #[error("the store failed: {0}")]
+    Failed(String),
+}
+
+/// What the store found when it walked a file's tree.
+#[derive(Debug)]
+pub enum Walked {
+    Whole(Receipt),
+    /// Some of the missing blocks: send them and ask again.
+    Missing(Vec<BlockId>),
+}
+
+/// Cheap to clone. The connection closes with the last clone.
+#[derive(Clone)]
+pub struct StoreClient {
+    line: Arc<Line>,
+    _maintenance: Arc<AbortOnDropHandle<()>>,
+}
+
+enum Failure {
+    TryAgain(StoreError),
+    Final(StoreError),
+}
+
+impl From<rushes_wire::Error> for Failure {
+    fn from(error: rushes_wire::Error) -> Self {
+        Self::TryAgain(StoreError::Failed(error.to_string()))
+    }
+}
+
+impl From<Response> for Failure {
+    fn from(response: Response) -> Self {
+        Self::Final(match response {
+            Response::NotFound => StoreError::NotFound,
+            Response::Failed(cause) => StoreError::Failed(cause),
+            _ => StoreError::Failed("it gave an answer of the wrong kind".into()),
+        })
+    }
+}
+
+impl StoreClient {
+    /// `addresses` are the studio's stores as `HOST:PORT`, in the same order on every machine.
+    pub fn start(identity: Identity, addresses: watch::Receiver<Vec<String>>) -> Self {
+        let line = Arc::new(Line::new());
+        let maintained = line.clone();
+        let task = tokio::spawn(async move { maintained.maintain(identity, addresses).await });
+        Self { line, _maintenance: Arc::new(AbortOnDropHandle::new(task)) }
+    }
+
+    pub fn reach(&self) -> watch::Receiver<Reach> {
+        self.line.reach.subscribe()
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        *self.line.reach.borrow() != Reach::Unreachable
+    }
+
+    /// The shortest round trip seen on the current connection, or zero.
+    pub fn round_trip(&self) -> Duration {
+        let connection = self.line.connection.borrow();
+        connection.as_ref().and_then(Connection::round_trip).unwrap_or_default().minimum
+    }
+
+    /// Changes whenever the store names blocks of which it needs a sound copy.
+    pub fn damaged(&self) -> watch::Receiver<Vec<BlockId>> {
+        self.line.damaged.subscribe()
+    }
+
+    /// Fetches a block, at whatever priority `urgency` has reached.
+    pub async fn pull(
+        &self,
+        id: BlockId,
+        urgency: watch::Receiver<Priority>,
+    ) -> Result<VerifiedBlock, StoreError> {
+        self.exchange(|connection| pull(connection, id, urgency.clone())).await
+    }
+
+    /// Returns once the store holds a sound, synced copy. A large block that it already has is not
+    /// sent again, and one that it lacks waits for its turn on the office's uplink.
+    pub async fn put(&self, block: &VerifiedBlock, priority: Priority) -> Result<(), StoreError> {
+        self.exchange(|connection| put(connection, block, priority)).await
+    }
+
+    /// Which of `ids` the store lacks. It does not reread the others, so whoever is about to
+    /// discard the only other copy should `put` it instead.
+    pub async fn missing(&self, ids: &[BlockId]) -> Result<Vec<BlockId>, StoreError> {
+        let mut missing = Vec::new();
+        for ids in ids.chunks(MAX_IDS) {
+            missing.extend(
+                self.ask(|| Request::Missing { ids: ids.to_vec() }, Bytes::new(), blocks).await?,
+            );
+        }
+        Ok(missing)
+    }
+
+    pub async fn receipt(&self, root: BlockId) -> Result<Walked, StoreError> {
+        self.ask(|| Request::Walk { root, thorough: false }, Bytes::new(), walked).await
+    }
+
+    /// Like [`Self::receipt`], but the store reads and hashes every block.
+    pub async fn verify(&self, root: BlockId) -> Result<Walked, StoreError> {
+        self.ask(|| Request::Walk { root, thorough: true }, Bytes::new(), walked).await
+    }
+
+    /// Waits until readers want blocks that the store lacks, and lists them, most urgent first.
+    /// The store paces its answers, so this may be called in a loop.
+    pub async fn wanted(&self) -> Result<Vec<BlockId>, StoreError> {
+        self.ask(|| Request::Wanted, Bytes::new(), blocks).await
+    }
+
+    pub async fn put_object(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.ask(|| Request::PutObject { name: name.into() }, bytes, stored).await
+    }
+
+    pub async fn get_object(&self, name: &str) -> Result<Bytes, StoreError> {
+        let object = |reply: Message<Response>| match reply.head {
+            Response::Object => Ok(reply.payload),
+            other => Err(other),
+        };
+        self.ask(|| Request::GetObject { name: name.into() }, Bytes::new(), object).await
+    }
+
+    /// Every object's name, sorted.
+    pub async fn list_objects(&self) -> Result<Vec<String>, StoreError> {
+        let names = |reply: Message<Response>| match reply.head {
+            Response::Objects(names) => Ok(names),
+            other => Err(other),
+        };
+        self.ask(|| Request::ListObjects, Bytes::new(), names).await
+    }
+
+    async fn ask<T>(
+        &self,
+        request: impl Fn() -> Request,
+        payload: Bytes,
+        read: fn(Message<Response>) -> Result<T, Response>,
+    ) -> Result<T, StoreError> {
+        self.exchange(|connection| {
+            let mut call = connection.call(request(), payload.clone(), Priority::Streaming);
+            async move { Ok(read(call.next().await?)?) }
+        })
+        .await
+    }
+
+    async fn exchange<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        attempt: impl Fn(Connection<Store>) -> F,
+    ) -> Result<T, StoreError> {
+        let tries = async {
+            let mut connections = self.line.connection.subscribe();
+            let mut tries_left = MAX_TRIES;
+            loop {
+                let is_open = |line: &Option<Connection<Store>>| {
+                    line.as_ref().is_some_and(|line| !line.is_closed())
+                };
+                let open = connections.wait_for(is_open).await.ok().and_then(|open| open.clone());
+                tries_left -= 1;
+                match attempt(open.ok_or(StoreError::Unreachable)?).await {
+                    Err(Failure::TryAgain(_)) if tries_left > 0 => {}
+                    Err(Failure::TryAgain(error) | Failure::Final(error)) => return Err(error),
+                    Ok(answer) => return Ok(answer),
+                }
+            }
+        };
+        let mut reach = self.reach();
+        tokio::select! {
+            biased;
+            _ = reach.wait_for(|reach| *reach == Reach::Unreachable) => Err(StoreError::Unreachable),
+            answer = tries => answer,
+        }
+    }
+}
+
+async fn pull(
+    connection: Connection<Store>,
+    id: BlockId,
+    mut urgency: watch::Receiver<Priority>,
+) -> Result<VerifiedBlock, Failure> {
+    let (transfer, priority) = (rand::random(), *urgency.borrow_and_update());
+    let tell = |request| connection.notify(request, Bytes::new(), Priority::Waiting);
+    let mut call =
+        connection.call(Request::Pull { transfer, id, priority }, Bytes::new(), Priority::Waiting);
+    let mut received = Vec::new();
+    let bytes = loop {
+        let Message { head, payload } = tokio::select! {
+            reply = call.next() => reply?,
+            Ok(()) = urgency.changed() => {
+                tell(Request::Raise { transfer, priority: *urgency.borrow_and_update() })?;
+                continue;
+            }
+        };
+        let Response::Piece { block_bytes } = head else { return Err(head.into()) };
+        tell(Request::Received { transfer, bytes: payload.len() as u64 })?;
+        let block_bytes = MAX_BLOCK_BYTES.min(block_bytes as usize);
+        if received.is_empty() && payload.len() >= block_bytes {
+            break payload;
+        }
+        received.reserve_exact(block_bytes.saturating_sub(received.len()));
+        received.extend_from_slice(&payload);
+        if received.len() >= block_bytes {
+            break received.into();
+        }
+    };
+    VerifiedBlock::verify(id, bytes)
+        .map_err(|error| Failure::TryAgain(StoreError::Failed(error.to_string())))
+}
+
+async fn put(
+    connection: Connection<Store>,
+    block: &VerifiedBlock,
+    priority: Priority,
+) -> Result<(), Failure> {
+    let (transfer, id, bytes) = (rand::random(), block.id(), block.bytes().len());
+    let offer = Request::Offer { transfer, id, bytes: bytes as u64, priority };
+    let is_small = bytes <= MAX_UNOFFERED_BYTES;
+    // The open offer holds this block's share of the uplink until the block has arrived.
+    let mut offer = (!is_small).then(|| connection.call(offer, Bytes::new(), Priority::Waiting));
+    if let Some(offer) = &mut offer {
+        match offer.next().await?.head {
+            Response::Send => {}
+            Response::Stored => return Ok(()),
+            other => return Err(other.into()),
+        }
+    }
+    let lane = if is_small { Priority::Streaming } else { Priority::Save };
+    let reply = connection.ask(Request::Put { transfer, id }, block.bytes().clone(), lane).await?;
+    Ok(stored(reply)?)
+}
+
+fn stored(reply: Message<Response>) -> Result<(), Response> {
+    match reply.head {
+        Response::Stored => Ok(()),
+        other => Err(other),
+    }
+}
+
+fn blocks(reply: Message<Response>) -> Result<Vec<BlockId>, Response> {
+    match reply.head {
+        Response::Blocks(ids) => Ok(ids),
+        other => Err(other),
+    }
+}
+
+fn walked(reply: Message<Response>) -> Result<Walked, Response> {
+    match reply.head {
+        Response::Receipt(receipt) => Ok(Walked::Whole(receipt)),
+        _ => blocks(reply).map(Walked::Missing),
+    }
+}

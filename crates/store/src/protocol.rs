@@ -1,0 +1,86 @@
+//! What machines and the store say to each other.
+
+use rushes_format::{BlockId, MAX_BLOCK_BYTES, Receipt};
+use rushes_wire::{Priority, Protocol};
+use serde::{Deserialize, Serialize};
+
+/// The most ids in one message.
+pub const MAX_IDS: usize = 16_384;
+/// The largest named object.
+pub const MAX_OBJECT_BYTES: usize = MAX_BLOCK_BYTES;
+
+pub struct Store;
+
+impl Protocol for Store {
+    const NAME: &'static str = "rushes-store/1";
+    const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_BYTES;
+    const MAX_HEAD_BYTES: usize = 1 << 20;
+    type Request = Request;
+    type Response = Response;
+}
+
+/// Chosen by the caller, so that later messages can name a transfer in progress.
+pub type TransferId = u64;
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by `Piece`s, as the office's uplink has room for them.
+    Pull {
+        transfer: TransferId,
+        id: BlockId,
+        priority: Priority,
+    },
+    Received {
+        transfer: TransferId,
+        bytes: u64,
+    },
+    Raise {
+        transfer: TransferId,
+        priority: Priority,
+    },
+    /// Answered by `Stored` if a sound copy exists, or by `Send` when the uplink has room.
+    Offer {
+        transfer: TransferId,
+        id: BlockId,
+        bytes: u64,
+        priority: Priority,
+    },
+    /// The payload is the block. A small one needs no `Offer` first.
+    Put {
+        transfer: TransferId,
+        id: BlockId,
+    },
+    Missing {
+        ids: Vec<BlockId>,
+    },
+    /// Answered by `Receipt` or `Blocks`. A thorough walk reads and hashes every block.
+    Walk {
+        root: BlockId,
+        thorough: bool,
+    },
+    /// Answered by `Blocks` when readers are waiting for any, most urgent first.
+    Wanted,
+    /// Answered by `Blocks`: those of which the store needs a sound copy.
+    Ping,
+    /// Named objects hold the hub's backups, and only the hub may use them.
+    PutObject {
+        name: String,
+    },
+    GetObject {
+        name: String,
+    },
+    ListObjects,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Response {
+    Piece { block_bytes: u64 },
+    Send,
+    Stored,
+    Blocks(Vec<BlockId>),
+    Receipt(Receipt),
+    Object,
+    Objects(Vec<String>),
+    NotFound,
+    Failed(String),
+}

@@ -1,0 +1,315 @@
+//! Answers the store's protocol.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, VerifiedBlock};
+use rushes_wire::{Message, Peer, Priority, Responder, Server};
+use tokio::sync::watch;
+
+use crate::protocol::{MAX_IDS, Request, Response, Store, TransferId};
+use crate::uplink::{Turn, Uplink};
+use crate::wanted::Wanted;
+use crate::{Bucket, walk};
+
+/// Nothing is ever deleted, so no receipt has been voided.
+const RECEIPT_EPOCH: u64 = 0;
+/// How long a pull waits for a block's holders to send it.
+const MAX_WAIT_FOR_HOLDERS: Duration = Duration::from_secs(8);
+/// With a few round trips added, how long a silent machine may hold part of the window.
+const MAX_RECEIVER_SILENCE: Duration = Duration::from_millis(100);
+const MAX_SENDER_SILENCE: Duration = Duration::from_millis(500);
+const DAMAGED_PER_PING: usize = 16;
+
+/// Adds the store's protocol to `server`.
+pub fn serve(server: Server, bucket: Bucket, receipt_key: ReceiptKey) -> Server {
+    let service = Arc::new(Service {
+        bucket,
+        receipt_key,
+        wanted: Wanted::default(),
+        uplinks: Mutex::default(),
+        transfers: Mutex::default(),
+    });
+    server.serve(move |peer, request, responder| service.clone().handle(peer, request, responder))
+}
+
+struct Service {
+    bucket: Bucket,
+    receipt_key: ReceiptKey,
+    wanted: Wanted,
+    uplinks: Mutex<HashMap<String, Arc<Uplink>>>,
+    transfers: Mutex<HashMap<(MachineId, TransferId), watch::Sender<Progress>>>,
+}
+
+/// What the other end has said about a transfer since it asked for it.
+#[derive(Clone, Copy)]
+struct Progress {
+    priority: Priority,
+    delivered_bytes: u64,
+}
+
+/// One `Pull` or `Offer` in progress.
+struct Transfer<'a> {
+    progress: watch::Receiver<Progress>,
+    responder: &'a Responder<Store>,
+    uplink: Arc<Uplink>,
+}
+
+impl Service {
+    /// The first half runs in order of arrival, so that no word about a transfer overtakes it.
+    fn handle(
+        self: Arc<Self>,
+        peer: Arc<Peer>,
+        request: Message<Request>,
+        responder: Responder<Store>,
+    ) -> impl Future<Output = ()> {
+        let started = self.track(peer.id, &request);
+        async move {
+            let key = started.as_ref().map(|(transfer, _)| (peer.id, *transfer));
+            let progress = started.map(|(_, progress)| progress);
+            let answer = self.answer(&peer, request, progress, &responder).await;
+            if let Some(key) = key {
+                self.transfers.lock().remove(&key);
+            }
+            match answer {
+                Ok(Some((response, payload))) => {
+                    responder.finish(response, payload, Priority::Waiting)
+                }
+                Ok(None) => {}
+                Err(_) if responder.is_cancelled() => {}
+                Err(error) => {
+                    tracing::warn!(from = peer.name, "a request failed: {error:#}");
+                    let response = Response::Failed(format!("{error:#}"));
+                    responder.finish(response, Bytes::new(), Priority::Waiting);
+                }
+            }
+        }
+    }
+
+    /// Starts a transfer's record, or adds to it.
+    fn track(
+        &self,
+        from: MachineId,
+        request: &Message<Request>,
+    ) -> Option<(TransferId, watch::Receiver<Progress>)> {
+        let mut transfers = self.transfers.lock();
+        let (transfer, priority, bytes) = match request.head {
+            Request::Pull { transfer, priority, .. }
+            | Request::Offer { transfer, priority, .. } => {
+                let (sender, progress) = watch::channel(Progress { priority, delivered_bytes: 0 });
+                transfers.insert((from, transfer), sender);
+                return Some((transfer, progress));
+            }
+            Request::Raise { transfer, priority } => (transfer, Some(priority), 0),
+            Request::Received { transfer, bytes } => (transfer, None, bytes),
+            Request::Put { transfer, .. } => (transfer, None, request.payload.len() as u64),
+            _ => return None,
+        };
+        transfers.get(&(from, transfer))?.send_modify(|progress| {
+            progress.priority = priority.unwrap_or(progress.priority).min(progress.priority);
+            progress.delivered_bytes = progress.delivered_bytes.saturating_add(bytes);
+        });
+        None
+    }
+
+    async fn answer(
+        &self,
+        peer: &Peer,
+        Message { head, payload }: Message<Request>,
+        progress: Option<watch::Receiver<Progress>>,
+        responder: &Responder<Store>,
+    ) -> Result<Option<(Response, Bytes)>> {
+        let transfer = || {
+            let progress = progress.expect("every transfer is tracked");
+            Transfer { progress, responder, uplink: self.uplink(peer, responder) }
+        };
+        let response = match head {
+            Request::Received { .. } | Request::Raise { .. } => None,
+            Request::Pull { id, .. } => {
+                unless_cancelled(responder, self.pull(peer, id, transfer())).await?
+            }
+            Request::Offer { id, bytes, .. } => {
+                unless_cancelled(responder, self.offer(id, bytes, transfer())).await?
+            }
+            Request::Put { id, .. } => {
+                count_bytes("rushes_store_received_bytes_total", peer, payload.len());
+                self.bucket.put(&VerifiedBlock::verify(id, payload)?).await?;
+                self.wanted.handle_stored(id);
+                Some(Response::Stored)
+            }
+            Request::Missing { ids } => {
+                ensure!(ids.len() <= MAX_IDS, "{} ids is over the limit of {MAX_IDS}", ids.len());
+                Some(Response::Blocks(walk::lacking(&self.bucket, ids, false).await?))
+            }
+            Request::Walk { root, thorough } => {
+                unless_cancelled(responder, self.walk(root, thorough)).await?
+            }
+            Request::Wanted => {
+                let listing = async { Ok(Some(Response::Blocks(self.wanted.list().await))) };
+                unless_cancelled(responder, listing).await?
+            }
+            Request::Ping => Some(Response::Blocks(self.bucket.damaged(DAMAGED_PER_PING))),
+            _ if peer.role != Role::Hub => bail!("only the hub may use the store's named objects"),
+            Request::PutObject { name } => {
+                self.bucket.put_object(&name, payload).await?;
+                Some(Response::Stored)
+            }
+            Request::GetObject { name } => match self.bucket.get_object(&name).await? {
+                Some(bytes) => return Ok(Some((Response::Object, bytes))),
+                None => Some(Response::NotFound),
+            },
+            Request::ListObjects => Some(Response::Objects(self.bucket.list_objects().await?)),
+        };
+        Ok(response.map(|response| (response, Bytes::new())))
+    }
+
+    fn uplink(&self, peer: &Peer, responder: &Responder<Store>) -> Arc<Uplink> {
+        let new = || Arc::new(Uplink::new(responder.round_trip().unwrap_or_default().minimum));
+        self.uplinks.lock().entry(peer.office.clone()).or_insert_with(new).clone()
+    }
+
+    async fn walk(&self, root: BlockId, thorough: bool) -> Result<Option<Response>> {
+        let missing = walk::missing(&self.bucket, root, thorough).await?;
+        if missing.is_empty() {
+            return Ok(Some(Response::Receipt(self.receipt_key.issue(root, RECEIPT_EPOCH))));
+        }
+        Ok(Some(Response::Blocks(missing)))
+    }
+
+    async fn pull(
+        &self,
+        peer: &Peer,
+        id: BlockId,
+        mut transfer: Transfer<'_>,
+    ) -> Result<Option<Response>> {
+        let uplink = transfer.uplink.clone();
+        let _room = loop {
+            let priority = transfer.progress.borrow_and_update().priority;
+            tokio::select! {
+                room = uplink.room_to_load(priority).acquire() => break room?,
+                changed = transfer.progress.changed() => changed?,
+            }
+        };
+        let Some(block) = self.load(id, &mut transfer.progress).await? else {
+            return Ok(Some(Response::NotFound));
+        };
+        let mut unsent = block.bytes().clone();
+        let block_bytes = unsent.len() as u64;
+        let turn = uplink.down.request(transfer.priority(), block_bytes);
+        let piece = |bytes: u64| (Response::Piece { block_bytes }, unsent.split_to(bytes as usize));
+        transfer.run(turn, block_bytes, MAX_RECEIVER_SILENCE, piece).await?;
+        count_bytes("rushes_store_sent_bytes_total", peer, block.bytes().len());
+        Ok(None)
+    }
+
+    /// Reads the block, or waits a while for an office to send it.
+    async fn load(
+        &self,
+        id: BlockId,
+        progress: &mut watch::Receiver<Progress>,
+    ) -> Result<Option<VerifiedBlock>> {
+        if let Some(block) = self.bucket.get(id).await? {
+            return Ok(Some(block));
+        }
+        let want = self.wanted.add(id, progress.borrow().priority);
+        // It may have been lost and not merely be on its way, so every office is asked for it.
+        self.bucket.record_health(id, false);
+        let arrival = async {
+            loop {
+                let arrived = self.wanted.arrivals.notified();
+                if let Some(block) = self.bucket.get(id).await? {
+                    return Ok(Some(block));
+                }
+                tokio::select! {
+                    () = arrived => {}
+                    Ok(()) = progress.changed() => want.raise(progress.borrow().priority),
+                }
+            }
+        };
+        tokio::time::timeout(MAX_WAIT_FOR_HOLDERS, arrival).await.unwrap_or(Ok(None))
+    }
+
+    async fn offer(
+        &self,
+        id: BlockId,
+        bytes: u64,
+        mut transfer: Transfer<'_>,
+    ) -> Result<Option<Response>> {
+        ensure!((1..=MAX_BLOCK_BYTES as u64).contains(&bytes), "no block has {bytes} bytes");
+        // The offer may be the last sound copy, so the stored one is read and not merely found.
+        if self.bucket.has_sound(id).await? {
+            return Ok(Some(Response::Stored));
+        }
+        let uplink = transfer.uplink.clone();
+        let turn = uplink.up.request(transfer.priority(), bytes);
+        transfer.run(turn, bytes, MAX_SENDER_SILENCE, |_| (Response::Send, Bytes::new())).await?;
+        Ok(None)
+    }
+}
+
+impl Transfer<'_> {
+    fn priority(&self) -> Priority {
+        self.progress.borrow().priority
+    }
+
+    /// Sends `reply` for each grant, and tells the schedule how the transfer fares, until it is done.
+    async fn run(
+        &mut self,
+        mut turn: Turn<'_>,
+        total_bytes: u64,
+        max_silence: Duration,
+        mut reply: impl FnMut(u64) -> (Response, Bytes),
+    ) -> Result<()> {
+        let mut delivered_bytes = 0;
+        let mut delay = self.responder.round_trip().unwrap_or_default();
+        // Pieces stay in one lane of the connection, so that they arrive in order.
+        let lane = self.priority().min(Priority::Streaming);
+        while delivered_bytes < total_bytes {
+            tokio::select! {
+                biased;
+                bytes = turn.granted() => {
+                    let (response, payload) = reply(bytes);
+                    let sending = self.responder.send(response, payload, lane);
+                    let mut sending = std::pin::pin!(sending);
+                    if let Ok(sent) = tokio::time::timeout(max_silence + 4 * delay.smoothed, &mut sending).await {
+                        sent?;
+                    } else {
+                        turn.silent();
+                        sending.await?;
+                    }
+                }
+                changed = self.progress.changed() => {
+                    changed?;
+                    let progress = *self.progress.borrow_and_update();
+                    turn.raise(progress.priority);
+                    if progress.delivered_bytes > delivered_bytes {
+                        delay = self.responder.round_trip().unwrap_or(delay);
+                        turn.delivered(progress.delivered_bytes - delivered_bytes, delay);
+                        delivered_bytes = progress.delivered_bytes;
+                    }
+                }
+                () = tokio::time::sleep(max_silence + 4 * delay.smoothed) => turn.silent(),
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn unless_cancelled(
+    responder: &Responder<Store>,
+    work: impl Future<Output = Result<Option<Response>>>,
+) -> Result<Option<Response>> {
+    tokio::select! {
+        biased;
+        response = work => response,
+        () = responder.cancelled() => Ok(None),
+    }
+}
+
+fn count_bytes(metric: &'static str, peer: &Peer, bytes: usize) {
+    metrics::counter!(metric, "office" => peer.office.clone()).increment(bytes as u64);
+}

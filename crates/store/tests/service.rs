@@ -1,0 +1,103 @@
+//! The store over a local folder, through its client.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use rand::{RngCore, SeedableRng};
+use rushes_format::{BlockId, FileRef, ReceiptKey, Sealer, StudioSecret, VerifiedBlock};
+use rushes_store::{Backend, Bucket, StoreClient, StoreError, Walked, serve};
+use rushes_wire::testing::TestStudio;
+use rushes_wire::{Listener, Priority, Server};
+use tokio::sync::watch;
+
+const KEY: ReceiptKey = ReceiptKey([7; 32]);
+
+struct Rig {
+    folder: tempfile::TempDir,
+    listener: Listener,
+    client: StoreClient,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let (studio, folder) = (TestStudio::new(), tempfile::tempdir().unwrap());
+        let bucket = Bucket::open(&Backend::Folder(folder.path().into())).await.unwrap();
+        let server = Server::bind("127.0.0.1:0".parse().unwrap(), &studio.store()).unwrap();
+        let listener = serve(server, bucket, KEY).start();
+        let addresses = watch::channel(vec![listener.local_addr().to_string()]).1;
+        Self { folder, listener, client: StoreClient::start(studio.workstation("soho"), addresses) }
+    }
+
+    async fn pull(&self, id: BlockId) -> Result<VerifiedBlock, StoreError> {
+        self.client.pull(id, watch::channel(Priority::Waiting).1).await
+    }
+
+    async fn put(&self, blocks: &[VerifiedBlock]) {
+        for block in blocks {
+            self.client.put(block, Priority::Save).await.unwrap();
+        }
+    }
+
+    fn file_of(&self, id: BlockId) -> PathBuf {
+        self.folder.path().join(format!("v1/blocks/{:02x}/{id}", id.0[0]))
+    }
+}
+
+fn file(bytes: usize) -> (FileRef, Vec<VerifiedBlock>) {
+    let mut content = vec![0; bytes];
+    rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut content);
+    Sealer::new(StudioSecret([1; 32])).seal_file(&content)
+}
+
+#[tokio::test]
+async fn a_receipt_is_given_only_for_a_whole_tree() {
+    let (rig, (file, blocks)) = (Rig::start().await, file(5 << 20));
+    rig.put(&blocks[1..]).await;
+    let walked = rig.client.receipt(file.root).await.unwrap();
+    assert!(matches!(walked, Walked::Missing(ids) if ids == [blocks[0].id()]));
+    rig.put(&blocks[..1]).await;
+    let walked = rig.client.receipt(file.root).await.unwrap();
+    assert!(matches!(walked, Walked::Whole(receipt) if KEY.confirms(file.root, &receipt)));
+    for block in &blocks {
+        assert_eq!(rig.pull(block.id()).await.as_ref(), Ok(block));
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_block_is_never_served_and_is_replaced_while_the_reader_waits() {
+    let (rig, (_, blocks)) = (Rig::start().await, file(2 << 20));
+    let id = blocks[0].id();
+    rig.put(&blocks).await;
+    std::fs::write(rig.file_of(id), b"rot").unwrap();
+    let holder = async {
+        assert_eq!(rig.client.wanted().await, Ok(vec![id]));
+        rig.put(&blocks[..1]).await;
+    };
+    assert_eq!(tokio::join!(rig.pull(id), holder).0.as_ref(), Ok(&blocks[0]));
+}
+
+#[tokio::test]
+async fn saving_a_block_again_mends_damage_that_nobody_had_noticed() {
+    let (rig, (file, blocks)) = (Rig::start().await, file(2 << 20));
+    rig.put(&blocks).await;
+    std::fs::write(rig.file_of(blocks[0].id()), b"rot").unwrap();
+    rig.put(&blocks).await;
+    assert!(matches!(rig.client.verify(file.root).await, Ok(Walked::Whole(_))));
+}
+
+#[tokio::test]
+async fn a_workstation_may_not_touch_the_backups() {
+    let rig = Rig::start().await;
+    let refusal = rig.client.list_objects().await.unwrap_err();
+    assert!(refusal.to_string().contains("only the hub"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_store_that_has_gone_fails_requests_promptly() {
+    let Rig { listener, client, folder: _folder } = Rig::start().await;
+    assert_eq!(client.missing(&[BlockId([0; 32])]).await, Ok(vec![BlockId([0; 32])]));
+    listener.stop().await;
+    let start = Instant::now();
+    assert_eq!(client.missing(&[BlockId([0; 32])]).await, Err(StoreError::Unreachable));
+    assert!(start.elapsed() < Duration::from_secs(2));
+}
