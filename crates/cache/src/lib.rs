@@ -1,1 +1,317 @@
-//! The `cache` part of Rushes.
+//! A machine's bounded store of sealed blocks: what it read, and what it keeps for its office.
+//!
+//! Calls block, and any thread may make them. The [`inventory`] in memory decides what stays, and
+//! the [`folder`] on disk is its only record, so a restart is one listing.
+//!
+//! A power cut may lose or tear any ordinary copy; a torn one fails its hash when it is next read.
+//! It loses no protected copy and no pin list.
+
+mod folder;
+mod inventory;
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use bytesize::ByteSize;
+use parking_lot::{Mutex, MutexGuard};
+use rushes_format::{BlockId, DiskId, VerifiedBlock};
+
+use folder::{Folder, Label};
+use inventory::{Admission, Inventory};
+pub use inventory::{Class, Standing, Usage};
+
+#[derive(Debug, thiserror::Error)]
+pub enum CacheError {
+    #[error(
+        "the cache of {} is full of copies that matter more; unpin something, free some disk space or raise --cache",
+        ByteSize(*capacity_bytes)
+    )]
+    Full { capacity_bytes: u64 },
+    #[error("cannot use the cache at {}: {source}; check that disk's space and permissions", path.display())]
+    Disk { path: PathBuf, source: io::Error },
+}
+
+/// What became of this machine's copy of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Added(Standing),
+    Regraded(Standing),
+    Evicted,
+    Damaged,
+}
+
+/// Whose pins a list holds, so that one owner's unpinning leaves another's in place.
+pub type PinOwner = u128;
+
+type Watcher = Box<dyn Fn(BlockId, Change) + Send + Sync>;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Cache(Arc<Shared>);
+
+struct Shared {
+    folder: Folder,
+    capacity_bytes: u64,
+    /// Never held across I/O.
+    inventory: Mutex<Inventory>,
+    /// A block's file and label change only under its stripe. No thread holds two stripes.
+    stripes: [Mutex<()>; 256],
+    /// Keeps the pin lists on disk in the order that they reach the inventory.
+    pinning: Mutex<()>,
+    watcher: OnceLock<Watcher>,
+}
+
+impl Cache {
+    /// Opens or creates the cache in `path`, shrinking it to `capacity_bytes` if it is larger.
+    pub fn open(path: &Path, capacity_bytes: u64) -> Result<Self, CacheError> {
+        let failed = |source| CacheError::Disk { path: path.to_owned(), source };
+        let folder = Folder::open(path).map_err(failed)?;
+        let mut inventory = Inventory::default();
+        for (owner, ids) in folder.pin_lists().map_err(failed)? {
+            inventory.set_pins(owner, ids);
+        }
+        let labels = folder.list().map_err(failed)?;
+        for (id, label) in labels {
+            match inventory.label(id) {
+                // A crash came between writing a protected copy and removing the ordinary one.
+                Some(other) if other.standing.protected => folder.remove(id, label),
+                other => {
+                    other.inspect(|&other| folder.remove(id, other));
+                    inventory.insert(id, label, label.day_start());
+                }
+            }
+        }
+        let cache = Self(Arc::new(Shared {
+            folder,
+            capacity_bytes,
+            inventory: Mutex::new(inventory),
+            stripes: std::array::from_fn(|_| Mutex::new(())),
+            pinning: Mutex::new(()),
+            watcher: OnceLock::new(),
+        }));
+        // Pinned and protected copies may pass a lowered capacity; they stay.
+        let _ = cache.make_room(BlockId([0; 32]), 0, Standing::from(Class::Last));
+        Ok(cache)
+    }
+
+    pub fn disk_id(&self) -> DiskId {
+        self.0.folder.disk_id()
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.0.capacity_bytes
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.inventory().usage()
+    }
+
+    /// Has `watcher` told of every later change, in order for each block. It must be quick, and
+    /// must not change the cache. Only the first watcher is kept.
+    pub fn watch(&self, watcher: impl Fn(BlockId, Change) + Send + Sync + 'static) {
+        self.0.watcher.get_or_init(|| Box::new(watcher));
+    }
+
+    /// Does no I/O.
+    pub fn contains(&self, id: BlockId) -> bool {
+        self.standing(id).is_some()
+    }
+
+    /// Does no I/O.
+    pub fn standing(&self, id: BlockId) -> Option<Standing> {
+        self.inventory().label(id).map(|label| label.standing)
+    }
+
+    /// The copies with ids in `range`, in order, up to `limit`. Does no I/O.
+    pub fn held_in(
+        &self,
+        range: RangeInclusive<BlockId>,
+        limit: usize,
+    ) -> Vec<(BlockId, Standing)> {
+        self.inventory().held_in(range).take(limit).collect()
+    }
+
+    /// The protected copies, oldest first. Does no I/O.
+    pub fn protected(&self) -> Vec<BlockId> {
+        self.inventory().protected().collect()
+    }
+
+    /// Reads and verifies a copy, and counts it as used. A bad copy is discarded.
+    pub fn get(&self, id: BlockId) -> Option<VerifiedBlock> {
+        let block = self.peek(id)?;
+        let now = unix_time();
+        if self.inventory().touch(id, now).is_some_and(|label| label != label.used_at(now)) {
+            self.relabel(id, |label| label.used_at(now));
+        }
+        Some(block)
+    }
+
+    /// As [`Self::get`], for upkeep: the copy does not count as used.
+    pub fn peek(&self, id: BlockId) -> Option<VerifiedBlock> {
+        let label = self.inventory().label(id)?;
+        self.0.folder.read(id, label).ok().flatten().or_else(|| {
+            // Most likely it was renamed or evicted meanwhile. Under the stripe, it cannot be.
+            let _stripe = self.stripe(id);
+            self.read_or_discard(id)
+        })
+    }
+
+    /// Keeps a copy, unsynced. If one is here already, its class can only rise.
+    pub fn put(&self, block: &VerifiedBlock, class: Class) -> Result<(), CacheError> {
+        let raise = |label: Label| label.with_class(class.max(label.standing.class));
+        if self.relabel(block.id(), raise) {
+            return Ok(());
+        }
+        self.write(block, Standing::from(class))
+    }
+
+    /// Returns whether there is a copy.
+    pub fn set_class(&self, id: BlockId, class: Class) -> bool {
+        self.relabel(id, |label| label.with_class(class))
+    }
+
+    /// Keeps a copy that is synced when this returns, and never evicted until it is released.
+    pub fn protect(&self, block: &VerifiedBlock, class: Class) -> Result<(), CacheError> {
+        self.write(block, Standing { class, protected: true })
+    }
+
+    /// Makes a protected copy an ordinary one. A crash may undo this, which is harmless.
+    pub fn release(&self, id: BlockId) {
+        self.relabel(id, |label| Label { standing: label.standing.class.into(), ..label });
+    }
+
+    /// Replaces `owner`'s pins, durably; an empty list ends them. Pinned blocks are never evicted.
+    /// They need not be here yet: a later `put` of one displaces any copy that is not pinned.
+    pub fn set_pins(&self, owner: PinOwner, ids: Vec<BlockId>) -> Result<(), CacheError> {
+        let _pinning = self.0.pinning.lock();
+        self.0.folder.write_pin_list(owner, &ids).map_err(|error| self.disk_error(error))?;
+        self.inventory().set_pins(owner, ids);
+        Ok(())
+    }
+
+    pub fn pin_owners(&self) -> Vec<PinOwner> {
+        self.inventory().pin_owners().collect()
+    }
+
+    fn write(&self, block: &VerifiedBlock, standing: Standing) -> Result<(), CacheError> {
+        let id = block.id();
+        if self.standing(id).is_some_and(|old| old.protected) {
+            return Ok(());
+        }
+        let length = block.bytes().len() as u32;
+        self.make_room(id, length, standing)?;
+        let written = self.write_in_reserved_room(block, standing);
+        self.inventory().end_reservation(length, standing);
+        written.map_err(|error| self.disk_error(error))
+    }
+
+    fn write_in_reserved_room(&self, block: &VerifiedBlock, wanted: Standing) -> io::Result<()> {
+        let (id, now) = (block.id(), unix_time());
+        let _stripe = self.stripe(id);
+        let old = self.inventory().label(id);
+        if old.is_some_and(|old| old.standing.protected || !wanted.protected) {
+            return Ok(());
+        }
+        // An ordinary copy may be torn, so protecting one writes it afresh.
+        let class = old.map_or(wanted.class, |old| old.standing.class.max(wanted.class));
+        let label = Label::new(block.bytes().len() as u32, Standing { class, ..wanted }, now);
+        self.0.folder.write(block, label)?;
+        self.inventory().insert(id, label, now);
+        match old {
+            Some(old) => {
+                self.0.folder.remove(id, old);
+                self.report(id, Change::Regraded(label.standing));
+            }
+            None => self.report(id, Change::Added(label.standing)),
+        }
+        Ok(())
+    }
+
+    /// Evicts until `length` bytes fit, and reserves them.
+    fn make_room(&self, id: BlockId, length: u32, standing: Standing) -> Result<(), CacheError> {
+        let disk_room = self.0.folder.room_bytes().map_err(|error| self.disk_error(error))?;
+        let limit = self.usage().bytes.saturating_add_signed(disk_room).min(self.0.capacity_bytes);
+        loop {
+            let admission = self.inventory().admit(id, length, standing, limit, unix_time());
+            match admission {
+                Admission::Reserved => return Ok(()),
+                Admission::Refused => return Err(CacheError::Full { capacity_bytes: limit }),
+                Admission::EvictFirst(victim) => {
+                    let _stripe = self.stripe(victim);
+                    let evicted = self.inventory().evict(victim);
+                    if let Some(label) = evicted {
+                        self.0.folder.remove(victim, label);
+                        metrics::counter!("rushes_cache_evictions_total").increment(1);
+                        self.report(victim, Change::Evicted);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether there is a copy.
+    fn relabel(&self, id: BlockId, change: impl Fn(Label) -> Label) -> bool {
+        // Checked first so that the common case, no change, waits for nobody's I/O.
+        match self.inventory().label(id) {
+            None => return false,
+            Some(label) if change(label) == label => return true,
+            Some(_) => {}
+        }
+        let _stripe = self.stripe(id);
+        let Some(old) = self.inventory().label(id) else { return false };
+        let new = change(old);
+        if let Err(error) = self.0.folder.rename(id, old, new) {
+            tracing::warn!(%id, %error, "cannot rename a cached block");
+            return self.read_or_discard(id).is_some();
+        }
+        self.inventory().relabel(id, new);
+        if new.standing != old.standing {
+            self.report(id, Change::Regraded(new.standing));
+        }
+        true
+    }
+
+    /// The caller holds the block's stripe.
+    fn read_or_discard(&self, id: BlockId) -> Option<VerifiedBlock> {
+        let label = self.inventory().label(id)?;
+        match self.0.folder.read(id, label) {
+            Ok(Some(block)) => return Some(block),
+            Ok(None) => {
+                tracing::warn!(%id, "discarding a damaged copy from the cache");
+                metrics::counter!("rushes_cache_damaged_total").increment(1);
+                self.inventory().remove(id);
+                self.0.folder.remove(id, label);
+                self.report(id, Change::Damaged);
+            }
+            // Running out of descriptors or memory says nothing about the copy.
+            Err(error) => tracing::warn!(%id, %error, "cannot read a cached block"),
+        }
+        None
+    }
+
+    fn report(&self, id: BlockId, change: Change) {
+        metrics::gauge!("rushes_cache_bytes").set(self.usage().bytes as f64);
+        if let Some(watcher) = self.0.watcher.get() {
+            watcher(id, change);
+        }
+    }
+
+    fn inventory(&self) -> MutexGuard<'_, Inventory> {
+        self.0.inventory.lock()
+    }
+
+    fn stripe(&self, id: BlockId) -> MutexGuard<'_, ()> {
+        self.0.stripes[usize::from(id.0[31])].lock()
+    }
+
+    fn disk_error(&self, source: io::Error) -> CacheError {
+        CacheError::Disk { path: self.0.folder.path().to_owned(), source }
+    }
+}
+
+fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

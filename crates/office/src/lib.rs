@@ -1,1 +1,112 @@
-//! The `office` part of Rushes.
+//! Who is in this office now, and which of them should hold each block.
+//!
+//! The office decides this by itself, by gossip, so it works with the hub gone or the uplink full.
+//! A wrong answer here may cost time or traffic, nothing else. This crate knows no block's content
+//! and no other protocol. A crash loses nothing that the next roll call does not bring back.
+
+mod datagram;
+mod gossip;
+mod membership;
+mod remembered;
+mod roster;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rushes_format::{DiskId, MachineId};
+use tokio::sync::{mpsc, watch};
+
+pub use roster::{MAX_MEMBERS, Member, RANKED_COUNT, Roster, SLOT_COUNT, Slot, weight_for_cache};
+
+pub struct OfficeConfig {
+    pub id: MachineId,
+    /// The office's name. Machines of other offices are not heard, even on the same network.
+    pub office: String,
+    /// The UDP address to bind: the same as the peer server's TCP one.
+    pub listen: SocketAddr,
+    /// Where other machines reach both.
+    pub advertise: SocketAddr,
+    pub weight: u32,
+    pub disk: DiskId,
+    pub gossip_key: [u8; 32],
+    /// A file of the peers last seen, so that a restart with no hub finds them again.
+    pub peers_file: PathBuf,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot gossip with the office on UDP {listen}: {source}; choose another --listen address")]
+pub struct StartError {
+    listen: SocketAddr,
+    source: io::Error,
+}
+
+/// What the hub last said about this office's machines.
+#[derive(Clone, Default, PartialEq)]
+struct Enrolled {
+    addresses: Vec<(MachineId, SocketAddr)>,
+    revoked: BTreeSet<MachineId>,
+}
+
+enum Command {
+    Suspect(MachineId),
+    Leave,
+}
+
+/// Suspicions beyond this are dropped; probing finds the same machines a little later.
+const MAX_QUEUED_COMMANDS: usize = 256;
+
+/// Cheap to clone. When the last clone is dropped, the machine falls silent as if it had crashed.
+#[derive(Clone)]
+pub struct Office {
+    id: MachineId,
+    roster: watch::Receiver<Arc<Roster>>,
+    enrolled: watch::Sender<Enrolled>,
+    commands: mpsc::Sender<Command>,
+}
+
+impl Office {
+    /// Starts gossiping, on a thread of its own so that a busy runtime does not look dead.
+    pub fn start(config: OfficeConfig) -> Result<Self, StartError> {
+        let listen = config.listen;
+        UdpSocket::bind(listen)
+            .and_then(|socket| gossip::spawn(config, socket))
+            .map_err(|source| StartError { listen, source })
+    }
+
+    pub fn id(&self) -> MachineId {
+        self.id
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.roster.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<Roster>> {
+        self.roster.clone()
+    }
+
+    /// Gives the hub's word: where this office's machines were last reached, and who is revoked.
+    pub fn set_enrolled(
+        &self,
+        addresses: Vec<(MachineId, SocketAddr)>,
+        revoked: BTreeSet<MachineId>,
+    ) {
+        let enrolled = Enrolled { addresses, revoked };
+        self.enrolled.send_if_modified(|old| std::mem::replace(old, enrolled) != *old);
+    }
+
+    /// Reports a reset connection or a silence. The machine is checked at once, and leaves the
+    /// roster only if it does not answer.
+    pub fn suspect(&self, id: MachineId) {
+        let _ = self.commands.try_send(Command::Suspect(id));
+    }
+
+    /// Tells the office that this machine is going, and stops gossiping.
+    pub async fn leave(&self) {
+        let _ = self.commands.send(Command::Leave).await;
+        self.commands.closed().await;
+    }
+}

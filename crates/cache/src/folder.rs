@@ -1,0 +1,234 @@
+//! The cache on disk. Every write to it is here.
+//!
+//! ```text
+//! disk                                  this cache's id
+//! blocks/X/ID.LENGTH.STANDING.DAY       one sealed block; X is the id's first hex digit
+//! pins/OWNER                            a list of block ids
+//! ```
+//! A block's name holds all that the inventory needs, so nothing else has to be kept in step.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rushes_format::{BlockId, DiskId, MAX_BLOCK_BYTES, VerifiedBlock, codec};
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use serde::de::DeserializeOwned;
+
+use crate::{Class, PinOwner, Standing};
+
+const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
+
+/// The cache shrinks to leave this much of its disk free, because saves are staged there too.
+const KEEP_FREE_BYTES: u64 = 2 << 30;
+const KEEP_FREE_DIVISOR_ON_SMALL_DISKS: u64 = 10;
+
+/// A protected copy's letter is a capital.
+const CLASS_LETTERS: [(Class, char); 4] =
+    [(Class::Read, 'r'), (Class::Third, 't'), (Class::Second, 's'), (Class::Last, 'l')];
+
+const UNFINISHED: &str = "part";
+
+/// What a block's file name says about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Label {
+    pub length: u32,
+    pub standing: Standing,
+    /// The day of its last use, since 1970. Anything finer would cost a rename for each read.
+    pub day: u16,
+}
+
+impl Label {
+    pub fn new(length: u32, standing: Standing, now: Duration) -> Self {
+        Self { length, standing, day: (now.as_secs() / SECONDS_PER_DAY) as u16 }
+    }
+
+    pub fn used_at(self, now: Duration) -> Self {
+        Self::new(self.length, self.standing, now)
+    }
+
+    pub fn with_class(self, class: Class) -> Self {
+        Self { standing: Standing { class, ..self.standing }, ..self }
+    }
+
+    pub fn day_start(self) -> Duration {
+        Duration::from_secs(u64::from(self.day) * SECONDS_PER_DAY)
+    }
+
+    fn file_name(self, id: BlockId) -> String {
+        let mut letter = CLASS_LETTERS[self.standing.class as usize].1;
+        if self.standing.protected {
+            letter.make_ascii_uppercase();
+        }
+        format!("{id}.{}.{letter}.{}", self.length, self.day)
+    }
+
+    fn parse(file_name: &str) -> Option<(BlockId, Self)> {
+        let [id, length, letter, day] = *file_name.split('.').collect::<Vec<_>>() else {
+            return None;
+        };
+        let letter: char = letter.parse().ok()?;
+        let (class, _) = CLASS_LETTERS.into_iter().find(|c| c.1.eq_ignore_ascii_case(&letter))?;
+        let standing = Standing { class, protected: letter.is_ascii_uppercase() };
+        let length = length.parse().ok().filter(|&bytes| bytes as usize <= MAX_BLOCK_BYTES)?;
+        Some((id.parse().ok()?, Self { length, standing, day: day.parse().ok()? }))
+    }
+}
+
+pub(crate) struct Folder {
+    path: PathBuf,
+    disk_id: DiskId,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path.join("pins"))?;
+        for shelf in shelves(path) {
+            fs::create_dir_all(shelf)?;
+        }
+        let disk_id = match read_record(&path.join("disk"))? {
+            Some(disk_id) => disk_id,
+            None => {
+                // Protected copies are only as durable as the folders above them.
+                for folder in path.canonicalize()?.join("blocks").ancestors().take(3) {
+                    File::open(folder)?.sync_all()?;
+                }
+                let disk_id = DiskId(rand::random());
+                write_file(&path.join("disk"), &codec::encode(&disk_id), true)?;
+                disk_id
+            }
+        };
+        Ok(Self { path: path.to_owned(), disk_id })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn disk_id(&self) -> DiskId {
+        self.disk_id
+    }
+
+    /// How much more the disk can spare; negative when the cache should give some back.
+    pub fn room_bytes(&self) -> io::Result<i64> {
+        let disk = rustix::fs::statvfs(&self.path)?;
+        let size = disk.f_blocks * disk.f_frsize;
+        let keep_free = KEEP_FREE_BYTES.min(size / KEEP_FREE_DIVISOR_ON_SMALL_DISKS);
+        Ok((disk.f_bavail * disk.f_frsize) as i64 - keep_free as i64)
+    }
+
+    /// Every copy. Clears away the writes that a crash interrupted.
+    pub fn list(&self) -> io::Result<Vec<(BlockId, Label)>> {
+        let mut copies = Vec::new();
+        for shelf in shelves(&self.path) {
+            for file in fs::read_dir(&shelf)? {
+                let name = file?.file_name();
+                match name.to_str().and_then(Label::parse) {
+                    Some(copy) => copies.push(copy),
+                    None if name.to_string_lossy().ends_with(UNFINISHED) => {
+                        fs::remove_file(shelf.join(name))?;
+                    }
+                    None => {}
+                }
+            }
+            // A protected copy may have been named, but not synced, when the last process died.
+            File::open(&shelf)?.sync_all()?;
+        }
+        Ok(copies)
+    }
+
+    /// `None` if the copy is missing, unreadable or wrong.
+    pub fn read(&self, id: BlockId, label: Label) -> io::Result<Option<VerifiedBlock>> {
+        let mut bytes = Vec::with_capacity(label.length as usize);
+        let file = File::open(self.block_path(id, label));
+        match file.and_then(|file| read_into_spare_capacity(file, &mut bytes)) {
+            Ok(()) => Ok(VerifiedBlock::verify(id, bytes.into()).ok()),
+            Err(error) => match Errno::from_io_error(&error) {
+                Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(error),
+                _ => Ok(None),
+            },
+        }
+    }
+
+    pub fn write(&self, block: &VerifiedBlock, label: Label) -> io::Result<()> {
+        write_file(&self.block_path(block.id(), label), block.bytes(), label.standing.protected)
+    }
+
+    pub fn rename(&self, id: BlockId, old: Label, new: Label) -> io::Result<()> {
+        fs::rename(self.block_path(id, old), self.block_path(id, new))
+    }
+
+    /// A file that will not go is found again, and judged again, at the next start.
+    pub fn remove(&self, id: BlockId, label: Label) {
+        let _ = fs::remove_file(self.block_path(id, label));
+    }
+
+    pub fn pin_lists(&self) -> io::Result<Vec<(PinOwner, Vec<BlockId>)>> {
+        let mut lists = Vec::new();
+        for file in fs::read_dir(self.path.join("pins"))? {
+            let file = file?;
+            if let Ok(owner) = PinOwner::from_str_radix(&file.file_name().to_string_lossy(), 16) {
+                lists.extend(read_record(&file.path())?.map(|ids| (owner, ids)));
+            }
+        }
+        Ok(lists)
+    }
+
+    pub fn write_pin_list(&self, owner: PinOwner, ids: &[BlockId]) -> io::Result<()> {
+        let path = self.path.join(format!("pins/{owner:032x}"));
+        if !ids.is_empty() {
+            return write_file(&path, &codec::encode(ids), true);
+        }
+        match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| File::open(self.path.join("pins"))?.sync_all()),
+        }
+    }
+
+    fn block_path(&self, id: BlockId, label: Label) -> PathBuf {
+        self.path.join(format!("blocks/{:x}/{}", id.0[0] >> 4, label.file_name(id)))
+    }
+}
+
+fn shelves(path: &Path) -> impl Iterator<Item = PathBuf> {
+    (0..16).map(move |digit| path.join(format!("blocks/{digit:x}")))
+}
+
+/// One read, with no zeroing first. `read_to_end` would creep up to the size in many small ones.
+fn read_into_spare_capacity(file: File, bytes: &mut Vec<u8>) -> io::Result<()> {
+    while bytes.len() < bytes.capacity() && rustix::io::read(&file, spare_capacity(bytes))? > 0 {}
+    Ok(())
+}
+
+/// The file appears whole or not at all, unless the power fails and it is not `synced`.
+fn write_file(path: &Path, bytes: &[u8], synced: bool) -> io::Result<()> {
+    let unfinished = path.with_added_extension(UNFINISHED);
+    let write = || {
+        let mut file = File::create(&unfinished)?;
+        file.write_all(bytes)?;
+        if synced {
+            file.sync_data()?;
+        }
+        fs::rename(&unfinished, path)?;
+        match path.parent() {
+            Some(folder) if synced => File::open(folder)?.sync_all(),
+            _ => Ok(()),
+        }
+    };
+    write().inspect_err(|_| drop(fs::remove_file(&unfinished)))
+}
+
+/// A damaged record counts as missing: a cache must start, whatever became of its disk.
+fn read_record<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(codec::decode(&bytes)
+            .inspect_err(
+                |error| tracing::warn!(path = %path.display(), %error, "ignoring a damaged record"),
+            )
+            .ok()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,171 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rushes_cache::{Cache, CacheError, Change, Class, Standing};
+use rushes_format::{BlockId, DiskId, VerifiedBlock};
+
+const BLOCK_BYTES: u64 = 4096;
+const EVERY_ID: std::ops::RangeInclusive<BlockId> = BlockId([0; 32])..=BlockId([255; 32]);
+
+fn block(number: u64) -> VerifiedBlock {
+    let bytes = number.to_le_bytes().repeat(BLOCK_BYTES as usize / 8);
+    VerifiedBlock::verify(BlockId::of(&bytes), bytes.into()).unwrap()
+}
+
+fn cache_of(blocks: u64) -> (tempfile::TempDir, Cache) {
+    let dir = tempfile::tempdir().unwrap();
+    let cache = Cache::open(dir.path(), blocks * BLOCK_BYTES).unwrap();
+    (dir, cache)
+}
+
+fn put_all(cache: &Cache, numbers: std::ops::Range<u64>, class: Class) {
+    numbers.for_each(|number| cache.put(&block(number), class).unwrap());
+}
+
+fn held(cache: &Cache, numbers: std::ops::Range<u64>) -> usize {
+    numbers.filter(|&number| cache.contains(block(number).id())).count()
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let shelves = fs::read_dir(dir.join("blocks")).unwrap();
+    shelves
+        .flat_map(|s| fs::read_dir(s.unwrap().path()).unwrap())
+        .map(|f| f.unwrap().path())
+        .collect()
+}
+
+#[test]
+fn read_copies_go_first_then_third_second_and_last() {
+    let (_dir, cache) = cache_of(16);
+    let groups = [Class::Last, Class::Second, Class::Third, Class::Read];
+    for (group, class) in (0..).zip(groups) {
+        put_all(&cache, group * 4..group * 4 + 4, class);
+    }
+    let left = || [0, 4, 8, 12].map(|first| held(&cache, first..first + 4));
+    put_all(&cache, 100..102, Class::Last);
+    assert_eq!(left(), [4, 4, 4, 2], "reads keep their share");
+    put_all(&cache, 102..107, Class::Last);
+    assert_eq!(left(), [4, 3, 0, 2]);
+    put_all(&cache, 107..111, Class::Last);
+    assert_eq!(left(), [3, 0, 0, 2]);
+    assert!(matches!(cache.put(&block(200), Class::Third), Err(CacheError::Full { .. })));
+}
+
+#[test]
+fn a_long_read_leaves_the_offices_copies_and_keeps_what_was_used_last() {
+    let (_dir, cache) = cache_of(16);
+    put_all(&cache, 0..8, Class::Third);
+    for number in 100..200 {
+        put_all(&cache, number..number + 1, Class::Read);
+        assert!(cache.get(block(100).id()).is_some());
+    }
+    assert_eq!((held(&cache, 0..8), held(&cache, 193..200)), (8, 7));
+}
+
+#[test]
+fn protected_and_pinned_copies_outlast_pressure_a_restart_and_a_smaller_cache() {
+    let (dir, cache) = cache_of(16);
+    cache.protect(&block(0), Class::Read).unwrap();
+    cache.set_pins(1, vec![block(1).id(), block(2).id()]).unwrap();
+    cache.set_pins(2, vec![block(2).id()]).unwrap();
+    put_all(&cache, 10..50, Class::Last);
+    put_all(&cache, 1..3, Class::Read);
+    put_all(&cache, 50..90, Class::Last);
+    let disk_id = cache.disk_id();
+
+    let cache = Cache::open(dir.path(), BLOCK_BYTES).unwrap();
+    assert_eq!((held(&cache, 0..3), cache.usage().blocks, cache.disk_id()), (3, 3, disk_id));
+    assert_eq!(cache.protected(), [block(0).id()]);
+
+    cache.release(block(0).id());
+    cache.set_pins(1, Vec::new()).unwrap();
+    let cache = Cache::open(dir.path(), BLOCK_BYTES).unwrap();
+    assert_eq!(cache.held_in(EVERY_ID, 10), [(block(2).id(), Class::Read.into())]);
+}
+
+#[test]
+fn protected_copies_cannot_take_the_whole_cache() {
+    let (_dir, cache) = cache_of(16);
+    let accepted = (0..16).filter(|&n| cache.protect(&block(n), Class::Last).is_ok()).count();
+    assert_eq!(accepted, 12);
+    put_all(&cache, 100..120, Class::Read);
+}
+
+#[test]
+fn a_torn_changed_or_missing_copy_is_discarded_and_reported() {
+    let (dir, cache) = cache_of(16);
+    let changes = Arc::new(Mutex::new(Vec::new()));
+    let seen = changes.clone();
+    cache.watch(move |_, change| seen.lock().push(change));
+    let harms: [fn(&Path); 3] = [
+        |file| fs::write(file, []).unwrap(),
+        |file| fs::write(file, [1; BLOCK_BYTES as usize]).unwrap(),
+        |file| fs::remove_file(file).unwrap(),
+    ];
+    for harm in harms {
+        put_all(&cache, 0..1, Class::Last);
+        harm(&files(dir.path())[0]);
+        assert_eq!(cache.get(block(0).id()), None);
+        assert_eq!((cache.usage().bytes, files(dir.path()).len()), (0, 0));
+    }
+    assert_eq!(*changes.lock(), [Change::Added(Class::Last.into()), Change::Damaged].repeat(3));
+}
+
+#[test]
+fn protecting_a_torn_copy_mends_it() {
+    let (dir, cache) = cache_of(16);
+    put_all(&cache, 0..1, Class::Last);
+    fs::write(&files(dir.path())[0], [0; 10]).unwrap();
+    cache.protect(&block(0), Class::Read).unwrap();
+    assert_eq!((cache.get(block(0).id()), files(dir.path()).len()), (Some(block(0)), 1));
+}
+
+#[test]
+fn a_version_1_folder_opens_and_a_crashs_leavings_are_cleared() {
+    let dir = tempfile::tempdir().unwrap();
+    let (id, bytes) = (block(0).id(), block(0).bytes().clone());
+    let shelf = dir.path().join(format!("blocks/{}", &id.to_string()[..1]));
+    fs::create_dir_all(&shelf).unwrap();
+    fs::create_dir_all(dir.path().join("pins")).unwrap();
+    fs::write(dir.path().join("disk"), [1, 42]).unwrap();
+    fs::write(dir.path().join("pins/0a"), [&[1, 0x91, 0xc4, 32][..], &id.0].concat()).unwrap();
+    for label in ["4096.S.20000", "4096.r.20000", "4096.l.20000.part"] {
+        fs::write(shelf.join(format!("{id}.{label}")), &bytes).unwrap();
+    }
+
+    let cache = Cache::open(dir.path(), 1 << 20).unwrap();
+    assert_eq!((cache.disk_id(), cache.pin_owners()), (DiskId(42), vec![10]));
+    assert_eq!(cache.standing(id), Some(Standing { class: Class::Second, protected: true }));
+    assert_eq!((cache.get(id), files(dir.path()).len()), (Some(block(0)), 1));
+}
+
+#[test]
+fn racing_threads_leave_the_disk_and_the_inventory_agreeing() {
+    let (dir, cache) = cache_of(24);
+    cache.watch(|id, change| assert_ne!(change, Change::Damaged, "{id}"));
+    std::thread::scope(|scope| {
+        for thread in 0..8u64 {
+            let cache = &cache;
+            scope.spawn(move || {
+                for step in 0..1500 {
+                    let dice = BlockId::of(&(thread << 32 | step).to_le_bytes()).0;
+                    let block = block(u64::from(dice[0] % 48));
+                    let class = [Class::Read, Class::Third, Class::Last][usize::from(dice[1] % 3)];
+                    match dice[2] % 32 {
+                        0 => drop(cache.protect(&block, class)),
+                        1..6 => cache.release(block.id()),
+                        6..10 => drop(cache.set_class(block.id(), class)),
+                        10..20 => drop(cache.put(&block, class)),
+                        _ => assert!(cache.get(block.id()).is_none_or(|found| found == block)),
+                    }
+                }
+            });
+        }
+    });
+    assert!(cache.usage().bytes <= 24 * BLOCK_BYTES);
+    assert_eq!(files(dir.path()).len() as u64, cache.usage().blocks);
+    let reopened = Cache::open(dir.path(), 24 * BLOCK_BYTES).unwrap();
+    assert_eq!(reopened.held_in(EVERY_ID, 100), cache.held_in(EVERY_ID, 100));
+}

@@ -1,0 +1,197 @@
+//! The thread that gives [`Membership`] its socket and its clock, and publishes the roster.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rushes_format::MachineId;
+use tokio::net::UdpSocket;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use crate::datagram::{MAX_DATAGRAM_BYTES, OfficeKey};
+use crate::membership::Membership;
+use crate::{
+    Command, Enrolled, MAX_QUEUED_COMMANDS, Member, Office, OfficeConfig, Roster, remembered,
+};
+
+/// While many machines come at once, their arrivals are published together.
+const MIN_ROSTER_GAP: Duration = Duration::from_millis(50);
+
+/// Reading stops after this many datagrams, so that a flood cannot hold up the timers.
+const MAX_DATAGRAMS_PER_TURN: usize = 512;
+
+/// Absent peers are remembered too, to rejoin a divided office, until there are this many.
+const MAX_REMEMBERED_ABSENT: usize = 256;
+
+struct Gossip {
+    membership: Membership,
+    socket: UdpSocket,
+    key: OfficeKey,
+    started: Instant,
+    roster: watch::Sender<Arc<Roster>>,
+    roster_is_stale: bool,
+    roster_due: Instant,
+    enrolled: watch::Receiver<Enrolled>,
+    peers_file: PathBuf,
+    remembered: BTreeMap<MachineId, SocketAddr>,
+    remembered_is_unsaved: bool,
+    saving: Option<JoinHandle<()>>,
+}
+
+pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Result<Office> {
+    let OfficeConfig { id, advertise: address, weight, disk, .. } = config;
+    let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let me = Member { id, address, weight, disk, generation };
+    let (roster, roster_receiver) = watch::channel(Arc::new(Roster::new(vec![me])));
+    let (enrolled_sender, enrolled) = watch::channel(Enrolled::default());
+    let (commands, command_receiver) = mpsc::channel(MAX_QUEUED_COMMANDS);
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    socket.set_nonblocking(true)?;
+    let socket = {
+        let _context = runtime.enter();
+        UdpSocket::from_std(socket)?
+    };
+    let gossip = Gossip {
+        membership: Membership::new(me, rand::random(), Duration::ZERO),
+        socket,
+        key: OfficeKey::new(&config.gossip_key, &config.office),
+        started: Instant::now(),
+        roster,
+        roster_is_stale: false,
+        roster_due: Instant::now(),
+        enrolled,
+        remembered: remembered::load(&config.peers_file).into_iter().collect(),
+        remembered_is_unsaved: false,
+        peers_file: config.peers_file,
+        saving: None,
+    };
+    std::thread::Builder::new()
+        .name("gossip".into())
+        .spawn(move || runtime.block_on(gossip.run(command_receiver)))?;
+    Ok(Office { id, roster: roster_receiver, enrolled: enrolled_sender, commands })
+}
+
+impl Gossip {
+    async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
+        self.refresh_contacts();
+        loop {
+            // Answers that arrived while this thread was not running count before any timeout.
+            self.receive();
+            self.membership.handle_timeout(self.started.elapsed());
+            self.transmit().await;
+            self.publish_roster();
+            self.save_remembered();
+
+            let mut wake = self.started + self.membership.next_timeout();
+            if self.roster_is_stale {
+                wake = wake.min(self.roster_due);
+            }
+            tokio::select! {
+                _ = self.socket.readable() => {}
+                () = tokio::time::sleep_until(wake) => {}
+                Ok(()) = self.enrolled.changed() => {
+                    self.roster_is_stale = true;
+                    self.refresh_contacts();
+                }
+                command = commands.recv() => match command {
+                    Some(Command::Suspect(id)) => self.membership.handle_suspicion(id, self.started.elapsed()),
+                    Some(Command::Leave) => {
+                        self.membership.handle_leave();
+                        self.transmit().await;
+                        break;
+                    }
+                    None => break,
+                },
+            }
+        }
+        // `leave` returns when `commands` closes, and by then the port must be free.
+        drop(self);
+    }
+
+    fn receive(&mut self) {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        for _ in 0..MAX_DATAGRAMS_PER_TURN {
+            let Ok(length) = self.socket.try_recv(&mut buffer) else { break };
+            match self.key.open(&buffer[..length]) {
+                Some(datagram) => self.membership.handle_datagram(datagram, self.started.elapsed()),
+                None => metrics::counter!("rushes_gossip_refused_total").increment(1),
+            }
+        }
+    }
+
+    async fn transmit(&mut self) {
+        while let Some((address, datagram)) = self.membership.poll_transmit() {
+            // Datagrams for a machine that has left the network wait in the socket's buffer for
+            // its address to resolve. Waiting for room behind them would silence this one too.
+            let bytes = self.key.seal(&datagram);
+            let sent = tokio::time::timeout(Duration::ZERO, self.socket.send_to(&bytes, address));
+            if !matches!(sent.await, Ok(Ok(_))) {
+                metrics::counter!("rushes_gossip_unsent_total").increment(1);
+            }
+        }
+    }
+
+    fn publish_roster(&mut self) {
+        self.roster_is_stale |= self.membership.poll_changed();
+        if !self.roster_is_stale || Instant::now() < self.roster_due {
+            return;
+        }
+        self.roster_is_stale = false;
+        let mut members: Vec<Member> = self.membership.members().collect();
+        members.retain(|member| !self.enrolled.borrow().revoked.contains(&member.id));
+        members.sort_by_key(|member| member.id);
+        let old = self.roster.borrow().clone();
+        if members == old.members() {
+            return;
+        }
+        metrics::gauge!("rushes_office_members").set(members.len() as f64);
+        let roster = Arc::new(old.with_members(members));
+        self.remember(&roster);
+        self.roster.send_replace(roster);
+        self.roster_due = Instant::now() + MIN_ROSTER_GAP;
+    }
+
+    fn remember(&mut self, roster: &Roster) {
+        let mut is_changed = false;
+        for member in roster.members() {
+            is_changed |= self.remembered.insert(member.id, member.address) != Some(member.address);
+        }
+        if is_changed {
+            let mut absent_count = 0;
+            self.remembered.retain(|id, _| {
+                let is_present = roster.member(*id).is_some();
+                absent_count += usize::from(!is_present);
+                is_present || absent_count <= MAX_REMEMBERED_ABSENT
+            });
+            self.remembered_is_unsaved = true;
+            self.refresh_contacts();
+        }
+    }
+
+    fn refresh_contacts(&mut self) {
+        let enrolled = self.enrolled.borrow();
+        let mut contacts = self.remembered.clone();
+        contacts.extend(enrolled.addresses.iter().copied());
+        contacts.retain(|id, _| !enrolled.revoked.contains(id));
+        self.membership.handle_contacts(contacts.into_iter().collect());
+    }
+
+    /// On another thread, one write at a time, because a stalled disk must not stop the answers.
+    fn save_remembered(&mut self) {
+        if self.remembered_is_unsaved && self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.remembered_is_unsaved = false;
+            let (path, contacts) = (self.peers_file.clone(), self.remembered.clone());
+            self.saving = Some(tokio::task::spawn_blocking(move || {
+                if let Err(error) = remembered::save(&path, &contacts.into_iter().collect()) {
+                    tracing::warn!(path = %path.display(), %error, "cannot remember the office's peers");
+                }
+            }));
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Whole offices on a simulated network and clock.
+
+use super::*;
+use crate::roster::tests::member;
+
+const STEP: Duration = Duration::from_millis(5);
+
+struct Network {
+    machines: Vec<Membership>,
+    /// Machines hear each other only on the same side.
+    sides: Vec<u8>,
+    /// A paused machine does nothing, and its datagrams wait for it.
+    paused_until: Vec<Duration>,
+    inboxes: Vec<Vec<Datagram>>,
+    loss_percent: u32,
+    datagrams_sent: usize,
+    now: Duration,
+    rng: SmallRng,
+}
+
+impl Network {
+    /// Every machine starts at once, knowing only three others.
+    fn start(count: usize) -> Self {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let start = |number| {
+            let mut machine = Membership::new(member(number, 1), number, Duration::ZERO);
+            let contacts = (0..count as u64).sample(&mut rng, 3).into_iter().map(|n| member(n, 1));
+            machine.handle_contacts(contacts.map(|m| (m.id, m.address)).collect());
+            machine
+        };
+        Self {
+            machines: (0..count as u64).map(start).collect(),
+            sides: vec![0; count],
+            paused_until: vec![Duration::ZERO; count],
+            inboxes: vec![Vec::new(); count],
+            loss_percent: 0,
+            datagrams_sent: 0,
+            now: Duration::ZERO,
+            rng,
+        }
+    }
+
+    fn formed(count: usize) -> Self {
+        let mut network = Self::start(count);
+        network.agree_within(5);
+        network.run_for(5);
+        network
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        for (from, machine) in self.machines.iter_mut().enumerate() {
+            if self.paused_until[from] > self.now {
+                continue;
+            }
+            for datagram in std::mem::take(&mut self.inboxes[from]) {
+                machine.handle_datagram(datagram, self.now);
+            }
+            machine.handle_timeout(self.now);
+            while let Some((address, datagram)) = machine.poll_transmit() {
+                let to = usize::from(address.port());
+                self.datagrams_sent += 1;
+                if self.sides[from] == self.sides[to]
+                    && !self.rng.random_ratio(self.loss_percent, 100)
+                {
+                    self.inboxes[to].push(datagram);
+                }
+            }
+        }
+    }
+
+    fn run_for(&mut self, seconds: u32) {
+        (0..seconds * 200).for_each(|_| self.step());
+    }
+
+    /// Runs until each machine on side 0 counts exactly the machines on side 0.
+    fn agree_within(&mut self, seconds: u64) -> Duration {
+        let started = self.now;
+        let count = self.sides.iter().filter(|&&side| side == 0).count();
+        let is_right = |network: &Self, at: usize| {
+            let machine = &network.machines[at];
+            network.sides[at] != 0
+                || machine.foca.num_members() + 1 == count
+                    && machine.members().all(|m| network.sides[m.id.0 as usize] == 0)
+        };
+        while !(0..self.machines.len()).all(|at| is_right(self, at)) {
+            assert!(self.now - started < Duration::from_secs(seconds), "no agreement");
+            self.step();
+        }
+        eprintln!("agreed in {:?}", self.now - started);
+        self.now - started
+    }
+
+    fn reborn(&self) -> Vec<u64> {
+        self.machines
+            .iter()
+            .map(Membership::me)
+            .filter(|m| m.generation > 1)
+            .map(|m| m.id.0)
+            .collect()
+    }
+}
+
+#[test]
+fn an_office_of_333_forms_goes_quiet_and_notices_departures() {
+    let mut network = Network::formed(333);
+    network.run_for(10);
+    network.datagrams_sent = 0;
+    network.run_for(5);
+    assert!(network.datagrams_sent / 333 / 5 <= 8, "{} datagrams", network.datagrams_sent);
+    for gone in [7, 100, 200] {
+        network.sides[gone] = 1;
+        network.agree_within(4);
+    }
+    assert_eq!(network.reborn(), [0; 0]);
+}
+
+#[test]
+fn lost_datagrams_short_pauses_and_false_reports_convict_nobody() {
+    let mut network = Network::formed(40);
+    network.loss_percent = 10;
+    for second in 0..120 {
+        network.paused_until[second % 40] = network.now + Duration::from_millis(900);
+        network.machines[(second + 9) % 40].handle_suspicion(MachineId(3), network.now);
+        network.run_for(1);
+    }
+    assert_eq!(network.reborn(), [0; 0]);
+    network.agree_within(1);
+}
+
+#[test]
+fn when_the_whole_host_is_starved_nobody_is_convicted() {
+    let mut network = Network::formed(40);
+    for _ in 0..12_000 {
+        for until in network.paused_until.iter_mut().filter(|until| **until < network.now) {
+            *until = network.now + Duration::from_millis(network.rng.random_range(10..2000));
+        }
+        network.step();
+    }
+    assert_eq!(network.reborn(), [0; 0]);
+}
+
+#[test]
+fn a_machine_that_was_cut_off_returns_without_harming_others() {
+    for seconds in [3, 8, 60] {
+        let mut network = Network::formed(40);
+        network.sides[5] = 1;
+        network.run_for(seconds);
+        network.sides[5] = 0;
+        network.agree_within(6);
+        network.run_for(5);
+        network.agree_within(1);
+        assert_eq!(network.reborn(), [5], "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_divided_office_heals() {
+    let mut network = Network::formed(60);
+    network.sides[30..].fill(1);
+    network.agree_within(20);
+    network.run_for(20);
+    network.sides.fill(0);
+    network.agree_within(15);
+    network.run_for(5);
+    let generations: Vec<_> = network.machines.iter().map(Membership::me).collect();
+    network.run_for(20);
+    assert_eq!(generations, network.machines.iter().map(Membership::me).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_machine_whose_clock_went_back_still_rejoins() {
+    let mut network = Network::formed(5);
+    let contacts = vec![(MachineId(1), member(1, 1).address)];
+    for (generation, expected) in [(1000, 1000), (10, 1001)] {
+        network.machines[0] =
+            Membership::new(Member { generation, ..member(0, 1) }, 0, network.now);
+        network.machines[0].handle_contacts(contacts.clone());
+        network.run_for(2);
+        network.agree_within(1);
+        assert!(network.machines[3].members().any(|m| m.generation == expected));
+    }
+}

@@ -1,0 +1,231 @@
+//! Which machines are in the office, and how they rank for each slot. Pure.
+//!
+//! Ranking is weighted rendezvous hashing: machines that agree on the members agree on every
+//! ranking, and a join or a departure disturbs only the slots where that machine ranks high.
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use rushes_format::{BlockId, DiskId, MachineId};
+use serde::{Deserialize, Serialize};
+
+pub const SLOT_COUNT: usize = 4096;
+
+/// How far down each slot's ranking is known: its holders, and stand-ins for full or silent ones.
+pub const RANKED_COUNT: usize = 8;
+
+/// Members are numbered with 16 bits. Any beyond this many are left out.
+pub const MAX_MEMBERS: usize = 16_384;
+
+/// A share of all block ids: those with the same first 12 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "u16")]
+pub struct Slot(u16);
+
+impl Slot {
+    pub fn of(id: BlockId) -> Self {
+        Self(u16::from_be_bytes([id.0[0], id.0[1]]) >> 4)
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..SLOT_COUNT as u16).map(Self)
+    }
+
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+
+    pub fn ids(self) -> RangeInclusive<BlockId> {
+        let (mut first, mut last) = ([0; 32], [0xff; 32]);
+        first[..2].copy_from_slice(&(self.0 << 4).to_be_bytes());
+        last[..2].copy_from_slice(&(self.0 << 4 | 0xf).to_be_bytes());
+        BlockId(first)..=BlockId(last)
+    }
+}
+
+/// Any number from a peer names a real slot.
+impl From<u16> for Slot {
+    fn from(number: u16) -> Self {
+        Self(number % SLOT_COUNT as u16)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: MachineId,
+    /// Its peer port (TCP) and its gossip port (UDP).
+    pub address: SocketAddr,
+    /// Its share of the office's copies. At 0 it keeps nothing for others.
+    pub weight: u32,
+    pub disk: DiskId,
+    /// Rises when it restarts, or returns after being given up for dead. Whatever others told it,
+    /// or it told them, must then be told again.
+    pub generation: u64,
+}
+
+/// The weight of a machine whose operator chose none: its cache, in units of 64 MiB.
+pub fn weight_for_cache(capacity_bytes: u64) -> u32 {
+    u32::try_from(capacity_bytes.div_ceil(64 << 20)).unwrap_or(u32::MAX)
+}
+
+/// Positions in `members`, best first, padded with `NOBODY`.
+type Ranking = [u16; RANKED_COUNT];
+const NOBODY: u16 = u16::MAX;
+
+/// One moment's view of the office, this machine included.
+#[derive(Clone, Debug)]
+pub struct Roster {
+    members: Vec<Member>,
+    rankings: Vec<Ranking>,
+}
+
+impl Roster {
+    pub fn new(members: Vec<Member>) -> Self {
+        let rankings = vec![[NOBODY; RANKED_COUNT]; SLOT_COUNT];
+        Self { members: Vec::new(), rankings }.with_members(members)
+    }
+
+    /// The same as [`Self::new`], but scores only the newcomers, and the slots that lost a machine.
+    pub fn with_members(&self, mut members: Vec<Member>) -> Self {
+        members.sort_by_key(|member| member.id);
+        members.dedup_by_key(|member| member.id);
+        members.truncate(MAX_MEMBERS);
+        let same_in = |list: &[Member], member: &Member| {
+            position(list, member.id).filter(|&at| list[at].weight == member.weight)
+        };
+        let moved_to: Vec<_> = self.members.iter().map(|old| same_in(&members, old)).collect();
+        let everyone: Vec<usize> =
+            (0..members.len()).filter(|&at| members[at].weight > 0).collect();
+        let is_new = |&at: &usize| same_in(&self.members, &members[at]).is_none();
+        let newcomers: Vec<usize> = everyone.iter().copied().filter(is_new).collect();
+
+        let rerank = |(slot, old): (Slot, &Ranking)| {
+            let mut ranking = [NOBODY; RANKED_COUNT];
+            for (place, at) in positions(old).enumerate() {
+                match moved_to[at] {
+                    Some(at) => ranking[place] = at as u16,
+                    None => return admit([NOBODY; RANKED_COUNT], &everyone, &members, slot),
+                }
+            }
+            admit(ranking, &newcomers, &members, slot)
+        };
+        let rankings = Slot::all().zip(&self.rankings).map(rerank).collect();
+        Self { members, rankings }
+    }
+
+    /// In order of id.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    pub fn member(&self, id: MachineId) -> Option<&Member> {
+        position(&self.members, id).map(|at| &self.members[at])
+    }
+
+    /// The best [`RANKED_COUNT`] machines for a slot, best first. None has weight 0.
+    pub fn ranked(&self, slot: Slot) -> impl Iterator<Item = &Member> + Clone {
+        positions(&self.rankings[slot.index()]).map(|at| &self.members[at])
+    }
+
+    pub fn keeper(&self, slot: Slot) -> Option<&Member> {
+        self.ranked(slot).next()
+    }
+
+    /// Where a machine stands in [`Self::ranked`]; the keeper is 0.
+    pub fn rank(&self, slot: Slot, id: MachineId) -> Option<usize> {
+        self.ranked(slot).position(|member| member.id == id)
+    }
+}
+
+fn position(members: &[Member], id: MachineId) -> Option<usize> {
+    members.binary_search_by_key(&id, |member| member.id).ok()
+}
+
+fn positions(ranking: &Ranking) -> impl Iterator<Item = usize> + Clone {
+    ranking.iter().take_while(|&&at| at != NOBODY).map(|&at| usize::from(at))
+}
+
+/// Inserts each candidate that beats the last of the ranking.
+fn admit(mut ranking: Ranking, candidates: &[usize], members: &[Member], slot: Slot) -> Ranking {
+    if candidates.is_empty() {
+        return ranking;
+    }
+    let key =
+        |at: u16| members.get(usize::from(at)).map_or((f64::INFINITY, at), |m| (wait(m, slot), at));
+    let mut worst = key(ranking[RANKED_COUNT - 1]);
+    for &candidate in candidates {
+        let candidate_key = key(candidate as u16);
+        if candidate_key < worst {
+            let place = ranking.partition_point(|&at| key(at) < candidate_key);
+            ranking[place..].rotate_right(1);
+            ranking[place] = candidate as u16;
+            worst = key(ranking[RANKED_COUNT - 1]);
+        }
+    }
+    ranking
+}
+
+/// An exponential draw whose rate is the weight, so the chance of the shortest follows the weight.
+/// Every release must compute the same, or an office in mid-upgrade has two keepers for a slot.
+fn wait(member: &Member, slot: Slot) -> f64 {
+    let bits = split_mix(split_mix(member.id.0) ^ u64::from(slot.0));
+    let uniform = ((bits >> 11) + 1) as f64 / (1u64 << 53) as f64;
+    -uniform.ln() / f64::from(member.weight)
+}
+
+pub(crate) fn split_mix(seed: u64) -> u64 {
+    let bits = seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ (bits >> 31)
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub fn member(number: u64, weight: u32) -> Member {
+        let address = SocketAddr::from(([127, 0, 0, 1], number as u16));
+        Member { id: MachineId(number), address, weight, disk: DiskId(number), generation: 1 }
+    }
+
+    fn slots_kept(roster: &Roster, number: u64) -> usize {
+        Slot::all().filter(|&slot| roster.rank(slot, MachineId(number)) == Some(0)).count()
+    }
+
+    #[test]
+    fn a_slots_ids_are_exactly_those_that_pick_it() {
+        for slot in Slot::all() {
+            assert_eq!([*slot.ids().start(), *slot.ids().end()].map(Slot::of), [slot; 2]);
+        }
+    }
+
+    #[test]
+    fn shares_follow_weights() {
+        let roster = Roster::new(vec![member(1, 0), member(2, 10), member(3, 10), member(4, 60)]);
+        assert!(Slot::all().all(|slot| roster.ranked(slot).count() == 3));
+        for (number, expected) in [(1, 0), (2, 512), (3, 512), (4, 3072)] {
+            assert!(slots_kept(&roster, number).abs_diff(expected) < 80, "machine {number}");
+        }
+    }
+
+    #[test]
+    fn rankings_stay_the_same_from_release_to_release() {
+        let roster = Roster::new((1..=20).map(|number| member(number, number as u32)).collect());
+        let ranked: Vec<u64> = roster.ranked(Slot::from(77)).map(|member| member.id.0).collect();
+        assert_eq!(ranked, [0]);
+    }
+
+    #[test]
+    fn a_roster_kept_through_churn_equals_one_made_afresh() {
+        let mut roster = Roster::new(Vec::new());
+        for step in 0..120 {
+            let dice = split_mix(step);
+            let mut members = roster.members().to_vec();
+            members.retain(|member| member.id.0 != dice % 30 && member.id.0 != (dice >> 8) % 30);
+            members.push(member(dice % 30, (dice >> 16) as u32 % 4));
+            roster = roster.with_members(members.clone());
+            assert!(roster.rankings == Roster::new(members).rankings, "step {step}");
+        }
+    }
+}
