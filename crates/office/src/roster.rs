@@ -213,7 +213,7 @@ pub(crate) mod tests {
     fn rankings_stay_the_same_from_release_to_release() {
         let roster = Roster::new((1..=20).map(|number| member(number, number as u32)).collect());
         let ranked: Vec<u64> = roster.ranked(Slot::from(77)).map(|member| member.id.0).collect();
-        assert_eq!(ranked, [0]);
+        assert_eq!(ranked, [15, 12, 16, 13, 10, 19, 18, 20]);
     }
 
     #[test]

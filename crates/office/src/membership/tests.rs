@@ -109,7 +109,7 @@ fn an_office_of_333_forms_goes_quiet_and_notices_departures() {
     network.run_for(5);
     assert!(network.datagrams_sent / 333 / 5 <= 8, "{} datagrams", network.datagrams_sent);
     for gone in [7, 100, 200] {
-        network.sides[gone] = 1;
+        network.sides[gone] = gone as u8;
         network.agree_within(4);
     }
     assert_eq!(network.reborn(), [0; 0]);
