@@ -2,4 +2,5 @@
 //!
 //! [`replica`] keeps the ledger replicated and durable; [`service`] answers clients on top of it.
 
+pub mod replica;
 pub mod service;

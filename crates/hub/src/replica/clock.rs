@@ -1,0 +1,79 @@
+//! Log time: the latest time that a majority of the voters' clocks have reached.
+//!
+//! Every answer from a replica carries its clock, and the leader advances each reading by its own
+//! monotonic clock. So one clock that is a day ahead ends no reservation, even the leader's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Instant, SystemTime};
+
+use parking_lot::Mutex;
+
+use super::types::ReplicaId;
+
+pub fn wall_clock_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+#[derive(Default)]
+pub struct Clocks {
+    readings: Mutex<BTreeMap<ReplicaId, (u64, Instant)>>,
+}
+
+impl Clocks {
+    pub fn record(&self, replica: ReplicaId, clock_ms: u64, now: Instant) {
+        self.readings.lock().insert(replica, (clock_ms, now));
+    }
+
+    pub fn estimate_ms(&self, replica: ReplicaId, now: Instant) -> Option<u64> {
+        let (clock_ms, read_at) = *self.readings.lock().get(&replica)?;
+        Some(clock_ms.saturating_add(now.duration_since(read_at).as_millis() as u64))
+    }
+
+    pub fn last_heard(&self, replica: ReplicaId) -> Option<Instant> {
+        self.readings.lock().get(&replica).map(|&(_, read_at)| read_at)
+    }
+
+    /// A voter that was never heard counts as having reached no time. During a membership change
+    /// both sets of voters must have a majority.
+    pub fn majority_ms(&self, voter_sets: &[BTreeSet<ReplicaId>], now: Instant) -> u64 {
+        let reached = |voters: &BTreeSet<ReplicaId>| {
+            let mut times: Vec<_> =
+                voters.iter().map(|&voter| self.estimate_ms(voter, now)).collect();
+            times.sort_unstable();
+            *times.iter().rev().nth(voters.len() / 2)?
+        };
+        voter_sets.iter().map(reached).min().flatten().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const DAY_MS: u64 = 86_400_000;
+    const NOON_MS: u64 = 10 * DAY_MS;
+
+    fn majority_of(voters: u64, readings: &[u64]) -> u64 {
+        let (clocks, start) = (Clocks::default(), Instant::now());
+        for (replica, &clock_ms) in readings.iter().enumerate() {
+            clocks.record(replica as u64, clock_ms, start);
+        }
+        clocks.majority_ms(&[(0..voters).collect()], start + Duration::from_millis(5))
+    }
+
+    #[test]
+    fn l7_a_minority_of_wrong_clocks_does_not_move_log_time() {
+        assert_eq!(majority_of(3, &[NOON_MS + DAY_MS, NOON_MS, NOON_MS]), NOON_MS + 5);
+        assert_eq!(majority_of(3, &[NOON_MS - DAY_MS, NOON_MS, NOON_MS]), NOON_MS + 5);
+        assert_eq!(majority_of(2, &[NOON_MS + DAY_MS, NOON_MS]), NOON_MS + 5);
+        assert_eq!(majority_of(5, &[u64::MAX, u64::MAX, NOON_MS, NOON_MS, 0]), NOON_MS + 5);
+    }
+
+    #[test]
+    fn l7_silent_replicas_never_make_time_run_ahead() {
+        assert_eq!(majority_of(3, &[NOON_MS + DAY_MS, NOON_MS]), NOON_MS + 5);
+        assert_eq!(majority_of(3, &[NOON_MS + DAY_MS]), 0);
+    }
+}

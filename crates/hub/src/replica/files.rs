@@ -1,0 +1,21 @@
+//! The files in a replica's folder.
+
+use std::path::{Path, PathBuf};
+
+pub fn log(dir: &Path) -> PathBuf {
+    dir.join("log.redb")
+}
+
+pub fn state(dir: &Path) -> PathBuf {
+    dir.join("state.redb")
+}
+
+/// A snapshot that is not complete yet. It becomes the state by a rename.
+pub fn incoming(dir: &Path) -> PathBuf {
+    dir.join("incoming.redb")
+}
+
+/// The operator's word that some voters are gone for good. It lasts for one start.
+pub fn lost_voters(dir: &Path) -> PathBuf {
+    dir.join("lost-voters")
+}

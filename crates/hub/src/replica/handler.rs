@@ -1,0 +1,138 @@
+//! Answers the other replicas, and keeps a waiting replica out of Raft.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use openraft::raft::{SnapshotResponse, VoteRequest};
+use rushes_wire::{Message, Peer, Priority, Responder};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use super::clock::wall_clock_ms;
+use super::protocol::{Answer, Call, ReplicaProtocol, Request, Response};
+use super::state::{self, View};
+use super::types::{Raft, Types, Vote};
+use super::{Replica, Shared, admission, files, membership};
+
+/// A snapshot that is being written to a file of its own. Dropping it removes that file.
+pub struct IncomingSnapshot {
+    transfer: u64,
+    chunks: mpsc::Sender<Bytes>,
+    imported: JoinHandle<Result<View>>,
+}
+
+impl Replica {
+    /// Serve this from the start: a waiting replica's answers are what lets the others resume.
+    pub async fn handle(
+        &self,
+        peer: Arc<Peer>,
+        message: Message<Call>,
+        responder: Responder<ReplicaProtocol>,
+    ) {
+        let response = tokio::select! {
+            response = answer(&self.shared, &peer, message) => response,
+            () = responder.cancelled() => return,
+        };
+        let response = response.map_err(|error| format!("{error:#}"));
+        responder.finish(
+            Answer { clock_ms: wall_clock_ms(), response },
+            Bytes::new(),
+            Priority::Waiting,
+        );
+    }
+}
+
+async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Result<Response> {
+    let Call { generation, address, request } = message.head;
+    if let (Some(theirs), Some(ours)) = (generation, shared.log.header().generation) {
+        ensure!(
+            theirs == ours,
+            "the hub was restored or overridden, and only one of these two replicas was part of \
+             that; erase the outdated one and join it again"
+        );
+    }
+    if shared.raft.get().is_none() {
+        shared.learn_address(address);
+    }
+    let raft = || shared.raft.get().context("it is waiting after a start");
+    Ok(match request {
+        Request::Testify => Response::Witness(admission::testify(shared).await?),
+        Request::Append(append) => raft()?.append_entries(append).await?.into(),
+        Request::Vote(request) => Response::Vote(raft()?.vote(checked(shared, request)?).await?),
+        Request::PreVote(request) => {
+            Response::Vote(raft()?.pre_vote(checked(shared, request)?).await?)
+        }
+        Request::TransferLeader(request) => {
+            // The named successor would campaign at once, and so vote for itself.
+            ensure!(shared.has_reached_floor(), "it is catching up after a start");
+            Response::TransferLeader(raft()?.handle_transfer_leader(request).await?)
+        }
+        Request::SnapshotChunk { transfer } => {
+            raft()?;
+            take_chunk(shared, transfer, message.payload).await?;
+            Response::ChunkTaken
+        }
+        Request::InstallSnapshot { transfer, vote } => {
+            Response::SnapshotInstalled(install(shared, raft()?, transfer, vote).await?)
+        }
+        Request::ReadIndex => Response::ReadIndex(super::read_index(raft()?).await?),
+        Request::Admit(seat) => {
+            let floor = membership::admit(shared, raft()?, peer.id.0, seat).await?;
+            let generation = shared.log.header().generation.context("it has no generation")?;
+            Response::Admitted { generation, floor }
+        }
+    })
+}
+
+fn checked(shared: &Shared, request: VoteRequest<Types>) -> Result<VoteRequest<Types>> {
+    if !shared.floor.lock().is_some_and(|floor| floor.allows_candidate(request.last_log_id)) {
+        bail!(
+            "the candidate lacks entries that this replica may have acknowledged before it started"
+        );
+    }
+    Ok(request)
+}
+
+async fn take_chunk(shared: &Shared, transfer: u64, chunk: Bytes) -> Result<()> {
+    let mut incoming = shared.incoming.lock().await;
+    if let Some(abandoned) = incoming.take_if(|incoming| incoming.transfer != transfer) {
+        drop(abandoned.chunks);
+        drop(abandoned.imported.await);
+    }
+    let snapshot = incoming.get_or_insert_with(|| {
+        let (chunks, mut received) = mpsc::channel(2);
+        let path = files::incoming(&shared.dir);
+        let imported = tokio::task::spawn_blocking(move || {
+            state::import(&path, std::iter::from_fn(|| received.blocking_recv().map(Ok)))
+        });
+        IncomingSnapshot { transfer, chunks, imported }
+    });
+    if snapshot.chunks.send(chunk).await.is_ok() {
+        return Ok(());
+    }
+    incoming.take().expect("inserted above").imported.await??;
+    bail!("the snapshot went on past its end")
+}
+
+/// Runs to its end even if the leader goes: no new transfer may touch the file until then.
+async fn install(
+    shared: &Arc<Shared>,
+    raft: &Raft,
+    transfer: u64,
+    vote: Vote,
+) -> Result<SnapshotResponse<Types>> {
+    let (shared, raft) = (shared.clone(), raft.clone());
+    tokio::spawn(async move {
+        let mut incoming = shared.incoming.lock().await;
+        let snapshot = incoming.take_if(|incoming| incoming.transfer == transfer);
+        let IncomingSnapshot { chunks, imported, .. } =
+            snapshot.context("that snapshot was abandoned")?;
+        drop(chunks);
+        let installed = raft.install_full_snapshot(vote, imported.await??.into()).await?;
+        // Raft ignores a snapshot that is outdated.
+        state::remove_if_present(&files::incoming(&shared.dir))?;
+        Ok(installed)
+    })
+    .await?
+}

@@ -1,0 +1,91 @@
+//! Connections to the other replicas: one for each address, made when first needed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rushes_format::Role;
+use rushes_wire::{Connection, Expect, Identity, Priority};
+
+use super::clock::Clocks;
+use super::log_store::LogStore;
+use super::protocol::{Call, ReplicaProtocol, Request, Response};
+use super::types::ReplicaId;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection that was silent this long when a call timed out is made anew. After a partition,
+/// TCP's own backing off would keep it dead for much longer than the partition lasted.
+const MAX_SILENCE: Duration = Duration::from_secs(2);
+
+type Slot = Arc<tokio::sync::Mutex<Option<Connection<ReplicaProtocol>>>>;
+
+pub struct Links {
+    identity: Identity,
+    own_address: String,
+    log: LogStore,
+    slots: Mutex<BTreeMap<String, Slot>>,
+    pub clocks: Clocks,
+}
+
+/// Whom to call. Without an id, any hub replica at the address will do.
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub id: Option<ReplicaId>,
+    pub address: String,
+}
+
+impl Links {
+    pub fn new(identity: Identity, own_address: String, log: LogStore) -> Self {
+        Self { identity, own_address, log, slots: Mutex::default(), clocks: Clocks::default() }
+    }
+
+    /// Returns who answered, and what.
+    pub async fn call(
+        &self,
+        target: &Target,
+        request: Request,
+        payload: Bytes,
+        limit: Duration,
+    ) -> Result<(ReplicaId, Response)> {
+        let address = &target.address;
+        let connection = tokio::time::timeout(CONNECT_TIMEOUT, self.connection(address))
+            .await
+            .with_context(|| format!("cannot reach {address}"))??;
+        let id = connection.peer().id.0;
+        ensure!(target.id.is_none_or(|wanted| wanted == id), "another replica is now at {address}");
+
+        let priority = match &request {
+            Request::Append(append) if !append.entries.is_empty() => Priority::Save,
+            Request::SnapshotChunk { .. } => Priority::Repair,
+            _ => Priority::Waiting,
+        };
+        let generation = self.log.header().generation;
+        let call = Call { generation, address: self.own_address.clone(), request };
+        let Ok(answer) = tokio::time::timeout(limit, connection.ask(call, payload, priority)).await
+        else {
+            if connection.last_heard().elapsed() >= MAX_SILENCE {
+                connection.close();
+            }
+            return Err(anyhow!("{address} did not answer"));
+        };
+        let answer = answer?.head;
+        let response =
+            answer.response.map_err(|reason| anyhow!("{}: {reason}", connection.peer().name))?;
+        self.clocks.record(id, answer.clock_ms, Instant::now());
+        Ok((id, response))
+    }
+
+    async fn connection(&self, address: &str) -> Result<Connection<ReplicaProtocol>> {
+        let slot = self.slots.lock().entry(address.to_owned()).or_default().clone();
+        let mut slot = slot.lock().await;
+        if let Some(open) = slot.as_ref().filter(|connection| !connection.is_closed()) {
+            return Ok(open.clone());
+        }
+        let connection =
+            Connection::connect(address, &self.identity, Expect::Role(Role::Hub)).await?;
+        Ok(slot.insert(connection).clone())
+    }
+}

@@ -1,0 +1,358 @@
+//! The Raft log and vote, in a redb file of their own.
+//!
+//! One thread owns every write. It takes all that is waiting into one transaction, so concurrent
+//! appends share a sync. New entries are readable from memory at once, which lets the leader send
+//! them while it syncs. A crash loses only what was never reported as flushed.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, Range, RangeBounds};
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+
+use anyhow::{Context, Result};
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use rushes_format::codec;
+use serde::{Deserialize, Serialize};
+
+use super::types::{Entry, LogId, ReplicaId, Types, Vote, entry_bytes, io_error, on_disk};
+
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
+
+const PAGE_CACHE_BYTES: usize = 16 << 20;
+/// Flushed entries stay in memory up to this size, for followers and the state machine to read.
+const RECENT_BYTES: usize = 16 << 20;
+/// One append message ends with the entry that passes this size.
+pub const APPEND_BYTES: usize = 1 << 20;
+/// Purged entries are deleted a few at a time, so that no commit waits behind a large deletion.
+const MAX_DELETIONS_PER_COMMIT: usize = 32;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Header {
+    /// The replica that this log belongs to.
+    pub owner: ReplicaId,
+    /// Drawn by `init` and by a restore. Replicas of different generations ignore each other.
+    pub generation: Option<u64>,
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+}
+
+/// The log as readers see it, which is ahead of the disk by the writes in the queue.
+#[derive(Default)]
+struct Tail {
+    header: Header,
+    last: Option<LogId>,
+    recent: BTreeMap<u64, Entry>,
+    recent_bytes: usize,
+    appended_bytes: u64,
+}
+
+enum Write {
+    Append(Vec<Entry>),
+    TruncateFrom(u64),
+    Header(Header),
+}
+
+struct Shared {
+    database: Database,
+    tail: Mutex<Tail>,
+}
+
+#[derive(Clone)]
+pub struct LogStore {
+    shared: Arc<Shared>,
+    writer: Arc<Writer>,
+}
+
+/// Raft bounds the queue: it holds only uncommitted entries, and one vote or truncation.
+struct Writer {
+    queue: Option<mpsc::Sender<(Write, IOFlushed<Types>)>>,
+    thread: Option<std::thread::JoinHandle<()>>,
+}
+
+impl Drop for Writer {
+    /// Waits for the thread, so that the file can be opened again as soon as the log is dropped.
+    fn drop(&mut self) {
+        self.queue = None;
+        let _ = self.thread.take().map(|thread| thread.join());
+    }
+}
+
+impl LogStore {
+    pub fn open(path: &Path, owner: ReplicaId) -> Result<Self> {
+        let database = Database::builder()
+            .set_cache_size(PAGE_CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create(path)?;
+        let tail = Mutex::new(load(&database, owner)?);
+        let shared = Arc::new(Shared { database, tail });
+        let (queue, writes) = mpsc::channel();
+        let thread = std::thread::Builder::new().name("hub-log".into()).spawn({
+            let shared = shared.clone();
+            move || shared.write_until_closed(writes)
+        })?;
+        let writer = Arc::new(Writer { queue: Some(queue), thread: Some(thread) });
+        Ok(Self { shared, writer })
+    }
+
+    pub fn header(&self) -> Header {
+        self.shared.tail.lock().header.clone()
+    }
+
+    pub fn last_log_id(&self) -> Option<LogId> {
+        self.shared.tail.lock().last
+    }
+
+    /// Bytes appended since this process started.
+    pub fn appended_bytes(&self) -> u64 {
+        self.shared.tail.lock().appended_bytes
+    }
+
+    pub async fn update_header(&self, update: impl FnOnce(&mut Header)) -> io::Result<()> {
+        self.write_and_wait(|tail| {
+            update(&mut tail.header);
+            Write::Header(tail.header.clone())
+        })
+        .await
+    }
+
+    /// Queues the write under the lock, so that the disk sees changes in the order that readers do.
+    async fn write_and_wait(&self, change: impl FnOnce(&mut Tail) -> Write) -> io::Result<()> {
+        let (flushed, done) = Types::oneshot();
+        {
+            let mut tail = self.shared.tail.lock();
+            self.enqueue(change(&mut tail), IOFlushed::signal(flushed))?;
+        }
+        done.await.map_err(io::Error::other)?
+    }
+
+    /// The newest index that can be purged while `keep_bytes` of entries remain. It reads them all.
+    pub fn index_before_last(&self, keep_bytes: u64) -> Result<Option<u64>> {
+        let table = self.shared.database.begin_read()?.open_table(ENTRIES)?;
+        let mut kept_bytes = 0;
+        for row in table.range(self.header().purged.next_index()..)?.rev() {
+            let (index, entry) = row?;
+            if kept_bytes >= keep_bytes {
+                return Ok(Some(index.value()));
+            }
+            kept_bytes += entry.value().len() as u64;
+        }
+        Ok(None)
+    }
+
+    fn enqueue(&self, write: Write, flushed: IOFlushed<Types>) -> io::Result<()> {
+        let queue = self.writer.queue.as_ref().expect("the queue lives until the log is dropped");
+        queue
+            .send((write, flushed))
+            .map_err(|_| io::Error::other("the log failed an earlier write"))
+    }
+
+    async fn read(&self, wanted: Range<u64>, max_bytes: usize) -> io::Result<Vec<Entry>> {
+        let (older, recent) = {
+            let tail = self.shared.tail.lock();
+            let start = wanted.start.max(tail.header.purged.next_index());
+            let end = wanted.end.min(tail.last.next_index()).max(start);
+            let first_recent =
+                tail.recent.keys().next().map_or(end, |&first| first.clamp(start, end));
+            let recent = tail.recent.range(start..end).map(|(_, entry)| Ok(entry.clone()));
+            (start..first_recent, take_bytes(recent, max_bytes).map_err(io_error)?)
+        };
+        if older.is_empty() {
+            return Ok(recent);
+        }
+        let shared = self.shared.clone();
+        on_disk(move || {
+            let table = shared.database.begin_read()?.open_table(ENTRIES)?;
+            let older = table.range(older)?.map(|row| Ok(codec::decode(row?.1.value())?));
+            take_bytes(older.chain(recent.into_iter().map(Ok)), max_bytes)
+        })
+        .await
+    }
+}
+
+fn take_bytes(
+    entries: impl Iterator<Item = Result<Entry>>,
+    max_bytes: usize,
+) -> Result<Vec<Entry>> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    for entry in entries {
+        let entry = entry?;
+        bytes += entry_bytes(&entry);
+        taken.push(entry);
+        if bytes >= max_bytes {
+            break;
+        }
+    }
+    Ok(taken)
+}
+
+fn load(database: &Database, owner: ReplicaId) -> Result<Tail> {
+    let transaction = database.begin_write()?;
+    let header = match transaction.open_table(HEADER)?.get(())? {
+        Some(stored) => codec::decode(stored.value())?,
+        None => Header { owner, ..Header::default() },
+    };
+    let last = match transaction.open_table(ENTRIES)?.last()? {
+        Some((_, stored)) => Some(codec::decode::<Entry>(stored.value())?.log_id),
+        None => None,
+    };
+    transaction.commit()?;
+    let last = last.filter(|last| last.index >= header.purged.next_index()).or(header.purged);
+    Ok(Tail { header, last, ..Tail::default() })
+}
+
+impl Shared {
+    /// Ends at the first failure: after a failed sync nothing is known about the file.
+    fn write_until_closed(&self, queue: mpsc::Receiver<(Write, IOFlushed<Types>)>) {
+        let mut first_kept = self.tail.lock().header.purged.next_index();
+        while let Ok(first) = queue.recv() {
+            let (writes, waiting): (Vec<_>, Vec<_>) =
+                [first].into_iter().chain(queue.try_iter()).unzip();
+            let result = self.commit(writes, &mut first_kept).context("cannot write the hub's log");
+            for flushed in waiting {
+                let outcome =
+                    result.as_ref().map_err(|error| io::Error::other(format!("{error:#}")));
+                flushed.io_completed(outcome.copied());
+            }
+            if result.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn commit(&self, writes: Vec<Write>, first_kept: &mut u64) -> Result<()> {
+        let started = std::time::Instant::now();
+        let transaction = self.database.begin_write()?;
+        let mut entries = transaction.open_table(ENTRIES)?;
+        let mut last_flushed = None;
+        for write in writes {
+            match write {
+                Write::Append(appended) => {
+                    for entry in appended {
+                        entries.insert(entry.log_id.index, &*codec::encode(&entry))?;
+                        last_flushed = Some(entry.log_id.index);
+                    }
+                }
+                Write::TruncateFrom(index) => entries.retain_in(index.., |_, _| false)?,
+                Write::Header(header) => {
+                    transaction.open_table(HEADER)?.insert((), &*codec::encode(&header))?;
+                    *first_kept = header.purged.next_index();
+                }
+            }
+        }
+        for _ in 0..MAX_DELETIONS_PER_COMMIT {
+            if entries.first()?.is_none_or(|(index, _)| index.value() >= *first_kept) {
+                break;
+            }
+            entries.pop_first()?;
+        }
+        drop(entries);
+        transaction.commit()?;
+        metrics::histogram!("rushes_hub_log_sync_seconds").record(started.elapsed());
+        if let Some(index) = last_flushed {
+            self.tail.lock().forget_flushed(index);
+        }
+        Ok(())
+    }
+}
+
+impl Tail {
+    fn forget_flushed(&mut self, last_flushed: u64) {
+        while self.recent_bytes > RECENT_BYTES
+            && let Some(oldest) = self.recent.first_entry()
+            && *oldest.key() <= last_flushed
+        {
+            self.recent_bytes -= entry_bytes(&oldest.remove());
+        }
+    }
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&index) => index.saturating_add(1),
+            Bound::Excluded(&index) => index,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.read(start..end, usize::MAX).await
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.read(start..end, APPEND_BYTES).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.header().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let tail = self.shared.tail.lock();
+        Ok(LogState { last_purged_log_id: tail.header.purged, last_log_id: tail.last })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.update_header(|header| header.vote = Some(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries: Vec<Entry> = entries.into_iter().collect();
+        let mut tail = self.shared.tail.lock();
+        for entry in &entries {
+            let bytes = entry_bytes(entry);
+            tail.recent_bytes += bytes;
+            tail.appended_bytes += bytes as u64;
+            tail.last = Some(entry.log_id);
+            tail.recent.insert(entry.log_id.index, entry.clone());
+        }
+        self.enqueue(Write::Append(entries), flushed)
+    }
+
+    async fn truncate_after(&mut self, last_kept: Option<LogId>) -> io::Result<()> {
+        let first_removed = last_kept.next_index();
+        self.write_and_wait(|tail| {
+            let removed = tail.recent.split_off(&first_removed);
+            tail.recent_bytes -= removed.values().map(entry_bytes).sum::<usize>();
+            if tail.last.next_index() > first_removed {
+                tail.last = last_kept.max(tail.header.purged);
+            }
+            Write::TruncateFrom(first_removed)
+        })
+        .await
+    }
+
+    async fn purge(&mut self, last_purged: LogId) -> io::Result<()> {
+        self.write_and_wait(|tail| {
+            if tail.last.next_index() <= last_purged.index + 1 {
+                tail.last = Some(last_purged);
+            }
+            tail.header.purged = Some(last_purged);
+            Write::Header(tail.header.clone())
+        })
+        .await
+    }
+}

@@ -1,0 +1,287 @@
+//! One replica of the hub: the ledger, kept in step with the others by Raft.
+//!
+//! A command is answered once a majority has synced it to its log and this replica has applied it.
+//! A crash therefore loses no answered command. Every start is treated as if the disk might be an
+//! old copy: see [`restart_rule`].
+
+mod admission;
+mod clock;
+mod config;
+mod files;
+mod handler;
+mod links;
+mod log_store;
+mod membership;
+mod network;
+mod proposer;
+mod protocol;
+mod recovery;
+pub mod restart_rule;
+mod state;
+mod status;
+mod types;
+mod upkeep;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::FutureExt;
+use openraft::ReadPolicy;
+use parking_lot::Mutex;
+use rushes_ledger::{Command, Position, Reply};
+use rushes_wire::Identity;
+use tokio::sync::{SetOnce, broadcast, mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+pub use membership::RemoveError;
+pub use protocol::ReplicaProtocol;
+pub use state::{Applied, History, View};
+pub use status::{ReplicaStatus, Status};
+pub use types::Seat;
+
+use links::{Links, Target};
+use log_store::LogStore;
+use protocol::{Floor, Request, Response};
+use state::State;
+use types::{Raft, ReplicaId, on_disk};
+
+/// A replica that has been away for less than this much of the log needs no snapshot.
+const KEPT_LOG_BYTES: u64 = 64 << 20;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Options {
+    pub dir: PathBuf,
+    pub identity: Identity,
+    pub seat: Seat,
+    /// Where to look for the hub, besides the addresses in this replica's own log.
+    pub hubs: Vec<String>,
+}
+
+/// After any of these but `TooLarge`, a proposed command may still be applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    /// With the leader's address, if it is known.
+    #[error("this replica does not lead the hub, or cannot reach its leader")]
+    NotLeader(Option<String>),
+    #[error("the hub is waiting for {0}")]
+    Waiting(String),
+    #[error("the request is over the limit of {} bytes", proposer::MAX_PROPOSAL_BYTES)]
+    TooLarge,
+}
+
+/// Cheap to clone. Call [`Replica::shutdown`] to stop it.
+#[derive(Clone)]
+pub struct Replica {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    id: ReplicaId,
+    seat: Seat,
+    dir: PathBuf,
+    log: LogStore,
+    state: Arc<State>,
+    links: Links,
+    /// Unset while the replica is waiting after its start.
+    raft: SetOnce<Raft>,
+    floor: Mutex<Option<Floor>>,
+    /// What the replica needs before it first serves clients.
+    starting: watch::Sender<Option<String>>,
+    addresses: Mutex<BTreeSet<String>>,
+    proposals: mpsc::Sender<proposer::Proposal>,
+    incoming: tokio::sync::Mutex<Option<handler::IncomingSnapshot>>,
+    changing_membership: tokio::sync::Mutex<()>,
+    log_held_until: Mutex<Option<Instant>>,
+    background: Mutex<Option<AbortOnDropHandle<()>>>,
+    failure: SetOnce<String>,
+}
+
+impl Replica {
+    /// Opens the replica's files and returns; the rest happens in the background. An empty folder
+    /// never starts a hub: it asks the leader to be a learner, and later becomes a voter.
+    pub async fn open(options: Options) -> Result<Self> {
+        Self::open_keeping(options, KEPT_LOG_BYTES).await
+    }
+
+    async fn open_keeping(options: Options, kept_log_bytes: u64) -> Result<Self> {
+        let Options { dir, identity, seat, hubs } = options;
+        let (id, files_dir) = (identity.id(), dir.clone());
+        let (log, state) = on_disk(move || recovery::open_files(&files_dir, id)).await?;
+        let (proposals, waiting) = mpsc::channel(proposer::MAX_WAITING_PROPOSALS);
+        let shared = Arc::new(Shared {
+            id: id.0,
+            links: Links::new(identity, seat.address.clone(), log.clone()),
+            seat,
+            dir,
+            log,
+            state: Arc::new(state),
+            raft: SetOnce::new(),
+            floor: Mutex::default(),
+            starting: watch::Sender::new(Some("the other replicas to answer".into())),
+            addresses: Mutex::new(hubs.into_iter().collect()),
+            proposals,
+            incoming: Default::default(),
+            changing_membership: Default::default(),
+            log_held_until: Mutex::default(),
+            background: Mutex::default(),
+            failure: SetOnce::new(),
+        });
+        let tasks = [
+            admission::run(shared.clone()).boxed(),
+            proposer::run(shared.clone(), waiting).boxed(),
+            shared.state.clone().flush_continually().boxed(),
+            upkeep::tick(shared.clone()).boxed(),
+            upkeep::reconcile_membership(shared.clone()).boxed(),
+            upkeep::purge_log(shared.clone(), kept_log_bytes).boxed(),
+            upkeep::watch_raft(shared.clone()).boxed(),
+        ];
+        let background = tokio::spawn(supervise(shared.clone(), tasks.into_iter().collect()));
+        *shared.background.lock() = Some(AbortOnDropHandle::new(background));
+        Ok(Self { shared })
+    }
+
+    /// Concurrent calls share a log entry and its sync.
+    pub async fn propose(&self, command: Command) -> Result<(Position, Reply), Unavailable> {
+        let (position, mut replies) = self.propose_all(vec![command]).await?;
+        Ok((position, replies.pop().expect("one reply for each command")))
+    }
+
+    /// Applies `commands` in order, in one log entry.
+    pub async fn propose_all(
+        &self,
+        commands: Vec<Command>,
+    ) -> Result<(Position, Vec<Reply>), Unavailable> {
+        if !self.shared.serving_raft()?.is_leader() {
+            return Err(self.shared.not_leader());
+        }
+        proposer::propose(&self.shared, &commands).await
+    }
+
+    /// What this replica has applied, which may be slightly behind the leader. It fails until the
+    /// replica has caught up after its start, and while it is cut off from the others.
+    pub fn view(&self) -> Result<View, Unavailable> {
+        self.shared.serving_raft()?;
+        Ok(self.local_view())
+    }
+
+    /// Like [`Replica::view`], but it may be arbitrarily old or empty. Not for answering clients.
+    pub fn local_view(&self) -> View {
+        self.shared.state.view()
+    }
+
+    /// A view with everything that was committed before the call.
+    pub async fn catch_up(&self) -> Result<View, Unavailable> {
+        self.shared.serving_raft()?;
+        self.shared.catch_up().await
+    }
+
+    /// A view that includes `seen`, or `None` if the hub has lost that part of its history.
+    pub async fn reach(&self, seen: Position) -> Result<Option<View>, Unavailable> {
+        let mut view = self.view()?;
+        if view.includes(seen) == History::Ahead {
+            // Usually the commit is already on its way here, and asking the leader would be slower.
+            tokio::select! {
+                biased;
+                () = self.shared.state.wait_until_applied(seen.index) => view = self.local_view(),
+                caught_up = self.shared.catch_up() => view = caught_up?,
+            }
+        }
+        Ok((view.includes(seen) == History::Included).then_some(view))
+    }
+
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Applied>> {
+        self.shared.state.subscribe()
+    }
+
+    /// Gives the whole state to `emit` in chunks, for [`Replica::restore`]. It blocks.
+    pub fn export(&self, emit: impl FnMut(Bytes) -> Result<()>) -> Result<Position> {
+        self.shared.state.flush()?;
+        let flushed = self.shared.state.flushed()?;
+        let position = flushed.position();
+        state::export(&state::Snapshot::from(flushed).snapshot, emit)?;
+        Ok(position)
+    }
+
+    /// Returns once the replica first serves clients.
+    pub async fn started(&self) {
+        drop(self.shared.starting.subscribe().wait_for(Option::is_none).await);
+    }
+
+    /// Returns when the replica can do no more, as after a failed write. End the process then.
+    pub async fn failed(&self) -> anyhow::Error {
+        anyhow::anyhow!("this hub replica has stopped: {}", self.shared.failure.wait().await)
+    }
+
+    /// Hands leadership over and syncs the state, so that nobody waits for an election or a replay.
+    pub async fn shutdown(&self) {
+        let shared = &*self.shared;
+        if let Some(raft) = shared.raft.get().filter(|raft| raft.is_leader()) {
+            membership::hand_over(shared, raft, shared.membership().voter_ids()).await;
+        }
+        self.halt().await;
+        let state = shared.state.clone();
+        if let Err(error) = on_disk(move || state.flush()).await {
+            tracing::warn!("the next start will replay the log: {error}");
+        }
+    }
+
+    async fn halt(&self) {
+        let shared = &*self.shared;
+        let background = shared.background.lock().take();
+        if let Some(background) = background {
+            background.abort();
+            drop(background.await);
+        }
+        shared.set_starting(Some("this replica to be started again".into()));
+        if let Some(raft) = shared.raft.get() {
+            drop(raft.shutdown().await);
+        }
+        shared.incoming.lock().await.take();
+    }
+}
+
+/// The first task to fail stops them all.
+async fn supervise(shared: Arc<Shared>, mut tasks: tokio::task::JoinSet<Result<()>>) {
+    while let Some(ended) = tasks.join_next().await {
+        if let Err(error) = ended.map_err(anyhow::Error::from).flatten() {
+            shared.set_starting(Some(format!("this replica to be repaired: {error:#}")));
+            drop(shared.failure.set(format!("{error:#}")));
+            return;
+        }
+    }
+}
+
+impl Shared {
+    async fn catch_up(&self) -> Result<View, Unavailable> {
+        let caught_up = async {
+            let (raft, leader) = (self.raft.get()?, self.leader()?);
+            let index = if leader == self.id {
+                read_index(raft).await.ok()?
+            } else {
+                let address = self.membership().get_node(&leader)?.address.clone();
+                let leader = Target { id: Some(leader), address };
+                match self
+                    .links
+                    .call(&leader, Request::ReadIndex, Bytes::new(), CATCH_UP_TIMEOUT)
+                    .await
+                {
+                    Ok((_, Response::ReadIndex(index))) => index,
+                    _ => return None,
+                }
+            };
+            self.state.wait_until_applied(index).await;
+            Some(self.state.view())
+        };
+        let caught_up = tokio::time::timeout(CATCH_UP_TIMEOUT, caught_up).await;
+        caught_up.ok().flatten().ok_or_else(|| self.not_leader())
+    }
+}
+
+/// Confirms leadership with a majority. A lease would rely on the replicas' clock rates.
+async fn read_index(raft: &Raft) -> Result<u64> {
+    Ok(raft.get_read_log_id(ReadPolicy::ReadIndex).await?.0.index())
+}

@@ -1,0 +1,110 @@
+//! The messages between replicas.
+
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use rushes_format::Role;
+use serde::{Deserialize, Serialize};
+
+use super::types::{LogId, ReplicaId, Seat, Types, Vote};
+use super::{log_store, proposer, restart_rule, state};
+
+pub type Floor = restart_rule::Floor<Vote, LogId>;
+pub type Testimony = restart_rule::Testimony<Vote, LogId>;
+
+pub struct ReplicaProtocol;
+
+impl rushes_wire::Protocol for ReplicaProtocol {
+    const NAME: &'static str = "rushes-replica/1";
+    const MAX_PAYLOAD_BYTES: usize = state::MAX_CHUNK_BYTES;
+    /// The largest append, twice over for its framing.
+    const MAX_HEAD_BYTES: usize =
+        2 * (log_store::APPEND_BYTES + proposer::BATCH_BYTES + proposer::MAX_PROPOSAL_BYTES);
+    const CALLERS: &'static [Role] = &[Role::Hub];
+
+    type Request = Call;
+    type Response = Answer;
+}
+
+/// TLS says who is at each end, so a blank machine at an old address is never taken for a voter.
+#[derive(Serialize, Deserialize)]
+pub struct Call {
+    pub(super) generation: Option<u64>,
+    /// Where the caller listens. A replica with an old disk may know no current address.
+    pub(super) address: String,
+    pub(super) request: Request,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Answer {
+    pub(super) clock_ms: u64,
+    /// The error is a sentence for the operator.
+    pub(super) response: Result<Response, String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+    /// The payload is the next chunk. A new `transfer` abandons the one before.
+    SnapshotChunk {
+        transfer: u64,
+    },
+    InstallSnapshot {
+        transfer: u64,
+        vote: Vote,
+    },
+    ReadIndex,
+    Testify,
+    /// Asks the leader for a floor, and to be made a learner if the caller is no member yet.
+    Admit(Seat),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Response {
+    Appended(Option<LogId>),
+    AppendConflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+    Vote(VoteResponse<Types>),
+    TransferLeader(TransferLeaderResponse<Types>),
+    ChunkTaken,
+    SnapshotInstalled(SnapshotResponse<Types>),
+    ReadIndex(u64),
+    Witness(Witness),
+    Admitted { generation: u64, floor: Floor },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Witness {
+    pub testimony: Testimony,
+    pub seats: Vec<(ReplicaId, Seat)>,
+    pub is_leader: bool,
+}
+
+impl From<AppendResult<Types>> for Response {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(matching) => Self::Appended(matching),
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::AppendConflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
+        }
+    }
+}
+
+impl Response {
+    pub fn into_append_result(self) -> Option<AppendResult<Types>> {
+        match self {
+            Self::Appended(matching) => Some(Ok(matching)),
+            Self::HigherVote(vote) => Some(Err(AppendError::HigherVote(vote))),
+            Self::AppendConflict { log_id, hint } => {
+                Some(Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) }))
+            }
+            _ => None,
+        }
+    }
+}

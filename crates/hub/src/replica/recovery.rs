@@ -1,0 +1,152 @@
+//! What an operator does to a replica's folder: founding a hub, and overriding the restart rule.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::executor::block_on;
+use openraft::storage::RaftLogStorage;
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
+use rushes_format::{MachineId, codec};
+use rushes_ledger::{Action, Command, Position, Reply};
+
+use super::clock::wall_clock_ms;
+use super::log_store::LogStore;
+use super::state::{self, State};
+use super::types::{Batch, Entry, LogId, Membership, Seat, Vote};
+use super::{Replica, View, files};
+
+impl Replica {
+    /// Makes `dir` the only replica of a new hub, with `genesis` applied.
+    pub fn initialise(dir: &Path, id: MachineId, seat: Seat, genesis: Vec<Command>) -> Result<()> {
+        ensure!(!files::log(dir).exists(), "{} already holds a hub replica", dir.display());
+        let (log, state) = open_files(dir, id)?;
+        begin_generation(log, &state, id, seat, &genesis).map(drop)
+    }
+
+    /// Makes the stopped replica in `dir` the hub's only one, with all that its log holds.
+    /// Whatever only the others held is lost, and they can never rejoin with their disks.
+    pub fn continue_alone(dir: &Path, id: MachineId, seat: Seat) -> Result<Position> {
+        let (mut log, state) = open_files(dir, id)?;
+        let next_index = state.view().progress.applied.next_index();
+        state.apply(block_on(log.try_get_log_entries(next_index..))?)?;
+        ensure!(
+            state.view().progress.applied.is_some(),
+            "{} holds none of the hub's data",
+            dir.display()
+        );
+        let revocations = revoke_other_replicas(&state.view(), id);
+        begin_generation(log, &state, id, seat, &revocations)
+    }
+
+    /// Makes `dir` the only replica of the hub whose state [`Replica::export`] gave as `chunks`.
+    pub fn restore(
+        dir: &Path,
+        id: MachineId,
+        seat: Seat,
+        chunks: impl Iterator<Item = Result<Bytes>>,
+    ) -> Result<Position> {
+        ensure!(!files::log(dir).exists(), "{} already holds a hub replica", dir.display());
+        create_folder(dir)?;
+        drop(state::import(&files::state(dir), chunks)?);
+        Self::continue_alone(dir, id, seat)
+    }
+
+    /// Lets the next start, or the one under way, go on without hearing from these voters.
+    pub fn declare_lost(dir: &Path, names: &BTreeSet<String>) -> Result<()> {
+        ensure!(files::log(dir).exists(), "{} holds no hub replica", dir.display());
+        let unfinished = files::lost_voters(dir).with_extension("new");
+        std::fs::write(&unfinished, codec::encode(names))?;
+        Ok(std::fs::rename(unfinished, files::lost_voters(dir))?)
+    }
+}
+
+pub fn lost_voters(dir: &Path) -> Result<BTreeSet<String>> {
+    match std::fs::read(files::lost_voters(dir)) {
+        // An unreadable file is one that a power cut tore: it excuses nobody.
+        Ok(bytes) => Ok(codec::decode(&bytes).unwrap_or_default()),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(BTreeSet::new()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+pub fn forget_lost_voters(dir: &Path) -> Result<()> {
+    Ok(state::remove_if_present(&files::lost_voters(dir))?)
+}
+
+pub fn open_files(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
+    let describe =
+        |path: &Path| format!("cannot open {}; is a hub already running from it?", path.display());
+    create_folder(dir)?;
+    let (log_path, state_path) = (files::log(dir), files::state(dir));
+    let log = LogStore::open(&log_path, id.0).with_context(|| describe(&log_path))?;
+    ensure!(
+        log.header().owner == id.0,
+        "{} belongs to another enrolment; a replica that joins anew starts from an empty folder",
+        dir.display()
+    );
+    let state = State::open(&state_path).with_context(|| describe(&state_path))?;
+    state::remove_if_present(&files::incoming(dir))?;
+    state::sync_folder_of(&log_path)?;
+    Ok((log, state))
+}
+
+fn create_folder(dir: &Path) -> Result<()> {
+    let created = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    created.with_context(|| format!("cannot create {}", dir.display()))?;
+    state::sync_folder_of(&std::path::absolute(dir)?)
+}
+
+fn revoke_other_replicas(view: &View, id: MachineId) -> Vec<Command> {
+    let others = view.progress.membership.nodes().map(|(&other, _)| MachineId(other));
+    let revoke = |other| Command::Manage { actor: id.into(), action: Action::Revoke(other) };
+    others.filter(|&other| other != id).map(revoke).collect()
+}
+
+/// Applies a membership of one and `commands` under a new term, and empties the log behind them.
+///
+/// The generation is saved first, so that a crash part-way cannot leave a state that the old
+/// replicas would take for one of theirs.
+fn begin_generation(
+    mut log: LogStore,
+    state: &State,
+    id: MachineId,
+    seat: Seat,
+    commands: &[Command],
+) -> Result<Position> {
+    let applied = state.view().progress.applied;
+    let term = log
+        .header()
+        .vote
+        .map(|vote| vote.leader_id.term)
+        .max(applied.map(|last| last.leader_id.term));
+    let vote = Vote::new(term.unwrap_or(0) + 1, id.0);
+    block_on(log.update_header(|header| {
+        (header.generation, header.vote) = (Some(rand::random()), Some(vote))
+    }))?;
+
+    let seat = Seat { replaces: None, ..seat };
+    let membership = Membership::new(vec![[id.0].into()], BTreeMap::from([(id.0, seat)]))?;
+    let commands = commands.iter().map(|command| codec::encode(command).into()).collect();
+    let payloads = [
+        EntryPayload::Membership(membership),
+        EntryPayload::Normal(Batch { time_ms: wall_clock_ms(), commands }),
+    ];
+    let log_ids = (applied.next_index()..).map(|index| LogId::new(vote.leader_id, index));
+    let entries: Vec<_> =
+        log_ids.zip(payloads).map(|(log_id, payload)| Entry { log_id, payload }).collect();
+    let last = entries[1].log_id;
+    if let Some(Reply::Refused(refusal)) = state
+        .apply(entries)?
+        .into_iter()
+        .flat_map(|(_, replies)| replies)
+        .find(|reply| matches!(reply, Reply::Refused(_)))
+    {
+        return Err(refusal.into());
+    }
+    state.flush()?;
+    block_on(log.purge(last))?;
+    Ok(state.view().position())
+}

@@ -1,0 +1,202 @@
+//! The ledger's state: applied in memory, and written to disk in the background.
+//!
+//! Applying an entry never waits for a write. Changes gather in a sorted map and reach the file
+//! in one synced transaction, in key order, together with the log id that they bring it to. A
+//! crash loses the changes since the last flush, and the log brings them back: it is purged only
+//! behind the file.
+
+mod file;
+mod machine;
+mod snapshot;
+mod view;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use openraft::EntryPayload;
+use parking_lot::Mutex;
+use rushes_format::codec;
+use rushes_ledger::{Command, Event, Position, Time};
+use tokio::sync::{Notify, broadcast, watch};
+
+pub use file::{StateFile, sync_folder_of};
+pub use machine::{Snapshot, StateMachine};
+pub use snapshot::{MAX_CHUNK_BYTES, export, import, remove_if_present};
+use view::{Changes, Draft, PROGRESS_KEY};
+pub use view::{History, View};
+
+use super::types::{Decided, Entry, StoredMembership, on_disk};
+
+/// A flush rewrites every page that it touches, so larger ones cost less for each change.
+const FLUSH_BYTES: usize = 64 << 20;
+/// Bounds how much of the log a restart replays when few changes arrive.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+/// Past this, applying waits for the flush that is under way.
+const MAX_UNFLUSHED_BYTES: usize = 256 << 20;
+/// A subscriber that falls further behind is told that it lagged.
+const MAX_UNREAD_ENTRIES: usize = 4096;
+
+/// What one log entry changed. It is sent once [`super::Replica::view`] shows it.
+#[derive(Debug)]
+pub struct Applied {
+    /// If this is not the last position that the subscriber saw, it has missed events.
+    pub after: Position,
+    pub position: Position,
+    pub events: Vec<Event>,
+}
+
+pub struct State {
+    path: PathBuf,
+    current: Mutex<View>,
+    /// Held while the next view is drafted. Taken after `flushing`, and before `current`.
+    applying: Mutex<()>,
+    flushing: Mutex<()>,
+    flush_wanted: Notify,
+    applied: broadcast::Sender<Arc<Applied>>,
+    applied_index: watch::Sender<u64>,
+}
+
+impl State {
+    pub fn open(path: &Path) -> Result<Self> {
+        let view = View::of(StateFile::open(path)?)?;
+        Ok(Self {
+            path: path.to_owned(),
+            applied_index: watch::Sender::new(view.position.index),
+            current: Mutex::new(view),
+            applying: Mutex::default(),
+            flushing: Mutex::default(),
+            flush_wanted: Notify::new(),
+            applied: broadcast::Sender::new(MAX_UNREAD_ENTRIES),
+        })
+    }
+
+    pub fn view(&self) -> View {
+        self.current.lock().clone()
+    }
+
+    /// What a restart would find.
+    pub fn flushed(&self) -> Result<View> {
+        View::of(self.view().file)
+    }
+
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Applied>> {
+        self.applied.subscribe()
+    }
+
+    pub async fn wait_until_applied(&self, index: u64) {
+        drop(self.applied_index.subscribe().wait_for(|&applied| applied >= index).await);
+    }
+
+    /// Returns each entry's replies, once readers can see its changes.
+    pub fn apply(&self, entries: Vec<Entry>) -> Result<Vec<Decided>> {
+        if self.current.lock().recent_bytes > MAX_UNFLUSHED_BYTES {
+            drop(self.flushing.lock());
+        }
+        let _applying = self.applying.lock();
+        let started = Instant::now();
+        let mut draft = Draft(self.view());
+        let changes_membership =
+            entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
+        let (replies, applied): (Vec<_>, Vec<_>) = entries
+            .into_iter()
+            .map(|entry| apply_entry(&mut draft, entry))
+            .collect::<Result<_>>()?;
+
+        let Draft(mut next) = draft;
+        // After a restart, a removed voter is waited for until its removal is known to be committed.
+        if changes_membership || next.recent_bytes >= FLUSH_BYTES {
+            self.flush_wanted.notify_one();
+        }
+        let index = next.position.index;
+        let mut current = self.current.lock();
+        // A flush may have ended meanwhile.
+        (next.flushing, next.file) = (current.flushing.clone(), current.file.clone());
+        let _previous = std::mem::replace(&mut *current, next);
+        drop(current);
+        self.announce(index, applied);
+        metrics::histogram!("rushes_hub_apply_seconds").record(started.elapsed());
+        Ok(replies)
+    }
+
+    fn announce(&self, index: u64, applied: impl IntoIterator<Item = Applied>) {
+        self.applied_index.send_replace(index);
+        for applied in applied {
+            let _no_subscribers = self.applied.send(Arc::new(applied));
+        }
+    }
+
+    /// Syncs everything that was applied before the call.
+    pub fn flush(&self) -> Result<()> {
+        let _flushing = self.flushing.lock();
+        let view = {
+            let _applying = self.applying.lock();
+            let mut current = self.current.lock();
+            anyhow::ensure!(
+                current.flushing.is_empty(),
+                "an earlier write to the hub's state failed"
+            );
+            current.flushing = std::mem::take(&mut current.recent);
+            current.recent_bytes = 0;
+            current.clone()
+        };
+        if view.flushing.is_empty() {
+            return Ok(());
+        }
+        let started = Instant::now();
+        let progress = codec::encode(&view.progress);
+        let changes = view.flushing.iter().map(|(key, value)| (&**key, value.as_deref()));
+        let file = (view.file.write(changes.chain([(PROGRESS_KEY, Some(&*progress))])))
+            .with_context(|| format!("cannot write {}", self.path.display()))?;
+        let mut current = self.current.lock();
+        (current.flushing, current.file) = (Changes::new(), file);
+        drop(current);
+        metrics::histogram!("rushes_hub_flush_seconds").record(started.elapsed());
+        Ok(())
+    }
+
+    /// Returns only when a flush fails.
+    pub async fn flush_continually(self: Arc<Self>) -> Result<()> {
+        loop {
+            let _ = tokio::time::timeout(FLUSH_INTERVAL, self.flush_wanted.notified()).await;
+            let state = self.clone();
+            on_disk(move || state.flush()).await?;
+        }
+    }
+
+    /// Replaces the whole state with a synced file, atomically.
+    pub fn install(&self, file: StateFile) -> Result<()> {
+        let _locks = (self.flushing.lock(), self.applying.lock());
+        let view = View::of(file.move_to(&self.path)?)?;
+        let position = view.position;
+        let _previous = std::mem::replace(&mut *self.current.lock(), view);
+        self.announce(position.index, [Applied { after: position, position, events: Vec::new() }]);
+        Ok(())
+    }
+}
+
+fn apply_entry(draft: &mut Draft, entry: Entry) -> Result<(Decided, Applied)> {
+    let (mut time, mut commands) = (Time::ZERO, Vec::new());
+    match entry.payload {
+        EntryPayload::Blank => {}
+        EntryPayload::Membership(membership) => {
+            draft.0.progress.membership =
+                Arc::new(StoredMembership::new(Some(entry.log_id), membership));
+        }
+        EntryPayload::Normal(batch) => {
+            time = Time(batch.time_ms);
+            commands = (batch.commands.iter().map(|command| codec::decode::<Command>(command)))
+                .collect::<Result<_, _>>()
+                .context(
+                    "cannot read a command in the log; run the leader's release of Rushes here",
+                )?;
+        }
+    }
+    let after = draft.0.position;
+    let rushes_ledger::Applied { position, replies, events, .. } =
+        rushes_ledger::apply(draft, entry.log_id.index, time, &commands);
+    draft.advance_to(position);
+    draft.0.progress.applied = Some(entry.log_id);
+    Ok(((position, replies), Applied { after, position, events }))
+}

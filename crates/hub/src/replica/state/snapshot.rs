@@ -1,0 +1,86 @@
+//! The whole state as a stream of chunks, for a new replica or a backup.
+//!
+//! A chunk is a compressed record of rows in key order. The last one says so, which tells a
+//! complete stream from one that was cut short. Neither end holds more than a chunk in memory.
+
+use std::ops::Bound;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use itertools::Itertools;
+use rushes_format::codec;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::{StateFile, View};
+
+/// A chunk ends with the row that takes it past this, before compression.
+const CHUNK_ROW_BYTES: usize = 4 << 20;
+/// The limit on a chunk, compressed or not.
+pub const MAX_CHUNK_BYTES: usize = 16 << 20;
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Chunk {
+    sequence: u64,
+    rows: Vec<(ByteBuf, ByteBuf)>,
+    is_last: bool,
+}
+
+/// Blocks until `emit` has taken every chunk, or has failed.
+pub fn export(file: &StateFile, mut emit: impl FnMut(Bytes) -> Result<()>) -> Result<()> {
+    let mut rows = file.range((Bound::Unbounded, Bound::Unbounded))?.peekable();
+    let mut sequence = 0;
+    while rows.peek().is_some() {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while bytes < CHUNK_ROW_BYTES
+            && let Some((key, value)) = rows.next().transpose()?
+        {
+            bytes += key.len() + value.len();
+            taken.push((key.into(), value.into()));
+        }
+        let chunk = Chunk { sequence, rows: taken, is_last: rows.peek().is_none() };
+        emit(zstd::bulk::compress(&codec::encode(&chunk), COMPRESSION_LEVEL)?.into())?;
+        sequence += 1;
+    }
+    Ok(())
+}
+
+/// Builds a synced state file at `path`, in place of any file there. A failure leaves none.
+pub fn import(path: &Path, chunks: impl Iterator<Item = Result<Bytes>>) -> Result<View> {
+    remove_if_present(path)?;
+    let imported = build(path, chunks);
+    if imported.is_err() {
+        remove_if_present(path)?;
+    }
+    imported
+}
+
+pub fn remove_if_present(path: &Path) -> std::io::Result<()> {
+    match std::fs::remove_file(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+fn build(path: &Path, chunks: impl Iterator<Item = Result<Bytes>>) -> Result<View> {
+    // Syncing as it goes keeps the kernel from piling up gigabytes behind other files' syncs.
+    const CHUNKS_PER_SYNC: usize = 16;
+
+    let mut file = StateFile::open(path)?;
+    let mut is_complete = false;
+    for group in &chunks.zip(0..).chunks(CHUNKS_PER_SYNC) {
+        let rows = group.map(|(compressed, sequence)| {
+            let bytes = zstd::bulk::decompress(&compressed?, MAX_CHUNK_BYTES)?;
+            let chunk: Chunk =
+                codec::decode(&bytes).context("cannot read a part of the snapshot")?;
+            ensure!(chunk.sequence == sequence, "part {sequence} of the snapshot is missing");
+            is_complete = chunk.is_last;
+            Ok(chunk.rows.into_iter().map(|(key, value)| (key.into_vec(), value.into_vec())))
+        });
+        file = file.append(rows.flatten_ok())?;
+    }
+    ensure!(is_complete, "the snapshot was cut short");
+    View::of(file)
+}

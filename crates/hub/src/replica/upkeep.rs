@@ -1,0 +1,80 @@
+//! Work that a replica does on a timer.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use openraft::LogIdOptionExt;
+
+use super::types::on_disk;
+use super::{Shared, membership, proposer};
+
+const LEADER_INTERVAL: Duration = Duration::from_millis(100);
+const PURGE_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that was sent a snapshot needs the log from there on, or it would need another.
+const LOG_HOLD: Duration = Duration::from_secs(60);
+
+/// Advances log time when a reservation or a lock is due to end, and no commit has done so.
+pub async fn tick(shared: Arc<Shared>) -> Result<()> {
+    let raft = shared.raft.wait().await;
+    loop {
+        tokio::time::sleep(LEADER_INTERVAL).await;
+        if raft.is_leader()
+            && rushes_ledger::next_deadline(&shared.state.view())
+                .is_some_and(|due| due <= shared.majority_time())
+        {
+            let _retried_if_still_due = proposer::propose(&shared, &[]).await;
+        }
+    }
+}
+
+pub async fn reconcile_membership(shared: Arc<Shared>) -> Result<()> {
+    let raft = shared.raft.wait().await;
+    loop {
+        tokio::time::sleep(LEADER_INTERVAL).await;
+        if raft.is_leader()
+            && let Err(error) = membership::reconcile(&shared, raft).await
+        {
+            tracing::debug!("a membership change is to be tried again: {error:#}");
+        }
+    }
+}
+
+/// Keeps between one and two times `kept_log_bytes`, and all that the state file lacks.
+pub async fn purge_log(shared: Arc<Shared>, kept_log_bytes: u64) -> Result<()> {
+    let raft = shared.raft.wait().await;
+    let mut due_at_bytes = 0;
+    loop {
+        tokio::time::sleep(PURGE_INTERVAL).await;
+        let is_held = shared.log_held_until.lock().is_some_and(|until| Instant::now() < until);
+        if is_held || shared.log.appended_bytes() < due_at_bytes {
+            continue;
+        }
+        due_at_bytes = shared.log.appended_bytes() + kept_log_bytes;
+        let log = shared.log.clone();
+        let Some(index) = on_disk(move || log.index_before_last(kept_log_bytes)).await? else {
+            continue;
+        };
+        let index = index.min(shared.state.view().position().index);
+        // openraft purges nothing that its last snapshot, which is a flush, does not cover.
+        let flushed = |now: &openraft::RaftMetrics<_>| now.snapshot.index() >= Some(index);
+        while raft.wait(Some(PURGE_INTERVAL)).metrics(flushed, "a flush").await.is_err() {
+            raft.trigger().snapshot().await?;
+        }
+        raft.trigger().purge_log(index).await?;
+    }
+}
+
+/// Returns only when Raft has stopped, as it does when a disk fails.
+pub async fn watch_raft(shared: Arc<Shared>) -> Result<()> {
+    let raft = shared.raft.wait().await;
+    let _stopped = raft.wait(None).metrics(|now| now.running_state.is_err(), "a failure").await;
+    let cause = shared.with_metrics(|now| now.running_state.clone().err()).flatten();
+    Err(cause.map_or_else(|| anyhow!("Raft stopped"), Into::into))
+}
+
+impl Shared {
+    pub(super) fn hold_log(&self) {
+        *self.log_held_until.lock() = Some(Instant::now() + LOG_HOLD);
+    }
+}
