@@ -32,3 +32,7 @@ pub const LOCK_LEASE: Duration = Duration::from_secs(20);
 
 /// Machines besides the author that an office receipt must name.
 pub const OFFICE_RECEIPT_HOLDERS: usize = 3;
+
+pub const MAX_RESERVATIONS: u64 = 100_000;
+/// How far back a file's history is searched for the version that an operation made.
+pub const MAX_HISTORY_SEARCH: usize = 4096;

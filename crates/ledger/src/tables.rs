@@ -5,12 +5,15 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+/// Is given each key and its row.
+pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
+
 pub trait Tables {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
 
     /// Visits the rows with `from <= key < to` in ascending order, until `visit` breaks.
     /// `from` never exceeds `to`, and `visit` does not call back into the tables.
-    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>);
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visitor);
 }
 
 /// Reads see earlier writes.
@@ -27,7 +30,7 @@ impl Tables for MemoryTables {
         BTreeMap::get(self, key).cloned()
     }
 
-    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>) {
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visitor) {
         let _ = self.range(from.to_vec()..to.to_vec()).try_for_each(|(key, row)| visit(key, row));
     }
 }

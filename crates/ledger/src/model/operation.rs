@@ -24,8 +24,8 @@ pub struct Operation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submission {
     pub operation: Operation,
-    /// For a save of [`Content::Blocks`], unless that is already the content of the file or of the
-    /// file it consumes. The hub's service removes a store receipt whose proof is wrong.
+    /// For a save of [`Content::Blocks`], unless that is the content of its base. The hub's service
+    /// removes a store receipt whose proof is wrong.
     pub receipt: Option<Receipt>,
     /// Operations, still undecided as far as the sender knows, that must be decided first. Within
     /// one batch it is not needed: whatever shares a file, name or folder with a held one waits.
@@ -53,7 +53,7 @@ pub enum Change {
         base: Option<OpId>,
         patch: AttributePatch,
     },
-    /// To a name that the sender saw free; replacing a file is a [`Save`] that consumes its source.
+    /// To a name that the sender saw free; replacing a file is a [`Save`] and a `Delete`.
     /// Refused if the file is no longer at `from`. If another file has taken `to`, this one becomes
     /// a side of it.
     Rename {
@@ -116,14 +116,10 @@ pub struct Save {
     pub content: Content,
     pub attributes: Attributes,
     pub kind: SaveKind,
-    pub backup: Option<Backup>,
-    /// The committed file that was renamed onto this one. It goes to the trash in the same step,
-    /// unless someone has changed it meanwhile.
-    pub consumes: Option<Consumed>,
 }
 
 impl Save {
-    /// An ordinary save with no backup, consuming nothing.
+    /// An ordinary save.
     pub fn new(
         file: FileId,
         base: Option<OpId>,
@@ -131,8 +127,7 @@ impl Save {
         content: Content,
         attributes: Attributes,
     ) -> Self {
-        let kind = SaveKind::Ordinary;
-        Self { file, base, place, content, attributes, kind, backup: None, consumes: None }
+        Self { file, base, place, content, attributes, kind: SaveKind::Ordinary }
     }
 }
 
@@ -149,26 +144,9 @@ pub enum SaveKind {
     Exclusive,
     /// Kept in history and reported to its author; the file stays as it is.
     Unfinished,
-}
-
-/// The old content, which the program renamed away before it refilled the name.
-///
-/// It is already in the saved file's history, so it needs no receipt and never makes a conflict:
-/// if its own base is outdated, or its name is taken, it is left out.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Backup {
-    /// A new id, or the earlier backup that this one replaces.
-    pub file: FileId,
-    pub base: Option<OpId>,
-    pub place: Place,
-    /// The operation that made the version which was renamed away.
-    pub of: OpId,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Consumed {
-    pub file: FileId,
-    pub base: OpId,
+    /// The old content that a program renamed away before it refilled the name. That content is in
+    /// another file's history already, so where this would make a conflict it is refused as stale.
+    Backup,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,63 @@
+//! Who an actor is, and what they may do.
+
+use rushes_format::{MachineId, Role};
+
+use crate::rows::Rows;
+use crate::{Access, Actor, Author, FileId, InvitationId, Member, Refusal, Tables, User, keys};
+
+/// An enrolled machine, revoked or not.
+pub fn member(tables: &impl Tables, machine: MachineId) -> Option<Member> {
+    tables.row(&keys::member(machine))
+}
+
+/// Used up or not. Asked before a join is proposed, so that a made-up secret writes nothing.
+pub fn invitation_exists(tables: &impl Tables, id: InvitationId) -> bool {
+    tables.get(&keys::invitation(id)).is_some()
+}
+
+/// The rights that `actor` has now, for filtering the feed with [`User::admits`].
+pub fn rights(tables: &impl Tables, actor: &Actor) -> Result<User, Refusal> {
+    Caller::identify(tables, actor).map(|caller| caller.user)
+}
+
+pub struct Caller {
+    pub author: Author,
+    pub user: User,
+    pub office: Option<String>,
+}
+
+impl Caller {
+    pub fn identify(tables: &impl Tables, actor: &Actor) -> Result<Self, Refusal> {
+        let member = member(tables, actor.machine).filter(|member| member.revoked.is_none());
+        let member = member.ok_or(Refusal::NotEnrolled)?;
+        let is_hub = member.role == Role::Hub;
+        let user = match actor.user.as_ref().filter(|_| is_hub).or(member.user.as_ref()) {
+            Some(name) => tables.row(&keys::user(name)).ok_or(Refusal::Forbidden)?,
+            // No user can have a slash in their name, so a machine is never taken for one.
+            None => {
+                let name = format!("{}/{}", member.role, member.name);
+                User { name, admin: is_hub, ..User::default() }
+            }
+        };
+        let author =
+            Author { user: user.name.clone(), workstation: member.name, machine: member.id };
+        Ok(Self { author, user, office: member.office })
+    }
+
+    pub fn may(&self, access: Access, project: FileId) -> bool {
+        self.user.access(project) >= Some(access)
+    }
+
+    /// An outsider is not told that the project exists.
+    pub fn require(&self, access: Access, project: FileId) -> Result<(), Refusal> {
+        match self.user.access(project) {
+            None => Err(Refusal::NotFound),
+            Some(held) if held < access => Err(Refusal::Forbidden),
+            Some(_) => Ok(()),
+        }
+    }
+
+    pub fn require_admin(&self) -> Result<(), Refusal> {
+        if self.user.admin { Ok(()) } else { Err(Refusal::Forbidden) }
+    }
+}

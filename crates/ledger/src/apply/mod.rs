@@ -1,0 +1,224 @@
+//! Applying one log entry.
+//!
+//! Each rule checks everything first and writes afterwards, so one that stops has changed no file.
+
+mod conflicts;
+mod folders;
+mod locks;
+mod members;
+mod nodes;
+mod orders;
+mod rename;
+mod reservations;
+mod save;
+mod submit;
+mod updates;
+mod waiting;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+pub use reservations::next_deadline;
+
+use crate::access::Caller;
+use crate::rows::{Head, Rows, RowsMut};
+use crate::tree::{Lineage, Tree};
+use crate::{
+    Action, Applied, Audience, AuditRecord, Author, Command, DrivePath, Entry, Event, FileId, Hold,
+    News, Notice, NoticeKind, OpId, Position, Refusal, Reply, TablesMut, Time, User, keys,
+};
+
+/// Applies log entry `index`. Call it for every entry, with no commands for Raft's own.
+///
+/// `now` is the time that a majority of the replicas' clocks had reached when the entry was
+/// proposed. Log time never decreases, so [`Time::ZERO`] leaves it as it is.
+pub fn apply(tables: &mut impl TablesMut, index: u64, now: Time, commands: &[Command]) -> Applied {
+    let mut step = Step::begin(tables, index, now);
+    step.expire_reservations();
+    let drafts: Vec<_> = commands.iter().map(|command| step.run(command)).collect();
+    let replies = drafts.into_iter().map(|draft| step.complete(draft)).collect();
+    step.finish(replies)
+}
+
+/// One log entry being applied.
+struct Step<'a, T> {
+    tables: &'a mut T,
+    head: Head,
+    hasher: blake3::Hasher,
+    events: Vec<Event>,
+    touched: BTreeMap<FileId, updates::Touched>,
+    /// Forgotten whenever a folder changes place.
+    lineages: BTreeMap<FileId, Rc<Lineage>>,
+    /// Folders that the operation in hand has brought back from the trash.
+    revived: Vec<FileId>,
+}
+
+/// A reply that still lacks its updates, which must show the state at the end of the entry.
+enum Draft<'a> {
+    Ready(Reply),
+    Judged(Caller, Vec<submit::Judged<'a>>),
+}
+
+/// The operation in hand.
+struct Op<'a> {
+    id: OpId,
+    caller: &'a Caller,
+    /// It was made under a reservation that has ended.
+    is_late: bool,
+}
+
+/// Why an operation changes nothing.
+enum Stop {
+    Held(Hold),
+    Refused(Refusal),
+}
+
+impl From<Hold> for Stop {
+    fn from(hold: Hold) -> Self {
+        Self::Held(hold)
+    }
+}
+
+impl From<Refusal> for Stop {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+fn invalid(reason: impl Into<String>) -> Refusal {
+    Refusal::Invalid(reason.into())
+}
+
+impl<'a, T: TablesMut> Step<'a, T> {
+    fn begin(tables: &'a mut T, index: u64, now: Time) -> Self {
+        let mut head = tables.head();
+        head.totals.time = head.totals.time.max(now);
+        head.position.index = index;
+        // Only numbers and ids are hashed, never encodings, so that releases agree on the hash.
+        let mut hasher = blake3::Hasher::new();
+        for number in [head.position.hash, index, now.0] {
+            hasher.update(&number.to_le_bytes());
+        }
+        let (touched, lineages) = Default::default();
+        Self { tables, head, hasher, events: Vec::new(), touched, lineages, revived: Vec::new() }
+    }
+
+    fn run<'c>(&mut self, command: &'c Command) -> Draft<'c> {
+        let ready = |reply| Draft::Ready(reply);
+        let draft = match command {
+            Command::Submit { actor, submissions } => Caller::identify(self.tables, actor)
+                .and_then(|caller| {
+                    let judged = self.submit(&caller, submissions)?;
+                    Ok(Draft::Judged(caller, judged))
+                }),
+            Command::Manage { actor, action } => Caller::identify(self.tables, actor)
+                .and_then(|caller| self.manage(&caller, action))
+                .map(|()| ready(Reply::Done)),
+            Command::Found(applicant) => self.found(applicant).map(Reply::Joined).map(ready),
+            Command::Join { invitation, applicant } => {
+                self.join(*invitation, applicant).map(Reply::Joined).map(ready)
+            }
+            Command::Archived { roots } => {
+                roots.iter().for_each(|&root| self.mark_archived(root));
+                Ok(ready(Reply::Done))
+            }
+        };
+        draft.unwrap_or_else(|refusal| ready(Reply::Refused(refusal)))
+    }
+
+    fn manage(&mut self, caller: &Caller, action: &Action) -> Result<(), Refusal> {
+        match action {
+            Action::Invite(invitation) => self.invite(caller, invitation),
+            Action::CancelInvitation(id) => self.cancel_invitation(caller, *id),
+            Action::Revoke(machine) => self.revoke(caller, *machine),
+            Action::SetAddress(address) => self.set_address(caller, address),
+            Action::SetUser { user, admin, all_projects } => {
+                self.set_user(caller, user, *admin, *all_projects)
+            }
+            Action::Grant { user, project, access } => self.grant(caller, user, *project, *access),
+            Action::BreakReservation(id) => self.break_reservation(caller, *id),
+            Action::Warm { office, scope, at } => self.warm(caller, office.as_deref(), *scope, *at),
+            Action::Unwarm { office, scope } => self.unwarm(caller, office.as_deref(), *scope),
+        }
+    }
+
+    fn complete(&mut self, draft: Draft) -> Reply {
+        match draft {
+            Draft::Ready(reply) => reply,
+            Draft::Judged(caller, judged) => Reply::Outcomes(
+                judged.into_iter().map(|judged| self.outcome(&caller, judged)).collect(),
+            ),
+        }
+    }
+
+    fn finish(mut self, replies: Vec<Reply>) -> Applied {
+        let mut events = self.file_events();
+        events.append(&mut self.events);
+        self.hasher.update(&self.head.totals.last_audit.to_le_bytes());
+        let mut hash = [0; 8];
+        self.hasher.finalize_xof().fill(&mut hash);
+        let position = Position { index: self.head.position.index, hash: u64::from_le_bytes(hash) };
+        self.head.position = position;
+        self.tables.put_row(&keys::position(position.index), &position.hash);
+        self.tables.put_row(keys::HEAD, &self.head);
+        Applied { position, time: self.now(), replies, events }
+    }
+
+    fn now(&self) -> Time {
+        self.head.totals.time
+    }
+
+    fn lineage(&mut self, folder: FileId) -> Rc<Lineage> {
+        if let Some(known) = self.lineages.get(&folder) {
+            return known.clone();
+        }
+        let lineage = Rc::new(self.tables.lineage(folder));
+        // An unknown folder has no lineage now, and may be made later in this entry.
+        if !lineage.ids.is_empty() {
+            self.lineages.insert(folder, lineage.clone());
+        }
+        lineage
+    }
+
+    fn project(&mut self, entry: &Entry) -> FileId {
+        self.lineage(entry.parent).project_of(entry)
+    }
+
+    fn path(&mut self, entry: &Entry) -> DrivePath {
+        self.lineage(entry.parent).path_of(entry)
+    }
+
+    fn announce(&mut self, audience: Audience, news: News) {
+        self.events.push(Event { audience, news });
+    }
+
+    /// Tells each of `users` once, if they may see `entry`.
+    fn notify(&mut self, by: &Author, users: &[&str], entry: &Entry, kind: NoticeKind) {
+        let project = self.project(entry);
+        for (at, &user) in users.iter().enumerate() {
+            let rights: Option<User> = self.tables.row(&keys::user(user));
+            if users[..at].contains(&user) || rights.and_then(|it| it.access(project)).is_none() {
+                continue;
+            }
+            self.head.totals.last_notice += 1;
+            let notice = Notice {
+                number: self.head.totals.last_notice,
+                user: user.to_owned(),
+                time: self.now(),
+                file: entry.id,
+                path: self.path(entry),
+                by: by.clone(),
+                kind: kind.clone(),
+            };
+            self.tables.put_row(&keys::notice(user, notice.number), &notice);
+            self.announce(Audience::User(user.to_owned()), News::Notice(Box::new(notice)));
+        }
+    }
+
+    fn audit(&mut self, by: &Author, action: &str, detail: String) {
+        self.head.totals.last_audit += 1;
+        let (number, time) = (self.head.totals.last_audit, self.now());
+        let record = AuditRecord { number, time, by: by.clone(), action: action.into(), detail };
+        self.tables.put_row(&keys::audit(number), &record);
+    }
+}

@@ -1,0 +1,185 @@
+//! The only writer of files' rows. It keeps the indexes, the totals and the feed in step.
+
+use super::{Op, Step};
+use crate::access::Caller;
+use crate::rows::{Rows, RowsMut};
+use crate::tree::{FileRow, Node, Tree};
+use crate::{
+    Access, Attributes, Content, Deletion, Entry, FileId, Name, NoticeKind, Place, Refusal,
+    TablesMut, Totals, Version, VersionKind, keys,
+};
+
+impl<T: TablesMut> Step<'_, T> {
+    /// The live file that `id` leads to, if the caller has `access` to it.
+    pub(super) fn live(
+        &mut self,
+        caller: &Caller,
+        id: FileId,
+        access: Access,
+    ) -> Result<Node, Refusal> {
+        let node = self.tables.target(id).filter(Node::is_live).ok_or(Refusal::NotFound)?;
+        caller.require(access, self.project(&node.entry))?;
+        Ok(node)
+    }
+
+    /// A node with no history, for [`Step::add_version`] to fill.
+    pub(super) fn blank(&self, op: &Op, id: FileId, place: Place) -> Node {
+        let entry = Entry {
+            id,
+            parent: place.folder,
+            name: place.name,
+            content: Content::Empty,
+            attributes: Attributes::default(),
+            version: 0,
+            made_by: op.id,
+            author: op.caller.author.clone(),
+            committed: self.now(),
+            sides: Vec::new(),
+        };
+        Node { entry, history_length: 0, deleted: None, merged_into: None }
+    }
+
+    /// A history item by this operation, for [`Step::record`] to number.
+    pub(super) fn item(
+        &self,
+        op: &Op,
+        kind: VersionKind,
+        content: Option<Content>,
+        attributes: Attributes,
+    ) -> Version {
+        let (author, committed) = (op.caller.author.clone(), self.now());
+        Version { number: 0, kind, op: op.id, content, attributes, author, committed }
+    }
+
+    pub(super) fn record(&mut self, node: &mut Node, item: Version) -> Version {
+        node.history_length += 1;
+        let item = Version { number: node.history_length, committed: self.now(), ..item };
+        self.tables.put_row(&keys::history(node.entry.id, item.number), &item);
+        item
+    }
+
+    /// Records `item` and makes it the file's state: live with its content, or else in the trash.
+    pub(super) fn add_version(&mut self, node: &mut Node, item: Version) {
+        let Version { number: version, op, content, attributes, author, committed, .. } =
+            self.record(node, item);
+        let Some(content) = content else {
+            node.deleted = Some(Deletion { op, version, author, committed });
+            return;
+        };
+        (node.deleted, node.merged_into) = (None, None);
+        let entry = &mut node.entry;
+        (entry.content, entry.attributes) = (content, attributes);
+        (entry.version, entry.made_by) = (version, op);
+        (entry.author, entry.committed) = (author, committed);
+    }
+
+    pub(super) fn trash(&mut self, op: &Op, old: &Node, merged_into: Option<FileId>) {
+        let mut node = Node { merged_into, ..old.clone() };
+        let item = self.item(op, VersionKind::Deleted, None, Attributes::default());
+        self.add_version(&mut node, item);
+        self.store(Some(old), &node);
+    }
+
+    /// Stores a node that is new to `folder`, under a spare name if its own is taken.
+    pub(super) fn settle(&mut self, op: &Op, old: Option<&Node>, node: &mut Node, folder: FileId) {
+        let (user, wanted) = (&op.caller.author.user, node.entry.name.clone());
+        node.entry.parent = folder;
+        node.entry.name = self.free_name(op, folder, &wanted);
+        self.store(old, node);
+        if node.entry.name != wanted {
+            self.notify(&op.caller.author, &[user], &node.entry, NoticeKind::SpareName);
+        }
+    }
+
+    fn free_name(&self, op: &Op, folder: FileId, wanted: &Name) -> Name {
+        let user = &op.caller.author.user;
+        let spare = (1u64..).map(|attempt| match attempt {
+            1 => wanted.with_note(user),
+            // The index makes a second collision as good as impossible.
+            _ => wanted.with_note(&format!("{user}, {}-{attempt}", self.head.position.index)),
+        });
+        let mut names = std::iter::once(wanted.clone()).chain(spare);
+        let free = names.find(|name| self.tables.get(&keys::child(folder, name)).is_none());
+        free.expect("a folder has finitely many names")
+    }
+
+    pub(super) fn alias(&mut self, id: FileId, target: FileId) {
+        self.tables.put_row(&keys::file(id), &FileRow::Alias(target));
+    }
+
+    /// Replaces `old`, which must be what is stored now, with `new`.
+    pub(super) fn store(&mut self, old: Option<&Node>, new: &Node) {
+        let entry = &new.entry;
+        let has_moved =
+            old.is_some_and(|old| old.entry.parent != entry.parent || old.entry.name != entry.name);
+        let stays = old.is_some_and(Node::is_live) && new.is_live() && !has_moved;
+        self.touch(old, new);
+        self.count(old, new);
+
+        if let Some(old) = old.filter(|old| old.is_live() && !stays) {
+            self.tables.delete(&keys::child(old.entry.parent, &old.entry.name));
+        }
+        if new.is_live() {
+            self.tables.put_row(&keys::child(entry.parent, &entry.name), new);
+            if !stays {
+                self.tables.put_row(&keys::file(entry.id), &FileRow::Live(entry.place()));
+            }
+        } else {
+            self.tables.put_row(&keys::file(entry.id), &FileRow::Trashed(Box::new(new.clone())));
+        }
+
+        let moved_folder = has_moved && entry.is_folder();
+        if moved_folder {
+            self.lineages.clear();
+        }
+        if has_moved {
+            self.follow_move(entry.id);
+        }
+        if !new.is_live()
+            || moved_folder && self.tables.first::<FileId>(&keys::trash_in(entry.id)).is_some()
+        {
+            self.mark_trash(entry);
+        }
+    }
+
+    /// Marks the way down to `entry`, so that listing the trash visits only folders that have some.
+    /// Marks are never removed: a reader checks each against the file's present place.
+    fn mark_trash(&mut self, entry: &Entry) {
+        let lineage = self.lineage(entry.parent);
+        let ids = lineage.ids.iter().chain([&entry.id]);
+        let names = lineage.names.iter().chain([&entry.name]);
+        let parents = [&FileId::ROOT].into_iter().chain(&lineage.ids);
+        let way: Vec<_> = parents.zip(ids.zip(names)).collect();
+        for (&parent, (&id, name)) in way.into_iter().rev() {
+            let key = keys::trash(parent, name, id);
+            if self.tables.get(&key).is_some() {
+                break;
+            }
+            self.tables.put_row(&key, &id);
+        }
+    }
+
+    fn count(&mut self, old: Option<&Node>, new: &Node) {
+        fn tally(totals: &mut Totals, node: &Node, change: fn(u64, u64) -> u64) {
+            let entry = &node.entry;
+            if node.is_live() {
+                totals.folders = change(totals.folders, entry.is_folder().into());
+                totals.files = change(totals.files, (!entry.is_folder()).into());
+                totals.bytes = change(totals.bytes, entry.content.size());
+                totals.conflicts = change(totals.conflicts, entry.is_conflicted().into());
+            }
+        }
+        // Wrapping, because sparse files can claim any size.
+        if let Some(old) = old {
+            tally(&mut self.head.totals, old, u64::wrapping_sub);
+        }
+        tally(&mut self.head.totals, new, u64::wrapping_add);
+
+        let id = new.entry.id;
+        match (old.is_some_and(|old| old.entry.is_conflicted()), new.entry.is_conflicted()) {
+            (false, true) => self.tables.put_row(&keys::conflict(id), &id),
+            (true, false) => self.tables.delete(&keys::conflict(id)),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Reservations. Every stored one is active: those that log time has passed end before any command.
+
+use std::time::Duration;
+
+use rushes_format::MachineId;
+
+use super::{Step, invalid};
+use crate::access::Caller;
+use crate::limits::{MAX_RESERVATION_TERM, MAX_RESERVATIONS};
+use crate::rows::{Rows, RowsMut};
+use crate::tree::{Node, Tree};
+use crate::{
+    Access, Audience, Entry, FileId, News, NoticeKind, Refusal, Reservation, ReservationId, Tables,
+    TablesMut, Time, Verdict, keys,
+};
+
+/// When log time must next advance for a reservation to be seen to end.
+pub fn next_deadline(tables: &impl Tables) -> Option<Time> {
+    next_to_end(tables).map(|reservation| reservation.until)
+}
+
+fn next_to_end(tables: &impl Tables) -> Option<Reservation> {
+    tables.row(&keys::reservation(tables.first(keys::DEADLINES)?))
+}
+
+/// The keys that lead to a reservation's id.
+fn index_keys(reservation: &Reservation) -> impl Iterator<Item = keys::Key> {
+    let Reservation { id, scope, until, .. } = *reservation;
+    let below = reservation.ancestors.iter().map(move |&folder| keys::scope_below(folder, id));
+    below.chain([keys::scope(scope), keys::deadline(until, id)])
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn expire_reservations(&mut self) {
+        while self.head.totals.reservations > 0
+            && let Some(next) = next_to_end(self.tables)
+            && next.until <= self.now()
+        {
+            self.end_reservation(next);
+        }
+    }
+
+    fn reservation(&self, id: ReservationId) -> Option<Reservation> {
+        self.tables.row(&keys::reservation(id))
+    }
+
+    pub(super) fn holds(&self, caller: &Caller, id: ReservationId) -> bool {
+        self.reservation(id).is_some_and(|held| held.holder.machine == caller.author.machine)
+    }
+
+    /// The reservation on any of `ids`, which lie on one path, so there is one at most.
+    pub(super) fn reservation_over(
+        &self,
+        ids: impl IntoIterator<Item = FileId>,
+    ) -> Option<Reservation> {
+        if self.head.totals.reservations == 0 {
+            return None;
+        }
+        self.reservation(ids.into_iter().find_map(|id| self.tables.row(&keys::scope(id)))?)
+    }
+
+    /// Those on `id` itself or below it.
+    pub(super) fn reservations_within(&self, id: FileId) -> Vec<Reservation> {
+        if self.head.totals.reservations == 0 {
+            return Vec::new();
+        }
+        let below = self.tables.all(&keys::scopes_below(id));
+        let ids = self.tables.row(&keys::scope(id)).into_iter().chain(below);
+        ids.filter_map(|id| self.reservation(id)).collect()
+    }
+
+    pub(super) fn require_unreserved(
+        &self,
+        caller: &Caller,
+        ancestors: &[FileId],
+        file: FileId,
+    ) -> Result<(), Box<Reservation>> {
+        require_own(caller, self.reservation_over(ancestors.iter().copied().chain([file])))
+    }
+
+    pub(super) fn require_unreserved_file(
+        &mut self,
+        caller: &Caller,
+        entry: &Entry,
+    ) -> Result<(), Box<Reservation>> {
+        let lineage = self.lineage(entry.parent);
+        self.require_unreserved(caller, &lineage.ids, entry.id)
+    }
+
+    pub(super) fn require_nothing_reserved_below(
+        &self,
+        caller: &Caller,
+        folder: FileId,
+    ) -> Result<(), Refusal> {
+        require_own(caller, self.reservations_within(folder)).map_err(Refusal::Reserved)
+    }
+
+    pub(super) fn reserve(
+        &mut self,
+        caller: &Caller,
+        scope: FileId,
+        term: Duration,
+    ) -> Result<Verdict, Refusal> {
+        if scope == FileId::ROOT {
+            return Err(invalid("the whole drive cannot be reserved; reserve a project instead"));
+        }
+        if term.is_zero() || term > MAX_RESERVATION_TERM {
+            let days = MAX_RESERVATION_TERM.as_secs() / (24 * 3600);
+            return Err(invalid(format!(
+                "a reservation lasts more than no time, and {days} days at most"
+            )));
+        }
+        let entry = self.live(caller, scope, Access::Editor)?.entry;
+        let lineage = self.lineage(entry.parent);
+        let until = self.now() + term;
+        let above = self.reservation_over(lineage.ids.iter().copied());
+        let reservation = match above.or_else(|| self.reservations_within(entry.id).pop()) {
+            Some(own) if own.scope == entry.id && own.holder.machine == caller.author.machine => {
+                self.unindex(&own);
+                Reservation { until: until.max(own.until), ..own }
+            }
+            Some(other) => return Err(Refusal::Reserved(Box::new(other))),
+            None if self.head.totals.reservations >= MAX_RESERVATIONS => {
+                return Err(invalid("the studio has too many reservations; release some"));
+            }
+            None => {
+                self.head.last_reservation += 1;
+                Reservation {
+                    id: ReservationId(self.head.last_reservation),
+                    scope: entry.id,
+                    ancestors: lineage.ids.clone(),
+                    path: lineage.path_of(&entry),
+                    holder: caller.author.clone(),
+                    granted_index: self.head.position.index,
+                    granted: self.now(),
+                    until,
+                }
+            }
+        };
+        self.index(&reservation);
+        let detail = format!("{} until {}", reservation.path, reservation.until);
+        self.audit(&caller.author, "reserve", detail);
+        Ok(Verdict::Reserved(Box::new(reservation)))
+    }
+
+    pub(super) fn release(&mut self, caller: &Caller, id: ReservationId) -> Verdict {
+        if let Some(reservation) = self.reservation(id).filter(|_| self.holds(caller, id)) {
+            self.audit(&caller.author, "release", reservation.path.to_string());
+            self.end_reservation(reservation);
+        }
+        Verdict::Done
+    }
+
+    pub(super) fn break_reservation(
+        &mut self,
+        caller: &Caller,
+        id: ReservationId,
+    ) -> Result<(), Refusal> {
+        let Some(reservation) = self.reservation(id) else { return Ok(()) };
+        let (scope, holder) = (self.scope_node(&reservation).entry, &reservation.holder);
+        if holder.user != caller.author.user {
+            caller.require(Access::Admin, self.project(&scope))?;
+        }
+        self.notify(&caller.author, &[&holder.user], &scope, NoticeKind::ReservationBroken);
+        self.audit(&caller.author, "break", reservation.to_string());
+        self.end_reservation(reservation);
+        Ok(())
+    }
+
+    pub(super) fn end_reservations_of(&mut self, machine: MachineId) {
+        for reservation in self.tables.all::<Reservation>(keys::RESERVATIONS) {
+            if reservation.holder.machine == machine {
+                self.end_reservation(reservation);
+            }
+        }
+    }
+
+    /// Scopes move with their holder's renames.
+    pub(super) fn follow_move(&mut self, moved: FileId) {
+        for old in self.reservations_within(moved) {
+            let scope = self.scope_node(&old).entry;
+            let lineage = self.lineage(scope.parent);
+            self.unindex(&old);
+            let (ancestors, path) = (lineage.ids.clone(), lineage.path_of(&scope));
+            self.index(&Reservation { ancestors, path, ..old });
+        }
+    }
+
+    fn scope_node(&self, reservation: &Reservation) -> Node {
+        self.tables.node(reservation.scope).expect("files are never forgotten")
+    }
+
+    fn audience(&mut self, reservation: &Reservation) -> Audience {
+        let scope = self.scope_node(reservation).entry;
+        Audience::Project(self.project(&scope))
+    }
+
+    fn end_reservation(&mut self, reservation: Reservation) {
+        self.unindex(&reservation);
+        let audience = self.audience(&reservation);
+        self.announce(audience, News::ReservationEnded(Box::new(reservation)));
+    }
+
+    fn index(&mut self, reservation: &Reservation) {
+        self.tables.put_row(&keys::reservation(reservation.id), reservation);
+        index_keys(reservation).for_each(|key| self.tables.put_row(&key, &reservation.id));
+        self.head.totals.reservations += 1;
+        let audience = self.audience(reservation);
+        self.announce(audience, News::Reserved(Box::new(reservation.clone())));
+    }
+
+    fn unindex(&mut self, reservation: &Reservation) {
+        self.tables.delete(&keys::reservation(reservation.id));
+        index_keys(reservation).for_each(|key| self.tables.delete(&key));
+        self.head.totals.reservations -= 1;
+    }
+}
+
+fn require_own(
+    caller: &Caller,
+    reservations: impl IntoIterator<Item = Reservation>,
+) -> Result<(), Box<Reservation>> {
+    match reservations.into_iter().find(|it| it.holder.machine != caller.author.machine) {
+        Some(other) => Err(Box::new(other)),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,251 @@
+//! Saves, deletes and attributes: each is judged by its base.
+
+use rushes_format::Receipt;
+
+use super::folders::Site;
+use super::{Op, Step, Stop, invalid};
+use crate::limits::MAX_SYMLINK_BYTES;
+use crate::rows::RowsMut;
+use crate::tree::{Node, Tree};
+use crate::{
+    Access, AttributePatch, Attributes, ConflictReason, Content, FileId, Hold, NoticeKind, OpId,
+    Refusal, Save, SaveKind, Side, TablesMut, Verdict, Version, VersionKind, keys,
+};
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn save(
+        &mut self,
+        op: &Op,
+        save: &Save,
+        receipt: Option<&Receipt>,
+    ) -> Result<Verdict, Stop> {
+        let own = self.tables.target(save.file);
+        validate(save, own.as_ref())?;
+        let site = match &own {
+            Some(node) => self.site_of(node),
+            None => self.site(save.place.folder)?,
+        };
+        let name = own.as_ref().map_or(&save.place.name, |node| &node.entry.name);
+        let occupant = match &own {
+            Some(node) if node.is_live() => Some(node.clone()),
+            _ => self.occupant(&site, name),
+        };
+        if !op.caller.may(Access::Editor, site.project(save.file, false)) {
+            return Err(match save.kind {
+                SaveKind::Exclusive => Refusal::Forbidden.into(),
+                _ => Hold::Forbidden.into(),
+            });
+        }
+        if save.kind == SaveKind::Exclusive && occupant.is_some() {
+            return Err(Refusal::NameTaken.into());
+        }
+        // The file that the save meets: its own, or the one that has its name now.
+        let met = occupant.filter(|node| !node.entry.is_folder()).or_else(|| own.clone());
+        if save.kind == SaveKind::Backup && !is_plain(op, &site, met.as_ref(), save.base) {
+            return Err(Refusal::Stale.into());
+        }
+        let file = met.as_ref().map_or(save.file, |node| node.entry.id);
+        let is_only_kept = save.kind == SaveKind::Unfinished && met.is_some();
+        if !is_only_kept {
+            self.require_unreserved(op.caller, &site.ancestors, file).map_err(Hold::Reserved)?;
+            met.iter().try_for_each(|node| self.require_room_for_side(op, node, save.base))?;
+        }
+        let receipt = self.check_receipt(op.caller, save, receipt)?;
+
+        if let (Some(content), Some(receipt)) = (save.content.blocks(), receipt) {
+            self.note_receipt(op.caller, file, content, receipt);
+        }
+        if own.is_none() && file != save.file {
+            self.alias(save.file, file);
+        }
+        let content = Some(save.content.clone());
+        let item = self.item(op, VersionKind::Saved, content, save.attributes.clone());
+        Ok(match met {
+            Some(node) if is_only_kept => self.keep_unfinished(op, &node, item),
+            Some(node) if node.is_live() => self.save_over(op, &node, save.base, item),
+            Some(node) => self.save_over_deleted(op, &site, &node, save.base, item),
+            None => self.create(op, &site, save, item),
+        })
+    }
+
+    fn create(&mut self, op: &Op, site: &Site, save: &Save, item: Version) -> Verdict {
+        let folder = self.revive(op, site);
+        let mut node = self.blank(op, save.file, save.place.clone());
+        self.add_version(&mut node, item.clone());
+        self.settle(op, None, &mut node, folder);
+        if op.is_late {
+            // A conflict needs a file to show beside, and there is no other content to give it.
+            return self.add_side(op, &node, None, item, ConflictReason::ReservationEnded);
+        }
+        Verdict::Committed { file: save.file }
+    }
+
+    fn save_over(&mut self, op: &Op, old: &Node, base: Option<OpId>, item: Version) -> Verdict {
+        let outdated = match base {
+            Some(_) => ConflictReason::OutdatedBase,
+            None => ConflictReason::BothCreated,
+        };
+        if let Some(reason) = objection(op, old, base, outdated) {
+            return self.add_side(op, old, base, item, reason);
+        }
+        let mut node = old.clone();
+        self.add_version(&mut node, item);
+        self.store(Some(old), &node);
+        Verdict::Committed { file: node.entry.id }
+    }
+
+    /// Ends as if the save had come first and the delete second, so the order does not matter.
+    fn save_over_deleted(
+        &mut self,
+        op: &Op,
+        site: &Site,
+        old: &Node,
+        base: Option<OpId>,
+        item: Version,
+    ) -> Verdict {
+        let folder = self.revive(op, site);
+        let mut node = old.clone();
+        let deletion = node.deleted.take().expect("the file is in the trash");
+        let saw_deletion = base.is_none_or(|base| base == deletion.op);
+        let is_current = !op.is_late && (saw_deletion || base == Some(old.entry.made_by));
+        if is_current {
+            self.add_version(&mut node, item.clone());
+        } else {
+            let kind = VersionKind::Restored(old.entry.version);
+            let last = self.tables.version(old.entry.id, old.entry.version);
+            self.record(&mut node, Version { kind, ..last.expect("versions are in history") });
+        }
+        let reason = ConflictReason::EditedAndDeleted;
+        if !saw_deletion {
+            node.entry.sides.push(Side {
+                op: deletion.op,
+                version: deletion.version,
+                content: None,
+                modified_ns: old.entry.attributes.modified_ns,
+                author: deletion.author.clone(),
+                committed: deletion.committed,
+                reason,
+            });
+        }
+        self.settle(op, Some(old), &mut node, folder);
+        if !saw_deletion {
+            let users = [&*op.caller.author.user, &deletion.author.user];
+            self.notify(&op.caller.author, &users, &node.entry, NoticeKind::Conflict(reason));
+        }
+        match (is_current, saw_deletion) {
+            (true, true) => Verdict::Committed { file: node.entry.id },
+            (true, false) => Verdict::Conflict { file: node.entry.id, reason },
+            (false, _) => {
+                let reason = if op.is_late { ConflictReason::ReservationEnded } else { reason };
+                self.add_side(op, &node, None, item, reason)
+            }
+        }
+    }
+
+    fn keep_unfinished(&mut self, op: &Op, old: &Node, item: Version) -> Verdict {
+        let (mut node, author) = (old.clone(), &op.caller.author);
+        let item = Version { kind: VersionKind::Unfinished, ..item };
+        let version = self.record(&mut node, item).number;
+        self.store(Some(old), &node);
+        self.notify(author, &[&author.user], &node.entry, NoticeKind::Unfinished { version });
+        Verdict::Kept { file: node.entry.id, version }
+    }
+
+    pub(super) fn delete(
+        &mut self,
+        op: &Op,
+        file: FileId,
+        base: Option<OpId>,
+    ) -> Result<Verdict, Stop> {
+        let node = self.tables.target(file).ok_or(Refusal::NotFound)?;
+        op.caller.require(Access::Editor, self.project(&node.entry))?;
+        if node.is_live() {
+            self.require_unreserved_file(op.caller, &node.entry).map_err(Hold::Reserved)?;
+            if node.entry.is_folder() {
+                return self.delete_folder(op, &node);
+            }
+            if let Some(reason) = objection(op, &node, base, ConflictReason::EditedAndDeleted) {
+                self.require_room_for_side(op, &node, base)?;
+                let item = self.item(op, VersionKind::Deleted, None, Attributes::default());
+                return Ok(self.add_side(op, &node, base, item, reason));
+            }
+            self.trash(op, &node, None);
+        }
+        Ok(Verdict::Committed { file: node.entry.id })
+    }
+
+    pub(super) fn set_attributes(
+        &mut self,
+        op: &Op,
+        file: FileId,
+        base: Option<OpId>,
+        patch: &AttributePatch,
+    ) -> Result<Verdict, Stop> {
+        let old = self.live(op.caller, file, Access::Editor)?;
+        self.require_unreserved_file(op.caller, &old.entry).map_err(Hold::Reserved)?;
+        let mut node = old.clone();
+        let entry = &mut node.entry;
+        let side = entry.sides.iter_mut().find(|side| Some(side.op) == base);
+        let number = side.as_ref().map_or(entry.version, |side| side.version);
+        let mut item = self.tables.version(entry.id, number).expect("versions are in history");
+        let modified_ns = item.attributes.modified_ns;
+        item.attributes.patch(patch);
+        if !item.attributes.is_within_limits() {
+            return Err(invalid("the file's extended attributes would be too large").into());
+        }
+        match side {
+            Some(side) => side.modified_ns = item.attributes.modified_ns,
+            None => {
+                if !entry.is_folder() && base.is_some_and(|base| base != entry.made_by) {
+                    item.attributes.modified_ns = modified_ns;
+                }
+                entry.attributes = item.attributes.clone();
+            }
+        }
+        self.tables.put_row(&keys::history(node.entry.id, number), &item);
+        self.store(Some(&old), &node);
+        Ok(Verdict::Committed { file: node.entry.id })
+    }
+}
+
+/// Why a change on `base` may not replace the file's content. No version is made in a conflict.
+fn objection(
+    op: &Op,
+    node: &Node,
+    base: Option<OpId>,
+    outdated: ConflictReason,
+) -> Option<ConflictReason> {
+    if op.is_late {
+        Some(ConflictReason::ReservationEnded)
+    } else if base != Some(node.entry.made_by) {
+        Some(outdated)
+    } else {
+        node.entry.is_conflicted().then_some(ConflictReason::AlreadyConflicted)
+    }
+}
+
+/// Whether a save would commit without a conflict, and without bringing anything back unasked.
+fn is_plain(op: &Op, site: &Site, met: Option<&Node>, base: Option<OpId>) -> bool {
+    let is_current = match met {
+        Some(Node { deleted: Some(deletion), .. }) => base.is_none_or(|base| base == deletion.op),
+        Some(node) => objection(op, node, base, ConflictReason::OutdatedBase).is_none(),
+        None => true,
+    };
+    is_current && site.is_live() && !op.is_late
+}
+
+fn validate(save: &Save, own: Option<&Node>) -> Result<(), Refusal> {
+    let is_folder = save.file == FileId::ROOT || own.is_some_and(|node| node.entry.is_folder());
+    match &save.content {
+        content if is_folder || *content == Content::Folder => {
+            Err(invalid("a folder cannot be saved"))
+        }
+        Content::Symlink(target) if !(1..=MAX_SYMLINK_BYTES).contains(&target.len()) => {
+            Err(invalid(format!("a symlink's target has 1 to {MAX_SYMLINK_BYTES} bytes")))
+        }
+        _ if !save.attributes.is_within_limits() => {
+            Err(invalid("the file's extended attributes are too large"))
+        }
+        _ => Ok(()),
+    }
+}

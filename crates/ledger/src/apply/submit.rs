@@ -1,0 +1,97 @@
+//! Judging a batch of operations: repeats first, then waits, then each change's own rule.
+
+use super::waiting::Waiting;
+use super::{Op, Step, Stop, invalid};
+use crate::access::Caller;
+use crate::limits::{MAX_LISTED_IDS, MAX_SUBMISSIONS};
+use crate::rows::{Rows, RowsMut};
+use crate::{Change, FileId, Hold, Refusal, Submission, TablesMut, Verdict, keys};
+
+pub(super) struct Judged<'a> {
+    pub change: &'a Change,
+    pub result: Result<Verdict, Hold>,
+    pub revived: Vec<FileId>,
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn submit<'c>(
+        &mut self,
+        caller: &Caller,
+        submissions: &'c [Submission],
+    ) -> Result<Vec<Judged<'c>>, Refusal> {
+        if submissions.len() > MAX_SUBMISSIONS {
+            return Err(invalid(format!("a batch may have {MAX_SUBMISSIONS} operations at most")));
+        }
+        if submissions.iter().any(|submission| submission.after.len() > MAX_LISTED_IDS) {
+            return Err(invalid(format!(
+                "an operation may follow {MAX_LISTED_IDS} others at most"
+            )));
+        }
+        let mut waiting = Waiting::default();
+        let judge = |submission: &'c Submission| {
+            let result = self.judge(caller, submission, &waiting);
+            if result.is_err() {
+                waiting.add(self.tables, &submission.operation);
+            }
+            let revived = std::mem::take(&mut self.revived);
+            Judged { change: &submission.operation.change, result, revived }
+        };
+        Ok(submissions.iter().map(judge).collect())
+    }
+
+    fn judge(
+        &mut self,
+        caller: &Caller,
+        submission: &Submission,
+        waiting: &Waiting,
+    ) -> Result<Verdict, Hold> {
+        let operation = &submission.operation;
+        let key = keys::verdict(operation.id);
+        if let Some(first) = self.tables.row(&key) {
+            return Ok(first);
+        }
+        let mut after = submission.after.iter().copied();
+        let undecided = after.find(|&earlier| self.tables.get(&keys::verdict(earlier)).is_none());
+        if let Some(earlier) = undecided.or_else(|| waiting.blocker(self.tables, operation)) {
+            return Err(Hold::Behind(earlier));
+        }
+
+        let is_late = operation.reservation.is_some_and(|id| !self.holds(caller, id));
+        let verdict = match self.change(&Op { id: operation.id, caller, is_late }, submission) {
+            Ok(verdict) => verdict,
+            Err(Stop::Refused(refusal)) => Verdict::Refused(refusal),
+            Err(Stop::Held(hold)) => return Err(hold),
+        };
+        if !matches!(operation.change, Change::RenewLocks { .. }) {
+            self.tables.put_row(&key, &verdict);
+            self.hasher.update(&key);
+            self.head.totals.operations += 1;
+        }
+        Ok(verdict)
+    }
+
+    fn change(&mut self, op: &Op, submission: &Submission) -> Result<Verdict, Stop> {
+        match &submission.operation.change {
+            Change::Save(save) => self.save(op, save, submission.receipt.as_ref()),
+            Change::MakeFolder { folder, place, attributes } => {
+                self.make_folder(op, *folder, place, attributes)
+            }
+            Change::SetAttributes { file, base, patch } => {
+                self.set_attributes(op, *file, *base, patch)
+            }
+            Change::Rename { file, from, to } => self.rename(op, *file, from, to),
+            Change::Delete { file, base } => self.delete(op, *file, *base),
+            Change::Resolve { file, current, seen, keep } => {
+                Ok(self.resolve(op, *file, *current, seen, keep)?)
+            }
+            Change::Restore { file, version, base } => {
+                Ok(self.restore(op, *file, *version, *base)?)
+            }
+            Change::Reserve { scope, term } => Ok(self.reserve(op.caller, *scope, *term)?),
+            Change::Release { reservation } => Ok(self.release(op.caller, *reservation)),
+            Change::Lock { file, mode, base } => Ok(self.lock(op.caller, *file, *mode, *base)?),
+            Change::Unlock { file } => Ok(self.unlock(op.caller, *file)),
+            Change::RenewLocks { files } => Ok(self.renew_locks(op.caller, files)?),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Telling workstations what changed: the feed's file events, and the updates in outcomes.
+
+use std::collections::BTreeMap;
+
+use super::Step;
+use super::submit::Judged;
+use super::waiting::subjects;
+use crate::access::Caller;
+use crate::tree::{Node, Tree};
+use crate::{
+    Access, Audience, Change, Entry, Event, FileId, Keep, News, Outcome, TablesMut, Update, Verdict,
+};
+
+/// A file that this log entry has changed.
+pub(super) struct Touched {
+    /// `None` once it is in the trash.
+    entry: Option<Entry>,
+    /// The folders that it has been in, with the project that it belonged to there.
+    former: BTreeMap<FileId, FileId>,
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn touch(&mut self, old: Option<&Node>, new: &Node) {
+        let old = old.filter(|old| old.is_live());
+        let left = old.map(|old| (old.entry.parent, self.project(&old.entry)));
+        let untouched = || Touched { entry: None, former: BTreeMap::new() };
+        let touched = self.touched.entry(new.entry.id).or_insert_with(untouched);
+        touched.former.extend(left);
+        touched.entry = new.is_live().then(|| new.entry.clone());
+    }
+
+    /// Removals come first, so that a name is free before its next owner arrives.
+    pub(super) fn file_events(&mut self) -> Vec<Event> {
+        let event = |project, update| Event {
+            audience: Audience::Project(project),
+            news: News::File(update),
+        };
+        let (mut absent, mut present) = (Vec::new(), Vec::new());
+        for (file, Touched { entry, mut former }) in std::mem::take(&mut self.touched) {
+            if let Some(entry) = entry {
+                former.remove(&entry.parent);
+                present.push(event(self.project(&entry), Update::Present(Box::new(entry))));
+            }
+            for (folder, project) in former {
+                absent.push(event(project, Update::Absent { folder, file }));
+            }
+        }
+        absent.append(&mut present);
+        absent
+    }
+
+    pub(super) fn outcome(&mut self, caller: &Caller, judged: Judged) -> Outcome {
+        let verdict = match judged.result {
+            Ok(verdict) => verdict,
+            Err(hold) => return Outcome::Held(hold),
+        };
+        let mut named: Vec<_> = judged.revived.iter().map(|&folder| (folder, None)).collect();
+        for (file, place) in subjects(judged.change) {
+            named.push((file, place.map(|place| place.folder)));
+            if let (Some(place), Verdict::Refused(_)) = (place, &verdict) {
+                let occupant = self.tables.child(place.folder, &place.name);
+                named.extend(occupant.map(|node| (node.entry.id, None)));
+            }
+        }
+        if let Change::Resolve { keep: Keep::Both(kept), .. } = judged.change {
+            named.extend(kept.iter().map(|kept| (kept.file, None)));
+        }
+        if let Verdict::Committed { file } | Verdict::Conflict { file, .. } = verdict
+            && named.iter().all(|(other, _)| *other != file)
+        {
+            named.push((file, None));
+        }
+
+        let mut updates = Vec::new();
+        for (file, seen_in) in named {
+            self.describe(caller, file, seen_in, &mut updates);
+        }
+        updates.sort_by_key(|update| matches!(update, Update::Present(_)));
+        updates.dedup();
+        Outcome::Decided { verdict, updates }
+    }
+
+    /// Corrects the belief that `file` is in the folder `seen_in`.
+    fn describe(
+        &mut self,
+        caller: &Caller,
+        file: FileId,
+        seen_in: Option<FileId>,
+        updates: &mut Vec<Update>,
+    ) {
+        let state = match self.touched.get(&file).and_then(|touched| touched.entry.clone()) {
+            Some(entry) => Some((entry, true)),
+            None => self.tables.node(file).map(|node| (node.entry, node.deleted.is_none())),
+        };
+        let state = state.filter(|(entry, _)| caller.may(Access::Viewer, self.project(entry)));
+        let is_in = |folder| matches!(&state, Some((entry, true)) if entry.id == file && entry.parent == folder);
+        let last_in = state.as_ref().map(|(entry, _)| entry.parent);
+        let left = seen_in.into_iter().chain(last_in).filter(|&folder| !is_in(folder));
+        updates.extend(left.map(|folder| Update::Absent { folder, file }));
+        if let Some((entry, true)) = state {
+            updates.push(Update::Present(Box::new(entry)));
+        }
+    }
+}

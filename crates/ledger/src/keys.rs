@@ -1,0 +1,141 @@
+//! The layout of the tables. A key is one letter for its kind, then its parts, big-endian.
+//!
+//! Creating a file writes four rows: `child`, `file`, `history` and `verdict`. The first sorts by
+//! folder and the rest by the author's incarnation, so a batch touches few pages.
+
+use rushes_format::{BlockId, MachineId};
+
+use crate::{FileId, InvitationId, Name, OpId, ReservationId, Time};
+
+pub type Key = Vec<u8>;
+
+pub const HEAD: &[u8] = b"H";
+pub const AUDIT: &[u8] = b"A";
+pub const CONFLICTS: &[u8] = b"C";
+pub const DEADLINES: &[u8] = b"D";
+pub const INVITATIONS: &[u8] = b"I";
+pub const MEMBERS: &[u8] = b"M";
+pub const RESERVATIONS: &[u8] = b"R";
+pub const USERS: &[u8] = b"U";
+pub const WARM_ORDERS: &[u8] = b"W";
+pub const UNARCHIVED: &[u8] = b"X";
+
+pub fn position(index: u64) -> Key {
+    [b"p", &index.to_be_bytes()[..]].concat()
+}
+
+pub fn verdict(op: OpId) -> Key {
+    [b"v", &op.incarnation.to_be_bytes()[..], &op.sequence.to_be_bytes()].concat()
+}
+
+pub fn file(id: FileId) -> Key {
+    [b"f", &id.0[..]].concat()
+}
+
+pub fn children(folder: FileId) -> Key {
+    [b"c", &folder.0[..]].concat()
+}
+
+pub fn child(folder: FileId, name: &Name) -> Key {
+    [b"c", &folder.0[..], &name.key().0].concat()
+}
+
+pub fn histories(file: FileId) -> Key {
+    [b"h", &file.0[..]].concat()
+}
+
+pub fn history(file: FileId, number: u64) -> Key {
+    [b"h", &file.0[..], &number.to_be_bytes()].concat()
+}
+
+pub fn trash_in(folder: FileId) -> Key {
+    [b"t", &folder.0[..]].concat()
+}
+
+pub fn trash_named(folder: FileId, name: &Name) -> Key {
+    [b"t", &folder.0[..], &name.key().0, b"\0"].concat()
+}
+
+/// Marks a child that is in the trash, or a folder with trash somewhere below it.
+pub fn trash(folder: FileId, name: &Name, child: FileId) -> Key {
+    [&trash_named(folder, name), &child.0[..]].concat()
+}
+
+pub fn conflict(file: FileId) -> Key {
+    [CONFLICTS, &file.0].concat()
+}
+
+pub fn reservation(id: ReservationId) -> Key {
+    [RESERVATIONS, &id.0.to_be_bytes()].concat()
+}
+
+pub fn scope(file: FileId) -> Key {
+    [b"s", &file.0[..]].concat()
+}
+
+pub fn scopes_below(folder: FileId) -> Key {
+    [b"b", &folder.0[..]].concat()
+}
+
+pub fn scope_below(folder: FileId, id: ReservationId) -> Key {
+    [b"b", &folder.0[..], &id.0.to_be_bytes()].concat()
+}
+
+pub fn deadline(until: Time, id: ReservationId) -> Key {
+    [DEADLINES, &until.0.to_be_bytes(), &id.0.to_be_bytes()].concat()
+}
+
+pub fn lock(file: FileId) -> Key {
+    [b"l", &file.0[..]].concat()
+}
+
+pub fn member(id: MachineId) -> Key {
+    [MEMBERS, &id.0.to_be_bytes()].concat()
+}
+
+pub fn member_named(name: &str) -> Key {
+    [b"m", &label(name)[..]].concat()
+}
+
+pub fn member_with_key(public_key: &[u8]) -> Key {
+    [b"k", public_key].concat()
+}
+
+pub fn user(name: &str) -> Key {
+    [USERS, &label(name)].concat()
+}
+
+pub fn invitation(id: InvitationId) -> Key {
+    [INVITATIONS, &id.0].concat()
+}
+
+pub fn notices(user: &str) -> Key {
+    [b"n", &label(user)[..], b"\0"].concat()
+}
+
+pub fn notice(user: &str, number: u64) -> Key {
+    [&notices(user), &number.to_be_bytes()[..]].concat()
+}
+
+pub fn audit(number: u64) -> Key {
+    [AUDIT, &number.to_be_bytes()].concat()
+}
+
+pub fn warm_order(office: &str, scope: FileId) -> Key {
+    [WARM_ORDERS, &scope.0, &label(office)].concat()
+}
+
+pub fn unarchived(root: BlockId) -> Key {
+    [UNARCHIVED, &root.0].concat()
+}
+
+/// People type names in either case.
+fn label(name: &str) -> Vec<u8> {
+    caseless::default_case_fold_str(name).into_bytes()
+}
+
+/// The first key after all that start with `prefix`.
+pub fn end_of(prefix: &[u8]) -> Key {
+    let last = prefix.iter().rposition(|&byte| byte < 0xff).expect("prefixes start with a letter");
+    [&prefix[..last], &[prefix[last] + 1]].concat()
+}

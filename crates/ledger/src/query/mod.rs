@@ -1,0 +1,215 @@
+//! Answering questions. Every name and key passes the asker's rights on its way out.
+
+mod walk;
+
+use self::walk::{Reach, walk};
+use crate::access::Caller;
+use crate::limits::MAX_LISTED_IDS;
+use crate::rows::Rows;
+use crate::tree::{Node, Tree};
+use crate::{
+    Access, Actor, Answer, ByteBuf, Change, Cursor, DrivePath, Entry, FileId, Invitation, Located,
+    Name, Page, Position, Query, Refusal, Reservation, RestoreStep, Tables, Time, Unarchived,
+    Version, WarmOrder, keys,
+};
+
+/// Answers with only what `asker` may see. The answer holds at [`crate::position`].
+pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answer, Refusal> {
+    let view = View { tables, caller: Caller::identify(tables, asker)? };
+    let caller = &view.caller;
+    Ok(match query {
+        Query::List { folder, from } => Answer::List(view.list(*folder, from)?),
+        Query::File(id) => Answer::File(Box::new(view.find(*id).ok_or(Refusal::NotFound)?)),
+        Query::Lookup(path) => Answer::File(Box::new(view.look_up(path).ok_or(Refusal::NotFound)?)),
+        Query::History { file, from } => {
+            Answer::History(tables.page(&keys::histories(view.start(*file)?), from))
+        }
+        Query::Conflicts { under, from } => Answer::Files(view.conflicts(*under, from)?),
+        Query::Trash { under, from } => {
+            let trashed = |node: Node| node.deleted.is_some().then(|| view.locate(node)).flatten();
+            Answer::Files(walk(&view, view.start(*under)?, Reach::Trash, from, trashed)?)
+        }
+        Query::Tree { under, from } => {
+            let located = |node| view.locate(node);
+            Answer::Files(walk(&view, view.start(*under)?, Reach::Live, from, located)?)
+        }
+        Query::RestorePlan { under, at, from } => {
+            Answer::RestorePlan(view.restore_plan(*under, *at, from)?)
+        }
+        Query::Reservations { from } => Answer::Reservations(
+            tables.page(keys::RESERVATIONS, from).keep(|it: &Reservation| view.sees(it.scope)),
+        ),
+        Query::Notices { after } => {
+            Answer::Notices(tables.page(&keys::notices(&caller.user.name), &past(*after)).items)
+        }
+        Query::Knows(position) => Answer::Knows(
+            *position == Position::default()
+                || tables.row(&keys::position(position.index)) == Some(position.hash),
+        ),
+        Query::Rights => Answer::Rights(caller.user.clone()),
+        Query::Members { from } => Answer::Members(tables.page(keys::MEMBERS, from)),
+        Query::Users { from } => {
+            caller.require_admin()?;
+            Answer::Users(tables.page(keys::USERS, from))
+        }
+        Query::Invitations { from } => {
+            caller.require_admin()?;
+            let now = tables.head().totals.time;
+            let is_open = |it: &Invitation| it.uses_left > 0 && it.expires > now;
+            Answer::Invitations(tables.page(keys::INVITATIONS, from).keep(is_open))
+        }
+        Query::Audit { after } => {
+            caller.require_admin()?;
+            Answer::Audit(tables.page(keys::AUDIT, &past(*after)).items)
+        }
+        Query::WarmOrders { from } => {
+            Answer::WarmOrders(tables.page(keys::WARM_ORDERS, from).filter_map(
+                |order: WarmOrder| Some(WarmOrder { path: view.find(order.scope)?.path, ..order }),
+            ))
+        }
+        Query::Unarchived { from } => Answer::Unarchived(
+            tables.page(keys::UNARCHIVED, from).keep(|it: &Unarchived| view.sees(it.file)),
+        ),
+        Query::UnarchivedAmong(roots) if roots.len() > MAX_LISTED_IDS => {
+            return Err(Refusal::Invalid(format!("ask about {MAX_LISTED_IDS} roots at most")));
+        }
+        Query::UnarchivedAmong(roots) => {
+            let is_marked = |&root: &_| tables.get(&keys::unarchived(root)).is_some();
+            Answer::Roots(roots.iter().copied().filter(is_marked).collect())
+        }
+        Query::Totals => Answer::Totals(tables.head().totals),
+    })
+}
+
+/// The cursor after a numbered row.
+fn past(number: u64) -> Cursor {
+    Cursor(ByteBuf::from(number.saturating_add(1).to_be_bytes()))
+}
+
+impl<T> Page<T> {
+    fn filter_map<U>(self, convert: impl FnMut(T) -> Option<U>) -> Page<U> {
+        Page { items: self.items.into_iter().filter_map(convert).collect(), next: self.next }
+    }
+
+    fn keep(self, is_kept: impl Fn(&T) -> bool) -> Self {
+        self.filter_map(|item| is_kept(&item).then_some(item))
+    }
+}
+
+/// The tables as one asker may see them.
+struct View<'a, T> {
+    tables: &'a T,
+    caller: Caller,
+}
+
+impl<T: Tables> View<'_, T> {
+    fn locate(&self, node: Node) -> Option<Located> {
+        let lineage = self.tables.lineage(node.entry.parent);
+        self.caller.may(Access::Viewer, lineage.project_of(&node.entry)).then(|| Located {
+            path: lineage.path_of(&node.entry),
+            entry: node.entry,
+            deleted: node.deleted,
+        })
+    }
+
+    fn find(&self, id: FileId) -> Option<Located> {
+        self.locate(self.tables.node(id)?)
+    }
+
+    fn sees(&self, id: FileId) -> bool {
+        id == FileId::ROOT || self.find(id).is_some()
+    }
+
+    /// The real id behind one that the asker named.
+    fn start(&self, id: FileId) -> Result<FileId, Refusal> {
+        match id {
+            FileId::ROOT => Ok(id),
+            _ => self.find(id).map(|found| found.entry.id).ok_or(Refusal::NotFound),
+        }
+    }
+
+    fn list(&self, folder: FileId, from: &Cursor) -> Result<Page<Entry>, Refusal> {
+        if folder == FileId::ROOT {
+            return walk(self, folder, Reach::Children, from, |node| Some(node.entry));
+        }
+        let found = self.find(folder).filter(|it| it.deleted.is_none() && it.entry.is_folder());
+        let children = keys::children(found.ok_or(Refusal::NotFound)?.entry.id);
+        Ok(self.tables.page(&children, from).filter_map(|node: Node| Some(node.entry)))
+    }
+
+    fn look_up(&self, path: &DrivePath) -> Option<Located> {
+        let mut found = None::<Node>;
+        for name in &path.0 {
+            let folder = found.map_or(FileId::ROOT, |node| node.entry.id);
+            found =
+                Some(self.tables.child(folder, name).or_else(|| self.last_deleted(folder, name))?);
+        }
+        self.locate(found?)
+    }
+
+    fn last_deleted(&self, folder: FileId, name: &Name) -> Option<Node> {
+        let marked = self.tables.all::<FileId>(&keys::trash_named(folder, name));
+        let nodes = marked.into_iter().filter_map(|id| self.tables.node(id));
+        nodes
+            .filter(|node| node.entry.parent == folder && node.entry.name.key() == name.key())
+            .max_by_key(|node| node.deleted.as_ref().map(|deletion| deletion.committed))
+    }
+
+    fn conflicts(&self, under: FileId, from: &Cursor) -> Result<Page<Located>, Refusal> {
+        let under = self.start(under)?;
+        let mut budget = walk::Budget::default();
+        let (mut items, mut next) = (Vec::new(), Some(from.clone()));
+        while let Some(from) = next.as_ref().filter(|_| budget.spend_row()) {
+            let row = self.tables.rows::<FileId>(keys::CONFLICTS, from, 1);
+            let is_under = |&id: &FileId| {
+                under == FileId::ROOT || self.tables.lineage(id).ids.contains(&under)
+            };
+            let found = row.items.into_iter().filter(is_under).filter_map(|id| self.find(id));
+            items.extend(found.inspect(|found| budget.spend_bytes(found)));
+            next = row.next;
+        }
+        Ok(Page { items, next })
+    }
+
+    fn restore_plan(
+        &self,
+        under: FileId,
+        at: Time,
+        from: &Cursor,
+    ) -> Result<Page<RestoreStep>, Refusal> {
+        let under = self.start(under)?;
+        let mut page = walk(self, under, Reach::Both, from, |node| self.restore_step(node, at))?;
+        if from.0.is_empty() {
+            let own = self.tables.node(under).and_then(|node| self.restore_step(node, at));
+            page.items.splice(..0, own);
+        }
+        Ok(page)
+    }
+
+    fn restore_step(&self, node: Node, at: Time) -> Option<RestoreStep> {
+        let then = self.version_at(&node, at).filter(|version| version.content.is_some());
+        let (file, base) = (node.entry.id, node.is_live().then_some(node.entry.made_by));
+        let change = match then {
+            Some(then) if !node.is_live() || then.content.as_ref() != Some(&node.entry.content) => {
+                Change::Restore { file, version: then.number, base }
+            }
+            None if node.is_live() && !node.entry.is_folder() => Change::Delete { file, base },
+            _ => return None,
+        };
+        Some(RestoreStep { path: self.locate(node)?.path, change })
+    }
+
+    /// Log time never decreases, so a history is sorted by it.
+    fn version_at(&self, node: &Node, at: Time) -> Option<Version> {
+        let version = |number| self.tables.version(node.entry.id, number);
+        let (mut before, mut after) = (0, node.history_length + 1);
+        while after - before > 1 {
+            let middle = u64::midpoint(before, after);
+            match version(middle)?.committed <= at {
+                true => before = middle,
+                false => after = middle,
+            }
+        }
+        (1..=before).rev().filter_map(version).find(|version| version.kind.took_effect())
+    }
+}

@@ -1,0 +1,89 @@
+//! Typed rows over the byte tables.
+//!
+//! Rows are the shared record format with fields by position instead of by name, which nearly halves
+//! the database. So a field may only ever be added last, with a default.
+
+use std::ops::ControlFlow;
+
+use rushes_format::codec;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS};
+use crate::{ByteBuf, Cursor, Page, Position, Tables, TablesMut, Totals, keys};
+
+/// The one row that every log entry rewrites.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Head {
+    pub position: Position,
+    pub totals: Totals,
+    pub last_reservation: u64,
+}
+
+/// The last entry applied.
+pub fn position(tables: &impl Tables) -> Position {
+    tables.head().position
+}
+
+pub trait Rows: Tables {
+    fn row<R: DeserializeOwned>(&self, key: &[u8]) -> Option<R> {
+        self.get(key).map(|bytes| decode(&bytes))
+    }
+
+    fn head(&self) -> Head {
+        self.row(keys::HEAD).unwrap_or_default()
+    }
+
+    /// Up to `limit` rows under `prefix`, from where `from` says.
+    fn rows<R: DeserializeOwned>(&self, prefix: &[u8], from: &Cursor, limit: usize) -> Page<R> {
+        let mut page = Page { items: Vec::new(), next: None };
+        let mut bytes = 0;
+        self.scan(&[prefix, &from.0].concat(), &keys::end_of(prefix), &mut |key, row| {
+            if page.items.len() == limit || bytes > MAX_PAGE_BYTES / 2 {
+                page.next = Some(Cursor(ByteBuf::from(&key[prefix.len()..])));
+                return ControlFlow::Break(());
+            }
+            bytes += row.len();
+            page.items.push(decode(row));
+            ControlFlow::Continue(())
+        });
+        page
+    }
+
+    fn page<R: DeserializeOwned>(&self, prefix: &[u8], from: &Cursor) -> Page<R> {
+        self.rows(prefix, from, MAX_PAGE_ITEMS)
+    }
+
+    fn first<R: DeserializeOwned>(&self, prefix: &[u8]) -> Option<R> {
+        self.rows(prefix, &Cursor::default(), 1).items.pop()
+    }
+
+    /// Only for prefixes whose size has a bound of its own.
+    fn all<R: DeserializeOwned>(&self, prefix: &[u8]) -> Vec<R> {
+        let mut rows = Vec::new();
+        self.scan(prefix, &keys::end_of(prefix), &mut |_, row| {
+            rows.push(decode(row));
+            ControlFlow::Continue(())
+        });
+        rows
+    }
+}
+
+impl<T: Tables> Rows for T {}
+
+pub trait RowsMut: TablesMut {
+    fn put_row(&mut self, key: &[u8], row: &impl Serialize) {
+        let mut bytes = Vec::with_capacity(256);
+        bytes.push(codec::RECORD_VERSION);
+        rmp_serde::encode::write(&mut bytes, row).expect("rows are plain data");
+        self.put(key, &bytes);
+    }
+}
+
+impl<T: TablesMut> RowsMut for T {}
+
+pub fn decode<R: DeserializeOwned>(bytes: &[u8]) -> R {
+    codec::decode(bytes).unwrap_or_else(|error| {
+        panic!("this replica's database is unreadable ({error}); replace the replica")
+    })
+}

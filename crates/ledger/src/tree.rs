@@ -1,0 +1,118 @@
+//! Reading the tree: files by id and by name, their ancestors and their history.
+//!
+//! A live file is stored under its folder and name, so a listing is one scan, and its id points
+//! there. A trashed file is stored under its id, and remembers its last place.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MAX_HISTORY_SEARCH;
+use crate::rows::Rows;
+use crate::{Deletion, DrivePath, Entry, FileId, Name, OpId, Place, Tables, Version, keys};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Node {
+    pub entry: Entry,
+    pub history_length: u64,
+    pub deleted: Option<Deletion>,
+    /// The file in whose conflict this one ended up, by a rename. Queued work follows it there.
+    pub merged_into: Option<FileId>,
+}
+
+impl Node {
+    pub fn is_live(&self) -> bool {
+        self.deleted.is_none()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum FileRow {
+    Live(Place),
+    Trashed(Box<Node>),
+    /// An id that was made offline for a name which turned out to be taken.
+    Alias(FileId),
+}
+
+/// The project of `id`, given the folders above it.
+pub fn project_of(ancestors: &[FileId], id: FileId, is_folder: bool) -> FileId {
+    ancestors.first().copied().unwrap_or(if is_folder { id } else { FileId::ROOT })
+}
+
+/// A folder and those above it, from the top. The root is left out.
+#[derive(Clone, Default)]
+pub struct Lineage {
+    pub ids: Vec<FileId>,
+    pub names: Vec<Name>,
+}
+
+impl Lineage {
+    /// The project of an entry in this folder.
+    pub fn project_of(&self, entry: &Entry) -> FileId {
+        project_of(&self.ids, entry.id, entry.is_folder())
+    }
+
+    pub fn path_of(&self, entry: &Entry) -> DrivePath {
+        DrivePath(self.names.iter().chain([&entry.name]).cloned().collect())
+    }
+}
+
+pub trait Tree: Tables + Sized {
+    /// Live or trashed, through aliases.
+    fn node(&self, mut id: FileId) -> Option<Node> {
+        loop {
+            match self.row(&keys::file(id))? {
+                FileRow::Live(place) => return self.child(place.folder, &place.name),
+                FileRow::Trashed(node) => return Some(*node),
+                FileRow::Alias(target) => id = target,
+            }
+        }
+    }
+
+    /// As [`Tree::node`], and on to the file that it was merged into, if it was.
+    fn target(&self, id: FileId) -> Option<Node> {
+        let mut node = self.node(id)?;
+        while let Some(next) = node.merged_into {
+            node = self.node(next)?;
+        }
+        Some(node)
+    }
+
+    fn child(&self, folder: FileId, name: &Name) -> Option<Node> {
+        self.row(&keys::child(folder, name))
+    }
+
+    /// Empty for the root, and for an unknown id.
+    fn lineage(&self, mut folder: FileId) -> Lineage {
+        let mut lineage = Lineage::default();
+        while folder != FileId::ROOT {
+            let place = match self.row(&keys::file(folder)) {
+                Some(FileRow::Live(place)) => place,
+                Some(FileRow::Trashed(node)) => node.entry.place(),
+                Some(FileRow::Alias(target)) => {
+                    folder = target;
+                    continue;
+                }
+                None => break,
+            };
+            lineage.ids.push(folder);
+            lineage.names.push(place.name);
+            folder = place.folder;
+        }
+        lineage.ids.reverse();
+        lineage.names.reverse();
+        lineage
+    }
+
+    fn version(&self, file: FileId, number: u64) -> Option<Version> {
+        self.row(&keys::history(file, number))
+    }
+
+    fn version_made_by(&self, node: &Node, op: OpId) -> Option<Version> {
+        (1..=node.history_length)
+            .rev()
+            .take(MAX_HISTORY_SEARCH)
+            .filter_map(|number| self.version(node.entry.id, number))
+            .find(|version| version.op == op && version.content.is_some())
+    }
+}
+
+impl<T: Tables> Tree for T {}
