@@ -1,1 +1,190 @@
-//! The `reader` part of Rushes.
+//! Turns a [`FileRef`] into bytes, and has the next bytes ready before they are asked for.
+//!
+//! `pattern` predicts, `lookahead` fetches the prediction, and `file` answers reads. This crate
+//! does not know where blocks come from, nor anything of FUSE, drafts or versions.
+
+mod file;
+mod lookahead;
+mod pattern;
+mod sequence;
+mod tree;
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use rushes_format::{BlockError, BlockId, BlockKey, Entry, FileRef, Index, Target};
+use rushes_swarm::{FetchError, Recent, Swarm};
+use rushes_wire::Priority;
+use tokio::sync::OnceCell;
+
+pub use file::FileReader;
+use sequence::Sequences;
+pub use sequence::{Place, Siblings};
+use tree::{Node, Part};
+
+const INDEX_CACHE_BYTES: usize = 4 << 20;
+/// Holds a block while the reads that it is cut into arrive.
+const OPENED_CACHE_BYTES: usize = 6 << 20;
+const INDEXES_FETCHED_AT_ONCE: usize = 32;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error(transparent)]
+    Fetch(#[from] FetchError),
+    #[error(transparent)]
+    Block(#[from] BlockError),
+}
+
+/// What all the open files of one machine share. Cheap to clone.
+#[derive(Clone)]
+pub struct Readers {
+    blocks: Arc<Blocks>,
+    sequences: Arc<Sequences>,
+}
+
+/// Opened blocks, and the swarm that they come from.
+struct Blocks {
+    swarm: Swarm,
+    indexes: Mutex<Recent<Node, Arc<Index>>>,
+    opened: Mutex<Recent<(BlockKey, u64), Arc<OnceCell<Bytes>>>>,
+    /// How many lookaheads share the machine's read-ahead budget.
+    streams: AtomicUsize,
+}
+
+impl Readers {
+    pub fn new(swarm: Swarm) -> Self {
+        let blocks = Arc::new(Blocks {
+            swarm,
+            indexes: Mutex::new(Recent::new(INDEX_CACHE_BYTES)),
+            opened: Mutex::new(Recent::new(OPENED_CACHE_BYTES)),
+            streams: AtomicUsize::new(0),
+        });
+        Self { blocks, sequences: Arc::default() }
+    }
+
+    /// Waits for nothing while the store answers. Otherwise it fetches the root first, so that a
+    /// file which is not here fails at `open`, where programs report errors best.
+    pub async fn open(&self, file: FileRef, place: Option<Place>) -> Result<FileReader, ReadError> {
+        if file.size > 0 && !self.blocks.swarm.store().is_reachable() {
+            self.blocks.index(Node::Root(file), Priority::Waiting).await?;
+        }
+        let frame = place.and_then(|place| self.sequences.open(&self.blocks, file, place));
+        Ok(FileReader::new(self.blocks.clone(), file, frame))
+    }
+
+    /// The fewest entries that cover `range`, less the head, each with its offset. A subtree that
+    /// lies wholly inside is returned unread; the first and last entry may reach outside.
+    pub async fn entries(
+        &self,
+        file: FileRef,
+        range: Range<u64>,
+    ) -> Result<Vec<(u64, Entry)>, ReadError> {
+        let straddles = |span: &Range<u64>| span.start < range.start || span.end > range.end;
+        let parts = self.blocks.parts(file, &range, straddles, Priority::Waiting).await?;
+        let entries = parts.into_iter().filter_map(|(offset, part)| match part {
+            Part::Entry(entry) => Some((offset, entry)),
+            Part::Head(_) | Part::Unread(_) => None,
+        });
+        Ok(entries.collect())
+    }
+
+    /// Every block of the file: its index blocks from the root down, then its data in file order.
+    /// Fetches only the index blocks.
+    pub async fn blocks(
+        &self,
+        file: FileRef,
+        priority: Priority,
+    ) -> Result<Vec<BlockId>, ReadError> {
+        let (mut indexes, mut data) = (Vec::new(), Vec::new());
+        let mut level = vec![Node::Root(file)];
+        while !level.is_empty() {
+            indexes.extend(level.iter().map(Node::id));
+            let opened = self.blocks.indexes(std::mem::take(&mut level), priority).await?;
+            for entry in opened.iter().flat_map(|(_, index)| &index.entries) {
+                match entry.target {
+                    Target::Hole => {}
+                    Target::Data { id, .. } => data.push(id),
+                    Target::Index { .. } => level.extend(Node::subtree(entry)),
+                }
+            }
+            // A file may repeat one subtree any number of times.
+            let mut seen = std::collections::HashSet::new();
+            level.retain(|node| seen.insert(node.id()));
+        }
+        indexes.append(&mut data);
+        let mut seen = std::collections::HashSet::new();
+        indexes.retain(|id| seen.insert(*id));
+        Ok(indexes)
+    }
+}
+
+impl Blocks {
+    fn cached_index(&self, node: &Node) -> Option<Arc<Index>> {
+        self.indexes.lock().get(node).cloned()
+    }
+
+    async fn index(&self, node: Node, priority: Priority) -> Result<Arc<Index>, ReadError> {
+        if let Some(index) = self.cached_index(&node) {
+            return Ok(index);
+        }
+        let block = self.swarm.fetch(node.id(), priority).await?;
+        let index = Arc::new(node.open(&block)?);
+        self.indexes.lock().insert(node, index.clone(), 2 * block.bytes().len() + index.head.len());
+        Ok(index)
+    }
+
+    async fn indexes(
+        &self,
+        nodes: Vec<Node>,
+        priority: Priority,
+    ) -> Result<Vec<(Node, Arc<Index>)>, ReadError> {
+        let open = |node| async move { Ok((node, self.index(node, priority).await?)) };
+        futures::stream::iter(nodes).map(open).buffered(INDEXES_FETCHED_AT_ONCE).try_collect().await
+    }
+
+    /// What makes up `range`, entering the subtrees that `enter` accepts. None is left unread.
+    async fn parts(
+        &self,
+        file: FileRef,
+        range: &Range<u64>,
+        enter: impl Fn(&Range<u64>) -> bool,
+        priority: Priority,
+    ) -> Result<Vec<(u64, Part)>, ReadError> {
+        let mut fetched = HashMap::new();
+        loop {
+            let lookup =
+                |node: &Node| fetched.get(node).cloned().or_else(|| self.cached_index(node));
+            let parts = tree::parts(file, range, &enter, lookup);
+            let unread: Vec<Node> = parts.iter().filter_map(|(_, part)| part.unread()).collect();
+            if unread.is_empty() {
+                return Ok(parts);
+            }
+            fetched.extend(self.indexes(unread, priority).await?);
+        }
+    }
+
+    /// The content of a data block, decrypted once however many reads want it together.
+    async fn data(
+        &self,
+        entry: Entry,
+        id: BlockId,
+        key: BlockKey,
+        priority: Priority,
+    ) -> Result<Bytes, ReadError> {
+        let cell = {
+            let mut opened = self.opened.lock();
+            opened.get(&(key, entry.length)).cloned().unwrap_or_else(|| {
+                let cell = Arc::<OnceCell<Bytes>>::default();
+                opened.insert((key, entry.length), cell.clone(), entry.length as usize);
+                cell
+            })
+        };
+        let open = || async { Ok(entry.open_data(&self.swarm.fetch(id, priority).await?)?) };
+        cell.get_or_try_init(open).await.cloned()
+    }
+}

@@ -1,0 +1,88 @@
+//! One open file: answers its reads, and keeps its read-ahead following them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rushes_format::{Entry, FileRef, Target};
+use rushes_wire::Priority;
+
+use crate::lookahead::{Lookahead, Span};
+use crate::pattern::Runs;
+use crate::sequence::Frame;
+use crate::tree::Part;
+use crate::{Blocks, ReadError};
+
+static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
+
+/// Reads one content of a file. Dropping it cancels its read-ahead.
+pub struct FileReader {
+    blocks: Arc<Blocks>,
+    file: FileRef,
+    frame: Option<Frame>,
+    ahead: Mutex<(Runs, Lookahead)>,
+}
+
+impl FileReader {
+    pub(crate) fn new(blocks: Arc<Blocks>, file: FileRef, frame: Option<Frame>) -> Self {
+        let ahead = Mutex::new((Runs::default(), Lookahead::new(blocks.clone())));
+        Self { blocks, file, frame, ahead }
+    }
+
+    pub fn file(&self) -> FileRef {
+        self.file
+    }
+
+    /// The bytes at `offset`, in order. They total `length`, unless the file ends first.
+    pub async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, ReadError> {
+        let range = offset..offset.saturating_add(length as u64).min(self.file.size);
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let priority = self.follow(&range);
+        let parts = self.blocks.parts(self.file, &range, |_| true, priority).await?;
+        let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, &range, priority));
+        Ok(futures::future::try_join_all(pieces).await?.concat())
+    }
+
+    /// Moves the read-ahead on. A read that was foreseen belongs to a stream, which always has one
+    /// waiting and must not crowd out other people's first bytes and seeks.
+    fn follow(&self, read: &Range<u64>) -> Priority {
+        let (runs, lookahead) = &mut *self.ahead.lock();
+        let mut was_foreseen = lookahead.foresaw(self.file, read.start);
+        runs.handle_read(read.clone());
+        let mut spans = runs.predict(lookahead.budget_bytes());
+        if self.frame.as_ref().is_some_and(|frame| frame.handle_read(read)) {
+            was_foreseen = true;
+            spans.clear();
+        }
+        lookahead.follow(spans.into_iter().map(|range| Span { file: self.file, range }).collect());
+        if was_foreseen { Priority::Streaming } else { Priority::Waiting }
+    }
+
+    /// The bytes of `range` that the part starting at `at` holds.
+    async fn slice(
+        &self,
+        at: u64,
+        part: Part,
+        range: &Range<u64>,
+        priority: Priority,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        let within = |length: u64| {
+            range.start.saturating_sub(at) as usize..(range.end - at).min(length) as usize
+        };
+        Ok(match part {
+            Part::Head(head) => vec![head.slice(within(head.len() as u64))],
+            Part::Entry(entry @ Entry { target: Target::Data { id, key }, length }) => {
+                vec![self.blocks.data(entry, id, key, priority).await?.slice(within(length))]
+            }
+            Part::Entry(Entry { target: Target::Hole, length }) => {
+                let hole = within(length);
+                let zeros = |start: usize| &ZEROS[..ZEROS.len().min(hole.end - start)];
+                hole.clone().step_by(ZEROS.len()).map(zeros).map(Bytes::from_static).collect()
+            }
+            Part::Entry(_) | Part::Unread(_) => unreachable!("every subtree was entered"),
+        })
+    }
+}

@@ -1,0 +1,163 @@
+//! Keeps the blocks of a prediction on their way, and lets go of those no longer predicted.
+//!
+//! Holding a `Fetch` keeps its block in memory, and dropping the last one cancels it all the way
+//! back to the store. So a scrub stops costing the uplink as soon as the prediction changes.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use rushes_format::{BlockId, Entry, FileRef, Index, Target};
+use rushes_swarm::Fetch;
+use rushes_wire::Priority;
+use tokio::sync::watch;
+
+use crate::Blocks;
+use crate::pattern::REORDER_BYTES;
+use crate::tree::{self, Node, Part};
+
+/// What a machine reads ahead in all, on a short uplink: enough to ride out a dead peer.
+const BASE_BUDGET_BYTES: u64 = 32 << 20;
+/// A long uplink adds what it carries at this rate in its shortest round trip.
+const LONG_LINK_BYTES_PER_S: f64 = 300e6;
+const MAX_BUDGET_BYTES: u64 = 64 << 20;
+/// Index blocks are fetched further ahead than data, so that data never waits for them.
+const INDEX_LEAD: u64 = 2;
+/// A paused program gives its share back. What was fetched stays in the disk cache.
+pub const IDLE_TIME: Duration = Duration::from_secs(5);
+
+/// A range that is expected to be read. An empty one asks for the file's root alone.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Span {
+    pub file: FileRef,
+    pub range: Range<u64>,
+}
+
+pub struct Lookahead {
+    blocks: Arc<Blocks>,
+    plan: Option<watch::Sender<Vec<Span>>>,
+}
+
+impl Lookahead {
+    pub fn new(blocks: Arc<Blocks>) -> Self {
+        Self { blocks, plan: None }
+    }
+
+    pub fn budget_bytes(&self) -> u64 {
+        let round_trip = self.blocks.swarm.store().round_trip();
+        let total = BASE_BUDGET_BYTES + (round_trip.as_secs_f64() * LONG_LINK_BYTES_PER_S) as u64;
+        total.min(MAX_BUDGET_BYTES) / self.blocks.streams.load(Relaxed).max(1) as u64
+    }
+
+    pub fn foresaw(&self, file: FileRef, offset: u64) -> bool {
+        let covers = |span: &Span| {
+            let with_stragglers = span.range.start.saturating_sub(REORDER_BYTES)..span.range.end;
+            span.file == file && with_stragglers.contains(&offset)
+        };
+        self.plan.as_ref().is_some_and(|plan| plan.borrow().iter().any(covers))
+    }
+
+    /// Replaces the prediction. `spans` are soonest first.
+    pub fn follow(&mut self, spans: Vec<Span>) {
+        self.plan = match self.plan.take() {
+            _ if spans.is_empty() => None,
+            Some(plan) if !plan.is_closed() => {
+                plan.send_replace(spans);
+                Some(plan)
+            }
+            _ => {
+                let (plan, receiver) = watch::channel(spans);
+                tokio::spawn(Held::new(self.blocks.clone()).run(receiver));
+                Some(plan)
+            }
+        };
+    }
+}
+
+/// The blocks of the current plan.
+struct Held {
+    blocks: Arc<Blocks>,
+    data: HashMap<BlockId, Fetch>,
+    indexes: HashMap<Node, HeldIndex>,
+}
+
+enum HeldIndex {
+    Fetching(Fetch),
+    Open(Arc<Index>),
+    /// The read that needs it will try again, and report the error.
+    Failed,
+}
+
+impl Held {
+    fn new(blocks: Arc<Blocks>) -> Self {
+        blocks.streams.fetch_add(1, Relaxed);
+        Self { blocks, data: HashMap::new(), indexes: HashMap::new() }
+    }
+
+    async fn run(mut self, mut plan: watch::Receiver<Vec<Span>>) {
+        loop {
+            let spans = plan.borrow_and_update().clone();
+            self.hold(&spans);
+            let arrived = tokio::select! {
+                biased;
+                Some(arrived) = self.next_index() => arrived,
+                changed = plan.changed() => if changed.is_ok() { continue } else { return },
+                () = tokio::time::sleep(IDLE_TIME) => return,
+            };
+            self.indexes.insert(arrived.0, arrived.1);
+        }
+    }
+
+    async fn next_index(&self) -> Option<(Node, HeldIndex)> {
+        let fetching = self.indexes.iter().filter_map(|(node, held)| match held {
+            HeldIndex::Fetching(fetch) => Some(async move { (*node, fetch.block().await.is_ok()) }),
+            _ => None,
+        });
+        let (node, is_here) = fetching.collect::<FuturesUnordered<_>>().next().await?;
+        let index =
+            if is_here { self.blocks.index(node, Priority::ReadAhead).await.ok() } else { None };
+        Some((node, index.map_or(HeldIndex::Failed, HeldIndex::Open)))
+    }
+
+    fn hold(&mut self, spans: &[Span]) {
+        let mut old_data = std::mem::take(&mut self.data);
+        let mut old_indexes = std::mem::take(&mut self.indexes);
+        let Self { blocks, data, indexes } = self;
+        for Span { file, range } in spans {
+            let lead = (range.end - range.start).saturating_mul(INDEX_LEAD);
+            let reach = range.start.saturating_sub(REORDER_BYTES)..range.end.saturating_add(lead);
+            let lookup = |node: &Node| {
+                let held = indexes.entry(*node).or_insert_with(|| {
+                    let cached = || blocks.cached_index(node).map(HeldIndex::Open);
+                    let fetch = || blocks.swarm.fetch(node.id(), Priority::ReadAhead);
+                    old_indexes
+                        .remove(node)
+                        .or_else(cached)
+                        .unwrap_or_else(|| HeldIndex::Fetching(fetch()))
+                });
+                if let HeldIndex::Open(index) = held { Some(index.clone()) } else { None }
+            };
+            for (offset, part) in tree::parts(*file, &reach, |_| true, lookup) {
+                let Part::Entry(Entry { length, target: Target::Data { id, .. } }) = part else {
+                    continue;
+                };
+                if offset >= range.end || data.contains_key(&id) {
+                    continue;
+                }
+                // Blocks just behind are kept for reads that arrive late, but never fetched.
+                let is_ahead = offset + length > range.start;
+                let fetch = || is_ahead.then(|| blocks.swarm.fetch(id, Priority::ReadAhead));
+                data.extend(old_data.remove(&id).or_else(fetch).map(|fetch| (id, fetch)));
+            }
+        }
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.blocks.streams.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,81 @@
+//! Finds what covers a range of a file, using whichever index blocks are at hand. Pure.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rushes_format::{BlockError, BlockId, BlockKey, Entry, FileRef, Index, Target, VerifiedBlock};
+
+/// An index block, with all that its parent says of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Node {
+    Root(FileRef),
+    Subtree { id: BlockId, key: BlockKey, height: u8, length: u64 },
+}
+
+impl Node {
+    pub fn subtree(entry: &Entry) -> Option<Self> {
+        let Target::Index { id, key, height } = entry.target else { return None };
+        Some(Self::Subtree { id, key, height, length: entry.length })
+    }
+
+    pub fn id(&self) -> BlockId {
+        match self {
+            Self::Root(file) => file.root,
+            Self::Subtree { id, .. } => *id,
+        }
+    }
+
+    pub fn open(&self, block: &VerifiedBlock) -> Result<Index, BlockError> {
+        match *self {
+            Self::Root(file) => file.open_root(block),
+            Self::Subtree { id, key, height, length } => {
+                Entry { length, target: Target::Index { id, key, height } }.open_index(block)
+            }
+        }
+    }
+}
+
+pub enum Part {
+    Head(Bytes),
+    /// A hole, a data block, or a subtree that was not entered.
+    Entry(Entry),
+    /// An index block that must be fetched before more can be said.
+    Unread(Node),
+}
+
+impl Part {
+    pub fn unread(&self) -> Option<Node> {
+        if let Self::Unread(node) = self { Some(*node) } else { None }
+    }
+}
+
+/// The parts that overlap `range`, in order, each with its offset in the file.
+pub fn parts(
+    file: FileRef,
+    range: &Range<u64>,
+    enter: impl Fn(&Range<u64>) -> bool,
+    mut lookup: impl FnMut(&Node) -> Option<Arc<Index>>,
+) -> Vec<(u64, Part)> {
+    let mut found = Vec::new();
+    let mut pending = vec![(0, Part::Unread(Node::Root(file)))];
+    while let Some((base, part)) = pending.pop() {
+        let Some(index) = part.unread().and_then(|node| lookup(&node)) else {
+            found.push((base, part));
+            continue;
+        };
+        if range.start < index.head.len() as u64 {
+            found.push((base, Part::Head(index.head.clone())));
+        }
+        let first_child = pending.len();
+        for (offset, entry) in index.located() {
+            let span = base + offset..base + offset + entry.length;
+            if span.start < range.end && range.start < span.end {
+                let subtree = Node::subtree(entry).filter(|_| enter(&span));
+                pending.push((span.start, subtree.map_or(Part::Entry(*entry), Part::Unread)));
+            }
+        }
+        pending[first_child..].reverse();
+    }
+    found
+}

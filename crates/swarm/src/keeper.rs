@@ -1,0 +1,157 @@
+//! Answers `Ask`: runs a [`Spread`] for each block that the office is asking this machine about.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rushes_format::{BlockId, MachineId};
+use rushes_wire::{Priority, Responder};
+use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Swarm;
+use crate::protocol::{Peers, Response};
+use crate::rules::spread::{Spread, Step};
+
+/// How long a reader may occupy its source before the source is offered to another.
+const LEASE: Duration = Duration::from_millis(40);
+/// Finished rounds are remembered so that latecomers go to whoever has served least.
+const MAX_IDLE_ROUNDS: usize = 2048;
+
+#[derive(Default)]
+pub(crate) struct Keeper(Mutex<Rounds>);
+
+#[derive(Default)]
+struct Rounds {
+    rounds: HashMap<BlockId, Round>,
+    asks: u64,
+    prune_at: usize,
+}
+
+struct Round {
+    spread: Spread,
+    priority: Priority,
+    last_ask: u64,
+    /// Each reader's latest ask, and where its answer goes.
+    asks: HashMap<MachineId, (u64, Option<oneshot::Sender<Response>>)>,
+    obtaining: Option<AbortOnDropHandle<()>>,
+}
+
+impl Swarm {
+    /// Joins the round at once, so that a `Raise` cannot overtake the ask. The future answers it.
+    pub(crate) fn handle_ask(
+        &self,
+        reader: MachineId,
+        (id, priority, tried): (BlockId, Priority, Vec<MachineId>),
+        responder: Responder<Peers>,
+    ) -> impl Future<Output = ()> + use<> {
+        let mut holders: std::collections::BTreeSet<_> =
+            self.0.upkeep.holders(id).into_iter().collect();
+        holders.extend(self.has(id).then(|| self.id()));
+        let (reply, answer) = oneshot::channel();
+        let ask = {
+            let mut keeper = self.0.keeper.0.lock();
+            let (ask, round) = keeper.join(id, self.id());
+            round.priority =
+                if round.spread.is_idle() { priority } else { round.priority.min(priority) };
+            round.asks.insert(reader, (ask, Some(reply)));
+            round.spread.handle_listed(Instant::now(), holders);
+            round.spread.handle_ask(reader, tried);
+            self.advance(id, round);
+            ask
+        };
+        self.handle_raise(id, priority);
+        let swarm = self.clone();
+        async move {
+            tokio::select! {
+                Ok(answer) = answer => {
+                    responder.finish(answer, Bytes::new(), Priority::Waiting);
+                    tokio::time::sleep(LEASE).await;
+                }
+                () = responder.cancelled() => {}
+            }
+            swarm.update_round(id, |round| {
+                if round.asks.get(&reader).is_some_and(|(latest, _)| *latest == ask) {
+                    round.asks.remove(&reader);
+                    round.spread.handle_gone(reader);
+                }
+            });
+        }
+    }
+
+    pub(crate) fn handle_raise(&self, id: BlockId, priority: Priority) {
+        self.0.flights.get(id).inspect(|fetch| fetch.raise(priority));
+    }
+
+    pub(crate) fn handle_got(&self, id: BlockId, holder: MachineId, block_bytes: usize) {
+        self.update_round(id, |round| round.spread.handle_got(Instant::now(), holder, block_bytes));
+    }
+
+    fn update_round(&self, id: BlockId, change: impl FnOnce(&mut Round)) {
+        if let Some(round) = self.0.keeper.0.lock().rounds.get_mut(&id) {
+            change(round);
+            self.advance(id, round);
+        }
+    }
+
+    fn advance(&self, id: BlockId, round: &mut Round) {
+        while let Some(step) = round.spread.poll_step() {
+            match step {
+                Step::Pair { reader, source } => match self.0.office.roster().member(source) {
+                    Some(source) => round.answer(reader, Response::From(source.into())),
+                    // Gossip has not heard of this source yet, or has just lost it.
+                    None => round.spread.handle_ask(reader, vec![source]),
+                },
+                Step::Refuse(reader) => round.answer(reader, Response::No),
+                Step::Obtain => round.obtaining = Some(self.obtain(id, round.priority)),
+            }
+        }
+        round.obtaining.take_if(|_| !round.spread.is_obtaining());
+    }
+
+    fn obtain(&self, id: BlockId, priority: Priority) -> AbortOnDropHandle<()> {
+        let (swarm, fetch) = (self.clone(), self.fetch(id, priority));
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            match fetch.block().await {
+                Ok(block) => swarm.handle_got(id, swarm.id(), block.bytes().len()),
+                Err(error) => swarm.update_round(id, |round| {
+                    for reader in round.spread.handle_unobtainable() {
+                        round.answer(reader, Response::Unobtainable(error.cause.clone()));
+                    }
+                }),
+            }
+        }))
+    }
+}
+
+impl Rounds {
+    fn join(&mut self, id: BlockId, keeper: MachineId) -> (u64, &mut Round) {
+        if self.rounds.len() >= self.prune_at.max(MAX_IDLE_ROUNDS) {
+            let mut last_asks: Vec<u64> =
+                self.rounds.values().map(|round| round.last_ask).collect();
+            let median = *last_asks.select_nth_unstable(self.rounds.len() / 2).1;
+            self.rounds.retain(|_, round| round.last_ask > median || !round.asks.is_empty());
+            self.prune_at = self.rounds.len() * 2;
+        }
+        self.asks += 1;
+        let round = self.rounds.entry(id).or_insert_with(|| Round {
+            spread: Spread::new(id, keeper),
+            priority: Priority::Warming,
+            last_ask: 0,
+            asks: HashMap::new(),
+            obtaining: None,
+        });
+        round.last_ask = self.asks;
+        (self.asks, round)
+    }
+}
+
+impl Round {
+    fn answer(&mut self, reader: MachineId, answer: Response) {
+        if let Some(reply) = self.asks.get_mut(&reader).and_then(|(_, reply)| reply.take()) {
+            // The reader may have just gone, which its own task reports.
+            let _ = reply.send(answer);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! One connection to each peer, made when first needed, and how promptly each peer answers.
+//!
+//! Gossip takes seconds to give up on a machine. A read cannot wait for that, so whoever is waiting
+//! on a peer probes it here, and every other request to that peer shares the verdict.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use rushes_format::MachineId;
+use rushes_office::{Office, Roster};
+use rushes_wire::{Connection, Error, Expect, Identity, Message, Priority};
+use tokio::time::timeout;
+
+use crate::protocol::{Contact, Peers, Request, Response};
+use crate::rules::search::{OVERDUE_SILENCE, SLOW_SILENCE};
+
+/// A connection that is silent for this long is dialled afresh, because after a cut TCP's own
+/// retries grow too far apart.
+const REDIAL_SILENCE: Duration = Duration::from_secs(3);
+/// How long a peer that was slow or wrong is used only as a last resort.
+const SHUN_TIME: Duration = Duration::from_secs(2);
+
+type Dialling = Shared<BoxFuture<'static, Result<Connection<Peers>, Error>>>;
+
+pub struct Links {
+    identity: Identity,
+    office: Office,
+    links: Mutex<HashMap<MachineId, Link>>,
+    shunned: Mutex<HashMap<MachineId, Instant>>,
+}
+
+struct Link {
+    address: SocketAddr,
+    dialling: Dialling,
+    probed_at: Option<Instant>,
+}
+
+impl Link {
+    fn connection(&self) -> Option<&Connection<Peers>> {
+        self.dialling.peek()?.as_ref().ok()
+    }
+
+    fn is_usable(&self) -> bool {
+        self.dialling.peek().is_none() || self.connection().is_some_and(|open| !open.is_closed())
+    }
+}
+
+impl Links {
+    pub fn new(identity: Identity, office: Office) -> Self {
+        Self { identity, office, links: Mutex::default(), shunned: Mutex::default() }
+    }
+
+    pub async fn connect(&self, peer: Contact) -> Result<Connection<Peers>, Error> {
+        self.dial(peer).await
+    }
+
+    /// A call with one reply. It has no time limit of its own.
+    pub async fn ask(
+        &self,
+        peer: Contact,
+        request: Request,
+        payload: Bytes,
+        priority: Priority,
+    ) -> Result<Message<Response>, Error> {
+        self.connect(peer).await?.ask(request, payload, priority).await
+    }
+
+    /// Sends a hint, if a connection is open.
+    pub fn hint(&self, peer: MachineId, request: Request) {
+        if let Some(connection) = self.links.lock().get(&peer).and_then(Link::connection) {
+            let _ = connection.notify(request, Bytes::new(), Priority::Waiting);
+        }
+    }
+
+    /// How long `peer` has left a probe unanswered. With `probe_after`, a peer that has been quiet
+    /// for that long is probed now.
+    pub fn silence(&self, peer: MachineId, probe_after: Option<Duration>) -> Duration {
+        let mut links = self.links.lock();
+        let Some(link) = links.get_mut(&peer) else { return Duration::ZERO };
+        let heard_at = link.connection().map(Connection::last_heard);
+        link.probed_at.take_if(|probed_at| heard_at.is_some_and(|heard_at| heard_at > *probed_at));
+        let is_quiet = |limit| heard_at.is_none_or(|heard_at| heard_at.elapsed() >= limit);
+        if link.probed_at.is_none() && probe_after.is_some_and(is_quiet) {
+            link.probed_at = Some(Instant::now());
+            tokio::spawn(probe(link.dialling.clone(), self.office.clone(), peer));
+        }
+        link.probed_at.map_or(Duration::ZERO, |probed_at| probed_at.elapsed())
+    }
+
+    pub fn shun(&self, peer: MachineId) {
+        self.shunned.lock().insert(peer, Instant::now());
+    }
+
+    /// Peers that have lately been slow, silent or wrong.
+    pub fn shunned(&self) -> Vec<MachineId> {
+        let mut shunned = self.shunned.lock();
+        shunned.retain(|peer, since| {
+            since.elapsed() < SHUN_TIME || self.silence(*peer, None) > SLOW_SILENCE
+        });
+        shunned.keys().copied().collect()
+    }
+
+    /// Closes the connections to machines that have left.
+    pub fn keep_only(&self, roster: &Roster) {
+        self.links.lock().retain(|peer, _| roster.member(*peer).is_some());
+    }
+
+    fn dial(&self, peer: Contact) -> Dialling {
+        let mut links = self.links.lock();
+        let old = links.get(&peer.id);
+        if let Some(link) = old.filter(|link| link.address == peer.address && link.is_usable()) {
+            return link.dialling.clone();
+        }
+        let (identity, office) = (self.identity.clone(), self.office.clone());
+        let dialling = async move {
+            let connecting = Connection::connect(peer.address, &identity, Expect::Machine(peer.id));
+            let (address, cause) = (peer.address.to_string(), "no answer".to_owned());
+            let connected = timeout(REDIAL_SILENCE, connecting).await;
+            connected.unwrap_or(Err(Error::Unreachable { address, cause })).inspect_err(|error| {
+                tracing::debug!(%error, "cannot reach a peer");
+                office.suspect(peer.id);
+            })
+        };
+        let dialling = dialling.boxed().shared();
+        // It must finish even if whoever began it has lost interest.
+        tokio::spawn(dialling.clone());
+        let probed_at = old.and_then(|link| link.probed_at);
+        links
+            .insert(peer.id, Link { address: peer.address, dialling: dialling.clone(), probed_at });
+        dialling
+    }
+}
+
+async fn probe(dialling: Dialling, office: Office, peer: MachineId) {
+    let Ok(connection) = dialling.await else { return };
+    let sent_at = Instant::now();
+    let mut ping = connection.call(Request::Ping, Bytes::new(), Priority::Waiting);
+    if !matches!(timeout(OVERDUE_SILENCE, ping.next()).await, Ok(Ok(_))) {
+        office.suspect(peer);
+        if timeout(REDIAL_SILENCE, ping.next()).await.is_err() && connection.last_heard() < sent_at
+        {
+            connection.close();
+        }
+    }
+}

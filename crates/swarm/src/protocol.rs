@@ -1,0 +1,81 @@
+//! What the machines of an office say to each other.
+//!
+//! ```text
+//! reader                  keeper                  source
+//!   Ask ------------------> (pulls, if it must)
+//!       <------------------ From(source)
+//!   Get ------------------------------------------>
+//!       <------------------------------------------ Block
+//!   Got ------------------> (may now name the reader to others)
+//! ```
+
+use std::net::SocketAddr;
+
+use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, Role};
+use rushes_wire::{Priority, Protocol};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cause, upkeep};
+
+pub(crate) struct Peers;
+
+impl Protocol for Peers {
+    const NAME: &'static str = "rushes-peers/1";
+    const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_BYTES;
+    const CALLERS: &'static [Role] = &[Role::Workstation];
+    type Request = Request;
+    type Response = Response;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Where can this block be had, other than from `tried`? The answer waits for any pull.
+    Ask {
+        id: BlockId,
+        priority: Priority,
+        tried: Vec<MachineId>,
+    },
+    Raise {
+        id: BlockId,
+        priority: Priority,
+    },
+    Got {
+        id: BlockId,
+        block_bytes: usize,
+    },
+    /// Answered at once, from this machine's memory or disk alone.
+    Get {
+        id: BlockId,
+        priority: Priority,
+    },
+    Has {
+        id: BlockId,
+    },
+    Ping,
+    Upkeep(upkeep::Request),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    From(Contact),
+    /// The keeper tried the office and the store.
+    Unobtainable(Cause),
+    /// The payload is the block.
+    Block,
+    Yes,
+    No,
+    Upkeep(upkeep::Response),
+}
+
+/// A keeper may name a machine that the reader's gossip has not heard of yet.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Contact {
+    pub id: MachineId,
+    pub address: SocketAddr,
+}
+
+impl From<&rushes_office::Member> for Contact {
+    fn from(member: &rushes_office::Member) -> Self {
+        Self { id: member.id, address: member.address }
+    }
+}

@@ -1,0 +1,4 @@
+//! The swarm's decisions, with no I/O, clock or randomness, so that a simulator can run them.
+
+pub mod search;
+pub mod spread;

@@ -1,0 +1,65 @@
+//! Routes the requests of peers, and hands out the blocks that are here.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use rushes_format::BlockId;
+use rushes_wire::{Message, Peer, Priority, Responder};
+
+use crate::Swarm;
+use crate::protocol::{Peers, Request, Response};
+use crate::rules::search::MAX_SOURCES_TRIED;
+use crate::shelf::Reader;
+
+impl Swarm {
+    /// Called in order of arrival. Whatever needs no waiting is done before it returns.
+    pub(crate) fn handle(
+        &self,
+        peer: Arc<Peer>,
+        Message { head, payload }: Message<Request>,
+        responder: Responder<Peers>,
+    ) -> BoxFuture<'static, ()> {
+        let yes_or_no = |responder: Responder<Peers>, yes| {
+            let answer = if yes { Response::Yes } else { Response::No };
+            responder.finish(answer, Bytes::new(), Priority::Waiting);
+        };
+        match head {
+            Request::Ask { id, priority, mut tried } => {
+                tried.truncate(MAX_SOURCES_TRIED);
+                return self.handle_ask(peer.id, (id, priority, tried), responder).boxed();
+            }
+            Request::Get { id, priority } => {
+                return self.clone().hand_out(id, priority, responder).boxed();
+            }
+            Request::Upkeep(request) => {
+                return self.clone().handle_upkeep(peer, request, payload, responder).boxed();
+            }
+            Request::Raise { id, priority } => self.handle_raise(id, priority),
+            Request::Got { id, block_bytes } => self.handle_got(id, peer.id, block_bytes),
+            Request::Has { id } => yes_or_no(responder, self.has(id)),
+            Request::Ping => yes_or_no(responder, true),
+        }
+        ready(()).boxed()
+    }
+
+    /// Whether a `Get` would find the block now.
+    pub(crate) fn has(&self, id: BlockId) -> bool {
+        self.0.shelf.has(id)
+            || self.0.flights.get(id).is_some_and(|fetch| fetch.arrived().is_some())
+    }
+
+    async fn hand_out(self, id: BlockId, priority: Priority, responder: Responder<Peers>) {
+        let block = match self.0.flights.get(id).and_then(|fetch| fetch.arrived()) {
+            Some(block) => Some(block),
+            None => self.0.shelf.get(id, Reader::Peer).await,
+        };
+        let Some(block) = block else {
+            return responder.finish(Response::No, Bytes::new(), Priority::Waiting);
+        };
+        self.0.traffic.served.add(block.bytes().len());
+        // The most urgent lane stays free of blocks, so that probes and answers are never behind one.
+        responder.finish(Response::Block, block.bytes().clone(), priority.max(Priority::Streaming));
+    }
+}

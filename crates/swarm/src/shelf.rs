@@ -1,0 +1,111 @@
+//! The blocks on this machine: the latest in memory, the rest in the disk cache.
+//!
+//! A read never waits for its own cache fill, so writes queue here, and a crash loses the queue.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rushes_cache::{Cache, Class};
+use rushes_format::{BlockId, VerifiedBlock};
+use rushes_wire::Priority;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+
+use crate::Recent;
+
+/// Covers the time that a block takes to pass through a room.
+const RECENT_BYTES: usize = 16 << 20;
+/// When the disk falls this far behind, copies that were merely read are not kept. Copies kept for
+/// the office may queue twice as deep.
+const MAX_UNWRITTEN_BYTES: usize = 24 << 20;
+const WRITES_AT_ONCE: usize = 2;
+/// Each kind of reader has its own share of the disk, so that neither read-ahead nor serving the
+/// office stands between a waiting program and its block.
+const READS_AT_ONCE: usize = 4;
+
+pub struct Shelf {
+    pub cache: Cache,
+    memory: Mutex<Memory>,
+    writers: Semaphore,
+    readers: [Semaphore; 3],
+}
+
+struct Memory {
+    recent: Recent<BlockId, VerifiedBlock>,
+    unwritten: HashMap<BlockId, VerifiedBlock>,
+    unwritten_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+pub enum Reader {
+    Program,
+    ReadAhead,
+    Peer,
+}
+
+impl From<Priority> for Reader {
+    fn from(priority: Priority) -> Self {
+        if priority <= Priority::Streaming { Self::Program } else { Self::ReadAhead }
+    }
+}
+
+impl Shelf {
+    pub fn new(cache: Cache) -> Arc<Self> {
+        let recent = Recent::new(RECENT_BYTES);
+        Arc::new(Self {
+            cache,
+            memory: Mutex::new(Memory { recent, unwritten: HashMap::new(), unwritten_bytes: 0 }),
+            writers: Semaphore::new(WRITES_AT_ONCE),
+            readers: std::array::from_fn(|_| Semaphore::new(READS_AT_ONCE)),
+        })
+    }
+
+    pub fn in_memory(&self, id: BlockId) -> Option<VerifiedBlock> {
+        let mut memory = self.memory.lock();
+        memory.recent.get(&id).cloned().or_else(|| memory.unwritten.get(&id).cloned())
+    }
+
+    pub fn has(&self, id: BlockId) -> bool {
+        self.in_memory(id).is_some() || self.cache.contains(id)
+    }
+
+    pub async fn get(&self, id: BlockId, reader: Reader) -> Option<VerifiedBlock> {
+        if let Some(block) = self.in_memory(id) {
+            return Some(block);
+        }
+        self.cache.contains(id).then_some(())?;
+        let _turn = self.readers[reader as usize].acquire().await;
+        let cache = self.cache.clone();
+        let block = spawn_blocking(move || cache.get(id)).await.ok()??;
+        if matches!(reader, Reader::Peer) {
+            self.memory.lock().recent.insert(id, block.clone(), block.bytes().len());
+        }
+        Some(block)
+    }
+
+    /// Keeps a block that has just arrived. Returns at once.
+    pub fn keep(self: &Arc<Self>, block: &VerifiedBlock, class: Class) {
+        let (id, bytes) = (block.id(), block.bytes().len());
+        let mut memory = self.memory.lock();
+        memory.recent.insert(id, block.clone(), bytes);
+        let limit = MAX_UNWRITTEN_BYTES * if class == Class::Read { 1 } else { 2 };
+        if memory.unwritten_bytes + bytes > limit {
+            metrics::counter!("rushes_cache_fills_skipped_total").increment(1);
+        } else if memory.unwritten.insert(id, block.clone()).is_none() {
+            memory.unwritten_bytes += bytes;
+            tokio::spawn(self.clone().write(block.clone(), class));
+        }
+    }
+
+    async fn write(self: Arc<Self>, block: VerifiedBlock, class: Class) {
+        let (id, bytes, cache) = (block.id(), block.bytes().len(), self.cache.clone());
+        let _turn = self.writers.acquire().await;
+        if let Ok(Err(error)) = spawn_blocking(move || cache.put(&block, class)).await {
+            tracing::debug!(%id, %error, "a block was not cached");
+        }
+        let mut memory = self.memory.lock();
+        memory.unwritten.remove(&id);
+        memory.unwritten_bytes -= bytes;
+    }
+}
