@@ -1,5 +1,7 @@
 //! The one binary: every node and every command is a subcommand of it.
 
+mod observe;
+
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -7,6 +9,14 @@ use clap::Parser;
 /// A shared drive for film post-production.
 #[derive(Parser)]
 #[command(name = "rushes", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    observation: observe::Observation,
+}
+
+#[derive(clap::Subcommand)]
 enum Command {
     #[command(flatten)]
     Artist(rushes_artist_cli::Command),
@@ -18,16 +28,20 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Command::parse() {
-        Command::Artist(command) => rushes_artist_cli::run(command),
-        Command::Admin(command) => rushes_admin_cli::run(command),
-        Command::Lab(command) => rushes_lab::run(command),
-    };
-    match result {
+    match run(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("rushes: {error:#}");
             ExitCode::FAILURE
         }
+    }
+}
+
+fn run(arguments: Arguments) -> anyhow::Result<()> {
+    arguments.observation.start()?;
+    match arguments.command {
+        Command::Artist(command) => rushes_artist_cli::run(command),
+        Command::Admin(command) => rushes_admin_cli::run(command),
+        Command::Lab(command) => rushes_lab::run(command),
     }
 }

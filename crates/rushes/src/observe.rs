@@ -1,0 +1,63 @@
+//! Logs and Prometheus metrics, the same for every kind of node.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+
+use anyhow::Context;
+use metrics_exporter_prometheus::PrometheusBuilder;
+use tracing_subscriber::EnvFilter;
+
+/// These libraries narrate their ordinary work at the levels that Rushes keeps for news.
+const DEFAULT_LOG_FILTER: &str = "info,openraft=off,fuser=error,foca=error,object_store=warn";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Monitoring, for commands that run a node")]
+pub struct Observation {
+    /// Serve Prometheus metrics at this address, as in 127.0.0.1:9400
+    #[arg(
+        long,
+        global = true,
+        env = "RUSHES_METRICS",
+        value_name = "IP:PORT",
+        hide_short_help = true
+    )]
+    metrics: Option<SocketAddr>,
+    /// How to write logs to standard error. RUSHES_LOG chooses how much, as in RUSHES_LOG=debug
+    #[arg(
+        long,
+        global = true,
+        env = "RUSHES_LOG_FORMAT",
+        default_value = "text",
+        ignore_case = true,
+        hide_short_help = true
+    )]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Observation {
+    pub fn start(self) -> anyhow::Result<()> {
+        let filter = std::env::var("RUSHES_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+        let filter = EnvFilter::try_new(&filter)
+            .with_context(|| format!("RUSHES_LOG={filter:?} is not a log filter; try `debug`"))?;
+        let logs = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(std::io::stderr)
+            .with_ansi(std::io::stderr().is_terminal());
+        match self.log_format {
+            LogFormat::Text => logs.init(),
+            LogFormat::Json => logs.json().init(),
+        }
+        if let Some(address) = self.metrics {
+            PrometheusBuilder::new().with_http_listener(address).install().with_context(|| {
+                format!("cannot serve metrics on {address}; choose another --metrics address")
+            })?;
+        }
+        Ok(())
+    }
+}
