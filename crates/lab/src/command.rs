@@ -40,6 +40,10 @@ pub enum Command {
     Heal(Nodes),
     /// Measure the drive in a lab made for the purpose
     Bench(Box<bench::Arguments>),
+    /// Write seeded footage into any folder
+    Write(load::commands::Write),
+    /// Read what `lab write` wrote, on any machine, checking every byte and timing it
+    Read(load::commands::Read),
     #[command(hide = true)]
     DelayLine(delay_line::Arguments),
     #[command(hide = true)]
@@ -86,6 +90,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Cut(nodes) => nodes.apply(Lab::cut),
         Command::Heal(nodes) => nodes.apply(Lab::heal),
         Command::Bench(arguments) => bench::run(*arguments),
+        Command::Write(arguments) => load::commands::write(arguments),
+        Command::Read(arguments) => load::commands::read(arguments),
         Command::DelayLine(arguments) => delay_line::run(arguments),
         Command::Janitor(lab) => temporary::run_janitor(&lab.dir),
         Command::Program => load::program::serve(),

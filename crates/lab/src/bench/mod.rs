@@ -2,14 +2,22 @@
 //! returns a [`Report`].
 
 mod churn;
+mod crowd;
+pub(crate) mod footage;
 mod handoff;
 mod hub;
+pub mod meters;
+mod play;
 mod reconnect;
 mod report;
+mod single;
+
+use std::path::PathBuf;
 
 use anyhow::Result;
 
 pub use self::report::{Report, Samples};
+use crate::{Spec, TemporaryLab};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,6 +33,12 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Benchmark {
+    /// A room reads one cold sequence at once
+    Crowd(crowd::Arguments),
+    /// One artist plays frames and scans headers
+    Play(play::Arguments),
+    /// One workstation's speed, latency and memory
+    Single(single::Arguments),
     /// Commit rate, failover and latency of a large hub
     Hub(hub::Arguments),
     /// Reads, saves and repair while machines keep leaving
@@ -35,9 +49,41 @@ enum Benchmark {
     Reconnect(reconnect::Arguments),
 }
 
+/// Flags for trying variants of the product under one benchmark.
+#[derive(clap::Args)]
+pub struct Settings {
+    /// An extra argument for every `rushes mount`, such as --mount-arg=--threads=4
+    #[arg(long = "mount-arg", allow_hyphen_values = true, value_name = "ARGUMENT")]
+    mount_arguments: Vec<String>,
+    /// The `rushes` that the nodes run, to measure another build [default: this one]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    /// Keep the nodes' logs, as after a failure
+    #[arg(long)]
+    keep_logs: bool,
+}
+
+impl Settings {
+    fn apply(&self, mut spec: Spec) -> Spec {
+        spec.mount_arguments.extend(self.mount_arguments.iter().cloned());
+        Spec { binary: self.binary.clone(), ..spec }
+    }
+
+    fn finish(&self, lab: &TemporaryLab, result: Result<Report>) -> Result<Report> {
+        if self.keep_logs {
+            lab.keep_logs();
+            eprintln!("logs are kept in {}", lab.logs().display());
+        }
+        lab.keeping_logs_on_error(result)
+    }
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { benchmark, seed, json } = arguments;
     let report = match benchmark {
+        Benchmark::Crowd(arguments) => crowd::run(arguments, seed),
+        Benchmark::Play(arguments) => play::run(arguments, seed),
+        Benchmark::Single(arguments) => single::run(arguments, seed),
         Benchmark::Hub(arguments) => hub::run(arguments, seed),
         Benchmark::Churn(arguments) => churn::run(arguments, seed),
         Benchmark::Handoff(arguments) => handoff::run(arguments, seed),

@@ -10,12 +10,25 @@ use serde_json::{Map, Value, json};
 #[derive(Default)]
 pub struct Report {
     rows: Vec<(String, Value)>,
+    sections: Vec<(String, Report)>,
     failures: Vec<String>,
 }
 
 impl Report {
     pub fn add(&mut self, name: &str, value: impl Serialize) {
         self.rows.push((name.to_owned(), json!(value)));
+    }
+
+    pub fn extend(&mut self, other: Report) {
+        self.rows.extend(other.rows);
+        self.sections.extend(other.sections);
+        self.failures.extend(other.failures);
+    }
+
+    /// Adds figures under a heading, or as a nested object.
+    pub fn add_section(&mut self, name: &str, mut section: Report) {
+        self.failures.append(&mut section.failures);
+        self.sections.push((name.to_owned(), section));
     }
 
     /// Adds `NAME_p50_ms`, `NAME_p99_ms` and `NAME_max_ms`.
@@ -56,20 +69,34 @@ impl Report {
         self.add("seed", seed);
         self.add("machine_cores", std::thread::available_parallelism()?.get());
         if as_json {
-            let mut object: Map<String, Value> = self.rows.into_iter().collect();
+            let mut object = self.to_json();
             object.insert("failures".to_owned(), json!(self.failures));
             println!("{}", serde_json::to_string_pretty(&object)?);
         } else {
-            let rows = || self.rows.iter().filter(|(name, _)| !name.ends_with("_rounds"));
-            let width = rows().map(|(name, _)| name.len()).max().unwrap_or(0);
-            for (name, value) in rows() {
-                let rounds = self.get(&format!("{name}_rounds"));
-                let rounds = rounds.map(|each| format!("  ({})", show(each))).unwrap_or_default();
-                println!("{:width$}  {}{rounds}", name.replace('_', " "), show(value));
-            }
+            self.print_table("");
         }
         ensure!(self.failures.is_empty(), "this run does not count: {}", self.failures.join("; "));
         Ok(())
+    }
+
+    fn to_json(&self) -> Map<String, Value> {
+        let sections =
+            self.sections.iter().map(|(name, part)| (name.clone(), part.to_json().into()));
+        self.rows.iter().cloned().chain(sections).collect()
+    }
+
+    fn print_table(&self, indent: &str) {
+        let rows = || self.rows.iter().filter(|(name, _)| !name.ends_with("_rounds"));
+        let width = rows().map(|(name, _)| name.len()).max().unwrap_or(0);
+        for (name, value) in rows() {
+            let rounds = self.get(&format!("{name}_rounds"));
+            let rounds = rounds.map(|each| format!("  ({})", show(each))).unwrap_or_default();
+            println!("{indent}{:width$}  {}{rounds}", name.replace('_', " "), show(value));
+        }
+        for (name, section) in &self.sections {
+            println!("\n{indent}{name}");
+            section.print_table(&format!("{indent}  "));
+        }
     }
 }
 

@@ -21,6 +21,11 @@ impl Content {
         Content::new(self.origin ^ scramble(index))
     }
 
+    /// A number that follows from the seed, for sizes and choices.
+    pub fn number(self) -> u64 {
+        self.origin
+    }
+
     pub fn bytes(self, length: usize) -> Vec<u8> {
         let mut bytes = vec![0; length];
         self.fill(0, &mut bytes);

@@ -157,9 +157,9 @@ impl Lab {
         }
         ensure!(!node.is_running(), "stop {name} before moving its disk into memory");
         let aside = self.backup_of(&node).with_extension("moving");
-        fs::rename(&node.data, &aside)?;
+        fs::rename(node.disk(), &aside)?;
         mounts::set_tmpfs(node.disk(), size_bytes)?;
-        self.copy_tree(&aside, &node.data)?;
+        self.copy_tree(&aside.join("."), node.disk())?;
         Ok(fs::remove_dir_all(aside)?)
     }
 }

@@ -23,7 +23,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
-pub use self::mounts::is_mounted;
+pub use self::mounts::{check_memory, is_mounted};
 pub use self::network::Traffic;
 use self::process::Process;
 pub use self::process::log_tail;

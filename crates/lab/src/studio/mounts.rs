@@ -43,6 +43,7 @@ pub fn unmount(path: &Path, logs: &Path) -> Result<()> {
 /// Makes `path` a tmpfs of this size, or resizes the one that is there.
 pub fn set_tmpfs(path: &Path, size_bytes: u64) -> Result<()> {
     let options = CString::new(format!("size={},mode=755", size_bytes.max(1)))?;
+    fs::create_dir_all(path)?;
     if is_mounted(path) {
         rustix::mount::mount_remount(path, MountFlags::empty(), &options)
     } else {

@@ -147,9 +147,18 @@ impl Lab {
     fn spawn_node(&self, state: &State, node: &Node) -> Result<u32> {
         let mut command = Command::new(&state.binary);
         let mut defaults: Vec<(&str, String)> = Vec::new();
+        let is_given =
+            |flag| node.arguments.iter().any(|given| given.split('=').next() == Some(flag));
         match (node.role, &node.mount) {
             (Role::Hub, _) => command.args(["hub", "run"]),
-            (Role::Store, _) => command.args(["store", "run"]),
+            (Role::Store, _) => {
+                if !is_given("--s3-bucket") {
+                    let bucket = state.node("store-1")?.bucket();
+                    fs::create_dir_all(&bucket)?;
+                    defaults.push(("--folder", bucket.display().to_string()));
+                }
+                command.args(["store", "run"])
+            }
             (_, None) => command.arg("peer"),
             (_, Some(mount)) => {
                 mounts::unmount(mount, &self.logs())?;
@@ -165,7 +174,7 @@ impl Lab {
             .extend(node.office.as_ref().map(|_| ("--cache", state.spec.cache_bytes.to_string())));
         defaults.extend(node.metrics.map(|address| ("--metrics", address.to_string())));
         for (flag, value) in defaults {
-            if !node.arguments.iter().any(|given| given.split('=').next() == Some(flag)) {
+            if !is_given(flag) {
                 command.args([flag, &value]);
             }
         }

@@ -60,6 +60,12 @@ impl Node {
         self.data.parent().expect("a data folder is inside its disk")
     }
 
+    /// Where a store keeps its blocks. It stands for storage that outlasts the machine, so it is
+    /// beside `data`, and `wipe` spares it.
+    pub fn bucket(&self) -> PathBuf {
+        self.disk().join("bucket")
+    }
+
     pub(super) fn process(&self) -> Option<Process> {
         Process::logging_to(self.pid?, &self.log)
     }

@@ -1,0 +1,39 @@
+//! The circumstances of one crowd, as typed after `--case`.
+
+use std::str::FromStr;
+
+#[derive(Clone, Debug, Default)]
+pub struct Case {
+    pub name: String,
+    pub frames: bool,
+    pub staggered: bool,
+    pub bystander: bool,
+    pub churn: bool,
+    pub warm: bool,
+    pub failover: bool,
+}
+
+impl FromStr for Case {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Case, String> {
+        let mut case = Case { name: text.trim().to_ascii_lowercase(), ..Case::default() };
+        for word in case.name.clone().split('+') {
+            match word {
+                "file" => case.frames = false,
+                "frames" => case.frames = true,
+                "staggered" => case.staggered = true,
+                "bystander" => case.bystander = true,
+                "churn" => case.churn = true,
+                "warm" => case.warm = true,
+                "failover" => case.failover = true,
+                _ => {
+                    return Err(format!(
+                        "{word:?} is not file, frames, staggered, bystander, churn, warm or failover"
+                    ));
+                }
+            }
+        }
+        Ok(case)
+    }
+}

@@ -1,0 +1,131 @@
+//! `bench crowd`: a room reads one cold sequence, against one plain TCP stream on the same uplink.
+
+mod bystander;
+mod case;
+mod round;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::{SeedableRng, rngs::StdRng};
+
+use self::case::Case;
+use self::round::Round;
+use super::footage::{ELSEWHERE, ROOM};
+use super::{Report, Settings, meters};
+use crate::studio::check_memory;
+use crate::units::{MIB, Rate, parse_size};
+use crate::{Lab, Links, Spec, TemporaryLab};
+
+/// What a workstation's disk holds besides its cache.
+const DISK_OVERHEAD_BYTES: u64 = 128 * MIB;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Workstations that read, each through its own mount
+    #[arg(long, default_value_t = 16)]
+    readers: usize,
+    /// The size of the sequence
+    #[arg(long = "size", default_value = "1GiB", value_parser = parse_size, value_name = "SIZE")]
+    size_bytes: u64,
+    /// The mean size of a frame
+    #[arg(long = "frame-size", default_value = "12MB", value_parser = parse_size, value_name = "SIZE")]
+    frame_bytes: u64,
+    /// What to measure. Join words with +: file or frames; staggered (readers arrive over three
+    /// quarters of the floor's time); bystander; churn (5% are killed, frozen or cut off); warm
+    /// (`rushes warm` first); failover (the hub's leader is killed)
+    #[arg(
+        long = "case",
+        value_delimiter = ',',
+        default_value = "file,frames,frames+staggered,file+bystander"
+    )]
+    cases: Vec<Case>,
+    /// How many times to measure each case, with fresh footage
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    rounds: u16,
+    #[arg(long, default_value = "1gbit", value_name = "RATE")]
+    uplink: Rate,
+    #[arg(long, default_value = "10gbit", value_name = "RATE")]
+    lan: Rate,
+    /// Add this round trip to each uplink
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    rtt: Option<Duration>,
+    /// Each workstation's cache [default: a quarter more than the sequence]
+    #[arg(long = "cache", value_parser = parse_size, value_name = "SIZE")]
+    cache_bytes: Option<u64>,
+    /// Keep the room's caches in memory, when one disk cannot stand in for all of theirs
+    #[arg(long)]
+    tmpfs: bool,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
+    let churn = arguments.cases.iter().any(|case| case.churn);
+    ensure!(arguments.readers > usize::from(churn), "too few --readers: none would be left");
+    let with_bystander = arguments.cases.iter().any(|case| case.bystander);
+    let machines = arguments.readers.saturating_add(usize::from(with_bystander));
+    let spec = arguments.settings.apply(Spec {
+        cache_bytes: arguments
+            .cache_bytes
+            .unwrap_or(arguments.size_bytes.saturating_add(arguments.size_bytes / 4)),
+        links: Links {
+            uplink: Some(arguments.uplink),
+            lan: Some(arguments.lan),
+            rtt: arguments.rtt,
+            namespaces: true,
+        },
+        ..Spec::new(&[(ROOM, machines), (ELSEWHERE, 1)])
+    });
+
+    let disk_bytes = spec.cache_bytes.saturating_add(DISK_OVERHEAD_BYTES);
+    let round_bytes =
+        arguments.size_bytes.saturating_add(bystander::DATA_BYTES * u64::from(with_bystander));
+    let written_bytes =
+        round_bytes.saturating_mul(arguments.cases.len() as u64 * u64::from(arguments.rounds));
+    let disks = if arguments.tmpfs { 2 } else { machines as u64 + 2 };
+    meters::check_disk(
+        disk_bytes.min(written_bytes).saturating_mul(disks).saturating_add(written_bytes),
+    )?;
+    let lab = TemporaryLab::up_after(&spec, |lab| {
+        if arguments.tmpfs {
+            check_memory(machines, disk_bytes)?;
+            lab.workstations(ROOM)?
+                .iter()
+                .try_for_each(|node| lab.limit_disk(&node.name, disk_bytes))?;
+        }
+        Ok(())
+    })?;
+    arguments.settings.finish(&lab, measure(&lab, &arguments, &spec, seed))
+}
+
+fn measure(lab: &Lab, arguments: &Arguments, spec: &Spec, seed: u64) -> Result<Report> {
+    let room = lab.workstations(ROOM)?;
+    let floor = meters::floor(lab, &room[0], arguments.size_bytes)?;
+    let mut report = Report::default();
+    report.add("readers", arguments.readers);
+    report.add("size_bytes", arguments.size_bytes);
+    report.add("cache_bytes", spec.cache_bytes);
+    report.add("caches_in_memory", arguments.tmpfs);
+    report.add("uplink", arguments.uplink.to_string());
+    report.add("lan", arguments.lan.to_string());
+    report.add("rtt_ms", arguments.rtt.unwrap_or_default().as_millis());
+    report.add("floor_seconds", floor.seconds);
+    // Headers take 4%. Much less than that, and the floor is too kind.
+    let wire_seconds = arguments.size_bytes as f64 * 8.0 / arguments.uplink.bits_per_second as f64;
+    report.add("floor_share_of_uplink", wire_seconds / floor.seconds);
+
+    let mut random = StdRng::seed_from_u64(seed);
+    for (number, case) in arguments.cases.iter().enumerate() {
+        let mut rounds = Vec::new();
+        for round in 1..=arguments.rounds {
+            eprintln!("{}, round {round} of {}", case.name, arguments.rounds);
+            let project = format!("crowd-{number}-{round}");
+            rounds.push(Round { lab, arguments, case, floor, project }.run(&mut random)?);
+        }
+        let mut section = Report::default();
+        section.add_rounds(rounds);
+        report.add_section(&case.name, section);
+    }
+    Ok(report)
+}

@@ -1,0 +1,212 @@
+//! One crowd: fresh footage, a reader on every machine, and whatever the case adds.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use jiff::Timestamp;
+use rand::seq::SliceRandom;
+use rand::{Rng, rngs::StdRng};
+
+use super::Arguments;
+use super::bystander::Bystander;
+use super::case::Case;
+use crate::bench::Report;
+use crate::bench::footage::{self, Footage, ROOM, Reader};
+use crate::bench::meters::{self, Floor, MachineLoad};
+use crate::load::{Sequence, Viewing};
+use crate::{Lab, Node, parallel};
+
+const CHURN_FRACTION: f64 = 0.05;
+/// Faults and late arrivals fall within this part of the floor's time.
+const FAULT_WINDOW: std::ops::Range<f64> = 0.2..0.7;
+const ARRIVAL_WINDOW: std::ops::Range<f64> = 0.0..0.75;
+
+#[derive(Clone, Copy)]
+enum Fault {
+    Kill,
+    Freeze,
+    Cut,
+}
+
+pub struct Round<'a> {
+    pub lab: &'a Lab,
+    pub arguments: &'a Arguments,
+    pub case: &'a Case,
+    pub floor: Floor,
+    pub project: String,
+}
+
+/// Counters that only grow, for the machines that stay.
+struct Counters {
+    uplink_bytes: u64,
+    upload_bytes: Vec<u64>,
+    room_cpu_seconds: f64,
+    store_cpu_seconds: f64,
+}
+
+impl Round<'_> {
+    pub fn run(&self, random: &mut StdRng) -> Result<Report> {
+        let Round { lab, arguments, case, .. } = *self;
+        let sequence = match case.frames {
+            true => {
+                Sequence::of_frames(random.random(), arguments.size_bytes, arguments.frame_bytes)
+            }
+            false => Sequence::movie(random.random(), arguments.size_bytes),
+        };
+        let footage = Footage::publish(lab, &self.project, sequence)?;
+        let bystander =
+            case.bystander.then(|| Bystander::prepare(lab, &self.project, random)).transpose()?;
+        let mut room = lab.workstations(ROOM)?;
+        footage::catch_up(lab, &room)?;
+        if case.warm {
+            lab.artist("warm", &footage.folder(&room[0]), &[])?;
+        }
+
+        // Those that will be lost come first, and the bystander's machine, if any, last.
+        room[..arguments.readers].shuffle(random);
+        let lost = if case.churn {
+            (arguments.readers as f64 * CHURN_FRACTION).ceil() as usize
+        } else {
+            0
+        };
+        let (leaving, staying) = room.split_at(lost);
+        let faults = self.plan_faults(leaving, random)?;
+        staying.iter().try_for_each(meters::forget_peak_memory)?;
+        let before = self.counters(staying)?;
+
+        let start = footage::starting_time(arguments.readers);
+        let mut readers: Vec<Reader> = Vec::new();
+        for (index, node) in room[..arguments.readers].iter().enumerate() {
+            let late = case.staggered && index != lost;
+            let delay = if late {
+                self.part_of_floor(random.random_range(ARRIVAL_WINDOW))
+            } else {
+                Duration::ZERO
+            };
+            readers.push(footage.start_reader(lab, node, start + delay)?);
+        }
+        let finishing = readers.split_off(lost);
+        sleep_until(start);
+        let load = MachineLoad::now()?;
+        let done = AtomicBool::new(false);
+        let (viewings, aside) = thread::scope(|scope| {
+            let injector = scope.spawn(|| self.inject(&faults, start));
+            let aside = bystander.as_ref().map(|bystander| {
+                scope.spawn(|| {
+                    bystander.work(&room[arguments.readers], self.part_of_floor(0.8), &done)
+                })
+            });
+            let viewings: Vec<Result<Viewing>> =
+                finishing.into_iter().map(Reader::finish).collect();
+            done.store(true, Ordering::Relaxed);
+            injector.join().map_err(|_| anyhow!("the fault injector panicked"))??;
+            let aside =
+                aside.map(|thread| thread.join().map_err(|_| anyhow!("the bystander panicked"))?);
+            anyhow::Ok((viewings.into_iter().collect::<Result<Vec<_>>>()?, aside.transpose()?))
+        })?;
+
+        let busy = load.busy_fraction_since()?;
+        let mut report = self.report(&viewings, staying, &before)?;
+        report.add("machine_busy_fraction", busy);
+        report.extend(aside.unwrap_or_default());
+        self.recover(&faults, readers)?;
+        Ok(report)
+    }
+
+    fn part_of_floor(&self, fraction: f64) -> Duration {
+        Duration::from_secs_f64(self.floor.seconds * fraction)
+    }
+
+    fn plan_faults(
+        &self,
+        leaving: &[Node],
+        random: &mut StdRng,
+    ) -> Result<Vec<(Duration, Fault, String)>> {
+        let kinds = [Fault::Kill, Fault::Freeze, Fault::Cut];
+        let first_kind = random.random_range(0..kinds.len());
+        let machines = leaving.iter().map(|node| node.name.clone());
+        let mut victims: Vec<(Fault, String)> =
+            kinds.into_iter().cycle().skip(first_kind).zip(machines).collect();
+        if self.case.failover {
+            victims.push((Fault::Kill, self.lab.leader()?));
+        }
+        let mut when = || self.part_of_floor(random.random_range(FAULT_WINDOW));
+        Ok(victims.into_iter().map(|(fault, name)| (when(), fault, name)).collect())
+    }
+
+    fn inject(&self, faults: &[(Duration, Fault, String)], start: Timestamp) -> Result<()> {
+        parallel::at_once(faults, |(after, fault, name)| {
+            sleep_until(start + *after);
+            match fault {
+                Fault::Kill => self.lab.kill(&[name]),
+                Fault::Freeze => self.lab.pause(&[name]),
+                Fault::Cut => self.lab.cut(&[name]),
+            }
+        })
+        .map(drop)
+    }
+
+    fn recover(&self, faults: &[(Duration, Fault, String)], stranded: Vec<Reader>) -> Result<()> {
+        let names: Vec<&String> = faults.iter().map(|(_, _, name)| name).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        self.lab.kill(&names)?;
+        stranded.into_iter().try_for_each(Reader::abandon)?;
+        self.lab.heal(&names)?;
+        self.lab.start(&names)?;
+        self.lab.wait_for_voters()?;
+        self.lab.wait_for_offices()
+    }
+
+    fn counters(&self, machines: &[Node]) -> Result<Counters> {
+        Ok(Counters {
+            uplink_bytes: self.lab.traffic(ROOM)?.rx_bytes,
+            upload_bytes: parallel::each(machines, |node| {
+                Ok(self.lab.traffic(&node.name)?.tx_bytes)
+            })?,
+            room_cpu_seconds: machines.iter().map(meters::cpu_seconds).sum::<Result<f64>>()?,
+            store_cpu_seconds: meters::cpu_seconds(&self.lab.node("store-1")?)?,
+        })
+    }
+
+    fn report(&self, viewings: &[Viewing], machines: &[Node], before: &Counters) -> Result<Report> {
+        let after = self.counters(machines)?;
+        let worst = |figure: fn(&Viewing) -> f64| viewings.iter().map(figure).fold(0.0, f64::max);
+        let size = self.arguments.size_bytes as f64;
+        let uploads = after
+            .upload_bytes
+            .iter()
+            .zip(&before.upload_bytes)
+            .map(|(after, before)| after - before);
+        let peaks = machines.iter().map(meters::peak_memory_mib).collect::<Result<Vec<_>>>()?;
+        let uplink_bytes = after.uplink_bytes - before.uplink_bytes;
+        let read_gigabytes = size * viewings.len() as f64 / 1e9;
+
+        let mut report = Report::default();
+        report.add("slowest_over_floor", worst(|viewing| viewing.seconds) / self.floor.seconds);
+        report.add("slowest_seconds", worst(|viewing| viewing.seconds));
+        report.add(
+            "mean_seconds",
+            viewings.iter().map(|viewing| viewing.seconds).sum::<f64>() / viewings.len() as f64,
+        );
+        report.add("uplink_over_one_copy", uplink_bytes as f64 / self.floor.uplink_bytes as f64);
+        report.add("busiest_upload_over_size", uploads.max().unwrap_or(0) as f64 / size);
+        report.add("slowest_first_byte_seconds", worst(|viewing| viewing.first_byte_seconds));
+        report.add("longest_gap_seconds", worst(|viewing| viewing.longest_gap_seconds));
+        report.add(
+            "cpu_seconds_per_gb_read",
+            (after.room_cpu_seconds - before.room_cpu_seconds) / read_gigabytes,
+        );
+        report.add("store_cpu_seconds", after.store_cpu_seconds - before.store_cpu_seconds);
+        report.add("peak_memory_mib", peaks.into_iter().fold(0.0, f64::max));
+        report.add("bytes_checked", viewings.iter().map(|viewing| viewing.bytes).sum::<u64>());
+        Ok(report)
+    }
+}
+
+fn sleep_until(moment: Timestamp) {
+    thread::sleep(Duration::try_from(Timestamp::now().duration_until(moment)).unwrap_or_default());
+}

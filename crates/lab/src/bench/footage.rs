@@ -1,0 +1,87 @@
+//! Putting cold footage in a lab, and reading it from separate processes.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+
+use crate::load::{Sequence, Viewing};
+use crate::studio::log_tail;
+use crate::{Lab, Node, parallel};
+
+/// The measured office, and the one that footage comes from, over its own uplink.
+pub const ROOM: &str = "soho";
+pub const ELSEWHERE: &str = "leith";
+pub const AUTHOR: &str = "leith-1";
+
+/// A sequence in a project of its own, which no machine in the room has touched.
+pub struct Footage {
+    pub sequence: Sequence,
+    project: String,
+}
+
+impl Footage {
+    /// Saves the sequence elsewhere, and returns once it is in the store.
+    pub fn publish(lab: &Lab, project: &str, sequence: Sequence) -> Result<Footage> {
+        let footage = Footage { sequence, project: project.to_owned() };
+        let folder = footage.folder(&lab.node(AUTHOR)?);
+        sequence.write(&folder)?;
+        lab.artist("sync", &folder, &["--archived"])?;
+        Ok(footage)
+    }
+
+    pub fn folder(&self, workstation: &Node) -> PathBuf {
+        workstation.mount.as_deref().expect("footage is read on workstations").join(&self.project)
+    }
+
+    /// Starts a process that reads the whole sequence, from the moment `at`.
+    pub fn start_reader(&self, lab: &Lab, node: &Node, at: Timestamp) -> Result<Reader> {
+        Reader::start(lab, node, &self.folder(node), &self.sequence, at)
+    }
+}
+
+/// Has workstations catch up with the hub, without looking inside any project.
+pub fn catch_up(lab: &Lab, workstations: &[Node]) -> Result<()> {
+    parallel::each(workstations, |node| lab.artist("sync", &lab.mount(&node.name)?, &[])).map(drop)
+}
+
+/// A moment by which this many readers can all have been started.
+pub fn starting_time(readers: usize) -> Timestamp {
+    Timestamp::now() + Duration::from_millis(500 + 15 * readers as u64)
+}
+
+pub struct Reader {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Reader {
+    fn start(
+        lab: &Lab,
+        node: &Node,
+        folder: &Path,
+        sequence: &Sequence,
+        at: Timestamp,
+    ) -> Result<Reader> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["lab", "read", "--json", &format!("--start-at={at}")]).args(sequence.flags());
+        command.arg(folder).stdin(Stdio::null()).stdout(Stdio::piped());
+        let log_name = format!("{}.reader", node.name);
+        let child = lab.spawn_on(node, &mut command, &log_name)?;
+        Ok(Reader { child, log: lab.logs().join(format!("{log_name}.log")) })
+    }
+
+    pub fn finish(self) -> Result<Viewing> {
+        let output = self.child.wait_with_output()?;
+        ensure!(output.status.success(), "a reader failed: {}", log_tail(&self.log));
+        serde_json::from_slice(&output.stdout).context("a reader's report")
+    }
+
+    /// For a reader whose machine has been lost.
+    pub fn abandon(mut self) -> Result<()> {
+        self.child.kill()?;
+        Ok(self.child.wait().map(drop)?)
+    }
+}

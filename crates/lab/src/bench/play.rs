@@ -1,0 +1,131 @@
+//! `bench play`: one artist plays frames from a warm office and from a cold one, and scans headers.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::footage::{ELSEWHERE, Footage, ROOM, catch_up};
+use super::meters::{self, MachineLoad};
+use super::{Report, Settings};
+use crate::load::{Sequence, Viewer};
+use crate::units::{KIB, MIB, Rate, parse_size};
+use crate::{Lab, Links, Spec, TemporaryLab};
+
+const FPS: u32 = 24;
+/// One for each warm pass, so that none finds a frame in its own cache.
+const PLAYERS: usize = 3;
+const PLAYER_CACHE_BYTES: u64 = 512 * MIB;
+const HOLDERS: usize = 6;
+/// Cold frames are sized to fill this much of the uplink.
+const COLD_SHARE_OF_UPLINK: f64 = 0.7;
+const SCANNED_FRAME_BYTES: u64 = MIB;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How many frames each pass plays
+    #[arg(long, default_value_t = 72, value_parser = clap::value_parser!(u32).range(2..))]
+    frames: u32,
+    /// The mean size of a warm frame; the default is a 4K DPX
+    #[arg(long = "frame-size", default_value = "35MB", value_parser = parse_size, value_name = "SIZE")]
+    frame_bytes: u64,
+    /// How many frames' headers to scan
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(2..))]
+    headers: u32,
+    #[arg(long, default_value = "1gbit", value_name = "RATE")]
+    uplink: Rate,
+    #[arg(long, default_value = "10gbit", value_name = "RATE")]
+    lan: Rate,
+    #[arg(long, default_value = "20ms", value_parser = humantime::parse_duration, value_name = "TIME")]
+    rtt: Duration,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+impl Arguments {
+    fn warm_bytes(&self) -> u64 {
+        self.frame_bytes.saturating_mul(self.frames.into())
+    }
+
+    fn cold_bytes(&self) -> u64 {
+        self.uplink
+            .bytes_in((Duration::from_secs(self.frames.into()) / FPS).mul_f64(COLD_SHARE_OF_UPLINK))
+    }
+
+    fn scanned_bytes(&self) -> u64 {
+        u64::from(self.headers) * SCANNED_FRAME_BYTES
+    }
+}
+
+pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
+    let all_bytes = arguments
+        .warm_bytes()
+        .saturating_add(2 * arguments.cold_bytes() + arguments.scanned_bytes());
+    // Three copies in the room, one in the store, and the author's.
+    meters::check_disk(all_bytes.saturating_mul(5))?;
+    let Arguments { uplink, lan, rtt, .. } = arguments;
+    let spec = arguments.settings.apply(Spec {
+        cache_bytes: all_bytes,
+        links: Links { uplink: Some(uplink), lan: Some(lan), rtt: Some(rtt), namespaces: true },
+        ..Spec::new(&[(ROOM, PLAYERS + HOLDERS), (ELSEWHERE, 1)])
+    });
+    let lab = TemporaryLab::up_after(&spec, |lab| {
+        // With no weight a player holds no share of the warm copies: every byte crosses its port.
+        let cache = format!("--cache={PLAYER_CACHE_BYTES}");
+        let mut flags = vec!["--weight=0", &cache];
+        flags.extend(spec.mount_arguments.iter().map(String::as_str));
+        lab.workstations(ROOM)?[..PLAYERS]
+            .iter()
+            .try_for_each(|node| lab.set_arguments(&node.name, &flags))
+    })?;
+    arguments.settings.finish(&lab, measure(&lab, &arguments, seed))
+}
+
+fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let room = lab.workstations(ROOM)?;
+    let mut publish = |project: &str, size_bytes: u64, frames: u32| {
+        eprintln!("saving {project}");
+        let sequence = Sequence { seed: random.random(), size_bytes, frames: frames.into() };
+        let footage = Footage::publish(lab, project, sequence)?;
+        catch_up(lab, &room).map(|()| footage)
+    };
+    let forwards = Viewer { fps: Some(FPS), ..Viewer::default() };
+    let backwards = Viewer { backwards: true, ..forwards };
+    let mut report = Report::default();
+
+    let scanned = publish("scanned", arguments.scanned_bytes(), arguments.headers)?;
+    let before = lab.traffic(ROOM)?;
+    let scanner = Viewer { headers: true, ..Viewer::default() };
+    let scan = scanner.view(&scanned.sequence, &scanned.folder(&room[0]))?;
+    let moved_kib = (lab.traffic(ROOM)? - before).rx_bytes as f64 / KIB as f64;
+    report.add("header_scan_frames_per_second", f64::from(arguments.headers) / scan.seconds);
+    report.add("header_scan_kib_per_frame", moved_kib / f64::from(arguments.headers));
+
+    report.add("frames", arguments.frames);
+    report.add("cold_frame_bytes", arguments.cold_bytes() / u64::from(arguments.frames));
+    for (name, viewer) in [("cold_forwards", forwards), ("cold_backwards", backwards)] {
+        let cold = publish(name, arguments.cold_bytes(), arguments.frames)?;
+        let viewing = viewer.view(&cold.sequence, &cold.folder(&room[0]))?;
+        report.add(&format!("{name}_late_frames"), viewing.late_frames);
+    }
+
+    let warm = publish("warm", arguments.warm_bytes(), arguments.frames)?;
+    lab.artist("warm", &warm.folder(&room[PLAYERS]), &[])?;
+    let (before, load) = (lab.traffic(ROOM)?, MachineLoad::now()?);
+    let cpu_seconds = meters::cpu_seconds(&room[0])?;
+    let flat_out = Viewer::default().view(&warm.sequence, &warm.folder(&room[0]))?;
+    let cpu_seconds = meters::cpu_seconds(&room[0])? - cpu_seconds;
+    report.add("warm_frame_bytes", arguments.frame_bytes);
+    report.add("warm_gb_per_second", flat_out.gigabytes_per_second());
+    report.add("warm_cpu_seconds_per_gb", cpu_seconds / (flat_out.bytes as f64 / 1e9));
+    for (name, viewer, player) in
+        [("warm_forwards", forwards, &room[1]), ("warm_backwards", backwards, &room[2])]
+    {
+        let viewing = viewer.view(&warm.sequence, &warm.folder(player))?;
+        report.add(&format!("{name}_late_frames"), viewing.late_frames);
+    }
+    report.add("warm_uplink_bytes", (lab.traffic(ROOM)? - before).rx_bytes);
+    report.add("machine_busy_fraction", load.busy_fraction_since()?);
+    Ok(report)
+}
