@@ -19,6 +19,8 @@ mod recovery;
 pub mod restart_rule;
 mod state;
 mod status;
+#[cfg(test)]
+mod tests;
 mod types;
 mod upkeep;
 
