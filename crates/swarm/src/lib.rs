@@ -14,6 +14,8 @@ mod recent;
 pub mod rules;
 mod serve;
 mod shelf;
+#[cfg(test)]
+mod tests;
 mod traffic;
 mod upkeep;
 

@@ -1,1 +1,146 @@
-//! A room reading one sequence.
+//! The main job: a room reads one cold sequence, and the uplink carries it once.
+//!
+//! These tests count bytes with the kernel's counters. Times are for `rushes lab bench`.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::sync::Barrier;
+
+use crate::support::*;
+
+const FILE: &str = "show/reel.mov";
+
+/// An office of `readers` behind a shaped uplink, and an author elsewhere.
+fn room(readers: usize) -> (Studio, Workstation, Vec<Workstation>) {
+    let mut spec = Studio::spec(&[("soho", readers), ("leith", 1)]);
+    spec.links.uplink = Some("400mbit".parse().unwrap());
+    let studio = Studio::up(&spec);
+    let room = (1..=readers).map(|n| studio.workstation(&format!("soho-{n}"))).collect();
+    let author = studio.workstation("leith-1");
+    (studio, author, room)
+}
+
+fn publish(author: &Workstation, files: &[(String, Vec<u8>)], readers: &[Workstation]) {
+    files.iter().for_each(|(name, bytes)| author.write(name, bytes));
+    author.rushes(&["sync", ".", "--archived"]);
+    readers.iter().for_each(Workstation::sync);
+}
+
+fn frames(count: u64, bytes: u64) -> Vec<(String, Vec<u8>)> {
+    let frame = |n| (format!("show/shot.{}.dpx", 990 + n), random_bytes(n, bytes + n * 4099));
+    (0..count).map(frame).collect()
+}
+
+fn total_bytes(files: &[(String, Vec<u8>)]) -> f64 {
+    files.iter().map(|(_, bytes)| bytes.len() as f64).sum()
+}
+
+/// What came down the readers' uplink during `work`.
+fn pulled_during(studio: &Studio, work: impl FnOnce()) -> f64 {
+    let before = studio.traffic("soho").unwrap().rx_bytes;
+    work();
+    (studio.traffic("soho").unwrap().rx_bytes - before) as f64
+}
+
+fn read_together(readers: &[Workstation], files: &[(String, Vec<u8>)]) {
+    std::thread::scope(|scope| {
+        for reader in readers {
+            scope.spawn(move || {
+                for (name, bytes) in files {
+                    assert!(reader.read(name) == *bytes, "{} read {name} wrong", reader.name);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_room_pulls_a_file_and_a_frame_sequence_once_and_shares_the_serving() {
+    let (studio, author, readers) = room(8);
+    for files in [vec![(FILE.to_owned(), random_bytes(1, 96 * MIB))], frames(30, 3 * MIB)] {
+        publish(&author, &files, &readers);
+        let sent = || readers.iter().map(|reader| studio.traffic(&reader.name).unwrap().tx_bytes);
+        let sent_before: Vec<u64> = sent().collect();
+        let pulled = pulled_during(&studio, || read_together(&readers, &files));
+        let busiest = sent().zip(sent_before).map(|(after, before)| after - before).max().unwrap();
+        assert!(pulled / total_bytes(&files) < 1.10, "pulled {pulled} bytes");
+        assert!(busiest as f64 / total_bytes(&files) < 3.0, "one machine sent {busiest} bytes");
+    }
+}
+
+#[test]
+fn a_header_scan_leaves_the_rest_of_each_frame_in_the_store() {
+    let (studio, author, readers) = room(2);
+    let files = frames(40, 2 * MIB);
+    publish(&author, &files, &readers);
+    let pulled = pulled_during(&studio, || {
+        for (name, bytes) in &files {
+            let mut header = [0; 4096];
+            File::open(readers[0].path(name)).unwrap().read_exact(&mut header).unwrap();
+            assert!(header == bytes[..4096]);
+        }
+    });
+    assert!(pulled / 40.0 < 128.0 * 1024.0, "pulled {pulled} bytes");
+}
+
+/// Stops two of six machines in the middle of a crowd, as `fault` does, while the rest read on.
+fn the_room_reads_on(fault: impl Fn(&Studio, &[&str])) {
+    let (studio, author, machines) = room(6);
+    let files = [(FILE.to_owned(), random_bytes(7, 160 * MIB))];
+    publish(&author, &files, &machines);
+    let (readers, halfway) = (&machines[..4], Barrier::new(5));
+    let read_in_two_parts = |reader: &Workstation| {
+        let (mut file, mut bytes) = (File::open(reader.path(FILE)).unwrap(), Vec::new());
+        let first_part = file.by_ref().take(40 * MIB).read_to_end(&mut bytes);
+        halfway.wait();
+        first_part.and_then(|_| file.read_to_end(&mut bytes)).unwrap();
+        assert!(bytes == files[0].1, "{} read wrong bytes", reader.name);
+    };
+    let pulled = pulled_during(&studio, || {
+        std::thread::scope(|scope| {
+            readers.iter().for_each(|reader| _ = scope.spawn(|| read_in_two_parts(reader)));
+            halfway.wait();
+            fault(&studio, &["soho-5", "soho-6"]);
+        });
+    });
+    assert!(pulled / total_bytes(&files) < 1.10, "pulled {pulled} bytes");
+}
+
+#[test]
+fn r7_a_room_reads_on_when_serving_peers_are_killed() {
+    the_room_reads_on(|studio, victims| studio.kill(victims).unwrap());
+}
+
+#[test]
+fn r7_a_room_reads_on_when_serving_peers_are_frozen() {
+    the_room_reads_on(|studio, victims| studio.pause(victims).unwrap());
+}
+
+#[test]
+fn r7_a_room_reads_on_when_serving_peers_are_cut_off() {
+    the_room_reads_on(|studio, victims| studio.cut(victims).unwrap());
+}
+
+#[test]
+fn r7_a_room_reads_on_when_serving_peers_are_very_slow() {
+    the_room_reads_on(|studio, victims| {
+        for victim in victims {
+            let node = studio.node(victim).unwrap();
+            let mut throttle = std::process::Command::new("tc");
+            throttle.args(["qdisc", "replace", "dev", node.interface.as_ref().unwrap(), "root"]);
+            throttle.args(["tbf", "rate", "500kbit", "burst", "70k", "latency", "100ms"]);
+            studio.run_on(&node, &mut throttle, PATIENCE).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_room_shares_one_pull_with_the_hub_down() {
+    let (studio, author, readers) = room(4);
+    let files = [(FILE.to_owned(), random_bytes(9, 48 * MIB))];
+    publish(&author, &files, &readers);
+    readers.iter().for_each(|reader| _ = fs::metadata(reader.path(FILE)).unwrap());
+    studio.kill(&["hub-1"]).unwrap();
+    let pulled = pulled_during(&studio, || read_together(&readers, &files));
+    assert!(pulled / total_bytes(&files) < 1.10, "pulled {pulled} bytes");
+}

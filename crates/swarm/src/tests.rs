@@ -1,0 +1,140 @@
+//! Whole swarms in one process, for the faults that no honest node can be made to show.
+
+use std::net::{SocketAddr, TcpListener};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{RngCore, SeedableRng};
+use rushes_format::{DiskId, ReceiptKey, Sealer, StudioSecret, VerifiedBlock};
+use rushes_office::OfficeConfig;
+use rushes_store::{Backend, Bucket};
+use rushes_wire::testing::TestStudio;
+use rushes_wire::{Listener, Message, Responder};
+
+use super::*;
+use crate::protocol::{Contact, Peers, Request, Response};
+
+struct Rig {
+    studio: TestStudio,
+    folder: tempfile::TempDir,
+    store: Listener,
+    offices: Vec<(Office, SocketAddr)>,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let (studio, folder) = (TestStudio::new(), tempfile::tempdir().unwrap());
+        let bucket = Bucket::open(&Backend::Folder(folder.path().join("bucket"))).await.unwrap();
+        let server = Server::bind("127.0.0.1:0".parse().unwrap(), &studio.store()).unwrap();
+        let store = rushes_store::serve(server, bucket, ReceiptKey([1; 32])).start();
+        Self { studio, folder, store, offices: Vec::new() }
+    }
+
+    fn store_client(&self, identity: Identity) -> StoreClient {
+        StoreClient::start(identity, watch::channel(vec![self.store.local_addr().to_string()]).1)
+    }
+
+    async fn stored_blocks(&self, count: usize) -> Vec<VerifiedBlock> {
+        let mut content = vec![0; count << 20];
+        rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut content);
+        let (_, blocks) = Sealer::new(StudioSecret([1; 32])).seal_file(&content);
+        let client = self.store_client(self.studio.workstation("leith"));
+        for block in &blocks {
+            client.put(block, Priority::Save).await.unwrap();
+        }
+        blocks
+    }
+
+    fn join_gossip(&mut self) -> (Identity, Office, SocketAddr) {
+        let identity = self.studio.workstation("soho");
+        let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let office = Office::start(OfficeConfig {
+            id: identity.id(),
+            office: "soho".into(),
+            listen,
+            advertise: listen,
+            weight: 1,
+            disk: DiskId(identity.id().0),
+            gossip_key: [2; 32],
+            peers_file: self.folder.path().join(format!("{}.peers", identity.id())),
+        });
+        let office = office.unwrap();
+        self.offices.push((office.clone(), listen));
+        (identity, office, listen)
+    }
+
+    fn honest_machine(&mut self) -> Swarm {
+        let (identity, office, listen) = self.join_gossip();
+        let cache =
+            Cache::open(&self.folder.path().join(identity.id().to_string()), 256 << 20).unwrap();
+        let (store, settings) = (self.store_client(identity.clone()), Settings::default());
+        Swarm::start(Parts { identity, listen, cache, office, store, settings }).unwrap()
+    }
+
+    /// Claims to have every block, and sends `bytes` for each.
+    fn lying_machine(&mut self, bytes: Bytes) -> Listener {
+        let (identity, _, address) = self.join_gossip();
+        let me = Contact { id: identity.id(), address };
+        let lie = move |_, request: Message<Request>, responder: Responder<Peers>| {
+            let (response, payload) = match request.head {
+                Request::Ask { .. } => (Response::From(me), Bytes::new()),
+                Request::Get { .. } => (Response::Block, bytes.clone()),
+                _ => (Response::Yes, Bytes::new()),
+            };
+            async move { responder.finish(response, payload, Priority::Waiting) }
+        };
+        Server::bind(address, &identity).unwrap().serve(lie).start()
+    }
+
+    async fn wait_until_all_have_met(&self) {
+        let addresses: Vec<_> =
+            self.offices.iter().map(|(office, at)| (office.id(), *at)).collect();
+        self.offices
+            .iter()
+            .for_each(|(office, _)| office.set_enrolled(addresses.clone(), [].into()));
+        for (office, _) in &self.offices {
+            let mut rosters = office.watch();
+            let met = rosters.wait_for(|roster| roster.members().len() == addresses.len());
+            tokio::time::timeout(Duration::from_secs(60), met).await.unwrap().unwrap();
+        }
+    }
+}
+
+async fn all_fetch(machines: &[Swarm], blocks: &[VerifiedBlock]) {
+    for block in blocks {
+        let fetches: Vec<_> =
+            machines.iter().map(|swarm| swarm.fetch(block.id(), Priority::Streaming)).collect();
+        for fetch in fetches {
+            assert_eq!(fetch.await.as_ref(), Ok(block));
+        }
+    }
+}
+
+fn pulled_bytes(machines: &[Swarm]) -> u64 {
+    machines.iter().map(|swarm| swarm.traffic().pulled.bytes()).sum()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn r6_peers_that_send_wrong_or_short_bytes_cost_neither_a_read_nor_a_second_pull() {
+    let mut rig = Rig::start().await;
+    let blocks = rig.stored_blocks(24).await;
+    let machines: Vec<_> = (0..4).map(|_| rig.honest_machine()).collect();
+    let _liars = [blocks[0].bytes().clone(), blocks[1].bytes().slice(..1000)]
+        .map(|bytes| rig.lying_machine(bytes));
+    rig.wait_until_all_have_met().await;
+    all_fetch(&machines, &blocks[2..]).await;
+    let stored_bytes: usize = blocks[2..].iter().map(|block| block.bytes().len()).sum();
+    assert_eq!(pulled_bytes(&machines), stored_bytes as u64);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_block_that_nobody_has_fails_for_every_reader_and_names_the_cause() {
+    let mut rig = Rig::start().await;
+    let machines: Vec<_> = (0..3).map(|_| rig.honest_machine()).collect();
+    rig.wait_until_all_have_met().await;
+    let id = BlockId([9; 32]);
+    let fetches: Vec<_> = machines.iter().map(|swarm| swarm.fetch(id, Priority::Waiting)).collect();
+    for fetch in fetches {
+        assert_eq!(fetch.await, Err(FetchError { id, cause: Cause::Missing }));
+    }
+}
