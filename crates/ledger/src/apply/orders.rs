@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rushes_format::{BlockId, FileRef, Holder, Receipt};
+use rushes_format::{BlockId, FileRef, Holder, Receipt, Role};
 
 use super::members::label;
 use super::{Step, invalid};
@@ -76,6 +76,29 @@ impl<T: TablesMut> Step<'_, T> {
             self.tables.delete(&key);
             self.head.totals.unarchived -= 1;
             self.announce(Audience::Everyone, News::Archived(root));
+        }
+    }
+
+    pub(super) fn claim_bucket(
+        &mut self,
+        caller: &Caller,
+        id: &str,
+        replace: bool,
+    ) -> Result<(), Refusal> {
+        if member(self.tables, caller.author.machine).is_none_or(|it| it.role != Role::Store) {
+            caller.require_admin()?;
+        }
+        let id = label("bucket", id)?;
+        match self.tables.row::<String>(keys::BUCKET) {
+            Some(known) if known == id => Ok(()),
+            Some(known) if !replace => Err(invalid(format!(
+                "the studio keeps its blocks in bucket {known}, and this one is {id}; point the store at the studio's folder or bucket"
+            ))),
+            _ => {
+                self.tables.put_row(keys::BUCKET, &id);
+                self.audit(&caller.author, "bucket", id);
+                Ok(())
+            }
         }
     }
 

@@ -46,6 +46,12 @@ pub enum Action {
     },
     /// Also for the project's admins, and for the holder's user from any machine.
     BreakReservation(ReservationId),
+    /// Also for stores. The first bucket claimed is the studio's, and another is refused unless
+    /// `replace` is set, so a store pointed at the wrong bucket never gives a receipt.
+    ClaimBucket {
+        id: String,
+        replace: bool,
+    },
     /// Anyone who may read the scope. With no office, the actor's own.
     Warm {
         office: Option<String>,

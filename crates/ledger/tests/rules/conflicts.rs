@@ -1,0 +1,182 @@
+use crate::support::*;
+
+#[test]
+fn c1_c16_an_outdated_base_keeps_both_contents_even_if_the_bytes_came_back() {
+    let (mut studio, v1) = with_file();
+    let v2 = studio.commit(B, save_of(&v1, 2));
+    studio.commit(B, save_of(&v2, 1));
+    let file = studio.conflict(A, save_of(&v1, 3));
+    assert_eq!((file.content.clone(), sides(&file)), (bytes(1), vec![Some(bytes(3))]));
+    for machine in [A, B] {
+        assert_eq!(studio.notices(machine), [NoticeKind::Conflict(ConflictReason::OutdatedBase)]);
+    }
+    let open = studio.paths(C, |from| Query::Conflicts { under: studio.project, from });
+    assert_eq!(open, ["/film/f"]);
+}
+
+#[test]
+fn c9_a_chain_of_saves_is_one_side() {
+    let (mut studio, v1) = with_file();
+    let mut file = studio.commit(B, save_of(&v1, 2));
+    let mut base = v1.made_by;
+    for tag in 3..8 {
+        file = studio.conflict(A, Save { base: Some(base), ..save_of(&v1, tag) });
+        base = file.sides[0].op;
+    }
+    assert_eq!(sides(&file), [Some(bytes(7))]);
+    assert_eq!((studio.history(v1.id).len(), studio.notices(A).len()), (7, 1));
+}
+
+#[test]
+fn c10_an_open_conflict_takes_no_version_and_no_rename() {
+    let (mut studio, v1) = with_file();
+    let v2 = studio.commit(B, save_of(&v1, 2));
+    studio.conflict(A, save_of(&v1, 3));
+    studio.conflict(B, save_of(&v2, 4));
+    let file = studio.conflict(C, delete_of(&v2));
+    assert_eq!(sides(&file), [Some(bytes(3)), Some(bytes(4)), None]);
+    assert_eq!(file.content, bytes(2));
+    assert_eq!(studio.refusal(B, rename_of(&v2, studio.project, "g")), Refusal::Conflicted);
+}
+
+#[test]
+fn c11_edit_against_delete_ends_the_same_in_either_order() {
+    for is_edit_first in [true, false] {
+        let (mut studio, v1) = with_file();
+        let mut changes = [(A, save_of(&v1, 2).into()), (B, delete_of(&v1))];
+        changes.rotate_left(usize::from(!is_edit_first));
+        let [first, second]: [(MachineId, Change); 2] = changes;
+        studio.commit(first.0, first.1);
+        let file = studio.conflict(second.0, second.1);
+        assert_eq!((file.content.clone(), sides(&file)), (bytes(2), vec![None]));
+        assert_eq!(file.sides[0].author.user, "bob");
+        assert!(studio.trash(FileId::ROOT).is_empty());
+
+        studio.commit(B, resolve_of(&file, Keep::Side(file.sides[0].op)));
+        assert_eq!(studio.trash(FileId::ROOT), ["/film/f"]);
+    }
+}
+
+#[test]
+fn an_edit_of_a_deleted_file_meets_the_file_that_has_its_name_now() {
+    let (mut studio, v1) = with_file();
+    studio.commit(B, delete_of(&v1));
+    let heir = studio.create(B, studio.project, "f", 2);
+    let file = studio.conflict(A, save_of(&v1, 3));
+    assert_eq!((file.id, sides(&file)), (heir.id, vec![Some(bytes(3))]));
+}
+
+#[test]
+fn c12_a_file_added_to_a_deleted_folder_survives_in_either_order() {
+    for is_add_first in [true, false] {
+        let mut studio = Studio::new();
+        let outer = studio.folder(A, studio.project, "outer");
+        let inner = studio.folder(A, outer.id, "inner");
+        if is_add_first {
+            studio.create(B, inner.id, "f", 1);
+            assert_eq!(studio.refusal(A, delete_of(&inner)), Refusal::NotEmpty);
+        } else {
+            studio.commit(A, delete_of(&inner));
+            studio.commit(A, delete_of(&outer));
+            studio.create(B, inner.id, "f", 1);
+        }
+        let tree = studio.paths(C, |from| Query::Tree { under: studio.project, from });
+        assert_eq!(tree, ["/film/outer", "/film/outer/inner", "/film/outer/inner/f"]);
+        assert!([A, B].iter().all(|&it| studio.notices(it).contains(&NoticeKind::FolderKept)));
+    }
+}
+
+#[test]
+fn a_deleted_folder_gives_way_to_a_new_one_of_its_name() {
+    let mut studio = Studio::new();
+    let old = studio.folder(A, studio.project, "d");
+    studio.commit(A, delete_of(&old));
+    let new = studio.folder(A, studio.project, "d");
+    assert_eq!(studio.create(B, old.id, "f", 1).parent, new.id);
+}
+
+#[test]
+fn c13_a_rename_and_an_edit_both_apply() {
+    let (mut studio, v1) = with_file();
+    studio.commit(A, rename_of(&v1, studio.project, "g"));
+    let file = studio.commit(B, save_of(&v1, 2));
+    assert_eq!((file.name, file.content), (name("g"), bytes(2)));
+}
+
+#[test]
+fn c14_files_conflict_and_folders_merge_and_later_work_follows() {
+    let mut studio = Studio::new();
+    let folder = studio.folder(A, studio.project, "d");
+    let winner = studio.create(A, folder.id, "f", 1);
+    let (twin, making) = studio.making(studio.project, "D");
+    assert_eq!(studio.commit(B, making).id, folder.id);
+
+    let creation = studio.creation(twin, "f", 2);
+    let base = Some(studio.conflict(B, creation.clone()).sides[0].op);
+    let file = studio.conflict(B, Save { base, content: bytes(3), ..creation });
+    assert_eq!((file.id, sides(&file)), (winner.id, vec![Some(bytes(3))]));
+    studio.create(B, twin, "g", 4);
+    assert_eq!(studio.names(A, folder.id), ["f", "g"]);
+}
+
+#[test]
+fn a_file_and_a_folder_with_one_name_both_stay() {
+    let (mut studio, _) = with_file();
+    assert_eq!(studio.folder(B, studio.project, "f").name, name("f (bob)"));
+    studio.folder(A, studio.project, "d.x");
+    assert_eq!(studio.create(B, studio.project, "d.x", 2).name, name("d (bob).x"));
+    assert_eq!(studio.notices(B), [NoticeKind::SpareName, NoticeKind::SpareName]);
+}
+
+#[test]
+fn a_rename_onto_an_unseen_file_becomes_a_side_that_later_saves_carry_on() {
+    let (mut studio, source) = with_file();
+    let other = studio.create(B, studio.project, "g", 2);
+    let file = studio.conflict(A, rename_of(&source, studio.project, "g"));
+    assert_eq!((file.id, sides(&file)), (other.id, vec![Some(bytes(1))]));
+    assert_eq!(sides(&studio.conflict(A, save_of(&source, 3))), [Some(bytes(3))]);
+    assert_eq!(studio.names(A, studio.project), ["g"]);
+}
+
+#[test]
+fn c15_the_second_of_two_crossing_moves_is_refused_and_reported() {
+    let (mut studio, file) = with_file();
+    let [x, y] = ["x", "y"].map(|name| studio.folder(A, studio.project, name));
+    studio.commit(A, rename_of(&x, y.id, "x"));
+    assert_eq!(studio.refusal(B, rename_of(&y, x.id, "y")), Refusal::Cycle);
+    studio.commit(A, rename_of(&file, x.id, "a"));
+    assert_eq!(studio.refusal(B, rename_of(&file, y.id, "b")), Refusal::Moved);
+    studio.commit(B, save_of(&file, 2));
+    assert_eq!(studio.file(file.id).path.to_string(), "/film/y/x/a");
+    assert_eq!(studio.notices(B), [Refusal::Cycle, Refusal::Moved].map(NoticeKind::NotMoved));
+}
+
+#[test]
+fn c17_a_resolve_covers_only_the_sides_that_its_author_saw() {
+    let (mut studio, v1) = with_file();
+    studio.commit(B, save_of(&v1, 2));
+    let seen = studio.conflict(A, save_of(&v1, 3));
+    studio.conflict(C, save_of(&v1, 4));
+
+    let file = studio.commit(A, resolve_of(&seen, Keep::Side(seen.sides[0].op)));
+    assert_eq!((file.content.clone(), sides(&file)), (bytes(3), vec![Some(bytes(4))]));
+    assert_eq!(studio.refusal(B, resolve_of(&seen, Keep::Current)), Refusal::Stale);
+
+    let kept = KeptSide { side: file.sides[0].op, file: studio.new_id(), name: name("other") };
+    studio.commit(C, resolve_of(&file, Keep::Both(vec![kept.clone()])));
+    assert_eq!(studio.file(kept.file).entry.content, bytes(4));
+    studio.commit(A, Save { base: Some(seen.sides[0].op), ..save_of(&v1, 5) });
+    assert_eq!(studio.totals().conflicts, 0);
+}
+
+#[test]
+fn c18_a_folder_renamed_and_deleted_offline_stays_deleted() {
+    let mut studio = Studio::new();
+    let old = studio.folder(A, studio.project, "old");
+    let file = studio.create(A, old.id, "f", 1);
+    for change in [rename_of(&old, studio.project, "new"), delete_of(&file), delete_of(&old)] {
+        studio.commit(A, change);
+    }
+    assert!(studio.names(B, studio.project).is_empty());
+    assert_eq!(studio.trash(studio.project), ["/film/new", "/film/new/f"]);
+}

@@ -1,0 +1,58 @@
+use crate::support::*;
+
+#[test]
+fn a_restore_is_a_new_version_with_a_base_of_its_own() {
+    let (mut studio, v1) = with_file();
+    let v2 = studio.commit(A, save_of(&v1, 2));
+    let restore = |base| Change::Restore { file: v1.id, version: 1, base: Some(base) };
+    assert_eq!(studio.refusal(B, restore(v1.made_by)), Refusal::Stale);
+    let v3 = studio.commit(B, restore(v2.made_by));
+    assert_eq!((v3.version, v3.content), (3, bytes(1)));
+    studio.conflict(A, save_of(&v1, 4));
+}
+
+#[test]
+fn the_trash_follows_a_folder_that_moves_and_is_found_by_path() {
+    let mut studio = Studio::new();
+    let [from, to] = ["from", "to"].map(|name| studio.folder(A, studio.project, name));
+    let moved = studio.folder(A, from.id, "d");
+    let file = studio.create(A, moved.id, "f", 1);
+    studio.commit(A, delete_of(&file));
+    studio.commit(A, rename_of(&moved, to.id, "e"));
+    assert!(studio.trash(from.id).is_empty());
+    assert_eq!(studio.trash(FileId::ROOT), ["/film/to/e/f"]);
+    let path = DrivePath(["film", "to", "e", "F"].map(name).into());
+    assert_eq!(
+        studio.ask(B, Query::Lookup(path)),
+        Ok(Answer::File(Box::new(studio.file(file.id))))
+    );
+}
+
+#[test]
+fn a_folder_goes_back_to_a_time() {
+    let (mut studio, edited) = with_file();
+    let project = studio.project;
+    let folder = studio.folder(A, project, "d");
+    let deleted = studio.create(A, folder.id, "deleted", 2);
+    let replaced = studio.create(A, project, "replaced", 3);
+    studio.create(A, project, "untouched", 4);
+    let at = studio.now;
+
+    studio.now = at + HOUR;
+    studio.commit(B, save_of(&edited, 5));
+    for entry in [&deleted, &folder, &replaced] {
+        studio.commit(B, delete_of(entry));
+    }
+    studio.create(B, project, "replaced", 6);
+    studio.create(B, project, "later", 7);
+
+    let question = Query::RestorePlan { under: project, at, from: Cursor::default() };
+    let Ok(Answer::RestorePlan(plan)) = studio.ask(A, question) else { panic!() };
+    assert_eq!((plan.items.len(), plan.next), (6, None));
+    plan.items.into_iter().for_each(|step| _ = studio.commit(A, step.change));
+    assert_eq!(studio.names(A, project), ["d", "f", "replaced", "untouched"]);
+    for then in [edited, deleted, replaced] {
+        let now = studio.file(then.id);
+        assert_eq!((now.entry.content, now.deleted), (then.content, None));
+    }
+}

@@ -1,0 +1,10 @@
+//! The hub's rules, case by case, through `apply` and `query` alone.
+
+mod access;
+mod conflicts;
+mod history;
+mod names;
+mod reservations;
+mod saving;
+mod stored;
+mod support;

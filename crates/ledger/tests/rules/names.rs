@@ -1,0 +1,56 @@
+use crate::support::*;
+
+#[test]
+fn n1_n2_case_and_composition_make_no_new_name() {
+    let mut studio = Studio::new();
+    let first = studio.create(A, studio.project, "Caf\u{e9}", 1);
+    let renamed = studio.commit(A, rename_of(&first, studio.project, "CAF\u{c9}"));
+    let decomposed = studio.creation(studio.project, "cafe\u{301}", 2);
+    assert_eq!(studio.conflict(B, decomposed).name, renamed.name);
+    assert_eq!(studio.names(A, studio.project), ["CAF\u{c9}"]);
+}
+
+#[test]
+fn n3_names_are_checked_and_stay_text() {
+    for bad in ["", ".", "..", "a/b", "a\0"] {
+        assert_eq!(Name::new(bad), Err(NameError::Invalid));
+        let sent = rushes_format::codec::encode(&ByteBuf::from(bad));
+        assert!(rushes_format::codec::decode::<Name>(&sent).is_err());
+    }
+    assert_eq!(Name::new([b'x'; 256]), Err(NameError::TooLong));
+    assert_eq!(name("a\n\u{1b}[2J").to_string(), "a\\n\\u{1b}[2J");
+    let noted = name(&format!("{}.exr", "\u{1f3ac}".repeat(62))).with_note("a/b");
+    assert!(noted.as_bytes().len() <= 255);
+    assert!(str::from_utf8(noted.as_bytes()).unwrap().ends_with("\u{1f3ac} (a_b).exr"));
+}
+
+#[test]
+fn n5_large_folders_are_listed_in_pages() {
+    let mut studio = Studio::new();
+    let names: Vec<_> = (0..9000).map(|number| format!("{number:05}")).collect();
+    for folder in [studio.project, FileId::ROOT] {
+        for chunk in names.chunks(limits::MAX_SUBMISSIONS) {
+            let saves: Vec<_> = chunk.iter().map(|name| studio.creation(folder, name, 1)).collect();
+            let batch: Vec<_> = saves.into_iter().map(|save| studio.submission(save)).collect();
+            studio.submit(A, &batch);
+        }
+        assert_eq!(studio.names(B, folder)[..names.len()], names);
+    }
+    let tree = studio.paths(B, |from| Query::Tree { under: FileId::ROOT, from });
+    assert_eq!((tree.len(), studio.totals().files), (18_001, 18_000));
+}
+
+#[test]
+fn the_feed_shows_a_move_in_both_folders_and_only_the_final_state() {
+    let (mut studio, file) = with_file();
+    let folder = studio.folder(A, studio.project, "d");
+    let changes = [save_of(&file, 2).into(), rename_of(&file, folder.id, "g")];
+    let batch = changes.map(|change: Change| studio.submission(change));
+    studio.submit(A, &batch);
+    let expected = [
+        Update::Absent { folder: studio.project, file: file.id },
+        Update::Present(Box::new(studio.file(file.id).entry)),
+    ];
+    let news: Vec<_> = studio.events.into_iter().map(|event| event.news).collect();
+    assert_eq!(news, expected.map(News::File));
+}

@@ -1,0 +1,131 @@
+use rushes_format::{DiskId, Holder};
+
+use crate::support::*;
+
+#[test]
+fn s6_s7_a_repeat_gets_the_first_verdict_and_the_present_state() {
+    let (mut studio, v1) = with_file();
+    let lost_reply = studio.submission(save_of(&v1, 2));
+    studio.resend(A, &lost_reply).unwrap();
+    let v3 = studio.commit(A, Save { base: Some(lost_reply.operation.id), ..save_of(&v1, 3) });
+
+    let verdict = Verdict::Committed { file: v1.id };
+    let updates = vec![Update::Present(Box::new(v3))];
+    assert_eq!(studio.submit(A, &[lost_reply]), [Outcome::Decided { verdict, updates }]);
+    assert_eq!(studio.history(v1.id), [1, 2, 3].map(|tag| Some(bytes(tag))));
+}
+
+#[test]
+fn s4_an_unfinished_save_is_kept_and_freezes_nothing() {
+    let (mut studio, v1) = with_file();
+    let verdict = studio.attempt(B, Save { kind: SaveKind::Unfinished, ..save_of(&v1, 2) });
+    assert_eq!(verdict, Ok(Verdict::Kept { file: v1.id, version: 2 }));
+    assert_eq!(studio.file(v1.id).entry, v1);
+    assert_eq!(studio.notices(B), [NoticeKind::Unfinished { version: 2 }]);
+    assert_eq!(studio.commit(B, save_of(&v1, 3)).version, 3);
+}
+
+#[test]
+fn what_depends_on_a_save_without_a_receipt_waits_and_the_rest_does_not() {
+    let (mut studio, v1) = with_file();
+    let first = Submission { receipt: None, ..studio.submission(save_of(&v1, 2)) };
+    let first_id = first.operation.id;
+    let second = studio.submission(Save { base: Some(first_id), ..save_of(&v1, 3) });
+    let removal = studio.submission(Change::Delete { file: studio.project, base: None });
+    let other = studio.creation(studio.project, "g", 4);
+    let mut batch = [first, second, studio.submission(other), removal];
+
+    let outcomes = studio.submit(A, &batch);
+    let behind = Outcome::Held(Hold::Behind(first_id));
+    assert_eq!(outcomes[..2], [Outcome::Held(Hold::NoReceipt), behind.clone()]);
+    assert!(matches!(outcomes[2..], [Outcome::Decided { .. }, Outcome::Held(Hold::Behind(_))]));
+
+    batch[1].after = vec![first_id];
+    assert_eq!(studio.submit(A, &batch[1..2]), [behind]);
+    batch[0].receipt = Some(RECEIPT);
+    studio.submit(A, &batch[..2]);
+    assert_eq!(studio.file(v1.id).entry.content, bytes(3));
+}
+
+#[test]
+fn a_backup_never_makes_a_conflict() {
+    let (mut studio, v1) = with_file();
+    let backup = |tag| Save { kind: SaveKind::Backup, ..save_of(&v1, tag) };
+    studio.commit(A, backup(2));
+    assert_eq!(studio.refusal(B, backup(3)), Refusal::Stale);
+    assert_eq!(studio.totals().conflicts, 0);
+}
+
+#[test]
+fn an_office_receipt_needs_three_other_machines_and_is_marked_until_archived() {
+    let (mut studio, v1) = with_file();
+    let mut save = studio.submission(save_of(&v1, 2));
+    let mut send = |machines: [u64; 3]| {
+        let holders = machines.map(|id| Holder { machine: MachineId(id), disk: DiskId(0) }).into();
+        save.receipt = Some(Receipt::Office { holders });
+        studio.resend(A, &save)
+    };
+    for too_few in [[1, 2, 3], [2, 2, 3], [2, 3, 99]] {
+        assert_eq!(send(too_few), Err(Hold::NoReceipt));
+    }
+    assert!(send([2, 3, 4]).is_ok());
+
+    let roots = vec![BlockId([1; 32]), BlockId([2; 32])];
+    let question = Query::UnarchivedAmong(roots.clone());
+    assert_eq!(studio.ask(A, question.clone()), Ok(Answer::Roots(vec![roots[1]])));
+    studio.run(Command::Archived { roots });
+    assert_eq!(studio.ask(A, question), Ok(Answer::Roots(Vec::new())));
+    assert_eq!(studio.totals().unarchived, 0);
+}
+
+#[test]
+fn a_restored_hub_is_noticed_and_takes_resubmissions() {
+    let (mut studio, v1) = with_file();
+    let backup = studio.tables.clone();
+    let (folder, making) = studio.making(studio.project, "new");
+    studio.commit(B, making.clone());
+    let creation = studio.creation(folder, "g", 5);
+    let recent = [studio.submission(save_of(&v1, 2)), studio.submission(creation)];
+    studio.submit(A, &recent);
+    let seen = position(&studio.tables);
+    assert_eq!(studio.ask(A, Query::Knows(seen)), Ok(Answer::Knows(true)));
+
+    studio.tables = backup;
+    studio.commit(B, save_of(&v1, 3));
+    (0..3).for_each(|number| _ = studio.folder(B, studio.project, &number.to_string()));
+    assert_eq!(studio.ask(A, Query::Knows(seen)), Ok(Answer::Knows(false)));
+    assert!(matches!(studio.resend(A, &recent[0]), Ok(Verdict::Conflict { .. })));
+    assert_eq!(studio.resend(A, &recent[1]), Err(Hold::UnknownFolder(folder)));
+    studio.commit(A, making);
+    assert!(matches!(studio.resend(A, &recent[1]), Ok(Verdict::Committed { .. })));
+}
+
+#[test]
+fn s12_attributes_make_no_version_and_a_time_stays_with_its_content() {
+    let (mut studio, v1) = with_file();
+    let v2 = studio.commit(B, save_of(&v1, 2));
+    let patch = AttributePatch { mode: Some(0o600), modified_ns: Some(9), ..Default::default() };
+    let change =
+        |base| Change::SetAttributes { file: v1.id, base: Some(base), patch: patch.clone() };
+    let late = studio.commit(A, change(v1.made_by));
+    assert_eq!((late.version, late.attributes.mode, late.attributes.modified_ns), (2, 0o600, 0));
+    assert_eq!(studio.commit(B, change(v2.made_by)).attributes.modified_ns, 9);
+}
+
+#[test]
+fn input_past_the_limits_is_refused() {
+    let (mut studio, v1) = with_file();
+    let mut large = save_of(&v1, 2);
+    let value = ByteBuf::from(vec![0; limits::MAX_XATTR_BYTES]);
+    large.attributes.xattrs.insert(ByteBuf::from("user.x"), value);
+    let in_a_file = studio.creation(v1.id, "g", 3);
+    let over_a_folder = Save { file: studio.project, ..save_of(&v1, 2) };
+    for save in [large, in_a_file, over_a_folder, Save { file: FileId::ROOT, ..save_of(&v1, 2) }] {
+        assert!(matches!(studio.refusal(A, save), Refusal::Invalid(_)));
+    }
+    let submissions = vec![studio.submission(save_of(&v1, 2)); limits::MAX_SUBMISSIONS + 1];
+    let reply = studio.run(Command::Submit { actor: A.into(), submissions });
+    assert!(matches!(reply, Reply::Refused(Refusal::Invalid(_))));
+    let damaged = Query::Tree { under: FileId::ROOT, from: Cursor(ByteBuf::from([1, 2, 3])) };
+    assert!(matches!(studio.ask(A, damaged), Err(Refusal::Invalid(_))));
+}
