@@ -39,6 +39,29 @@ pub struct Application {
     pub name: String,
     pub address: String,
     pub key: PublicKey,
+    /// Public keys are no secret, so without this anyone could pass as another's repeat.
+    #[serde(with = "serde_bytes")]
+    signature: Vec<u8>,
+}
+
+impl Application {
+    pub fn new(
+        secret: InvitationSecret,
+        name: String,
+        address: String,
+        key: &MachineKey,
+    ) -> rushes_wire::Result<Self> {
+        let signature = key.sign(&Self::statement(secret))?;
+        Ok(Self { secret, name, address, key: key.public()?, signature })
+    }
+
+    pub fn is_signed_by_its_key(&self) -> bool {
+        self.key.has_signed(&Self::statement(self.secret), &self.signature)
+    }
+
+    fn statement(secret: InvitationSecret) -> Vec<u8> {
+        [b"rushes application 1".as_slice(), &secret.0].concat()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,7 +97,7 @@ pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinEr
     Enrolment::prepare_folder(&folder)?;
     let key = MachineKey::generate()?;
     let address = advertised_address(advertise.as_deref(), listen, &token.hubs)?;
-    let application = Application { secret: token.secret, name, address, key: key.public()? };
+    let application = Application::new(token.secret, name, address, &key)?;
 
     let Admission { member, authority, certificate, secrets, roster } =
         *apply_to_leader(token, &application).await?;

@@ -59,6 +59,8 @@ pub enum Request {
         feed: FeedId,
         after: Position,
         folders: Vec<FileId>,
+/// Start with a `Reset` even if nothing was missed.
+reset: bool,
     },
     /// A notification.
     Steer {

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair,
     PKCS_ED25519,
@@ -100,8 +101,19 @@ impl MachineKey {
         self.pair()?.public_key_raw().try_into().map(PublicKey).map_err(Error::certificate)
     }
 
+    /// Proves possession of this key outside TLS. `message` must start with a label of its own.
+    pub fn sign(&self, message: &[u8]) -> Result<Vec<u8>> {
+        rcgen::SigningKey::sign(&self.pair()?, message).map_err(Error::certificate)
+    }
+
     fn pair(&self) -> Result<KeyPair> {
         KeyPair::try_from(self.0.as_slice()).map_err(Error::certificate)
+    }
+}
+
+impl PublicKey {
+    pub fn has_signed(&self, message: &[u8], signature: &[u8]) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.0).verify(message, signature).is_ok()
     }
 }
 

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::HubClient;
 use super::link::HubConnection;
-use crate::protocol::{FeedId, FeedMessage, FeedOrder, HubProtocol, Request, Response, unpack};
+use crate::protocol::{MAX_WATCHED_FOLDERS, FeedId, FeedMessage, FeedOrder, HubProtocol, Request, Response, unpack};
 use crate::{HubError, Step};
 
 const MAX_UNREAD_ITEMS: usize = 16;
@@ -34,7 +34,7 @@ pub enum FeedItem {
     /// The hub refused the listing, or could not be reached for it.
     NotListed { folder: FileId, error: HubError },
     /// Changes before `position` were missed: treat every folder as stale, and ask again for
-    /// reservations, rights, notices and warm orders. Watches stay.
+    /// reservations, rights, notices and warm orders. Watches stay, unless there were too many.
     Reset { position: Position, history_lost: bool },
     /// The hub is out of reach. The next `Changes` or `Reset` means that it is back.
     Offline(HubError),
@@ -181,8 +181,12 @@ impl Follower {
 
     fn subscribe(&self, connection: &HubConnection) -> Call<HubProtocol> {
         let mut wishes = self.watcher.0.lock();
+        let has_too_many = wishes.watched.len() > MAX_WATCHED_FOLDERS;
+        if has_too_many {
+            wishes.watched = wishes.unlisted.clone();
+        }
         let (feed, folders) = (FeedId(rand::random()), wishes.watched.iter().copied().collect());
-        let request = Request::Follow { feed, after: self.position, folders };
+        let request = Request::Follow { feed, after: self.position, folders, reset: has_too_many };
         let call = connection.call(request, Bytes::new(), Priority::Waiting);
         wishes.subscription = Some((connection.clone(), feed));
         let orders = wishes.unlisted.iter().copied().map(FeedOrder::List);
