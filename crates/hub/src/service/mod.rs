@@ -1,1 +1,154 @@
 //! The server that workstations, stores and administrators talk to.
+//!
+//! It decides nothing that lasts. It names the sender from its certificate, checks receipts, and
+//! hands the rest to the ledger through the replica. What it keeps (subscriptions, who is
+//! attached, their reports) is in memory, and clients bring it back after a crash.
+
+mod directory;
+mod fanout;
+mod feed;
+mod joining;
+mod node;
+mod requests;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use rushes_format::ReceiptKey;
+use rushes_hub_api::join::JoinProtocol;
+use rushes_hub_api::protocol::{HubProtocol, Reply, Request, pack};
+use rushes_hub_api::{HubError, Secrets};
+use rushes_wire::{Authority, Identity, Priority, Responder, Server};
+use tokio::sync::Semaphore;
+use tokio::sync::broadcast::error::RecvError;
+
+use self::directory::Directory;
+use self::fanout::Fanout;
+use self::feed::Feeds;
+pub use self::node::{Hub, found_studio, replica_folder, seat_of};
+use crate::replica::{Replica, Unavailable, View};
+
+/// Reads may wait for the disk, so each takes a thread. Further ones queue.
+const MAX_CONCURRENT_READS: usize = 32;
+
+struct Service {
+    replica: Replica,
+    secrets: Secrets,
+    authority: Authority,
+    receipts: ReceiptKey,
+    directory: Directory,
+    fanout: Fanout,
+    feeds: Feeds,
+    read_slots: Semaphore,
+}
+
+impl Service {
+    fn new(replica: Replica, identity: &Identity, secrets: &Secrets) -> Result<Arc<Self>> {
+        let lacking = "this enrolment lacks a hub's keys; join with `rushes invite --role hub`";
+        let view = replica.local_view();
+        let directory = Directory::new(identity.clone());
+        directory.reload(&view);
+        Ok(Arc::new(Self {
+            secrets: secrets.clone(),
+            authority: secrets.authority.clone().context(lacking)?,
+            receipts: secrets.receipts.clone().context(lacking)?,
+            directory,
+            fanout: Fanout::new(view.position()),
+            feeds: Feeds::default(),
+            read_slots: Semaphore::new(MAX_CONCURRENT_READS),
+            replica,
+        }))
+    }
+
+    fn add_to(self: &Arc<Self>, server: Server) -> Server {
+        let (service, doorman) = (self.clone(), self.clone());
+        server
+            .serve::<HubProtocol, _>(move |peer, message, responder| {
+                let service = service.clone();
+                // Orders for a feed are queued before this closure returns, to keep their order.
+                match message.head {
+                    Request::Follow { feed, after, folders, reset } => {
+                        let follower = feed::Follower::open(service, peer.id, feed, responder);
+                        follower.run(after, folders, reset).boxed()
+                    }
+                    Request::Steer { feed, order } => {
+                        service.feeds.steer(peer.id, feed, order);
+                        async {}.boxed()
+                    }
+                    request => async move { service.handle(&peer, request, responder).await }.boxed(),
+                }
+            })
+            .serve_applicants::<JoinProtocol, _>(move |message, responder| {
+                let doorman = doorman.clone();
+                async move {
+                    let admission = doorman.admit(message.head).await;
+                    responder.finish(admission, bytes::Bytes::new(), Priority::Waiting);
+                }
+            })
+    }
+
+    /// Keeps the directory and the feeds in step with the replica.
+    async fn run(self: Arc<Self>) {
+        tokio::join!(self.relay_changes(), self.directory.keep_beacon_lit(&self.replica));
+    }
+
+    async fn relay_changes(&self) {
+        let mut changes = self.replica.subscribe();
+        self.start_afresh();
+        loop {
+            match changes.recv().await {
+                Ok(applied) if applied.after == self.fanout.position() => {
+                    self.directory.apply(&applied.events);
+                    self.fanout.publish(applied);
+                }
+                Ok(applied) if applied.position.index <= self.fanout.position().index => {}
+                Ok(_) | Err(RecvError::Lagged(_)) => self.start_afresh(),
+                Err(RecvError::Closed) => return,
+            }
+        }
+    }
+
+    /// After a gap in the changes, as when the replica has installed a snapshot.
+    fn start_afresh(&self) {
+        let view = self.replica.local_view();
+        self.directory.reload(&view);
+        self.fanout.restart_at(view.position());
+    }
+
+    /// Runs `read` where waiting for the disk holds up nobody else.
+    async fn read<T: Send + 'static>(
+        &self,
+        view: &View,
+        read: impl FnOnce(&View) -> T + Send + 'static,
+    ) -> Result<T, HubError> {
+        let (_slot, view) = (self.read_slots.acquire().await, view.clone());
+        let read = tokio::task::spawn_blocking(move || read(&view)).await;
+        read.map_err(|_| HubError::Unavailable("the replica is stopping".into()))
+    }
+}
+
+/// Sends one reply of a stream.
+async fn send(
+    responder: &Responder<HubProtocol>,
+    reply: &Reply,
+    priority: Priority,
+) -> Result<(), HubError> {
+    let (packing, payload) = pack(reply);
+    Ok(responder.send(packing, payload, priority).await?)
+}
+
+fn finish(responder: Responder<HubProtocol>, reply: &Reply, priority: Priority) {
+    let (packing, payload) = pack(reply);
+    responder.finish(packing, payload, priority);
+}
+
+impl From<Unavailable> for HubError {
+    fn from(reason: Unavailable) -> Self {
+        match reason {
+            Unavailable::NotLeader(address) => Self::NotLeader(address),
+            Unavailable::Waiting(what) => Self::Unavailable(format!("it is waiting for {what}")),
+            Unavailable::TooLarge => Self::TooLarge,
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Who is enrolled, who is attached here, and the rosters made from that.
+//!
+//! Rosters are built once for each office and shared, so a pulse costs the same in any studio.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rushes_format::{MachineId, Role};
+use rushes_hub_api::protocol::Leader;
+use rushes_hub_api::{Contact, HubError, MachineStatus, Report, Roster};
+use rushes_ledger::{self as ledger, Answer, Cursor, Event, Member, News, Query};
+use rushes_wire::Identity;
+use tokio::sync::watch;
+
+use crate::replica::{Replica, Unavailable, View};
+
+/// Enough that some are still running when a machine starts with the hub out of reach.
+const FIRST_PEERS: usize = 16;
+/// Bounds how late clients hear of a new leader.
+const BEACON_INTERVAL: Duration = Duration::from_millis(25);
+
+pub(super) struct Directory {
+    identity: Identity,
+    state: Mutex<State>,
+    beacon: watch::Sender<Beacon>,
+}
+
+#[derive(Default)]
+struct State {
+    members: BTreeMap<MachineId, Member>,
+    attached: HashMap<MachineId, Attendance>,
+    reports: HashMap<MachineId, (Instant, Report)>,
+    rosters_are_stale: bool,
+}
+
+struct Attendance {
+    since: Instant,
+    connections: usize,
+}
+
+/// What pulses say.
+pub(super) struct Beacon {
+    /// An error while this replica must not serve.
+    pub leader: Result<Leader, HubError>,
+    /// For a machine outside any office.
+    common: Arc<Roster>,
+    offices: HashMap<String, Arc<Roster>>,
+}
+
+impl Beacon {
+    pub fn roster_for(&self, office: &str) -> Arc<Roster> {
+        self.offices.get(office).unwrap_or(&self.common).clone()
+    }
+}
+
+/// Counts a machine as attached until it is dropped.
+pub(super) struct Presence<'a> {
+    directory: &'a Directory,
+    machine: MachineId,
+}
+
+impl Directory {
+    pub fn new(identity: Identity) -> Self {
+        let beacon = Beacon {
+            leader: Err(HubError::Unavailable("it is starting".into())),
+            common: Arc::default(),
+            offices: HashMap::new(),
+        };
+        Self { identity, state: Mutex::default(), beacon: watch::Sender::new(beacon) }
+    }
+
+    pub fn beacon(&self) -> watch::Receiver<Beacon> {
+        self.beacon.subscribe()
+    }
+
+    /// A replica that has only just joined knows no members yet, not even itself.
+    pub fn reload(&self, view: &View) {
+        let mut next = Some(Cursor::default());
+        while let Some(from) = next.take() {
+            let answer = ledger::query(view, &self.identity.id().into(), &Query::Members { from });
+            if let Ok(Answer::Members(page)) = answer {
+                page.items.iter().for_each(|member| self.record_member(member));
+                next = page.next;
+            }
+        }
+    }
+
+    pub fn apply(&self, events: &[Event]) {
+        for event in events {
+            if let News::Member(member) = &event.news {
+                self.record_member(member);
+            }
+        }
+    }
+
+    fn record_member(&self, member: &Member) {
+        let mut state = self.state.lock();
+        if member.revoked.is_some() {
+            self.identity.revoke([member.id]);
+            state.reports.remove(&member.id);
+        }
+        state.members.insert(member.id, member.clone());
+        state.rosters_are_stale = true;
+    }
+
+    pub fn attach(&self, machine: MachineId) -> Presence<'_> {
+        let mut state = self.state.lock();
+        let arrival = Attendance { since: Instant::now(), connections: 0 };
+        state.attached.entry(machine).or_insert(arrival).connections += 1;
+        state.rosters_are_stale = true;
+        Presence { directory: self, machine }
+    }
+
+    pub fn record_report(&self, machine: MachineId, report: Report) {
+        self.state.lock().reports.insert(machine, (Instant::now(), report));
+    }
+
+    /// Those that are not revoked.
+    pub fn machines(&self) -> Vec<MachineStatus> {
+        let state = self.state.lock();
+        let describe = |member: &Member| {
+            let report = state.reports.get(&member.id);
+            MachineStatus {
+                member: member.clone(),
+                online: state.attached.contains_key(&member.id),
+                report: report.map(|(_, report)| report.clone()),
+                report_age_s: report.map_or(0, |(received, _)| received.elapsed().as_secs()),
+            }
+        };
+        state.members.values().filter(|member| member.revoked.is_none()).map(describe).collect()
+    }
+
+    pub async fn keep_beacon_lit(&self, replica: &Replica) {
+        loop {
+            let status = replica.status();
+            let leader = match status.waiting_for {
+                Some(what) => Err(Unavailable::Waiting(what).into()),
+                None if replica.is_leader() => Ok(Leader::Here),
+                None => Ok(status.leader_address.map_or(Leader::Unknown, Leader::At)),
+            };
+            self.beacon.send_if_modified(|beacon| {
+                let common = beacon.common.clone();
+                self.state.lock().refresh_rosters(beacon);
+                // An office's first addresses can wait for the next pulse; the rest wakes everyone.
+                let is_urgent = beacon.leader != leader || !Arc::ptr_eq(&beacon.common, &common);
+                beacon.leader = leader;
+                is_urgent
+            });
+            tokio::time::sleep(BEACON_INTERVAL).await;
+        }
+    }
+}
+
+impl State {
+    fn refresh_rosters(&mut self, beacon: &mut Beacon) {
+        if !std::mem::take(&mut self.rosters_are_stale) {
+            return;
+        }
+        metrics::gauge!("rushes_hub_attached_machines").set(self.attached.len() as f64);
+        let (revoked, current): (Vec<&Member>, Vec<&Member>) =
+            self.members.values().partition(|member| member.revoked.is_some());
+        let in_role = |role| current.iter().copied().filter(move |member| member.role == role);
+        let common = Roster {
+            hubs: in_role(Role::Hub).filter_map(contact).collect(),
+            stores: in_role(Role::Store).filter_map(contact).collect(),
+            peers: Vec::new(),
+            revoked: revoked.iter().map(|member| member.id).collect(),
+        };
+
+        let mut offices = BTreeMap::<&str, Vec<&Member>>::new();
+        for member in in_role(Role::Workstation) {
+            offices.entry(member.office.as_deref().unwrap_or_default()).or_default().push(member);
+        }
+        for (office, mut members) in offices {
+            // Those attached longest are likeliest to stay, which also keeps the roster steady.
+            members.sort_by_cached_key(|member| {
+                let since = self.attached.get(&member.id).map(|attendance| attendance.since);
+                (since.is_none(), since)
+            });
+            let peers = members.into_iter().filter_map(contact).take(FIRST_PEERS).collect();
+            let slot = beacon.offices.entry(office.into()).or_default();
+            replace_if_different(slot, Roster { peers, ..common.clone() });
+        }
+        replace_if_different(&mut beacon.common, common);
+    }
+}
+
+/// Pulses tell a new roster from the last by its pointer.
+fn replace_if_different(slot: &mut Arc<Roster>, roster: Roster) {
+    if **slot != roster {
+        *slot = Arc::new(roster);
+    }
+}
+
+fn contact(member: &Member) -> Option<Contact> {
+    Some(Contact { id: member.id, address: member.address.clone()? })
+}
+
+impl Drop for Presence<'_> {
+    fn drop(&mut self) {
+        let mut state = self.directory.state.lock();
+        let attendance = state.attached.get_mut(&self.machine).expect("counted in `attach`");
+        attendance.connections -= 1;
+        if attendance.connections == 0 {
+            state.attached.remove(&self.machine);
+            state.rosters_are_stale = true;
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! Sorting the ledger's events into each follower's queue.
+//!
+//! A file's event costs only as much as its folder has watchers, so idle followers cost nothing.
+//! Recent events are kept, for followers that come back; one that falls further behind than that
+//! is dropped, and starts again with a reset.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rushes_hub_api::Step;
+use rushes_hub_api::protocol::{FeedMessage, MAX_REPLY_BYTES, MAX_WATCHED_FOLDERS};
+use rushes_ledger::{Event, FileId, News, Position, Update, User};
+use tokio::sync::{Notify, watch};
+
+use crate::replica::Applied;
+
+const MAX_RECENT_BYTES: usize = 64 << 20;
+/// A message ends with the step that takes it past this.
+const MESSAGE_BYTES: usize = 1 << 20;
+/// A position cannot be split, so a larger one is replaced by a reset.
+const MAX_STEP_BYTES: usize = MAX_REPLY_BYTES / 2;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct SubscriberId(u64);
+
+/// The subscriber fell too far behind or watches too much, and has been removed.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Dropped;
+
+pub(super) struct Fanout {
+    state: Mutex<State>,
+    position: watch::Sender<Position>,
+}
+
+#[derive(Default)]
+struct State {
+    position: Position,
+    /// Every event after this index is in `recent`.
+    floor: u64,
+    recent: VecDeque<(Arc<Applied>, usize)>,
+    recent_bytes: usize,
+    subscribers: HashMap<SubscriberId, Subscriber>,
+    watchers: HashMap<FileId, HashSet<SubscriberId>>,
+    next_id: u64,
+}
+
+struct Subscriber {
+    rights: User,
+    watched: HashSet<FileId>,
+    /// Each is a log entry, and the number of one of its events.
+    queue: VecDeque<(Arc<Applied>, usize)>,
+    wake: Arc<Notify>,
+}
+
+impl Fanout {
+    pub fn new(position: Position) -> Self {
+        let state = State { position, floor: position.index, ..State::default() };
+        Self { state: Mutex::new(state), position: watch::Sender::new(position) }
+    }
+
+    pub fn position(&self) -> Position {
+        *self.position.borrow()
+    }
+
+    pub async fn reach(&self, index: u64) {
+        drop(self.position.subscribe().wait_for(|position| position.index >= index).await);
+    }
+
+    /// Forgets the past and drops every subscriber, whose rights may be out of date too.
+    pub fn restart_at(&self, position: Position) {
+        let mut state = self.state.lock();
+        state.subscribers.values().for_each(|subscriber| subscriber.wake.notify_one());
+        let next_id = state.next_id;
+        *state = State { position, floor: position.index, next_id, ..State::default() };
+        self.position.send_replace(position);
+    }
+
+    pub fn publish(&self, applied: Arc<Applied>) {
+        let mut state = self.state.lock();
+        state.position = applied.position;
+        if !applied.events.is_empty() {
+            state.remember(applied.clone());
+            state.distribute(&applied);
+        }
+        self.position.send_replace(applied.position);
+    }
+
+    /// Queues what was missed after `resume_from` and returns `None`; or, if that is no longer
+    /// known, returns the position to reset to. `rights` is read once no event can slip past.
+    pub fn subscribe<E>(
+        &self,
+        resume_from: Option<u64>,
+        folders: Vec<FileId>,
+        wake: Arc<Notify>,
+        rights: impl FnOnce() -> Result<User, E>,
+    ) -> Result<(SubscriberId, Option<Position>), E> {
+        let state = &mut *self.state.lock();
+        let id = SubscriberId(state.next_id);
+        state.next_id += 1;
+        let watched = HashSet::from_iter(folders);
+        let mut subscriber = Subscriber { rights: rights()?, watched, queue: VecDeque::new(), wake };
+        for folder in &subscriber.watched {
+            state.watchers.entry(*folder).or_default().insert(id);
+        }
+        let resume_from = resume_from.filter(|index| *index >= state.floor);
+        if let Some(index) = resume_from {
+            let missed = state.recent.partition_point(|(old, _)| old.position.index <= index);
+            for (applied, _) in state.recent.range(missed..) {
+                (0..applied.events.len()).for_each(|number| subscriber.offer(applied, number));
+            }
+        }
+        state.subscribers.insert(id, subscriber);
+        Ok((id, resume_from.is_none().then_some(state.position)))
+    }
+
+    pub fn unsubscribe(&self, id: SubscriberId) {
+        self.state.lock().remove(id);
+    }
+
+    pub fn watch(&self, id: SubscriberId, folder: FileId) -> Result<(), Dropped> {
+        let state = &mut *self.state.lock();
+        let watched = &mut state.subscribers.get_mut(&id).ok_or(Dropped)?.watched;
+        watched.insert(folder);
+        state.watchers.entry(folder).or_default().insert(id);
+        if watched.len() > MAX_WATCHED_FOLDERS {
+            state.remove(id);
+            return Err(Dropped);
+        }
+        Ok(())
+    }
+
+    pub fn unwatch(&self, id: SubscriberId, folder: FileId) {
+        let mut state = self.state.lock();
+        if let Some(subscriber) = state.subscribers.get_mut(&id) {
+            subscriber.watched.remove(&folder);
+            state.forget_watcher(id, folder);
+        }
+    }
+
+    /// The subscriber's next message, and the position that it brings the follower to. That is
+    /// `goal`, which must have been published, unless the message filled up first.
+    pub fn take(&self, id: SubscriberId, goal: Position) -> Result<(FeedMessage, Position), Dropped> {
+        let mut state = self.state.lock();
+        let queue = &mut state.subscribers.get_mut(&id).ok_or(Dropped)?.queue;
+        let (mut taken, mut bytes, mut position) = (Vec::<(Arc<Applied>, usize)>::new(), 0, goal);
+        while let Some((applied, number)) = queue.front().filter(|e| e.0.position.index <= goal.index) {
+            if let Some((last, _)) = taken.last()
+                && bytes >= MESSAGE_BYTES
+                && last.position != applied.position
+            {
+                position = last.position;
+                break;
+            }
+            bytes += estimated_bytes(&applied.events[*number]);
+            taken.extend(queue.pop_front());
+        }
+        drop(state);
+
+        if bytes > MAX_STEP_BYTES {
+            return Ok((FeedMessage::Reset { position, history_lost: false }, position));
+        }
+        let steps = taken.chunk_by(|a, b| a.0.position == b.0.position).map(|events| Step {
+            position: events[0].0.position,
+            news: events.iter().map(|(applied, n)| applied.events[*n].news.clone()).collect(),
+        });
+        Ok((FeedMessage::Changes { steps: steps.collect(), position }, position))
+    }
+}
+
+impl State {
+    fn remember(&mut self, applied: Arc<Applied>) {
+        let bytes = applied.events.iter().map(estimated_bytes).sum();
+        self.recent_bytes += bytes;
+        self.recent.push_back((applied, bytes));
+        while self.recent_bytes > MAX_RECENT_BYTES
+            && let Some((oldest, bytes)) = self.recent.pop_front()
+        {
+            self.recent_bytes -= bytes;
+            self.floor = oldest.position.index;
+        }
+    }
+
+    fn distribute(&mut self, applied: &Arc<Applied>) {
+        let mut behind = Vec::new();
+        for (number, event) in applied.events.iter().enumerate() {
+            let mut offer = |id: SubscriberId, subscriber: &mut Subscriber| {
+                if let News::Rights(user) = &event.news
+                    && user.name == subscriber.rights.name
+                {
+                    subscriber.rights = user.clone();
+                }
+                subscriber.offer(applied, number);
+                if subscriber.queue.front().is_some_and(|(old, _)| old.position.index <= self.floor) {
+                    behind.push(id);
+                }
+            };
+            if let News::File(update) = &event.news {
+                for id in self.watchers.get(&update.folder()).into_iter().flatten() {
+                    offer(*id, self.subscribers.get_mut(id).expect("watchers are subscribers"));
+                }
+            } else {
+                self.subscribers.iter_mut().for_each(|(id, subscriber)| offer(*id, subscriber));
+            }
+        }
+        behind.into_iter().for_each(|id| self.remove(id));
+    }
+
+    fn remove(&mut self, id: SubscriberId) {
+        if let Some(subscriber) = self.subscribers.remove(&id) {
+            subscriber.watched.iter().for_each(|folder| self.forget_watcher(id, *folder));
+            subscriber.wake.notify_one();
+        }
+    }
+
+    fn forget_watcher(&mut self, id: SubscriberId, folder: FileId) {
+        if let Some(watchers) = self.watchers.get_mut(&folder) {
+            watchers.remove(&id);
+            if watchers.is_empty() {
+                self.watchers.remove(&folder);
+            }
+        }
+    }
+}
+
+impl Subscriber {
+    fn offer(&mut self, applied: &Arc<Applied>, number: usize) {
+        let event = &applied.events[number];
+        let is_wanted = match &event.news {
+            News::File(update) => self.watched.contains(&update.folder()),
+            _ => true,
+        };
+        if is_wanted && self.rights.admits(&event.audience) {
+            self.queue.push_back((applied.clone(), number));
+            self.wake.notify_one();
+        }
+    }
+}
+
+/// Generous for an ordinary event, and growing with the only parts that can be large.
+fn estimated_bytes(event: &Event) -> usize {
+    const RECORD_BYTES: usize = 512;
+    let News::File(Update::Present(entry)) = &event.news else { return RECORD_BYTES };
+    let xattrs = entry.attributes.xattrs.iter().map(|(name, value)| name.len() + value.len() + 8);
+    RECORD_BYTES * (1 + entry.sides.len()) + xattrs.sum::<usize>()
+}
+
+#[cfg(test)]
+mod tests {
+    use rushes_ledger::Audience;
+
+    use super::*;
+
+    const PROJECT: FileId = FileId([1; 16]);
+    const OTHER: FileId = FileId([2; 16]);
+
+    fn at(index: u64) -> Position {
+        Position { index, hash: index }
+    }
+
+    fn change_in(folder: FileId) -> Event {
+        let news = News::File(Update::Absent { folder, file: FileId::ROOT });
+        Event { audience: Audience::Project(folder), news }
+    }
+
+    fn publish(fanout: &Fanout, events: Vec<Event>) {
+        let after = fanout.position();
+        fanout.publish(Arc::new(Applied { after, position: at(after.index + 1), events }));
+    }
+
+    fn editor() -> User {
+        User { name: "ana".into(), all_projects: true, ..User::default() }
+    }
+
+    fn follow(fanout: &Fanout, after: u64) -> (SubscriberId, Option<Position>) {
+        let rights = || Ok::<_, ()>(editor());
+        fanout.subscribe(Some(after), vec![PROJECT], Arc::default(), rights).unwrap()
+    }
+
+    fn indexes(fanout: &Fanout, id: SubscriberId, goal: u64) -> Vec<u64> {
+        match fanout.take(id, at(goal)).unwrap().0 {
+            FeedMessage::Changes { steps, .. } => steps.iter().map(|s| s.position.index).collect(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn a_follower_gets_what_it_missed_in_the_folders_it_watches_up_to_its_goal() {
+        let fanout = Fanout::new(at(0));
+        for folder in [PROJECT, PROJECT, OTHER, PROJECT] {
+            publish(&fanout, vec![change_in(folder)]);
+        }
+        let (id, reset) = follow(&fanout, 1);
+        publish(&fanout, vec![change_in(PROJECT)]);
+        assert_eq!(reset, None);
+        assert_eq!(indexes(&fanout, id, 4), [2, 4]);
+        assert_eq!(indexes(&fanout, id, 5), [5]);
+    }
+
+    #[test]
+    fn changes_stop_when_access_is_taken_away() {
+        let fanout = Fanout::new(at(0));
+        let (id, _) = follow(&fanout, 0);
+        let news = News::Rights(User { all_projects: false, ..editor() });
+        publish(&fanout, vec![Event { audience: Audience::User("ana".into()), news }]);
+        publish(&fanout, vec![change_in(PROJECT)]);
+        assert_eq!(indexes(&fanout, id, 2), [1]);
+    }
+
+    #[test]
+    fn a_follower_that_stops_reading_is_dropped_and_then_reset() {
+        let fanout = Fanout::new(at(0));
+        let (id, _) = follow(&fanout, 0);
+        for _ in 0..=MAX_RECENT_BYTES / estimated_bytes(&change_in(PROJECT)) {
+            publish(&fanout, vec![change_in(PROJECT)]);
+        }
+        assert_eq!(fanout.take(id, fanout.position()).err(), Some(Dropped));
+        assert_eq!(follow(&fanout, 0).1, Some(fanout.position()));
+    }
+}

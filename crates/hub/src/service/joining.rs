@@ -1,0 +1,65 @@
+//! Giving out certificates: to a machine with an invitation, and to a member whose own is ageing.
+
+use std::time::SystemTime;
+
+use rushes_format::MachineId;
+use rushes_hub_api::HubError;
+use rushes_hub_api::join::{Admission, Application};
+use rushes_ledger::{self as ledger, Applicant, Command, Member, Refusal, Reply};
+use rushes_wire::{Authority, Certificate, Peer, PublicKey};
+
+use super::Service;
+
+impl Service {
+    pub(super) async fn admit(&self, application: Application) -> Result<Box<Admission>, HubError> {
+        // Anybody can get this far, so nothing is logged on the strength of a guess.
+        let invitation = application.secret.id();
+        let view = self.replica.catch_up().await?;
+        if !ledger::invitation_exists(&view, invitation) || !application.is_signed_by_its_key() {
+            return Err(Refusal::BadInvitation.into());
+        }
+        let applicant = Applicant {
+            id: MachineId(rand::random()),
+            name: application.name,
+            address: Some(application.address),
+            public_key: application.key.0.to_vec().into(),
+        };
+        let (_, Reply::Joined(member)) = self.propose(Command::Join { invitation, applicant }).await?
+        else {
+            unreachable!("a join that is not refused makes a member");
+        };
+        tracing::info!(name = member.name, role = %member.role, "a machine has joined");
+        let beacon = self.directory.beacon();
+        let roster = beacon.borrow().roster_for(member.office.as_deref().unwrap_or_default());
+        Ok(Box::new(Admission {
+            authority: self.authority.certificate().clone(),
+            certificate: self.certify(&member)?,
+            secrets: self.secrets.shared_with(member.role),
+            roster: (*roster).clone(),
+            member,
+        }))
+    }
+
+    pub(super) async fn renew(&self, machine: MachineId) -> Result<Certificate, HubError> {
+        let view = self.replica.catch_up().await?;
+        self.certify(&ledger::member(&view, machine).ok_or(Refusal::NotEnrolled)?)
+    }
+
+    fn certify(&self, member: &Member) -> Result<Certificate, HubError> {
+        let key = member.public_key[..].try_into().ok().filter(|_| member.revoked.is_none());
+        let key = PublicKey(key.ok_or(Refusal::NotEnrolled)?);
+        let expires = SystemTime::now() + Authority::CERTIFICATE_LIFE;
+        let signed = self.authority.sign(&peer_of(member), &key, expires);
+        signed.map_err(|error| HubError::Failed(error.to_string()))
+    }
+}
+
+/// What a member's certificate says.
+pub(super) fn peer_of(member: &Member) -> Peer {
+    Peer {
+        id: member.id,
+        role: member.role,
+        name: member.name.clone(),
+        office: member.office.clone().unwrap_or_default(),
+    }
+}

@@ -1,0 +1,115 @@
+//! A hub replica as a whole: its data folder, and its replica and service on one port.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use rushes_format::MachineId;
+use rushes_hub_api::{Enrolment, HubClient, Secrets};
+use rushes_ledger::{self as ledger, Applicant, Command, MemoryTables, Reply, Time};
+use rushes_wire::{Authority, Credentials, Identity, Listener, MachineKey, Server};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Service;
+use super::joining::peer_of;
+use crate::replica::{Options, Replica, ReplicaProtocol, Seat};
+
+/// A running replica.
+pub struct Hub {
+    pub replica: Replica,
+    pub identity: Identity,
+    /// Attached to the leader, wherever that is, with every right.
+    pub client: HubClient,
+    listener: Listener,
+    _service: AbortOnDropHandle<()>,
+}
+
+/// Makes a new studio's keys, and the data folder of its first replica.
+pub fn found_studio(folder: &Path, name: &str, listen: SocketAddr, address: &str) -> Result<Enrolment> {
+    let (secrets, key) = (Secrets::generate()?, MachineKey::generate()?);
+    let genesis = vec![Command::Found(Applicant {
+        id: MachineId(rand::random()),
+        name: name.into(),
+        address: Some(address.into()),
+        public_key: key.public()?.0.to_vec().into(),
+    })];
+    // A rehearsal lets the ledger refuse a bad name or address before anything is written.
+    let rehearsal = ledger::apply(&mut MemoryTables::new(), 1, Time::ZERO, &genesis);
+    let member = match rehearsal.replies.into_iter().next() {
+        Some(Reply::Joined(member)) => member,
+        Some(Reply::Refused(refusal)) => return Err(refusal.into()),
+        other => unreachable!("founding was answered with {other:?}"),
+    };
+    let enrolment = Enrolment {
+        folder: folder.into(),
+        credentials: certify_self(&secrets, &member, key)?,
+        member,
+        secrets,
+        hubs: vec![address.into()],
+        listen,
+        advertise: Some(address.into()),
+    };
+    Enrolment::prepare_folder(folder)?;
+    Replica::initialise(&replica_folder(folder), enrolment.member.id, seat_of(&enrolment)?, genesis)?;
+    enrolment.save()?;
+    Ok(enrolment)
+}
+
+fn certify_self(secrets: &Secrets, member: &ledger::Member, key: MachineKey) -> Result<Credentials> {
+    let authority = secrets.authority.as_ref().context("this enrolment is not a hub's")?;
+    let expires = SystemTime::now() + Authority::CERTIFICATE_LIFE;
+    let certificate = authority.sign(&peer_of(member), &key.public()?, expires)?;
+    Ok(Credentials { authority: authority.certificate().clone(), certificate, key })
+}
+
+pub fn replica_folder(data_folder: &Path) -> PathBuf {
+    data_folder.join("replica")
+}
+
+pub fn seat_of(enrolment: &Enrolment) -> Result<Seat> {
+    let member = &enrolment.member;
+    let address = member.address.clone().context("this enrolment has no address")?;
+    Ok(Seat { name: member.name.clone(), address, replaces: member.replaces })
+}
+
+impl Hub {
+    /// Returns once the port is open. The replica serves clients when the others allow it.
+    pub async fn start(mut enrolment: Enrolment) -> Result<Self> {
+        // After a year in storage no replica could reach another to ask for a renewal.
+        if enrolment.credentials.certificate.expires()? < SystemTime::now() {
+            let key = enrolment.credentials.key.clone();
+            enrolment.credentials = certify_self(&enrolment.secrets, &enrolment.member, key)?;
+            enrolment.save()?;
+        }
+        let identity = enrolment.identity()?;
+        let server = Server::bind(enrolment.listen, &identity)?;
+        let replica = Replica::open(Options {
+            dir: replica_folder(&enrolment.folder),
+            identity: identity.clone(),
+            seat: seat_of(&enrolment)?,
+            hubs: enrolment.hub_addresses(&enrolment.last_roster()),
+        })
+        .await?;
+
+        let service = Service::new(replica.clone(), &identity, &enrolment.secrets)?;
+        let answering = replica.clone();
+        let server = service.add_to(server).serve::<ReplicaProtocol, _>(move |peer, call, responder| {
+            let replica = answering.clone();
+            async move { replica.handle(peer, call, responder).await }
+        });
+        Ok(Self {
+            _service: AbortOnDropHandle::new(tokio::spawn(service.run())),
+            listener: server.start(),
+            client: HubClient::for_node(&enrolment, &identity),
+            replica,
+            identity,
+        })
+    }
+
+    /// Hands over the lead first, so that nobody waits for an election.
+    pub async fn shutdown(self) {
+        self.replica.shutdown().await;
+        self.listener.stop().await;
+    }
+}

@@ -1,0 +1,174 @@
+//! Requests that get one answer, and the pulse.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use rushes_format::{BlockId, MachineId, Receipt, Role};
+use rushes_hub_api::protocol::{HubProtocol, PULSE_INTERVAL, Pulse, Reply, Request, Response};
+use rushes_hub_api::{HubError, HubStatus};
+use rushes_ledger::{self as ledger, Action, Actor, Change, Command, Position, Refusal, Submission};
+use rushes_wire::{Peer, Priority, Responder};
+
+use super::{Service, finish, send};
+use crate::replica::{RemoveError, View};
+
+impl Service {
+    pub(super) async fn handle(
+        &self,
+        peer: &Peer,
+        request: Request,
+        responder: Responder<HubProtocol>,
+    ) {
+        let actor = |user| Actor { machine: peer.id, user };
+        let reply = match request {
+            Request::Attach => {
+                let reason = self.pulse(peer, &responder).await;
+                return finish(responder, &Err(reason), Priority::Waiting);
+            }
+            Request::Report(report) => return self.directory.record_report(peer.id, *report),
+            Request::Submit { submissions, at_least, user } => {
+                timed("submit", self.submit(actor(user), submissions, at_least)).await
+            }
+            Request::Query { query, at_least, user } => {
+                timed("query", self.query(actor(user), query, at_least)).await
+            }
+            Request::Manage { action, user } => self.manage(actor(user), action).await,
+            Request::Archived(roots) => self.archived(roots).await,
+            Request::CatchUp => self.catch_up().await,
+            Request::Machines => self.machines(actor(None)).await,
+            Request::Status => Ok(Response::Status(self.status())),
+            Request::Renew => self.renew(peer.id).await.map(Response::Certificate),
+            Request::Follow { .. } | Request::Steer { .. } => unreachable!("feeds take these"),
+        };
+        // Behind pulses, so that a long answer is not mistaken for silence.
+        finish(responder, &reply, Priority::Streaming);
+    }
+
+    /// Returns why it stopped.
+    async fn pulse(&self, peer: &Peer, responder: &Responder<HubProtocol>) -> HubError {
+        let _present = self.directory.attach(peer.id);
+        let mut beacon = self.directory.beacon();
+        let mut roster_sent = None;
+        loop {
+            let (leader, roster) = {
+                let beacon = beacon.borrow_and_update();
+                (beacon.leader.clone(), beacon.roster_for(&peer.office))
+            };
+            let is_new = !roster_sent.as_ref().is_some_and(|sent| Arc::ptr_eq(sent, &roster));
+            let pulse = match leader {
+                Ok(leader) => Pulse { leader, roster: is_new.then(|| (*roster).clone()) },
+                Err(reason) => return reason,
+            };
+            roster_sent = Some(roster);
+            if let Err(reason) = send(responder, &Ok(Response::Pulse(pulse)), Priority::Waiting).await {
+                return reason;
+            }
+            drop(tokio::time::timeout(PULSE_INTERVAL, beacon.changed()).await);
+        }
+    }
+
+    async fn submit(&self, actor: Actor, mut submissions: Vec<Submission>, seen: Position) -> Reply {
+        // Judging against a history that the sender does not know would make false conflicts.
+        self.view_including(seen).await?;
+        submissions.iter_mut().for_each(|submission| self.drop_false_receipt(submission));
+        metrics::counter!("rushes_hub_submissions_total").increment(submissions.len() as u64);
+        match self.propose(Command::Submit { actor, submissions }).await? {
+            (position, ledger::Reply::Outcomes(outcomes)) => {
+                Ok(Response::Outcomes { position, outcomes })
+            }
+            (_, other) => unreachable!("submissions were answered with {other:?}"),
+        }
+    }
+
+    /// The ledger has no key, and believes any store receipt that reaches it.
+    fn drop_false_receipt(&self, submission: &mut Submission) {
+        let content = match &submission.operation.change {
+            Change::Save(save) => save.content.blocks(),
+            _ => None,
+        };
+        submission.receipt.take_if(|receipt| {
+            matches!(receipt, Receipt::Store { .. })
+                && !content.is_some_and(|file| self.receipts.confirms(file.root, receipt))
+        });
+    }
+
+    async fn query(&self, asker: Actor, query: ledger::Query, at_least: Position) -> Reply {
+        let view = self.view_including(at_least).await?;
+        let answer = self.read(&view, move |view| ledger::query(view, &asker, &query)).await?;
+        Ok(Response::Answer { position: view.position(), answer })
+    }
+
+    async fn manage(&self, actor: Actor, action: Action) -> Reply {
+        if let Action::Revoke(machine) = action {
+            self.unseat(&actor, machine).await?;
+        }
+        Ok(Response::Position(self.propose(Command::Manage { actor, action }).await?.0))
+    }
+
+    /// A hub replica leaves the voters first: once revoked, it could not help to vote itself out.
+    async fn unseat(&self, actor: &Actor, machine: MachineId) -> Result<(), HubError> {
+        let view = self.replica.catch_up().await?;
+        require_admin(&view, actor)?;
+        if ledger::member(&view, machine).is_none_or(|member| member.role != Role::Hub) {
+            return Ok(());
+        }
+        self.replica.remove(machine).await.map_err(|error| match error {
+            RemoveError::Unavailable(reason) => reason.into(),
+            other => HubError::Failed(other.to_string()),
+        })
+    }
+
+    async fn archived(&self, roots: Vec<(BlockId, Receipt)>) -> Reply {
+        if !roots.iter().all(|(root, receipt)| self.receipts.confirms(*root, receipt)) {
+            return Err(Refusal::Invalid("a receipt is not the store's".into()).into());
+        }
+        let roots = roots.into_iter().map(|(root, _)| root).collect();
+        Ok(Response::Position(self.propose(Command::Archived { roots }).await?.0))
+    }
+
+    async fn catch_up(&self) -> Reply {
+        Ok(Response::Position(self.replica.catch_up().await?.position()))
+    }
+
+    async fn machines(&self, asker: Actor) -> Reply {
+        require_admin(&self.replica.view()?, &asker)?;
+        Ok(Response::Machines(self.directory.machines()))
+    }
+
+    fn status(&self) -> HubStatus {
+        let status = self.replica.status();
+        HubStatus {
+            replica: status.name,
+            leader: status.leader,
+            voters: status.voters,
+            learners: status.learners,
+            waiting_for: status.waiting_for,
+            position: status.position.index,
+        }
+    }
+
+    pub(super) async fn propose(
+        &self,
+        command: Command,
+    ) -> Result<(Position, ledger::Reply), HubError> {
+        match self.replica.propose(command).await? {
+            (_, ledger::Reply::Refused(refusal)) => Err(refusal.into()),
+            accepted => Ok(accepted),
+        }
+    }
+
+    async fn view_including(&self, seen: Position) -> Result<View, HubError> {
+        self.replica.reach(seen).await?.ok_or(HubError::HistoryLost)
+    }
+}
+
+fn require_admin(view: &View, actor: &Actor) -> Result<(), Refusal> {
+    ledger::rights(view, actor)?.admin.then_some(()).ok_or(Refusal::Forbidden)
+}
+
+async fn timed(kind: &'static str, answering: impl Future<Output = Reply>) -> Reply {
+    let started = Instant::now();
+    let reply = answering.await;
+    metrics::histogram!("rushes_hub_request_seconds", "kind" => kind).record(started.elapsed());
+    reply
+}
