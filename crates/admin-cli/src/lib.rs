@@ -1,8 +1,47 @@
-//! The `admin-cli` commands.
+//! The commands that set up a studio, run its hub and store, and manage who may use it.
+
+mod admin;
+mod enrol;
+mod hub;
+mod node;
+mod session;
+mod store;
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Start a new studio, with this machine as its first hub replica
+    Init(enrol::Init),
+    /// Print a token with which a machine can join the studio
+    Invite(enrol::Invite),
+    /// Enrol this machine in a studio
+    Join(enrol::Join),
+    /// Run or recover a replica of the hub
+    #[command(subcommand)]
+    Hub(hub::HubCommand),
+    /// Run the block store
+    #[command(subcommand)]
+    Store(store::StoreCommand),
+    /// Manage the studio's machines, people and access
+    Admin(admin::Admin),
+}
 
 pub fn run(command: Command) -> anyhow::Result<()> {
-    match command {}
+    let mut runtime = match command {
+        Command::Hub(_) | Command::Store(_) => tokio::runtime::Builder::new_multi_thread(),
+        _ => tokio::runtime::Builder::new_current_thread(),
+    };
+    let runtime = runtime.enable_all().build()?;
+    let result = runtime.block_on(async {
+        match command {
+            Command::Init(init) => init.run(),
+            Command::Invite(invite) => invite.run().await,
+            Command::Join(join) => join.run().await,
+            Command::Hub(hub) => hub.run().await,
+            Command::Store(store) => store.run().await,
+            Command::Admin(admin) => admin.run().await,
+        }
+    });
+    // A name lookup that is stuck must not hold up the exit.
+    runtime.shutdown_background();
+    result
 }

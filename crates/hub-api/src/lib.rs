@@ -11,7 +11,7 @@ pub mod protocol;
 mod report;
 mod token;
 
-pub use client::{Answered, Feed, FeedItem, HubClient, Watcher};
+pub use client::{Answered, Feed, FeedItem, HubClient, Paged, Watcher};
 pub use enrolment::{
     Enrolment, EnrolmentError, GossipKey, Secrets, default_data_folder, default_port,
 };

@@ -2,6 +2,7 @@
 
 mod feed;
 mod link;
+mod paged;
 mod upkeep;
 
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rushes_format::{BlockId, Receipt};
-use rushes_ledger::{Action, Answer, Cursor, Outcome, Page, Position, Query, Refusal, Submission};
+use rushes_ledger::{Action, Answer, Cursor, Outcome, Totals, Position, Query, Refusal, Submission};
 use rushes_wire::{Identity, Priority};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -17,6 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::feed::{Feed, FeedItem, Watcher};
 use self::link::{HubConnection, Link, LinkKeeper};
+pub use self::paged::Paged;
 use crate::protocol::{Reply, Request, Response, unpack};
 use crate::{Enrolment, EnrolmentError, HubError, MachineStatus, Report, Roster};
 
@@ -144,21 +146,27 @@ impl HubClient {
 
     /// Gathers the pages of a query, stopping at the first that takes it to `limit` items. Later
     /// pages may hold at later positions.
-    pub async fn query_pages<T>(
+    pub async fn query_pages<T: Paged>(
         &self,
         limit: usize,
         query: impl Fn(Cursor) -> Query,
-        page: impl Fn(Answer) -> Option<Page<T>>,
     ) -> Result<Vec<T>, HubError> {
         let (mut items, mut next, mut at_least) =
             (Vec::new(), Some(Cursor::default()), Position::default());
         while let Some(from) = next.filter(|_| items.len() < limit) {
             let answered = self.query(query(from), at_least).await?;
-            let page = page(answered.value).ok_or_else(HubError::wrong_reply)?;
+            let page = T::page(answered.value).ok_or_else(HubError::wrong_reply)?;
             items.extend(page.items);
             (next, at_least) = (page.next, answered.position);
         }
         Ok(items)
+    }
+
+    pub async fn totals(&self) -> Result<Totals, HubError> {
+        match self.query(Query::Totals, Position::default()).await?.value {
+            Answer::Totals(totals) => Ok(totals),
+            _ => Err(HubError::wrong_reply()),
+        }
     }
 
     pub async fn manage(&self, action: Action) -> Result<Position, HubError> {

@@ -1,0 +1,125 @@
+//! People, and their access to projects.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::BoolishValueParser;
+use rushes_ledger::{Access, Action, DrivePath, Entry, FileId, Query, User};
+use serde_json::json;
+
+use super::output::Output;
+use crate::session::{Session, parse_drive_path};
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Level {
+    /// May neither read the project nor list its names
+    None,
+    /// May read
+    Viewer,
+    /// May read and write
+    Editor,
+    /// May also grant access, break reservations, and rename or delete the project
+    Admin,
+}
+
+#[derive(clap::Args)]
+pub struct Grant {
+    /// Whose access to set
+    user: String,
+    /// A folder at the top of the drive; `/` is the files beside those folders
+    #[arg(value_parser = parse_drive_path)]
+    project: DrivePath,
+    /// What they may do
+    #[arg(value_enum, ignore_case = true)]
+    access: Level,
+}
+
+impl Grant {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let Self { user, project: path, access } = self;
+        let mut project = FileId::ROOT;
+        if !path.0.is_empty() {
+            let entry = session.locate(&path).await?.entry;
+            ensure!(
+                entry.parent == FileId::ROOT && entry.is_folder(),
+                "{path} is not a project; access is given to a folder at the top of the drive"
+            );
+            project = entry.id;
+        }
+        let access = match access {
+            Level::None => None,
+            Level::Viewer => Some(Access::Viewer),
+            Level::Editor => Some(Access::Editor),
+            Level::Admin => Some(Access::Admin),
+        };
+        let granted = session.hub.manage(Action::Grant { user: user.clone(), project, access }).await;
+        granted.with_context(|| format!("cannot set the access of {user:?} to {path}"))?;
+        println!("Access of {user} to {path}: {}.", access.map_or("none", word));
+
+        // Only a studio admin may list the users, so for a project's admin there is no note.
+        let wider = (users(session).await.unwrap_or_default().iter())
+            .find(|known| known.name == user)
+            .and_then(|known| known.access(project))
+            .filter(|effective| Some(*effective) > access);
+        if let Some(effective) = wider {
+            let effective = word(effective);
+            println!("They are still an {effective} of every project; see `rushes admin user`.");
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("rights").required(true).multiple(true)))]
+pub struct SetUser {
+    /// Created if need be
+    user: String,
+    /// Whether they run the studio
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), group = "rights")]
+    admin: Option<bool>,
+    /// Whether they create projects, and write in all of them
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), group = "rights")]
+    all_projects: Option<bool>,
+}
+
+impl SetUser {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let Self { user, admin, all_projects } = self;
+        let set = session.hub.manage(Action::SetUser { user: user.clone(), admin, all_projects }).await;
+        set.with_context(|| format!("cannot change the rights of {user:?}"))?;
+        println!("Changed the rights of {user}.");
+        Ok(())
+    }
+}
+
+async fn users(session: &Session) -> Result<Vec<User>> {
+    let users = session.hub.query_pages(usize::MAX, |from| Query::Users { from });
+    users.await.context("cannot list the users")
+}
+
+pub async fn list(session: &Session, output: Output) -> Result<()> {
+    let users = users(session).await?;
+    let top = |from| Query::List { folder: FileId::ROOT, from };
+    let top = session.hub.query_pages::<Entry>(usize::MAX, top).await?;
+    let mut names: BTreeMap<_, _> = top.iter().map(|entry| (entry.id, entry.name.to_string())).collect();
+    names.insert(FileId::ROOT, "/".into());
+
+    let rows = users.into_iter().map(|user| {
+        let projects = user.projects.iter().filter_map(|(id, access)| Some((names.get(id)?, word(*access))));
+        json!({
+            "user": user.name,
+            "admin": user.admin,
+            "all_projects": user.all_projects,
+            "projects": projects.collect::<BTreeMap<_, _>>(),
+        })
+    });
+    output.table(&["user", "admin", "all_projects", "projects"], rows)
+}
+
+fn word(access: Access) -> &'static str {
+    match access {
+        Access::Viewer => "viewer",
+        Access::Editor => "editor",
+        Access::Admin => "admin",
+    }
+}

@@ -1,0 +1,84 @@
+//! Listing and revoking machines and invitations.
+
+use anyhow::{Context, Result, bail};
+use rushes_hub_api::Token;
+use rushes_ledger::{Action, Invitation, InvitationId, Query};
+use serde_json::json;
+
+use super::output::Output;
+use crate::session::Session;
+
+pub async fn list(session: &Session, output: Output) -> Result<()> {
+    let mut machines = session.hub.machines().await.context("cannot list the machines")?;
+    machines.sort_by_cached_key(|m| (m.member.office.clone(), m.member.name.clone()));
+    let rows = machines.into_iter().map(|machine| {
+        let member = machine.member;
+        json!({
+            "name": member.name,
+            "id": member.id.to_string(),
+            "role": member.role,
+            "office": member.office,
+            "user": member.user,
+            "address": member.address,
+            "joined": member.joined.to_string(),
+            "online": machine.online,
+            "queued": machine.report.as_ref().map(|report| report.queued_saves),
+            "report": machine.report,
+        })
+    });
+    output.table(&["name", "role", "office", "user", "address", "online", "queued"], rows)
+}
+
+pub async fn revoke(session: &Session, name: &str) -> Result<()> {
+    let members = session.members().await?;
+    // A hub that is being replaced shares its name with the newcomer, and is the one meant.
+    let named = members.iter().filter(|member| {
+        member.name.eq_ignore_ascii_case(name.trim()) || member.id.to_string() == name
+    });
+    let member = named.min_by_key(|member| member.joined);
+    let member =
+        member.with_context(|| format!("no machine is named {name:?}; see `rushes admin machines`"))?;
+    let revoked = session.hub.manage(Action::Revoke(member.id)).await;
+    revoked.with_context(|| format!("cannot revoke {}", member.name))?;
+    println!("Revoked {}. It can join again only with a new invitation.", member.name);
+    Ok(())
+}
+
+async fn invitations(session: &Session) -> Result<Vec<Invitation>> {
+    let listing = session.hub.query_pages(usize::MAX, |from| Query::Invitations { from });
+    listing.await.context("cannot list the invitations")
+}
+
+fn short_id(id: InvitationId) -> String {
+    id.0[..6].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+pub async fn list_invitations(session: &Session, output: Output) -> Result<()> {
+    let rows = invitations(session).await?.into_iter().map(|invitation| {
+        json!({
+            "id": short_id(invitation.id),
+            "role": invitation.role,
+            "office": invitation.office,
+            "user": invitation.user,
+            "admin": invitation.admin,
+            "all_projects": invitation.all_projects,
+            "uses_left": invitation.uses_left,
+            "expires": invitation.expires.to_string(),
+        })
+    });
+    output.table(&["id", "role", "office", "user", "admin", "uses_left", "expires"], rows)
+}
+
+pub async fn uninvite(session: &Session, typed: &str) -> Result<()> {
+    let wanted = match typed.parse::<Token>() {
+        Ok(token) => short_id(token.secret.id()),
+        Err(_) => typed.trim().to_ascii_lowercase(),
+    };
+    let mut open = invitations(session).await?.into_iter().map(|invitation| invitation.id);
+    let Some(id) = open.find(|id| short_id(*id) == wanted) else {
+        bail!("that invitation is not open; see `rushes admin invitations`");
+    };
+    session.hub.manage(Action::CancelInvitation(id)).await?;
+    println!("Withdrew invitation {wanted}.");
+    Ok(())
+}

@@ -1,0 +1,92 @@
+//! `rushes admin`.
+
+mod access;
+mod audit;
+mod machines;
+mod output;
+mod reservations;
+mod status;
+mod verify;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rushes_ledger::DrivePath;
+
+use self::output::Output;
+use crate::session::{Session, parse_drive_path};
+
+#[derive(clap::Args)]
+pub struct Admin {
+    /// A hub's data folder, or an admin's workstation's [default: this account's]
+    #[arg(long, env = "RUSHES_DATA", value_name = "DIR", global = true)]
+    data: Option<PathBuf>,
+    /// Report in JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    task: Task,
+}
+
+#[derive(clap::Subcommand)]
+enum Task {
+    /// Show the hub's leader and replicas, and what it is waiting for
+    Status,
+    /// List the enrolled machines
+    Machines,
+    /// Shut a machine out for good. The hub, the store and its peers all refuse it
+    Revoke {
+        /// As in `rushes admin machines`
+        machine: String,
+    },
+    /// List the invitations that can still be used
+    Invitations,
+    /// Withdraw an invitation
+    Uninvite {
+        /// Its token, or its id in `rushes admin invitations`
+        invitation: String,
+    },
+    /// List people and their access
+    Users,
+    /// Change someone's rights across the studio
+    User(access::SetUser),
+    /// Set someone's access to a project
+    Grant(access::Grant),
+    /// List the active reservations
+    Reservations,
+    /// End someone's reservation. Saves still to come under it become conflicts
+    Break {
+        /// The reserved path, from the top of the drive
+        #[arg(value_parser = parse_drive_path)]
+        path: DrivePath,
+    },
+    /// Print who did what, oldest first
+    Audit(audit::Audit),
+    /// Have the store read and check every block of every version
+    Verify {
+        /// From the top of the drive
+        #[arg(value_parser = parse_drive_path, default_value = "/")]
+        path: DrivePath,
+    },
+}
+
+impl Admin {
+    pub async fn run(self) -> Result<()> {
+        let (folder, output) = (self.data.as_deref(), Output { json: self.json });
+        let session = Session::open(folder);
+        match self.task {
+            Task::Status => status::show(folder, output).await,
+            Task::Machines => machines::list(&session.await?, output).await,
+            Task::Revoke { machine } => machines::revoke(&session.await?, &machine).await,
+            Task::Invitations => machines::list_invitations(&session.await?, output).await,
+            Task::Uninvite { invitation } => machines::uninvite(&session.await?, &invitation).await,
+            Task::Users => access::list(&session.await?, output).await,
+            Task::User(user) => user.run(&session.await?).await,
+            Task::Grant(grant) => grant.run(&session.await?).await,
+            Task::Reservations => reservations::list(&session.await?, output).await,
+            Task::Break { path } => reservations::end(&session.await?, &path).await,
+            Task::Audit(audit) => audit.run(&session.await?, output).await,
+            Task::Verify { path } => verify::run(&session.await?, &path, output).await,
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Listing and breaking reservations.
+
+use anyhow::{Context, Result};
+use rushes_ledger::{Action, DrivePath, Query, Reservation};
+use serde_json::json;
+
+use super::output::Output;
+use crate::session::Session;
+
+async fn active(session: &Session) -> Result<Vec<Reservation>> {
+    Ok(session.hub.query_pages(usize::MAX, |from| Query::Reservations { from }).await?)
+}
+
+pub async fn list(session: &Session, output: Output) -> Result<()> {
+    let rows = active(session).await?.into_iter().map(|reservation| {
+        json!({
+            "path": reservation.path.to_string(),
+            "user": reservation.holder.user,
+            "workstation": reservation.holder.workstation,
+            "until": reservation.until.to_string(),
+        })
+    });
+    output.table(&["path", "user", "workstation", "until"], rows)
+}
+
+pub async fn end(session: &Session, path: &DrivePath) -> Result<()> {
+    let scope = session.locate(path).await?.entry.id;
+    let reservation = active(session).await?.into_iter().find(|held| held.scope == scope);
+    let reservation = reservation.with_context(|| {
+        format!("no reservation is of exactly {path}; see `rushes admin reservations`")
+    })?;
+    let broken = session.hub.manage(Action::BreakReservation(reservation.id)).await;
+    broken.with_context(|| format!("cannot break the reservation of {path}"))?;
+    println!("Ended the reservation of {path} by {}.", reservation.holder.user);
+    Ok(())
+}

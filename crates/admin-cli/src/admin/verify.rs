@@ -1,0 +1,153 @@
+//! `rushes admin verify`: the store reads and hashes every block of every version, those of
+//! conflicts' sides and of deleted files included.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use rushes_format::FileRef;
+use rushes_ledger::{Answer, Cursor, DrivePath, FileId, Located, Query, Version};
+use rushes_store::{StoreClient, Walked};
+use serde::Serialize;
+use tokio::sync::watch;
+
+use super::output::{Output, print_json};
+use crate::session::Session;
+
+const FILES_AT_ONCE: usize = 8;
+const MAX_LISTED_FAULTS: usize = 1000;
+
+#[derive(Default, Serialize)]
+struct Findings {
+    versions: u64,
+    bytes: u64,
+    /// Committed on an office's receipt and still on their way to the store, which is no fault.
+    unarchived: u64,
+    damaged: u64,
+    faults: Vec<Fault>,
+}
+
+#[derive(Serialize)]
+struct Fault {
+    path: String,
+    version: u64,
+    /// Some of the blocks that are missing or damaged.
+    blocks: Vec<String>,
+}
+
+struct Verifier<'a> {
+    session: &'a Session,
+    store: StoreClient,
+    progress: ProgressBar,
+    findings: Findings,
+}
+
+pub async fn run(session: &Session, path: &DrivePath, output: Output) -> Result<()> {
+    let stores = session.hub.roster().borrow().stores.iter().map(|s| s.address.clone()).collect();
+    let (_stores, addresses) = watch::channel::<Vec<String>>(stores);
+    ensure!(!addresses.borrow().is_empty(), "the studio has no store; see `rushes invite --role`");
+    let store = StoreClient::start(session.enrolment.identity()?, addresses);
+    let progress = ProgressBar::new_spinner();
+    progress.enable_steady_tick(Duration::from_millis(200));
+    let mut verifier = Verifier { session, store, progress, findings: Findings::default() };
+
+    let top = if path.0.is_empty() { None } else { Some(session.locate(path).await?) };
+    match top {
+        Some(file) if !file.entry.is_folder() => verifier.check_files(vec![file]).await?,
+        folder => {
+            let under = folder.map_or(FileId::ROOT, |folder| folder.entry.id);
+            verifier.check_pages(|from| Query::Tree { under, from }).await?;
+            verifier.check_pages(|from| Query::Trash { under, from }).await?;
+        }
+    }
+    verifier.progress.finish_and_clear();
+    verifier.findings.report(output)
+}
+
+impl Verifier<'_> {
+    async fn check_pages(&mut self, query: impl Fn(Cursor) -> Query) -> Result<()> {
+        let mut next = Some(Cursor::default());
+        while let Some(from) = next.take() {
+            if let Answer::Files(page) = self.session.query(query(from)).await? {
+                self.check_files(page.items).await?;
+                next = page.next;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_files(&mut self, files: Vec<Located>) -> Result<()> {
+        let Self { session, store, progress, findings } = self;
+        let files = files.into_iter().filter(|file| !file.entry.is_folder());
+        let checks = stream::iter(files).map(|file| check_file(session, store, file));
+        let mut checks = checks.buffered(FILES_AT_ONCE);
+        while let Some(found) = checks.try_next().await? {
+            findings.absorb(found);
+            progress.set_message(findings.summary());
+        }
+        Ok(())
+    }
+}
+
+async fn check_file(session: &Session, store: &StoreClient, file: Located) -> Result<Findings> {
+    let history = |from| Query::History { file: file.entry.id, from };
+    let mut findings = Findings::default();
+    for version in session.hub.query_pages::<Version>(usize::MAX, history).await? {
+        let Some(FileRef { root, size, .. }) = version.content.and_then(|c| c.blocks()) else {
+            continue;
+        };
+        findings.versions += 1;
+        findings.bytes += size;
+        // Asked first, so that a version archived meanwhile is not taken for damaged.
+        let is_unarchived = session.query(Query::UnarchivedAmong(vec![root])).await?
+            != Answer::Roots(Vec::new());
+        match store.verify(root).await.with_context(|| format!("cannot verify {}", file.path))? {
+            Walked::Whole(_) => {}
+            Walked::Missing(_) if is_unarchived => findings.unarchived += 1,
+            Walked::Missing(blocks) => {
+                findings.damaged += 1;
+                let blocks = blocks.iter().map(ToString::to_string).collect();
+                let path = file.path.to_string();
+                findings.faults.push(Fault { path, version: version.number, blocks });
+            }
+        }
+    }
+    Ok(findings)
+}
+
+impl Findings {
+    fn absorb(&mut self, other: Self) {
+        self.versions += other.versions;
+        self.bytes += other.bytes;
+        self.unarchived += other.unarchived;
+        self.damaged += other.damaged;
+        self.faults.extend(other.faults);
+        self.faults.truncate(MAX_LISTED_FAULTS);
+    }
+
+    fn summary(&self) -> String {
+        let Self { versions, bytes, unarchived, damaged, .. } = self;
+        let bytes = ByteSize(*bytes);
+        format!("{versions} versions, {bytes}: {damaged} damaged, {unarchived} not archived yet")
+    }
+
+    fn report(&self, output: Output) -> Result<()> {
+        if output.json {
+            print_json(self)?;
+        } else {
+            for Fault { path, version, .. } in &self.faults {
+                println!("{path}, version {version}: blocks are missing or damaged");
+            }
+            println!("Checked {}.", self.summary());
+        }
+        ensure!(
+            self.damaged == 0,
+            "the store lacks sound blocks of {} versions. Running workstations send it any that \
+             they hold, so verify again shortly; restore what remains from the bucket's backup",
+            self.damaged
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,239 @@
+//! `rushes init`, `invite` and `join`: how machines come to belong to a studio.
+
+use std::io::Read;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rushes_format::Role;
+use rushes_hub_api::join::{Settings, join};
+use rushes_hub_api::{InvitationSecret, Token, default_port};
+use rushes_ledger::{Action, Invitation, Time};
+
+use crate::node::DataFolder;
+use crate::session::Session;
+
+/// More than any token, so that piping in the wrong file fails at once.
+const MAX_PIPED_TOKEN_BYTES: u64 = 64 << 10;
+
+#[derive(clap::Args)]
+struct Addresses {
+    /// Where to listen [default: every interface; port 7700 for a hub, 7701 for a store, 7702 for
+    /// a workstation]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where other machines should dial this one, if not at the address that it would work out
+    #[arg(long, value_name = "HOST[:PORT]")]
+    advertise: Option<String>,
+}
+
+impl Addresses {
+    fn resolve(&self, role: Role) -> Result<(SocketAddr, Option<String>)> {
+        let listen = self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, default_port(role)).into());
+        ensure!(listen.port() != 0, "--listen needs a fixed port, so that others can find it");
+        let advertise = self.advertise.as_deref().map(|text| host_and_port(text, listen.port()));
+        Ok((listen, advertise.transpose()?))
+    }
+}
+
+fn host_and_port(text: &str, default_port: u16) -> Result<String> {
+    let text = text.trim();
+    let address = match text.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
+        Ok(ip) => format!("[{ip}]:{default_port}"),
+        Err(_) if text.contains(':') => text.to_owned(),
+        Err(_) => format!("{text}:{default_port}"),
+    };
+    let is_host_name = |host: &str| {
+        !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c))
+    };
+    let is_dialable = match address.parse::<SocketAddr>() {
+        Ok(socket) => !socket.ip().is_unspecified() && socket.port() != 0,
+        Err(_) => address.rsplit_once(':').is_some_and(|(host, port)| {
+            is_host_name(host) && port.parse::<std::num::NonZeroU16>().is_ok()
+        }),
+    };
+    ensure!(is_dialable, "--advertise {text:?} cannot be dialled; write it as hub.example.com:7700");
+    Ok(address)
+}
+
+fn host_name() -> Result<String> {
+    Ok(nix::unistd::gethostname()?.to_string_lossy().into_owned())
+}
+
+#[derive(clap::Args)]
+pub struct Init {
+    #[command(flatten)]
+    data: DataFolder,
+    /// This replica's name
+    #[arg(long, default_value = "hub-1")]
+    name: String,
+    #[command(flatten)]
+    addresses: Addresses,
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let folder = self.data.path(Role::Hub)?;
+        let (listen, advertise) = self.addresses.resolve(Role::Hub)?;
+        let address = match advertise {
+            Some(address) => address,
+            None if listen.ip().is_unspecified() => host_and_port(&host_name()?, listen.port())?,
+            None => listen.to_string(),
+        };
+        rushes_hub::service::found_studio(&folder, &self.name, listen, &address)
+            .context("cannot start a new studio")?;
+        println!("Started a new studio in {}.", folder.display());
+        println!("Every machine must be able to reach {} at {address}.", self.name);
+        println!("Next: {}", with_data("rushes hub run", &self.data));
+        Ok(())
+    }
+}
+
+fn with_data(command: &str, data: &DataFolder) -> String {
+    match &data.data {
+        Some(folder) => format!("{command} --data {folder:?}"),
+        None => command.into(),
+    }
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum RoleName {
+    Workstation,
+    Hub,
+    Store,
+}
+
+#[derive(clap::Args)]
+pub struct Invite {
+    /// A hub's data folder, or an admin's workstation's [default: this account's]
+    #[arg(long, env = "RUSHES_DATA", value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// What the machine will be
+    #[arg(long, value_enum, ignore_case = true, default_value = "workstation")]
+    role: RoleName,
+    /// A workstation's office. Machines of one office feed each other
+    #[arg(long)]
+    office: Option<String>,
+    /// Who uses the workstation [default: a new user named after it]
+    #[arg(long)]
+    user: Option<String>,
+    /// Let the user create projects, and write in all of them
+    #[arg(long)]
+    all_projects: bool,
+    /// Let the user run the studio
+    #[arg(long)]
+    admin: bool,
+    /// How many machines may join with the token
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    uses: u32,
+    /// How long the token lasts
+    #[arg(long = "for", value_name = "TIME", default_value = "24h")]
+    #[arg(value_parser = humantime::parse_duration)]
+    term: Duration,
+    /// The machine whose place and name the newcomer takes. It is revoked
+    #[arg(long, value_name = "NAME")]
+    replace: Option<String>,
+}
+
+impl Invite {
+    pub async fn run(self) -> Result<()> {
+        let role = match self.role {
+            RoleName::Workstation => Role::Workstation,
+            RoleName::Hub => Role::Hub,
+            RoleName::Store => Role::Store,
+        };
+        let session = Session::open(self.data.as_deref()).await?;
+        let secret = InvitationSecret::generate();
+        let invitation = Invitation {
+            id: secret.id(),
+            role,
+            office: self.office,
+            user: self.user,
+            all_projects: self.all_projects,
+            admin: self.admin,
+            uses_left: self.uses,
+            expires: Time::from(jiff::Timestamp::now()) + self.term,
+            replace: self.replace,
+        };
+        session.hub.manage(Action::Invite(invitation)).await.context("cannot invite")?;
+
+        let hubs = session.enrolment.hub_addresses(&session.hub.roster().borrow());
+        let authority = session.enrolment.credentials.authority.fingerprint();
+        println!("{}", Token { role, authority, secret, hubs });
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Join {
+    /// What `rushes invite` printed, or `-` to read it from standard input
+    token: String,
+    #[command(flatten)]
+    data: DataFolder,
+    /// This machine's name in the studio [default: its host name; after `hub-` or `store-` for
+    /// those roles]
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    addresses: Addresses,
+}
+
+impl Join {
+    pub async fn run(mut self) -> Result<()> {
+        if self.token == "-" {
+            self.token.clear();
+            let mut input = std::io::stdin().take(MAX_PIPED_TOKEN_BYTES);
+            input.read_to_string(&mut self.token).context("cannot read the token as UTF-8")?;
+        }
+        let token: Token = self.token.parse()?;
+        let folder = self.data.path(token.role)?;
+        let (listen, advertise) = self.addresses.resolve(token.role)?;
+        let name = self.name.map_or_else(|| default_name(token.role), Ok)?;
+
+        let failure = format!("{name} cannot join");
+        let joined = join(&token, Settings { folder, name, listen, advertise }).await;
+        let member = joined.context(failure)?.member;
+        let whose = member.user.zip(member.office);
+        let whose = whose.map(|(user, office)| format!(" of {user} in {office}")).unwrap_or_default();
+        println!("Joined as {}, a {}{whose}.", member.name, member.role);
+        let next = match member.role {
+            Role::Hub => "rushes hub run",
+            Role::Store => "rushes store run",
+            Role::Workstation => "rushes mount DIR",
+        };
+        println!("Next: {}", with_data(next, &self.data));
+        Ok(())
+    }
+}
+
+/// Names are unique in a studio, and one machine may have all three roles.
+fn default_name(role: Role) -> Result<String> {
+    let host = host_name()?;
+    let host = host.split('.').next().unwrap_or_default();
+    Ok(match role {
+        Role::Workstation => host.into(),
+        _ => format!("{role}-{host}"),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::host_and_port;
+
+    #[test]
+    fn advertised_addresses_get_a_port_or_an_error() {
+        for (typed, expected) in [
+            ("hub.example.com", "hub.example.com:7700"),
+            (" hub:80\r", "hub:80"),
+            ("10.0.0.1", "10.0.0.1:7700"),
+            ("fd00::1", "[fd00::1]:7700"),
+            ("[fd00::1]:80", "[fd00::1]:80"),
+        ] {
+            assert_eq!(host_and_port(typed, 7700).unwrap(), expected);
+        }
+        for typed in ["", "0.0.0.0", "hub:0", "hub:http", "https://hub:1", "a,b:1"] {
+            assert!(host_and_port(typed, 7700).is_err(), "{typed}");
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! An administrator's connection to the hub, from a hub's data folder or an admin's workstation.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use rushes_format::Role;
+use rushes_hub_api::{Enrolment, EnrolmentError, HubClient, HubError};
+use rushes_ledger::{Answer, DrivePath, Located, Member, Name, Position, Query};
+
+/// Covers a replica that has just been started, and an election.
+const MAX_WAIT_FOR_HUB: Duration = Duration::from_secs(10);
+
+pub struct Session {
+    pub enrolment: Enrolment,
+    pub hub: HubClient,
+    /// Includes everything committed before the command started.
+    pub position: Position,
+}
+
+/// The folder named; else this account's hub folder; else its workstation's.
+pub fn load_enrolment(folder: Option<&Path>) -> Result<Enrolment> {
+    Ok(match folder {
+        Some(folder) => Enrolment::load(folder)?,
+        None => match Enrolment::load_as(Role::Hub, None) {
+            Err(EnrolmentError::NotEnrolled(_)) => Enrolment::load_as(Role::Workstation, None)?,
+            loaded => loaded?,
+        },
+    })
+}
+
+impl Session {
+    pub async fn open(folder: Option<&Path>) -> Result<Self> {
+        let enrolment = load_enrolment(folder)?;
+        let hub = HubClient::for_command(&enrolment)?;
+        drop(tokio::time::timeout(MAX_WAIT_FOR_HUB, hub.online()).await);
+        let position = hub.catch_up().await.map_err(|error| match error {
+            HubError::Offline(_) => anyhow!("{error}; is `rushes hub run` running?"),
+            other => other.into(),
+        })?;
+        Ok(Self { enrolment, hub, position })
+    }
+
+    pub async fn query(&self, query: Query) -> Result<Answer, HubError> {
+        Ok(self.hub.query(query, self.position).await?.value)
+    }
+
+    /// Those that are not revoked.
+    pub async fn members(&self) -> Result<Vec<Member>> {
+        let members = self.hub.query_pages::<Member>(usize::MAX, |from| Query::Members { from }).await?;
+        Ok(members.into_iter().filter(|member| member.revoked.is_none()).collect())
+    }
+
+    /// A live file or folder, by its path from the top of the drive.
+    pub async fn locate(&self, path: &DrivePath) -> Result<Located> {
+        let answer = self.query(Query::Lookup(path.clone())).await;
+        match answer.with_context(|| format!("cannot find {path}"))? {
+            Answer::File(file) if file.deleted.is_none() => Ok(*file),
+            _ => bail!("{path} has been deleted"),
+        }
+    }
+}
+
+/// A path from the top of the drive, with or without slashes round it.
+pub fn parse_drive_path(text: &str) -> Result<DrivePath> {
+    let names = text.split('/').filter(|name| !name.is_empty()).map(Name::new);
+    Ok(DrivePath(names.collect::<Result<_, _>>()?))
+}
