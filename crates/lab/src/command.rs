@@ -6,7 +6,7 @@ use anyhow::Result;
 use rustix::process::{Resource, Rlimit};
 
 use crate::studio::{Lab, Spec, delay_line, temporary};
-use crate::{bench, load};
+use crate::{bench, chaos, demo, load};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -38,6 +38,10 @@ pub enum Command {
     Cut(Nodes),
     /// Undo `cut`
     Heal(Nodes),
+    /// Watch a room read one sequence with one pull over its uplink, then explore the studio
+    Demo(demo::Arguments),
+    /// Break a studio at random under load, and check that it kept every promise
+    Chaos(Box<chaos::Arguments>),
     /// Measure the drive in a lab made for the purpose
     Bench(Box<bench::Arguments>),
     /// Write seeded footage into any folder
@@ -89,6 +93,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Wipe(nodes) => nodes.apply(Lab::wipe),
         Command::Cut(nodes) => nodes.apply(Lab::cut),
         Command::Heal(nodes) => nodes.apply(Lab::heal),
+        Command::Demo(arguments) => demo::run(arguments),
+        Command::Chaos(arguments) => chaos::run(*arguments),
         Command::Bench(arguments) => bench::run(*arguments),
         Command::Write(arguments) => load::commands::write(arguments),
         Command::Read(arguments) => load::commands::read(arguments),

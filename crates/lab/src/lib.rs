@@ -8,7 +8,9 @@
 //! - `bench` measures, `chaos` checks the promises under faults, and `demo` shows the main job.
 
 pub mod bench;
+mod chaos;
 mod command;
+mod demo;
 pub mod load;
 pub mod parallel;
 pub mod studio;

@@ -64,12 +64,12 @@ pub struct Settings {
 }
 
 impl Settings {
-    fn apply(&self, mut spec: Spec) -> Spec {
+    pub(crate) fn apply(&self, mut spec: Spec) -> Spec {
         spec.mount_arguments.extend(self.mount_arguments.iter().cloned());
         Spec { binary: self.binary.clone(), ..spec }
     }
 
-    fn finish(&self, lab: &TemporaryLab, result: Result<Report>) -> Result<Report> {
+    pub(crate) fn finish(&self, lab: &TemporaryLab, result: Result<Report>) -> Result<Report> {
         if self.keep_logs {
             lab.keep_logs();
             eprintln!("logs are kept in {}", lab.logs().display());

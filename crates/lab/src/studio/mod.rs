@@ -16,6 +16,8 @@ pub(crate) mod temporary;
 
 use std::ffi::OsStr;
 use std::fs;
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
@@ -187,6 +189,19 @@ impl Lab {
     pub fn spawn_on(&self, node: &Node, command: &mut Command, log_name: &str) -> Result<Child> {
         let log = self.logs().join(format!("{log_name}.log"));
         network::inside(node.netns.as_deref(), || process::spawn_logging_to(command, &log))
+    }
+
+    /// The sum of a node's Prometheus series of this name, which is 0 until one exists.
+    pub fn metric(&self, node: &str, name: &str) -> Result<f64> {
+        let address = self.node(node)?.metrics.context("this lab was made without --metrics")?;
+        let page = self.inside(node, || {
+            let mut connection = TcpStream::connect(address)?;
+            connection.set_read_timeout(Some(EXIT_PATIENCE))?;
+            connection.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+            Ok(io::read_to_string(connection)?)
+        })?;
+        let series = page.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+        series.map(|line| Ok(line.rsplit(' ').next().unwrap_or_default().parse::<f64>()?)).sum()
     }
 
     /// The bytes through a node's port or an office's uplink so far. Needs namespaces.

@@ -60,7 +60,7 @@ pub fn check_memory(disks: usize, each_bytes: u64) -> Result<()> {
     let (wanted, spare) = (each_bytes.saturating_mul(disks as u64), kibibytes * 1024 / 4 * 3);
     ensure!(
         wanted <= spare,
-        "{disks} tmpfs disks could fill {}, and only {} of memory can be spared: make them smaller",
+        "the disks in memory could fill {}, and only {} of memory can be spared: make them smaller",
         crate::units::show_size(wanted),
         crate::units::show_size(spare),
     );

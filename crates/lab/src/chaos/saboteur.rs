@@ -1,0 +1,235 @@
+//! The faults of one episode. They overlap, strike every kind of node, and are each undone.
+//!
+//! They stay within what the promises cover: an episode destroys or damages the disks of two
+//! office machines at most, and loses one hub replica's disk at most.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::episode::Episode;
+use super::record::What;
+use crate::parallel::{self, retry};
+use crate::units::KIB;
+use crate::{Node, Role};
+
+const MAX_OFFICE_DISKS_LOST: usize = 2;
+const MEAN_GAP_SECONDS: f64 = 1.2;
+/// Some faults pass before any timeout notices them, and some outlast every timeout.
+const FAULT_SECONDS: std::ops::Range<f64> = 0.05..8.0;
+const FULL_DISK_SLACK_BYTES: u64 = 64 * KIB;
+const BLOCKS_DAMAGED: usize = 40;
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Kill,
+    Stop,
+    Freeze,
+    Cut,
+    CutUplink,
+    Wipe,
+    RollBack,
+    FillDisk,
+    Damage,
+}
+
+const KINDS: [(Kind, u32); 9] = [
+    (Kind::Kill, 6),
+    (Kind::Stop, 1),
+    (Kind::Freeze, 4),
+    (Kind::Cut, 4),
+    (Kind::CutUplink, 2),
+    (Kind::Wipe, 2),
+    (Kind::RollBack, 2),
+    (Kind::FillDisk, 2),
+    (Kind::Damage, 2),
+];
+
+#[derive(Debug)]
+pub struct Fault {
+    pub kind: Kind,
+    pub target: String,
+    at_seconds: f64,
+    lasts_seconds: f64,
+    seed: u64,
+}
+
+/// Draws an episode's faults. One target has one fault at a time.
+pub fn plan(nodes: &[Node], length: Duration, random: &mut StdRng) -> Result<Vec<Fault>> {
+    let mut faults: Vec<Fault> = Vec::new();
+    let mut at_seconds = 0.0;
+    loop {
+        at_seconds += random.random_range(0.0..2.0 * MEAN_GAP_SECONDS);
+        if at_seconds >= length.as_secs_f64() {
+            return Ok(faults);
+        }
+        let roles = [(Role::Workstation, 5), (Role::Hub, 3), (Role::Store, 1)];
+        let role = roles.choose_weighted(random, |(_, weight)| *weight)?.0;
+        let candidates: Vec<&Node> = nodes.iter().filter(|node| node.role == role).collect();
+        let node = *candidates.choose(random).context("chaos needs workstations")?;
+        let kind = KINDS.choose_weighted(random, |(_, weight)| *weight)?.0;
+        let target = if kind == Kind::CutUplink { node.office.as_ref() } else { Some(&node.name) };
+        let Some(target) = target.cloned() else { continue };
+        let lasts_seconds =
+            FAULT_SECONDS.start + FAULT_SECONDS.end * random.random::<f64>().powi(2);
+        let busy = |fault: &Fault| {
+            fault.target == target && fault.at_seconds + fault.lasts_seconds > at_seconds
+        };
+        if !faults.iter().any(busy) && is_survivable(kind, node, nodes, &faults) {
+            faults.push(Fault { kind, target, at_seconds, lasts_seconds, seed: random.random() });
+        }
+    }
+}
+
+fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> bool {
+    let loses_disk = |kind| matches!(kind, Kind::Wipe | Kind::RollBack | Kind::Damage);
+    let restarts = |kind| !matches!(kind, Kind::Freeze | Kind::Cut);
+    let same_role = |fault: &&Fault| {
+        nodes.iter().any(|other| other.name == fault.target && other.role == node.role)
+    };
+    let mut earlier = earlier.iter().filter(same_role).map(|fault| fault.kind);
+    match node.role {
+        Role::Workstation | Role::Peer => {
+            !loses_disk(kind)
+                || earlier.filter(|&kind| loses_disk(kind)).count() < MAX_OFFICE_DISKS_LOST
+        }
+        Role::Store => true,
+        // Replicas hold no blocks to damage, and a lone one has nobody to recover from.
+        Role::Hub if kind == Kind::Damage => false,
+        Role::Hub
+            if loses_disk(kind)
+                && nodes.iter().filter(|node| node.role == Role::Hub).count() < 3 =>
+        {
+            false
+        }
+        // With one replica gone for good and another restarted, the hub rightly waits for an operator.
+        Role::Hub => !earlier.any(|other| {
+            (loses_disk(kind) && loses_disk(other))
+                || (kind == Kind::Wipe && restarts(other))
+                || (other == Kind::Wipe && restarts(kind))
+        }),
+    }
+}
+
+/// Carries the faults out, and returns once the last is undone.
+pub fn strike(episode: &Episode, faults: &[Fault]) -> Result<()> {
+    let targets: BTreeSet<&String> = faults.iter().map(|fault| &fault.target).collect();
+    parallel::at_once(&Vec::from_iter(targets), |&target| {
+        faults.iter().filter(|fault| fault.target == *target).try_for_each(|fault| {
+            let wait = (fault.at_seconds - episode.recorder.now()).max(0.0);
+            thread::sleep(Duration::from_secs_f64(wait));
+            episode.recorder.note(target, format!("{:?} begins", fault.kind));
+            fault.carry_out(episode).with_context(|| format!("{fault:?}"))?;
+            episode.recorder.note(target, format!("{:?} is undone", fault.kind));
+            Ok(())
+        })
+    })
+    .map(drop)
+}
+
+impl Fault {
+    fn carry_out(&self, episode: &Episode) -> Result<()> {
+        let (lab, target) = (episode.lab, [&self.target]);
+        let wait = || thread::sleep(Duration::from_secs_f64(self.lasts_seconds));
+        let restart = || retry(RECOVERY_PATIENCE, || lab.start(&target));
+        let desk = episode.desks.iter().find(|desk| desk.name == self.target);
+        let local = !matches!(self.kind, Kind::Cut | Kind::Damage);
+        let _no_two_step_saves = desk.filter(|_| local).map(|desk| desk.undisturbed.write());
+        let lose_disk = |since: f64, lose: &dyn Fn() -> Result<()>| {
+            let began = episode.recorder.now();
+            lose()?;
+            desk.inspect(|desk| _ = desk.disk_losses.fetch_add(1, Ordering::SeqCst));
+            // A reply that the node sent before it died is then recorded before its loss.
+            thread::sleep(Duration::from_millis(500));
+            episode.recorder.record(&self.target, began, What::DiskLoss { since });
+            restart()
+        };
+        match self.kind {
+            Kind::Kill => lab.kill(&target).inspect(|()| wait()).and_then(|()| restart()),
+            Kind::Stop => lab.stop(&target).inspect(|()| wait()).and_then(|()| restart()),
+            Kind::Freeze => {
+                lab.pause(&target).inspect(|()| wait()).and_then(|()| lab.resume(&target))
+            }
+            Kind::Cut | Kind::CutUplink => {
+                lab.cut(&target).inspect(|()| wait()).and_then(|()| lab.heal(&target))
+            }
+            Kind::Wipe => lose_disk(0.0, &|| lab.wipe(&target).inspect(|()| wait())),
+            Kind::RollBack => {
+                let since = episode.recorder.now();
+                lab.pause(&target)?;
+                lab.back_up_disk(&self.target)?;
+                lab.resume(&target)?;
+                wait();
+                lose_disk(since, &|| lab.roll_back_disk(&self.target))
+            }
+            Kind::FillDisk => {
+                let disk = lab.node(&self.target)?.disk().to_owned();
+                let whole_bytes = retry(RECOVERY_PATIENCE, || {
+                    let usage = rustix::fs::statvfs(&disk)?;
+                    let used_bytes = (usage.f_blocks - usage.f_bfree) * usage.f_frsize;
+                    lab.limit_disk(&self.target, used_bytes + FULL_DISK_SLACK_BYTES)?;
+                    Ok(usage.f_blocks * usage.f_frsize)
+                })?;
+                wait();
+                lab.limit_disk(&self.target, whole_bytes)?;
+                // A node may stop rather than run on a disk that it cannot write.
+                restart()
+            }
+            Kind::Damage => self.damage(&lab.node(&self.target)?, wait),
+        }
+    }
+
+    /// A cache's damage is left for the drive to find. The store's is undone, as from a backup,
+    /// since it may have had the only copy.
+    fn damage(&self, node: &Node, wait: impl Fn()) -> Result<()> {
+        let folder = if node.role == Role::Store { node.bucket() } else { node.data.join("cache") };
+        let mut blocks = Vec::new();
+        list_files(&folder.join("blocks"), &mut blocks)
+            .with_context(|| format!("listing {folder:?}"))?;
+        // The newest are the ones that somebody is about to read.
+        blocks.sort_by_cached_key(|path| {
+            std::cmp::Reverse(fs::metadata(path).and_then(|file| file.modified()).ok())
+        });
+        blocks.truncate(4 * BLOCKS_DAMAGED);
+        let mut random = StdRng::seed_from_u64(self.seed);
+        let mut flipped = Vec::new();
+        for path in blocks.choose_multiple(&mut random, BLOCKS_DAMAGED) {
+            // It may have been evicted since the listing.
+            let Ok(file) = File::options().read(true).write(true).open(path) else { continue };
+            let offset = random.random_range(0..file.metadata()?.len().max(1));
+            flipped.extend(flip(&file, offset).map(|()| (file, offset)));
+        }
+        if node.role == Role::Store {
+            wait();
+            flipped.iter().try_for_each(|(file, offset)| flip(file, *offset))?;
+        }
+        Ok(())
+    }
+}
+
+fn flip(file: &File, offset: u64) -> std::io::Result<()> {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset)?;
+    file.write_all_at(&[!byte[0]], offset)
+}
+
+fn list_files(folder: &Path, files: &mut Vec<PathBuf>) -> std::io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        match entry.file_type()?.is_dir() {
+            true => list_files(&entry.path(), files)?,
+            false => files.push(entry.path()),
+        }
+    }
+    Ok(())
+}
