@@ -33,11 +33,11 @@ impl Session {
     pub async fn open(folder: Option<&Path>) -> Result<Self> {
         let enrolment = load_enrolment(folder)?;
         let hub = HubClient::for_command(&enrolment)?;
-        drop(tokio::time::timeout(MAX_WAIT_FOR_HUB, hub.online()).await);
-        let position = hub.catch_up().await.map_err(|error| match error {
+        hub.wait_for_hub(MAX_WAIT_FOR_HUB).await.map_err(|error| match error {
             HubError::Offline(_) => anyhow!("{error}; is `rushes hub run` running?"),
             other => other.into(),
         })?;
+        let position = hub.catch_up().await?;
         Ok(Self { enrolment, hub, position })
     }
 

@@ -1,15 +1,22 @@
 //! `rushes store`.
 
 use std::env;
+use std::fs::{self, File};
+use std::io::Write;
+use std::time::Duration;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rushes_format::Role;
-use rushes_hub_api::{Enrolment, HubClient};
+use rushes_hub_api::{Enrolment, HubClient, HubError};
+use rushes_ledger::Action;
 use rushes_store::{Backend, Bucket, S3Settings};
 use rushes_wire::Server;
 
 use crate::node::{DataFolder, stop_signal};
+
+const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
+const CLAIM_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Subcommand)]
 pub enum StoreCommand {
@@ -33,6 +40,10 @@ pub struct Run {
     /// The bucket's region
     #[arg(long, value_name = "REGION", default_value = "us-east-1")]
     s3_region: String,
+    /// Make this the studio's bucket although it had another. Files whose blocks are only in the
+    /// old one become unreadable
+    #[arg(long)]
+    new_bucket: bool,
 }
 
 impl StoreCommand {
@@ -51,11 +62,22 @@ impl Run {
         let identity = enrolment.identity()?;
         let receipts = enrolment.secrets.receipts.clone().context("the enrolment has no receipt key")?;
         let bucket = Bucket::open(&self.backend(&enrolment)?).await?;
-        let _hub = HubClient::for_node(&enrolment, &identity);
+        let hub = HubClient::for_node(&enrolment, &identity);
+
+        // A bucket that the hub has accepted before may be served while the hub is away.
+        let (accepted, id) = (enrolment.folder.join(ACCEPTED_BUCKET_FILE), bucket.id().to_owned());
+        if self.new_bucket || !fs::read_to_string(&accepted).is_ok_and(|known| known == id) {
+            tracing::info!("asking the hub whether this is the studio's bucket");
+            claim_bucket(&hub, &id, self.new_bucket).await?;
+            let recorded = File::create(&accepted)
+                .and_then(|mut file| file.write_all(id.as_bytes()).and_then(|()| file.sync_all()));
+            recorded.with_context(|| format!("cannot write {}", accepted.display()))?;
+        }
 
         let server = Server::bind(enrolment.listen, &identity)?;
         let _listener = rushes_store::serve(server, bucket, receipts).start();
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the store is running");
+        claim_bucket(&hub, &id, false).await?;
         std::future::pending().await
     }
 
@@ -76,5 +98,21 @@ impl Run {
             access_key: key("AWS_ACCESS_KEY_ID")?,
             secret_key: key("AWS_SECRET_ACCESS_KEY")?,
         }))
+    }
+}
+
+/// Stores over different buckets would each hold only some of the studio's blocks. Waits for the
+/// hub as long as it takes.
+async fn claim_bucket(hub: &HubClient, id: &str, replace: bool) -> Result<()> {
+    loop {
+        match hub.manage(Action::ClaimBucket { id: id.into(), replace }).await {
+            Ok(_) => return Ok(()),
+            Err(error) if error.is_transient() => tokio::time::sleep(CLAIM_RETRY_DELAY).await,
+            Err(error @ HubError::Refused(_)) => bail!(
+                "cannot serve this bucket: {error}. Check --folder or --s3-bucket, and that its \
+                 disk is mounted; or pass --new-bucket to give up the old one"
+            ),
+            Err(error) => return Err(error.into()),
+        }
     }
 }

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 pub enum HubError {
     #[error("the hub is out of reach: {0}")]
     Offline(String),
+    /// The hub will not talk to this machine: it was revoked, or its certificate has expired.
+    #[error("{0}")]
+    ShutOut(String),
     #[error("the hub is not ready: {0}")]
     Unavailable(String),
     /// With the leader's address, if the replica knows one.
@@ -40,6 +43,7 @@ impl From<rushes_wire::Error> for HubError {
     fn from(error: rushes_wire::Error) -> Self {
         match error {
             rushes_wire::Error::TooLarge { .. } => Self::TooLarge,
+            rushes_wire::Error::Refused(reason) => Self::ShutOut(reason),
             rushes_wire::Error::Malformed(_) => Self::Failed(error.to_string()),
             _ => Self::Offline(error.to_string()),
         }

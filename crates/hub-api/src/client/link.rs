@@ -64,24 +64,11 @@ impl Attachment {
     }
 }
 
-struct Failure {
-    reason: HubError,
-    is_refusal: bool,
+fn is_refusal(reason: &HubError) -> bool {
+    matches!(reason, HubError::ShutOut(_))
 }
 
-impl From<rushes_wire::Error> for Failure {
-    fn from(error: rushes_wire::Error) -> Self {
-        Self { is_refusal: matches!(error, rushes_wire::Error::Refused(_)), reason: error.into() }
-    }
-}
-
-impl From<HubError> for Failure {
-    fn from(reason: HubError) -> Self {
-        Self { reason, is_refusal: false }
-    }
-}
-
-type Dialled = (String, Result<(Call<HubProtocol>, Pulse), Failure>);
+type Dialled = (String, Result<(Call<HubProtocol>, Pulse), HubError>);
 
 pub(super) struct LinkKeeper {
     enrolment: Enrolment,
@@ -97,7 +84,7 @@ pub(super) struct LinkKeeper {
     /// waking from a pause is not mistaken for an outage.
     give_up_at: Option<Instant>,
     /// The most telling failure since a replica was last heard.
-    failure: Option<Failure>,
+    failure: Option<HubError>,
 }
 
 impl LinkKeeper {
@@ -165,21 +152,18 @@ impl LinkKeeper {
     fn announce_attachment(&self, current: &Attachment) {
         let connection = current.pulses.connection();
         if !self.link.borrow().is_attached_to(connection) {
-            tracing::info!(replica = connection.peer().name, "attached to the hub");
+            tracing::debug!(replica = connection.peer().name, "attached to the hub");
             self.link.send_replace(Link::Attached(connection.clone()));
         }
     }
 
     fn announce_outage(&self) {
         let reason = match &self.failure {
-            Some(failure) => failure.reason.clone(),
+            Some(failure) => failure.clone(),
             None => HubError::Offline("no replica answers; check the network".into()),
         };
         self.link.send_if_modified(|link| {
-            let is_news = !matches!(link, Link::Down(_));
-            if is_news {
-                tracing::warn!(%reason, "working offline");
-            }
+            let is_news = !matches!(link, Link::Down(known) if is_refusal(known) == is_refusal(&reason));
             *link = Link::Down(reason);
             is_news
         });
@@ -205,13 +189,13 @@ impl LinkKeeper {
         let identity = self.identity.clone();
         self.dials.spawn(async move {
             let attached = timeout(DIAL_TIMEOUT, attach(&address, &identity)).await;
-            let silent = |_| Err(HubError::Offline(format!("{address} does not answer")).into());
+            let silent = |_| Err(HubError::Offline(format!("{address} does not answer")));
             let attached = attached.unwrap_or_else(silent);
             (address, attached)
         });
     }
 
-    fn handle_pulse(&mut self, pulse: Result<Pulse, Failure>) {
+    fn handle_pulse(&mut self, pulse: Result<Pulse, HubError>) {
         let pulse = match pulse {
             Ok(pulse) => pulse,
             Err(failure) => {
@@ -258,12 +242,12 @@ impl LinkKeeper {
     }
 
     /// A refusal says more than a replica's reason for waiting, and that more than a dead port.
-    fn note(&mut self, failure: Failure) {
-        if failure.is_refusal && self.current.is_none() {
+    fn note(&mut self, failure: HubError) {
+        if is_refusal(&failure) && self.current.is_none() {
             self.redial_at = Instant::now() + REFUSED_REDIAL_DELAY;
         }
-        let weight = |failure: &Failure| {
-            (failure.is_refusal, !matches!(failure.reason, HubError::Offline(_)))
+        let weight = |failure: &HubError| {
+            (is_refusal(failure), !matches!(failure, HubError::Offline(_)))
         };
         if self.failure.as_ref().is_none_or(|earlier| weight(&failure) >= weight(earlier)) {
             self.failure = Some(failure);
@@ -271,16 +255,16 @@ impl LinkKeeper {
     }
 }
 
-async fn attach(address: &str, identity: &Identity) -> Result<(Call<HubProtocol>, Pulse), Failure> {
+async fn attach(address: &str, identity: &Identity) -> Result<(Call<HubProtocol>, Pulse), HubError> {
     let connection = HubConnection::connect(address, identity, Expect::Role(Role::Hub)).await?;
     let mut pulses = connection.call(Request::Attach, Bytes::new(), Priority::Waiting);
     let pulse = next_pulse(&mut pulses).await?;
     Ok((pulses, pulse))
 }
 
-async fn next_pulse(pulses: &mut Call<HubProtocol>) -> Result<Pulse, Failure> {
+async fn next_pulse(pulses: &mut Call<HubProtocol>) -> Result<Pulse, HubError> {
     match unpack(pulses.next().await?)? {
         Response::Pulse(pulse) => Ok(pulse),
-        _ => Err(HubError::wrong_reply().into()),
+        _ => Err(HubError::wrong_reply()),
     }
 }

@@ -94,6 +94,15 @@ impl HubClient {
         drop(self.link.clone().wait_for(|link| matches!(link, Link::Attached(_))).await);
     }
 
+    /// Waits up to `patience` for a replica, which may only just have been started. A machine that
+    /// is shut out hears so at once.
+    pub async fn wait_for_hub(&self, patience: Duration) -> Result<(), HubError> {
+        let mut link = self.link.clone();
+        let is_settled = |link: &Link| matches!(link, Link::Attached(_) | Link::Down(HubError::ShutOut(_)));
+        drop(timeout(patience, link.wait_for(is_settled)).await);
+        self.connection().await.map(drop)
+    }
+
     /// Returns once the hub is out of reach.
     pub async fn offline(&self) {
         drop(self.link.clone().wait_for(|link| matches!(link, Link::Down(_))).await);

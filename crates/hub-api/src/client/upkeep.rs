@@ -21,7 +21,22 @@ const MIN_PEERS_SAVE_INTERVAL: Duration = Duration::from_secs(10);
 type Outcome = Result<(), Box<dyn Error + Send + Sync>>;
 
 pub(super) async fn run(hub: HubClient, enrolment: Enrolment, identity: Identity) {
-    tokio::join!(save_rosters(&hub, &enrolment), keep_current(&hub, enrolment.clone(), &identity));
+    tokio::join!(
+        log_outages(&hub),
+        save_rosters(&hub, &enrolment),
+        keep_current(&hub, enrolment.clone(), &identity)
+    );
+}
+
+async fn log_outages(hub: &HubClient) {
+    loop {
+        hub.offline().await;
+        if let Some(reason) = hub.offline_reason() {
+            tracing::warn!("{reason}");
+        }
+        hub.online().await;
+        tracing::info!("the hub is in reach");
+    }
 }
 
 async fn save_rosters(hub: &HubClient, enrolment: &Enrolment) {
