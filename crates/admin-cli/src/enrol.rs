@@ -53,7 +53,10 @@ fn host_and_port(text: &str, default_port: u16) -> Result<String> {
             is_host_name(host) && port.parse::<std::num::NonZeroU16>().is_ok()
         }),
     };
-    ensure!(is_dialable, "--advertise {text:?} cannot be dialled; write it as hub.example.com:7700");
+    ensure!(
+        is_dialable,
+        "--advertise {text:?} cannot be dialled; write it as hub.example.com:7700"
+    );
     Ok(address)
 }
 
@@ -85,6 +88,8 @@ impl Init {
             .context("cannot start a new studio")?;
         println!("Started a new studio in {}.", folder.display());
         println!("Every machine must be able to reach {} at {address}.", self.name);
+        let recovery = with_data("rushes hub recovery-key", &self.data);
+        println!("Keep a copy of the recovery key off this machine: {recovery}");
         println!("Next: {}", with_data("rushes hub run", &self.data));
         Ok(())
     }
@@ -195,7 +200,8 @@ impl Join {
         let joined = join(&token, Settings { folder, name, listen, advertise }).await;
         let member = joined.context(failure)?.member;
         let whose = member.user.zip(member.office);
-        let whose = whose.map(|(user, office)| format!(" of {user} in {office}")).unwrap_or_default();
+        let whose =
+            whose.map(|(user, office)| format!(" of {user} in {office}")).unwrap_or_default();
         println!("Joined as {}, a {}{whose}.", member.name, member.role);
         let next = match member.role {
             Role::Hub => "rushes hub run",

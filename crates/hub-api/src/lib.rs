@@ -7,8 +7,10 @@ mod client;
 mod enrolment;
 mod error;
 pub mod join;
+pub mod pasteable;
 pub mod protocol;
 mod report;
+mod sign_in;
 mod token;
 
 pub use client::{Answered, Feed, FeedItem, HubClient, Paged, Watcher};
@@ -18,4 +20,5 @@ pub use enrolment::{
 pub use error::HubError;
 pub use protocol::{Contact, HubStatus, Roster, Step};
 pub use report::{MachineStatus, REPORT_INTERVAL, Report};
+pub use sign_in::{Pass, SignInError, SignInKey};
 pub use token::{InvitationSecret, Token, TokenError};

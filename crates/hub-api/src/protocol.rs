@@ -59,8 +59,8 @@ pub enum Request {
         feed: FeedId,
         after: Position,
         folders: Vec<FileId>,
-/// Start with a `Reset` even if nothing was missed.
-reset: bool,
+        /// Start with a `Reset` even if nothing was missed.
+        reset: bool,
     },
     /// A notification.
     Steer {
@@ -74,6 +74,11 @@ reset: bool,
     /// Answered even by a replica that is waiting.
     Status,
     Renew,
+    /// A code for the console, to be used within `term`.
+    SignIn {
+        user: Option<String>,
+        term: Duration,
+    },
 }
 
 pub type Reply = Result<Response, HubError>;
@@ -88,6 +93,7 @@ pub enum Response {
     Machines(Vec<MachineStatus>),
     Status(HubStatus),
     Certificate(Certificate),
+    SignInCode(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -40,5 +40,5 @@ pub struct MachineStatus {
     pub online: bool,
     /// The latest since this replica started, and its age.
     pub report: Option<Report>,
-    pub report_age_s: u64,
+    pub report_age_ms: u64,
 }

@@ -1,20 +1,16 @@
 //! An invitation as one pasteable word: where the hub is, how to recognise it, and a secret.
-//!
-//! After the prefix it is base 32 of `role, fingerprint, secret, addresses, checksum`, so it
-//! survives changes of letter case and the line breaks that mail adds.
 
 use std::fmt;
 use std::str::FromStr;
 
-use data_encoding::BASE32_NOPAD;
 use rushes_format::Role;
 use rushes_ledger::InvitationId;
 use rushes_wire::Fingerprint;
 use serde::{Deserialize, Serialize};
 
+use crate::pasteable::{self, PasteError};
+
 const PREFIX: &str = "rushes1-";
-const CHECKSUM_BYTES: usize = 4;
-const MAX_TOKEN_BYTES: usize = 8192;
 const ROLES: [Role; 3] = [Role::Hub, Role::Store, Role::Workstation];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,14 +26,8 @@ pub struct Token {
 pub struct InvitationSecret(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TokenError {
-    #[error(
-        "this is not an invitation, which starts with `{PREFIX}`; get one with `rushes invite`"
-    )]
-    NotAToken,
-    #[error("the invitation is cut short or mistyped; copy all of it again")]
-    Damaged,
-}
+#[error("the token is not a usable invitation: {0}")]
+pub struct TokenError(pub PasteError);
 
 impl InvitationSecret {
     pub fn generate() -> Self {
@@ -55,18 +45,12 @@ impl fmt::Debug for InvitationSecret {
     }
 }
 
-fn checksum(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    *blake3::hash(body).as_bytes().first_chunk().expect("a hash is longer")
-}
-
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let role = ROLES.iter().position(|role| *role == self.role).expect("every role is listed");
         let hubs = self.hubs.join(",");
-        let mut body =
-            [&[role as u8][..], &self.authority.0, &self.secret.0, hubs.as_bytes()].concat();
-        body.extend(checksum(&body));
-        write!(f, "{PREFIX}{}", BASE32_NOPAD.encode(&body).to_ascii_lowercase())
+        let body = [&[role as u8][..], &self.authority.0, &self.secret.0, hubs.as_bytes()].concat();
+        f.write_str(&pasteable::encode(PREFIX, &body))
     }
 }
 
@@ -74,20 +58,13 @@ impl FromStr for Token {
     type Err = TokenError;
 
     fn from_str(text: &str) -> Result<Self, TokenError> {
-        if text.len() > MAX_TOKEN_BYTES {
-            return Err(TokenError::NotAToken);
-        }
-        let is_wrapping = |c: char| c.is_whitespace() || "\u{feff}\u{200b}\"'`“”‘’<>".contains(c);
-        let text = text.replace(is_wrapping, "").to_ascii_lowercase();
-        let encoded = text.strip_prefix(PREFIX).ok_or(TokenError::NotAToken)?;
-        let bytes = BASE32_NOPAD.decode(encoded.to_ascii_uppercase().as_bytes());
-        bytes.ok().as_deref().and_then(Self::from_bytes).ok_or(TokenError::Damaged)
+        let body = pasteable::decode(PREFIX, text).map_err(TokenError)?;
+        Self::from_bytes(&body).ok_or(TokenError(PasteError::Damaged))
     }
 }
 
 impl Token {
-    fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum)?;
+    fn from_bytes(body: &[u8]) -> Option<Self> {
         let (role, rest) = body.split_first()?;
         let (authority, rest) = rest.split_first_chunk()?;
         let (secret, hubs) = rest.split_first_chunk()?;
@@ -132,8 +109,8 @@ mod tests {
     fn a_damaged_token_is_named_as_such() {
         let text = token().to_string();
         for length in PREFIX.len()..text.len() {
-            assert_eq!(text[..length].parse::<Token>(), Err(TokenError::Damaged));
+            assert_eq!(text[..length].parse::<Token>(), Err(TokenError(PasteError::Damaged)));
         }
-        assert_eq!("hunter2".parse::<Token>(), Err(TokenError::NotAToken));
+        assert_eq!("hunter2".parse::<Token>(), Err(TokenError(PasteError::WrongKind(PREFIX))));
     }
 }

@@ -56,6 +56,11 @@ impl Authority {
         &self.certificate
     }
 
+    /// A secret that only this studio's hub replicas can compute, one for each `purpose`.
+    pub fn derive_key(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.key.0)
+    }
+
     /// Certifies that the holder of `key` is `peer`. The certificate is valid from long ago, so
     /// that a machine with a slow clock still accepts it.
     pub fn sign(&self, peer: &Peer, key: &PublicKey, expires: SystemTime) -> Result<Certificate> {

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rushes_format::{BlockId, Receipt};
-use rushes_ledger::{Action, Answer, Cursor, Outcome, Totals, Position, Query, Refusal, Submission};
+use rushes_ledger::{
+    Action, Answer, Cursor, Outcome, Position, Query, Refusal, Submission, Totals,
+};
 use rushes_wire::{Identity, Priority};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -98,7 +100,8 @@ impl HubClient {
     /// is shut out hears so at once.
     pub async fn wait_for_hub(&self, patience: Duration) -> Result<(), HubError> {
         let mut link = self.link.clone();
-        let is_settled = |link: &Link| matches!(link, Link::Attached(_) | Link::Down(HubError::ShutOut(_)));
+        let is_settled =
+            |link: &Link| matches!(link, Link::Attached(_) | Link::Down(HubError::ShutOut(_)));
         drop(timeout(patience, link.wait_for(is_settled)).await);
         self.connection().await.map(drop)
     }
@@ -204,6 +207,17 @@ impl HubClient {
     pub async fn status(&self) -> Result<crate::HubStatus, HubError> {
         match self.request(Request::Status, Priority::Waiting).await? {
             Response::Status(status) => Ok(status),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    /// A code that signs one browser in to the console with this client's rights.
+    pub async fn sign_in_code(&self, term: Duration) -> Result<String, HubError> {
+        match self
+            .request(Request::SignIn { user: self.user.clone(), term }, Priority::Waiting)
+            .await?
+        {
+            Response::SignInCode(code) => Ok(code),
             _ => Err(HubError::wrong_reply()),
         }
     }

@@ -126,7 +126,8 @@ impl Directory {
                 member: member.clone(),
                 online: state.attached.contains_key(&member.id),
                 report: report.map(|(_, report)| report.clone()),
-                report_age_s: report.map_or(0, |(received, _)| received.elapsed().as_secs()),
+                report_age_ms: report
+                    .map_or(0, |(received, _)| received.elapsed().as_millis() as u64),
             }
         };
         state.members.values().filter(|member| member.revoked.is_none()).map(describe).collect()

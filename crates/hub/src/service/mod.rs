@@ -4,11 +4,11 @@
 //! hands the rest to the ledger through the replica. What it keeps (subscriptions, who is
 //! attached, their reports) is in memory, and clients bring it back after a crash.
 
+mod credentials;
 mod directory;
 mod fanout;
 mod feed;
-mod joining;
-mod node;
+pub(crate) mod node;
 mod requests;
 
 use std::sync::Arc;
@@ -76,7 +76,9 @@ impl Service {
                         service.feeds.steer(peer.id, feed, order);
                         async {}.boxed()
                     }
-                    request => async move { service.handle(&peer, request, responder).await }.boxed(),
+                    request => {
+                        async move { service.handle(&peer, request, responder).await }.boxed()
+                    }
                 }
             })
             .serve_applicants::<JoinProtocol, _>(move |message, responder| {

@@ -12,7 +12,7 @@ use rushes_wire::{Authority, Credentials, Identity, Listener, MachineKey, Server
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Service;
-use super::joining::peer_of;
+use super::credentials::peer_of;
 use crate::replica::{Options, Replica, ReplicaProtocol, Seat};
 
 /// A running replica.
@@ -26,7 +26,12 @@ pub struct Hub {
 }
 
 /// Makes a new studio's keys, and the data folder of its first replica.
-pub fn found_studio(folder: &Path, name: &str, listen: SocketAddr, address: &str) -> Result<Enrolment> {
+pub fn found_studio(
+    folder: &Path,
+    name: &str,
+    listen: SocketAddr,
+    address: &str,
+) -> Result<Enrolment> {
     let (secrets, key) = (Secrets::generate()?, MachineKey::generate()?);
     let genesis = vec![Command::Found(Applicant {
         id: MachineId(rand::random()),
@@ -51,12 +56,21 @@ pub fn found_studio(folder: &Path, name: &str, listen: SocketAddr, address: &str
         advertise: Some(address.into()),
     };
     Enrolment::prepare_folder(folder)?;
-    Replica::initialise(&replica_folder(folder), enrolment.member.id, seat_of(&enrolment)?, genesis)?;
+    Replica::initialise(
+        &replica_folder(folder),
+        enrolment.member.id,
+        seat_of(&enrolment)?,
+        genesis,
+    )?;
     enrolment.save()?;
     Ok(enrolment)
 }
 
-fn certify_self(secrets: &Secrets, member: &ledger::Member, key: MachineKey) -> Result<Credentials> {
+pub(crate) fn certify_self(
+    secrets: &Secrets,
+    member: &ledger::Member,
+    key: MachineKey,
+) -> Result<Credentials> {
     let authority = secrets.authority.as_ref().context("this enrolment is not a hub's")?;
     let expires = SystemTime::now() + Authority::CERTIFICATE_LIFE;
     let certificate = authority.sign(&peer_of(member), &key.public()?, expires)?;
@@ -94,10 +108,11 @@ impl Hub {
 
         let service = Service::new(replica.clone(), &identity, &enrolment.secrets)?;
         let answering = replica.clone();
-        let server = service.add_to(server).serve::<ReplicaProtocol, _>(move |peer, call, responder| {
-            let replica = answering.clone();
-            async move { replica.handle(peer, call, responder).await }
-        });
+        let server =
+            service.add_to(server).serve::<ReplicaProtocol, _>(move |peer, call, responder| {
+                let replica = answering.clone();
+                async move { replica.handle(peer, call, responder).await }
+            });
         Ok(Self {
             _service: AbortOnDropHandle::new(tokio::spawn(service.run())),
             listener: server.start(),

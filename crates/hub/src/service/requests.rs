@@ -6,7 +6,9 @@ use std::time::Instant;
 use rushes_format::{BlockId, MachineId, Receipt, Role};
 use rushes_hub_api::protocol::{HubProtocol, PULSE_INTERVAL, Pulse, Reply, Request, Response};
 use rushes_hub_api::{HubError, HubStatus};
-use rushes_ledger::{self as ledger, Action, Actor, Change, Command, Position, Refusal, Submission};
+use rushes_ledger::{
+    self as ledger, Action, Actor, Change, Command, Position, Refusal, Submission,
+};
 use rushes_wire::{Peer, Priority, Responder};
 
 use super::{Service, finish, send};
@@ -38,6 +40,9 @@ impl Service {
             Request::Machines => self.machines(actor(None)).await,
             Request::Status => Ok(Response::Status(self.status())),
             Request::Renew => self.renew(peer.id).await.map(Response::Certificate),
+            Request::SignIn { user, term } => {
+                self.sign_in_code(peer, user, term).await.map(Response::SignInCode)
+            }
             Request::Follow { .. } | Request::Steer { .. } => unreachable!("feeds take these"),
         };
         // Behind pulses, so that a long answer is not mistaken for silence.
@@ -60,14 +65,21 @@ impl Service {
                 Err(reason) => return reason,
             };
             roster_sent = Some(roster);
-            if let Err(reason) = send(responder, &Ok(Response::Pulse(pulse)), Priority::Waiting).await {
+            if let Err(reason) =
+                send(responder, &Ok(Response::Pulse(pulse)), Priority::Waiting).await
+            {
                 return reason;
             }
             drop(tokio::time::timeout(PULSE_INTERVAL, beacon.changed()).await);
         }
     }
 
-    async fn submit(&self, actor: Actor, mut submissions: Vec<Submission>, seen: Position) -> Reply {
+    async fn submit(
+        &self,
+        actor: Actor,
+        mut submissions: Vec<Submission>,
+        seen: Position,
+    ) -> Reply {
         // Judging against a history that the sender does not know would make false conflicts.
         self.view_including(seen).await?;
         submissions.iter_mut().for_each(|submission| self.drop_false_receipt(submission));

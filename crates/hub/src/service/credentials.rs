@@ -1,14 +1,17 @@
-//! Giving out certificates: to a machine with an invitation, and to a member whose own is ageing.
+//! Giving out credentials: certificates for newcomers and for members whose own are ageing, and
+//! sign-in codes for the console.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use rushes_format::MachineId;
-use rushes_hub_api::HubError;
+use rushes_format::{MachineId, Role};
 use rushes_hub_api::join::{Admission, Application};
-use rushes_ledger::{self as ledger, Applicant, Command, Member, Refusal, Reply};
+use rushes_hub_api::{HubError, Pass, SignInKey};
+use rushes_ledger::{self as ledger, Actor, Applicant, Command, Member, Refusal, Reply, Time};
 use rushes_wire::{Authority, Certificate, Peer, PublicKey};
 
 use super::Service;
+
+const MAX_SIGN_IN_TERM: Duration = Duration::from_secs(24 * 60 * 60);
 
 impl Service {
     pub(super) async fn admit(&self, application: Application) -> Result<Box<Admission>, HubError> {
@@ -24,7 +27,8 @@ impl Service {
             address: Some(application.address),
             public_key: application.key.0.to_vec().into(),
         };
-        let (_, Reply::Joined(member)) = self.propose(Command::Join { invitation, applicant }).await?
+        let (_, Reply::Joined(member)) =
+            self.propose(Command::Join { invitation, applicant }).await?
         else {
             unreachable!("a join that is not refused makes a member");
         };
@@ -43,6 +47,27 @@ impl Service {
     pub(super) async fn renew(&self, machine: MachineId) -> Result<Certificate, HubError> {
         let view = self.replica.catch_up().await?;
         self.certify(&ledger::member(&view, machine).ok_or(Refusal::NotEnrolled)?)
+    }
+
+    pub(super) async fn sign_in_code(
+        &self,
+        asker: &Peer,
+        user: Option<String>,
+        term: Duration,
+    ) -> Result<String, HubError> {
+        if term > MAX_SIGN_IN_TERM {
+            return Err(Refusal::Invalid("a sign-in code may last a day at most".into()).into());
+        }
+        let actor = Actor { machine: asker.id, user };
+        let rights = ledger::rights(&self.replica.catch_up().await?, &actor)?;
+        let user = match asker.role {
+            Role::Hub => actor.user,
+            Role::Workstation => Some(rights.name),
+            Role::Store => return Err(Refusal::Forbidden.into()),
+        };
+        let expires = Time(self.replica.now_ms()) + term;
+        let pass = Pass { user, machine: asker.id, expires, serial: rand::random() };
+        Ok(SignInKey::of(&self.authority).issue(&pass))
     }
 
     fn certify(&self, member: &Member) -> Result<Certificate, HubError> {
