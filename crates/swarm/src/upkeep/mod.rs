@@ -1,54 +1,166 @@
-//! Keeps copies where they belong.
+//! Keeps copies where they belong: three of the working set, and four of whatever the store lacks.
+//!
+//! | | |
+//! |---|---|
+//! | `publish`, `voucher` | an author's side of a save, store-first or LAN-first |
+//! | `keeping` | runs the directory of this machine's slots, and announces its own copies |
+//! | `holding` | obeys orders to hold a block, and gives such orders for unarchived ones |
+//! | `archive` | uploads what this machine protects |
+//! | `survey`, `scrub` | `copies` and `warm`; the slow check of the disk |
+//!
+//! The cache is the only state on disk. A crash loses the directory, which holders tell again.
 
-use std::sync::Arc;
+mod archive;
+mod holding;
+mod keeping;
+mod messages;
+mod pace;
+pub mod placement;
+mod publish;
+mod scrub;
+mod survey;
+mod voucher;
 
-use bytes::Bytes;
-use rushes_cache::Class;
+use std::collections::HashMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rushes_cache::{Cache, Class};
 use rushes_format::{BlockId, MachineId};
-use rushes_office::Office;
-use rushes_wire::{Peer, Responder};
-use serde::{Deserialize, Serialize};
+use rushes_office::{Office, Slot};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout};
+
+pub(crate) use messages::{Request, Response};
+pub use publish::{Publication, PublishError};
+pub use survey::WarmError;
 
 use crate::Swarm;
-use crate::protocol::Peers;
+use pace::Pace;
+use placement::{Announcer, Directory, OFFICE_COPIES};
 
-#[derive(Clone, Default)]
-pub struct Settings {}
+/// A clean shutdown waits this long for unarchived blocks to reach other machines or the store.
+const MAX_HAND_OVER_TIME: Duration = Duration::from_secs(20);
 
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Request {}
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// Whether large saves may commit on the word of three office machines.
+    pub lan_first: bool,
+    /// For saves and archiving, over the uplink.
+    pub upload_bytes_per_second: Option<u64>,
+    /// For repair and warming. Copies of unarchived blocks are never held back.
+    pub background_bytes_per_second: Option<u64>,
+}
 
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Response {}
+/// Totals are since this process started, and the rest is about the slots that it keeps.
+#[derive(Clone, Copy, Debug)]
+pub struct Status {
+    /// Offered to the store, which may have had some already.
+    pub uploaded_bytes_total: u64,
+    /// Blocks with one copy, with two, and with three or more.
+    pub kept_blocks_by_copies: [u64; OFFICE_COPIES],
+    pub repairs_waiting: u64,
+    pub repaired_blocks_total: u64,
+}
 
-pub(crate) struct Upkeep {}
+pub(crate) struct Upkeep {
+    office: Office,
+    lan_first: bool,
+    started: Instant,
+    announcer: Mutex<Announcer>,
+    has_news: Notify,
+    directory: Mutex<Directory>,
+    has_work: Notify,
+    /// Told when the directory has finished with a block that is being warmed.
+    warming: Mutex<HashMap<BlockId, Vec<oneshot::Sender<()>>>>,
+    holding: holding::Holding,
+    archive: archive::Archive,
+    upload_pace: Pace,
+    uploaded_bytes: AtomicU64,
+    background_pace: Pace,
+    is_leaving: AtomicBool,
+}
 
 impl Upkeep {
-    pub fn new(_office: &Office, _settings: Settings) -> Self {
-        Self {}
+    pub fn new(office: &Office, settings: Settings) -> Self {
+        Self {
+            office: office.clone(),
+            lan_first: settings.lan_first,
+            started: Instant::now(),
+            announcer: Mutex::new(Announcer::new(office.id(), office.roster())),
+            has_news: Notify::new(),
+            directory: Mutex::new(Directory::new(office.id(), office.roster(), Duration::ZERO)),
+            has_work: Notify::new(),
+            warming: Mutex::default(),
+            holding: holding::Holding::default(),
+            archive: archive::Archive::default(),
+            upload_pace: Pace::new(settings.upload_bytes_per_second),
+            background_pace: Pace::new(settings.background_bytes_per_second),
+            uploaded_bytes: AtomicU64::new(0),
+            is_leaving: AtomicBool::new(false),
+        }
     }
 
     /// The machines that have told this keeper that they hold the block.
-    pub fn holders(&self, _id: BlockId) -> Vec<MachineId> {
-        Vec::new()
+    pub fn holders(&self, id: BlockId) -> Vec<MachineId> {
+        self.directory.lock().copies(id).into_iter().map(|(machine, _)| machine).collect()
     }
 
     /// How much a copy that this machine has just fetched is worth keeping.
-    pub fn class_of_read(&self, _id: BlockId) -> Class {
-        Class::Read
+    pub fn class_of_read(&self, id: BlockId) -> Class {
+        let rank = self.office.roster().rank(Slot::of(id), self.office.id());
+        rank.map_or(Class::Read, placement::class_at)
     }
 }
 
 impl Swarm {
-    pub(crate) fn start_upkeep(&self) {}
+    pub fn status(&self) -> Status {
+        let upkeep = &self.0.upkeep;
+        let directory = upkeep.directory.lock();
+        Status {
+            uploaded_bytes_total: upkeep.uploaded_bytes.load(Relaxed),
+            kept_blocks_by_copies: directory.census(),
+            repairs_waiting: directory.job_count() as u64,
+            repaired_blocks_total: directory.repair_count(),
+        }
+    }
 
-    pub(crate) async fn handle_upkeep(
-        self,
-        _peer: Arc<Peer>,
-        request: Request,
-        _payload: Bytes,
-        _responder: Responder<Peers>,
-    ) {
-        match request {}
+    /// Hands unarchived blocks over, says goodbye to the office, and stops. Returns how many blocks
+    /// are left with too few copies. They stay protected on this disk, and go up at the next start.
+    pub async fn shut_down(&self) -> usize {
+        self.0.upkeep.is_leaving.store(true, Relaxed);
+        let mut left = self.cache().protected().into_iter().collect();
+        let _ = timeout(MAX_HAND_OVER_TIME, self.hand_over(&mut left)).await;
+        if !left.is_empty() {
+            tracing::warn!(
+                blocks = left.len(),
+                "shutting down with blocks that the store lacks and too few machines hold; start this machine again soon"
+            );
+        }
+        self.0.office.leave().await;
+        self.stop();
+        left.len()
+    }
+
+    pub(crate) fn start_upkeep(&self) {
+        self.start_keeping();
+        self.start_archiving();
+        self.spawn(self.clone().scrub());
+    }
+
+    /// Runs a blocking call on the cache.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Cache) -> T + Send + 'static,
+    ) -> T {
+        let cache = self.cache().clone();
+        match tokio::task::spawn_blocking(move || call(&cache)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
     }
 }

@@ -1,0 +1,210 @@
+//! Uploads what this machine protects, whether or not its save ever committed.
+//!
+//! The best-ranked holder of a block uploads it, and lets go when the store has it. That makes the
+//! next holder the best: its offer is answered "already stored", and it lets go too. So a block
+//! crosses the uplink once, and each holder lets go only on the store's own word.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rushes_format::{BlockId, VerifiedBlock};
+use rushes_office::Slot;
+use rushes_store::{Reach, StoreError};
+use rushes_wire::Priority;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+
+use super::messages::Questions;
+use super::placement::archivers_before;
+use crate::Swarm;
+
+/// Lets a new block reach its other holders before this one asks who is best.
+const PASS_INTERVAL: Duration = Duration::from_millis(250);
+/// Who is best changes as machines come and go, so no pass starts uploads for longer than this.
+const MAX_PASS_TIME: Duration = Duration::from_secs(5);
+const MAX_BLOCKS_PER_PASS: usize = 16_384;
+
+/// Across the office: enough to fill the uplink, and few enough to leave the store's queue short.
+const OFFICE_UPLOADS_AT_ONCE: usize = 48;
+const MIN_UPLOADS_AT_ONCE: usize = 2;
+const MAX_UPLOADS_AT_ONCE: usize = 16;
+const MAX_UPLOADS_WITH_WANTED: usize = 48;
+
+/// Behind saves that somebody is waiting to commit.
+const ARCHIVING: Priority = Priority::Repair;
+/// A reader in another office is waiting.
+const WANTED: Priority = Priority::Streaming;
+
+#[derive(Default)]
+pub(super) struct Archive {
+    has_protected: Notify,
+    uploads: Mutex<HashMap<BlockId, watch::Sender<Priority>>>,
+}
+
+impl Archive {
+    pub fn handle_protected(&self) {
+        self.has_protected.notify_one();
+    }
+}
+
+impl Swarm {
+    pub(super) fn start_archiving(&self) {
+        self.spawn(self.clone().archive());
+        self.spawn(self.clone().mend_store());
+    }
+
+    pub(super) async fn upload(
+        &self,
+        block: &VerifiedBlock,
+        priority: Priority,
+    ) -> Result<(), StoreError> {
+        self.0.upkeep.upload_pace.admit(block.bytes().len()).await;
+        self.0.store.put(block, priority).await?;
+        self.0.upkeep.uploaded_bytes.fetch_add(block.bytes().len() as u64, Relaxed);
+        Ok(())
+    }
+
+    async fn archive(self) {
+        loop {
+            while self.cache().usage().protected_blocks == 0 {
+                self.0.upkeep.archive.has_protected.notified().await;
+            }
+            tokio::select! {
+                () = self.archive_oldest_first() => {}
+                () = self.archive_wanted() => {}
+            }
+        }
+    }
+
+    async fn archive_oldest_first(&self) {
+        while self.cache().usage().protected_blocks > 0 {
+            let _ = self.0.store.reach().wait_for(|reach| *reach == Reach::Reachable).await;
+            let mut ids = self.cache().protected();
+            ids.truncate(MAX_BLOCKS_PER_PASS);
+            sleep(PASS_INTERVAL).await;
+            let machine_count = self.0.office.roster().members().len().max(1);
+            let at_once = (OFFICE_UPLOADS_AT_ONCE / machine_count)
+                .clamp(MIN_UPLOADS_AT_ONCE, MAX_UPLOADS_AT_ONCE);
+            let mine = self.mine_to_archive(ids).await;
+            let started = Instant::now();
+            let in_time = mine.into_iter().take_while(|_| started.elapsed() < MAX_PASS_TIME);
+            let archive = |id| async move {
+                if let Some(upload) = self.begin_upload(id, ARCHIVING) {
+                    upload.await;
+                }
+            };
+            stream::iter(in_time).for_each_concurrent(at_once, archive).await;
+        }
+    }
+
+    async fn archive_wanted(&self) {
+        loop {
+            let Ok(mut ids) = self.0.store.wanted().await else {
+                sleep(PASS_INTERVAL).await;
+                continue;
+            };
+            let uploads = &self.0.upkeep.archive.uploads;
+            ids.retain(|&id| {
+                let is_begun =
+                    uploads.lock().get(&id).is_some_and(|priority| *priority.borrow() == WANTED);
+                !is_begun && self.cache().standing(id).is_some_and(|own| own.protected)
+            });
+            for id in self.mine_to_archive(ids).await {
+                if let Some(upload) = self.begin_upload(id, WANTED) {
+                    self.spawn(upload);
+                }
+            }
+        }
+    }
+
+    /// Those of `ids` that no better-ranked machine is able to archive, in the same order.
+    async fn mine_to_archive(&self, mut ids: Vec<BlockId>) -> Vec<BlockId> {
+        ids.retain(|&id| self.0.upkeep.holding.lent(id).is_none());
+        let (roster, mut questions) = (self.0.office.roster(), Questions::new());
+        for &id in &ids {
+            for member in archivers_before(&roster, self.id(), id) {
+                questions.entry(member.id).or_default().push(id);
+            }
+        }
+        let mut theirs = BTreeSet::new();
+        self.check(questions, |id, standing, _, machine| {
+            theirs.extend((standing.protected && machine.reaches_store).then_some(id));
+        })
+        .await;
+        ids.retain(|id| !theirs.contains(id));
+        ids
+    }
+
+    /// `None` if it is under way already, in which case it is hurried, or if too many are.
+    fn begin_upload(
+        &self,
+        id: BlockId,
+        priority: Priority,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let mut uploads = self.0.upkeep.archive.uploads.lock();
+        if let Some(urgency) = uploads.get(&id) {
+            urgency.send_if_modified(|old| std::mem::replace(old, priority.min(*old)) != *old);
+            return None;
+        }
+        if uploads.len() >= MAX_UPLOADS_WITH_WANTED {
+            return None;
+        }
+        let (sender, urgency) = watch::channel(priority);
+        uploads.insert(id, sender);
+        let swarm = self.clone();
+        Some(async move {
+            if let Err(error) = swarm.archive_block(id, urgency).await {
+                tracing::debug!(%id, %error, "a block is not archived yet");
+            }
+            swarm.0.upkeep.archive.uploads.lock().remove(&id);
+        })
+    }
+
+    async fn archive_block(
+        &self,
+        id: BlockId,
+        mut urgency: watch::Receiver<Priority>,
+    ) -> Result<(), StoreError> {
+        let protected = move |cache: &rushes_cache::Cache| {
+            cache.standing(id).filter(|own| own.protected).and_then(|_| cache.peek(id))
+        };
+        let Some(block) = self.on_disk(protected).await else { return Ok(()) };
+        loop {
+            let priority = *urgency.borrow_and_update();
+            tokio::select! {
+                stored = self.upload(&block, priority) => break stored?,
+                Ok(()) = urgency.changed() => {}
+            }
+        }
+        self.on_disk(move |cache| cache.release(id)).await;
+        Ok(())
+    }
+
+    /// Gives the store a sound copy of each block that it has lost, if this office has one.
+    async fn mend_store(self) {
+        let mut damaged = self.0.store.damaged();
+        while damaged.changed().await.is_ok() {
+            let ids = damaged.borrow_and_update().clone();
+            let roster = self.0.office.roster();
+            let is_mine = |&id: &BlockId| {
+                roster.keeper(Slot::of(id)).is_none_or(|keeper| keeper.id == self.id())
+            };
+            for id in ids.into_iter().filter(is_mine) {
+                let copies = self.0.upkeep.directory.lock().copies(id);
+                // An unarchived block is listed too while a reader waits for it. Its holders send it.
+                if copies.iter().any(|(_, standing)| standing.protected) {
+                    continue;
+                }
+                let sources: Vec<_> = copies.into_iter().map(|(machine, _)| machine).collect();
+                if let Some(block) = self.copy_over_lan(id, &sources, WANTED).await
+                    && let Err(error) = self.upload(&block, WANTED).await
+                {
+                    tracing::warn!(%id, %error, "cannot give the store a block that it has lost");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Holding blocks for the office, and getting others to. Copies move only over the LAN here.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rushes_cache::Standing;
+use rushes_format::{BlockId, MachineId, VerifiedBlock};
+use rushes_office::{RANKED_COUNT, Slot};
+use rushes_wire::Priority;
+use tokio::sync::Semaphore;
+
+use super::placement::{Order, Outcome, RECEIPT_HOLDERS, UNARCHIVED_COPIES, class_at};
+use super::{Request, Response};
+use crate::Swarm;
+use crate::shelf::Reader;
+
+/// Syncs overlap well, so protected copies get more turns than background ones.
+const PROTECTED_COPIES_AT_ONCE: usize = 16;
+const BACKGROUND_COPIES_AT_ONCE: usize = 8;
+const HANDED_OVER_AT_ONCE: usize = 32;
+const HAND_OVER_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub(super) struct Holding {
+    /// Blocks of saves in progress, served from memory while their holders copy them.
+    lent: Mutex<HashMap<BlockId, (VerifiedBlock, usize)>>,
+    protected_turns: Semaphore,
+    background_turns: Semaphore,
+}
+
+/// Keeps a block lent until it is dropped.
+pub(super) struct Loan<'a>(&'a Holding, BlockId);
+
+impl Default for Holding {
+    fn default() -> Self {
+        Self {
+            lent: Mutex::default(),
+            protected_turns: Semaphore::new(PROTECTED_COPIES_AT_ONCE),
+            background_turns: Semaphore::new(BACKGROUND_COPIES_AT_ONCE),
+        }
+    }
+}
+
+impl Holding {
+    pub fn lend(&self, block: &VerifiedBlock) -> Loan<'_> {
+        self.lent.lock().entry(block.id()).or_insert((block.clone(), 0)).1 += 1;
+        Loan(self, block.id())
+    }
+
+    pub fn lent(&self, id: BlockId) -> Option<VerifiedBlock> {
+        self.lent.lock().get(&id).map(|(block, _)| block.clone())
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        let mut lent = self.0.lent.lock();
+        match lent.get_mut(&self.1) {
+            Some((_, loans)) if *loans > 1 => *loans -= 1,
+            _ => drop(lent.remove(&self.1)),
+        }
+    }
+}
+
+impl Swarm {
+    pub(super) async fn own_copy(&self, id: BlockId) -> Option<VerifiedBlock> {
+        match self.0.upkeep.holding.lent(id) {
+            Some(block) => Some(block),
+            None => self.0.shelf.get(id, Reader::Peer).await,
+        }
+    }
+
+    pub(super) async fn order(
+        &self,
+        holder: MachineId,
+        order: Order,
+        priority: Priority,
+    ) -> Outcome {
+        match self.ask(holder, Request::Hold(order, priority)).await.map(|reply| reply.head) {
+            Some(Response::Outcome(outcome)) => outcome,
+            _ => Outcome::Failed,
+        }
+    }
+
+    pub(super) async fn hold(
+        &self,
+        Order { id, standing, sources }: Order,
+        priority: Priority,
+    ) -> Outcome {
+        let upkeep = &self.0.upkeep;
+        if upkeep.is_leaving.load(Relaxed) {
+            return Outcome::Declined;
+        }
+        let is_enough =
+            self.cache().standing(id).is_some_and(|own| own.protected >= standing.protected);
+        if is_enough && self.on_disk(move |cache| cache.set_class(id, standing.class)).await {
+            return Outcome::Held;
+        }
+
+        let holding = &upkeep.holding;
+        let turns =
+            if standing.protected { &holding.protected_turns } else { &holding.background_turns };
+        let _turn = turns.acquire().await;
+        let Some(block) = self.copy_over_lan(id, &sources, priority).await else {
+            return Outcome::Failed;
+        };
+        let bytes = block.bytes().len();
+        if !standing.protected {
+            upkeep.background_pace.admit(bytes).await;
+        }
+        let kept = self.on_disk(move |cache| match standing {
+            Standing { protected: true, class } => cache.protect(&block, class),
+            Standing { protected: false, class } => cache.put(&block, class),
+        });
+        match kept.await {
+            Ok(()) => Outcome::Held,
+            Err(error) => {
+                tracing::debug!(%id, %error, "declining to hold a block");
+                Outcome::Declined
+            }
+        }
+    }
+
+    /// This machine's own copy, or else the first sound one among `sources`.
+    pub(super) async fn copy_over_lan(
+        &self,
+        id: BlockId,
+        sources: &[MachineId],
+        priority: Priority,
+    ) -> Option<VerifiedBlock> {
+        if let Some(block) = self.own_copy(id).await {
+            return Some(block);
+        }
+        for &source in sources.iter().take(RANKED_COUNT) {
+            let Some(reply) = self.ask(source, Request::Give(id, priority)).await else { continue };
+            if let Ok(block) = VerifiedBlock::verify(id, reply.payload) {
+                metrics::counter!("rushes_swarm_copied_bytes_total")
+                    .increment(block.bytes().len() as u64);
+                return Some(block);
+            }
+        }
+        None
+    }
+
+    /// Has the best-ranked `count` other machines protect a block that this one can give them.
+    /// Returns those that do.
+    pub(super) async fn place(&self, id: BlockId, count: usize) -> Vec<MachineId> {
+        let roster = self.0.office.roster();
+        let ranked = roster.ranked(Slot::of(id)).map(|member| member.id).enumerate();
+        let mut candidates =
+            ranked.filter(|&(_, machine)| machine != self.id()).collect::<Vec<_>>().into_iter();
+        let (mut holders, mut ordered) = (Vec::new(), FuturesUnordered::new());
+        loop {
+            // One machine first, and the rest from it, so that this machine's port sends it once.
+            let at_once = if holders.is_empty() { 1 } else { count - holders.len() };
+            for (rank, machine) in candidates.by_ref().take(at_once - ordered.len()) {
+                let standing = Standing { class: class_at(rank), protected: true };
+                let sources = holders.first().copied().into_iter().chain([self.id()]).collect();
+                let order = Order { id, standing, sources };
+                ordered.push(
+                    async move { (machine, self.order(machine, order, Priority::Save).await) },
+                );
+            }
+            match ordered.next().await {
+                Some((machine, Outcome::Held)) => holders.push(machine),
+                Some(_) => {}
+                None => return holders,
+            }
+        }
+    }
+
+    /// How many other machines of the office keep copies.
+    pub(super) fn other_holder_count(&self) -> usize {
+        let roster = self.0.office.roster();
+        roster.members().iter().filter(|member| member.weight > 0 && member.id != self.id()).count()
+    }
+
+    /// Takes blocks out of `left` as they become safe without this machine.
+    pub(super) async fn hand_over(&self, left: &mut BTreeSet<BlockId>) {
+        loop {
+            let count_before = left.len();
+            let enough = self.other_holder_count().clamp(RECEIPT_HOLDERS, UNARCHIVED_COPIES);
+            let place = |id| async move { (id, self.place(id, enough).await.len()) };
+            let mut placed =
+                stream::iter(left.clone()).map(place).buffer_unordered(HANDED_OVER_AT_ONCE);
+            while let Some((id, holder_count)) = placed.next().await {
+                let is_archived = !self.cache().standing(id).is_some_and(|own| own.protected);
+                if holder_count == enough || is_archived {
+                    left.remove(&id);
+                }
+            }
+            // With too few machines staying, only the store can still take them.
+            if left.is_empty() || left.len() == count_before && !self.0.store.is_reachable() {
+                return;
+            }
+            tokio::time::sleep(HAND_OVER_RETRY_DELAY).await;
+        }
+    }
+}

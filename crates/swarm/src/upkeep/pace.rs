@@ -1,0 +1,43 @@
+//! A limit on bytes a second, shared by whoever asks.
+
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// Time not used lately may be made up, or the timer's coarseness would slow small blocks.
+const BURST: Duration = Duration::from_millis(50);
+
+pub(super) struct Pace {
+    bytes_per_second: Option<u64>,
+    /// Waiters queue on the lock, so one that gives up has reserved nothing.
+    paid_until: Mutex<Instant>,
+}
+
+impl Pace {
+    pub fn new(bytes_per_second: Option<u64>) -> Self {
+        Self { bytes_per_second, paid_until: Mutex::new(Instant::now()) }
+    }
+
+    pub async fn admit(&self, bytes: usize) {
+        let Some(rate) = self.bytes_per_second else { return };
+        let mut paid_until = self.paid_until.lock().await;
+        sleep_until(*paid_until).await;
+        let cost = Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
+        *paid_until = (*paid_until).max(Instant::now() - BURST) + cost;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hundred_thousand_small_blocks_pass_at_the_limit() {
+        let (pace, started) = (Pace::new(Some(10_000_000)), Instant::now());
+        for _ in 0..100_000 {
+            pace.admit(1000).await;
+        }
+        assert_eq!(started.elapsed().as_secs_f64().round(), 10.0);
+    }
+}

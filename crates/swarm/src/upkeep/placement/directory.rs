@@ -1,0 +1,371 @@
+//! A keeper's record of who holds the blocks of its slots, and the work of keeping them copied.
+//!
+//! It lives in memory only: holders tell a new or restarted keeper again. Only a departure or damage
+//! starts a repair. An eviction never does, and a join moves no archived block.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rushes_cache::{Class, Standing};
+use rushes_format::{BlockId, MachineId};
+use rushes_office::{Member, Roster, Slot};
+use serde::{Deserialize, Serialize};
+
+use super::announcer::{Announcement, Cause};
+use super::plan::{Goal, OFFICE_COPIES, Order, Situation};
+
+const MAX_ORDERS_AT_ONCE: usize = 24;
+
+/// About 1 GB of memory. Blocks beyond it are still found on their slot's holders.
+const MAX_BLOCKS: usize = 8_000_000;
+
+/// How long holders take to hear of a new keeper and tell it what they have.
+const RETELLING_TIME: Duration = Duration::from_millis(600);
+
+/// A block that is being read is filled a little later: in a crowd its holders read it anyway.
+const FILL_DELAY: Duration = Duration::from_secs(1);
+
+/// An author places its own unarchived blocks. Its keeper steps in only if that has not happened.
+const PLACING_TIME: Duration = Duration::from_secs(3);
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// For archived blocks. An unarchived one is retried until it is safe.
+const MAX_RETRIES: u8 = 2;
+
+/// Another machine's slot is remembered this long. It may be about to become ours, or have just
+/// gone to a newcomer that never saw a holder which is about to be found dead.
+const FOREIGN_SLOT_LIFE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Held,
+    /// The machine has no room, or is shutting down.
+    Declined,
+    /// It did not answer, or no source gave it the block.
+    Failed,
+}
+
+#[derive(Default)]
+struct Record {
+    /// Oldest first.
+    copies: Vec<(MachineId, Standing)>,
+    /// A holder has ended its protection, which only the store's word can make it do.
+    is_archived: bool,
+}
+
+/// Unarchived blocks first, then those that lost a copy, then fewest copies first.
+type Urgency = (bool, bool, usize);
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Delayed { until: Duration },
+    Ready(Urgency),
+    Ordered,
+}
+
+struct Job {
+    goal: Goal,
+    stage: Stage,
+    passed_over: Vec<MachineId>,
+    has_failed: bool,
+    retries: u8,
+}
+
+/// After any `handle_*` call and at [`Self::next_timeout`], call [`Self::poll_order`] until it
+/// returns nothing, and answer each order with [`Self::handle_outcome`].
+pub struct Directory {
+    me: MachineId,
+    roster: Arc<Roster>,
+    records: BTreeMap<BlockId, Record>,
+    /// The generation in which each machine announced its copies.
+    generations: BTreeMap<MachineId, u64>,
+    /// Slots that another machine keeps, and when to forget them.
+    foreign_slots: BTreeMap<Slot, Duration>,
+    informed_at: Duration,
+    jobs: BTreeMap<BlockId, Job>,
+    delayed: BTreeSet<(Duration, BlockId)>,
+    ready: BTreeSet<(Urgency, BlockId)>,
+    ordered_count: usize,
+    repair_count: u64,
+}
+
+impl Directory {
+    pub fn new(me: MachineId, roster: Arc<Roster>, now: Duration) -> Self {
+        Self {
+            me,
+            roster,
+            records: BTreeMap::new(),
+            generations: BTreeMap::new(),
+            foreign_slots: BTreeMap::new(),
+            informed_at: now + RETELLING_TIME,
+            jobs: BTreeMap::new(),
+            delayed: BTreeSet::new(),
+            ready: BTreeSet::new(),
+            ordered_count: 0,
+            repair_count: 0,
+        }
+    }
+
+    /// The machines in the roster that hold `id`, oldest copy first.
+    pub fn copies(&self, id: BlockId) -> Vec<(MachineId, Standing)> {
+        let copies = self.records.get(&id).into_iter().flat_map(|record| &record.copies);
+        copies.filter(|(machine, _)| self.roster.member(*machine).is_some()).copied().collect()
+    }
+
+    /// Until then this machine has only just joined, and may not have heard from every holder.
+    pub fn informed_at(&self) -> Duration {
+        self.informed_at
+    }
+
+    pub fn is_working_on(&self, id: BlockId) -> bool {
+        self.jobs.contains_key(&id)
+    }
+
+    pub fn job_count(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// How many lost copies have been replaced.
+    pub fn repair_count(&self) -> u64 {
+        self.repair_count
+    }
+
+    /// How many blocks of this machine's slots have one copy, two, and three or more.
+    pub fn census(&self) -> [u64; OFFICE_COPIES] {
+        let mut counts = [0; OFFICE_COPIES];
+        let mine = Slot::all().filter(|&slot| self.roster.rank(slot, self.me) == Some(0));
+        for (_, record) in mine.flat_map(|slot| self.records.range(slot.ids())) {
+            counts[record.copies.len().clamp(1, OFFICE_COPIES) - 1] += 1;
+        }
+        counts
+    }
+
+    pub fn next_timeout(&self) -> Option<Duration> {
+        self.delayed.first().map(|(until, _)| *until)
+    }
+
+    pub fn handle_announcement(&mut self, from: MachineId, news: &Announcement, now: Duration) {
+        match self.generations.get(&from) {
+            Some(&known) if known > news.generation => return,
+            Some(&known) if known < news.generation => self.forget(&[from], RETELLING_TIME, now),
+            _ => {}
+        }
+        self.generations.insert(from, news.generation);
+        let listed: BTreeSet<BlockId> = news.copies.iter().map(|copy| copy.0).collect();
+        let known = news.whole_slots.iter().flat_map(|slot| self.records.range(slot.ids()));
+        for id in known.map(|(id, _)| *id).filter(|id| !listed.contains(id)).collect::<Vec<_>>() {
+            self.set_copy(id, from, None);
+        }
+        for &(id, standing, cause) in &news.copies {
+            self.set_copy(id, from, standing);
+            let slot = Slot::of(id);
+            if self.roster.rank(slot, self.me) != Some(0) {
+                self.foreign_slots.insert(slot, now + FOREIGN_SLOT_LIFE);
+            }
+            let (goal, delay) = match cause {
+                Cause::Loss if standing.is_none() => (Goal::Repair, Duration::ZERO),
+                Cause::Loss => (Goal::Repair, RETELLING_TIME),
+                _ if self.situation(id).is_unarchived => (Goal::Regrade, PLACING_TIME),
+                Cause::Written => (Goal::Fill, self.informed_at.saturating_sub(now)),
+                Cause::Read => (Goal::Fill, FILL_DELAY),
+                Cause::Routine => (Goal::Regrade, FILL_DELAY),
+            };
+            self.schedule(id, goal, now + delay);
+        }
+    }
+
+    pub fn handle_roster(&mut self, roster: Arc<Roster>, now: Duration) {
+        let old = std::mem::replace(&mut self.roster, roster.clone());
+        self.track_slots(&old, now);
+
+        let was_told_by =
+            |was: &&Member| self.generations.get(&was.id).is_some_and(|&g| g <= was.generation);
+        let changed = old.members().iter().filter(|was| roster.member(was.id) != Some(was));
+        let (restarted, departed): (Vec<_>, Vec<_>) = changed
+            .filter(was_told_by)
+            .map(|was| was.id)
+            .partition(|&id| roster.member(id).is_some());
+        self.forget(&departed, Duration::ZERO, now);
+        // It is back already, most likely with its disk.
+        self.forget(&restarted, RETELLING_TIME, now);
+
+        if roster.members().iter().any(|member| old.member(member.id).is_none()) {
+            if old.members().len() == 1 {
+                self.informed_at = now + RETELLING_TIME;
+            }
+            let unarchived = self.records.iter().filter(|(_, record)| record.is_unarchived());
+            for id in unarchived.map(|(id, _)| *id).collect::<Vec<_>>() {
+                self.schedule(id, Goal::Regrade, now + PLACING_TIME);
+            }
+        }
+    }
+
+    /// Brings a block that the office has to three copies.
+    pub fn handle_warming(&mut self, id: BlockId, now: Duration) {
+        self.schedule(id, Goal::Fill, now);
+    }
+
+    pub fn poll_order(&mut self, now: Duration) -> Option<(Member, Order)> {
+        while let Some(&(_, id)) = self.delayed.first().filter(|(until, _)| *until <= now) {
+            self.make_ready(id);
+        }
+        while self.ordered_count < MAX_ORDERS_AT_ONCE {
+            let &(_, id) = self.ready.first()?;
+            let (job, situation) = (&self.jobs[&id], self.situation(id));
+            let order = situation.next_order(job.goal, &job.passed_over);
+            if let Some((member, order)) =
+                order.and_then(|(to, order)| Some((*self.roster.member(to)?, order)))
+            {
+                self.set_stage(id, Stage::Ordered);
+                self.ordered_count += 1;
+                return Some((member, order));
+            }
+            let must_retry = situation.is_short_of_protection() && !job.passed_over.is_empty();
+            let may_retry = job.has_failed && job.retries < MAX_RETRIES;
+            self.set_stage(id, Stage::Ordered);
+            let job = self.jobs.remove(&id).expect("it was ready");
+            if must_retry || may_retry {
+                self.schedule(id, job.goal, now + RETRY_DELAY);
+                self.jobs.entry(id).and_modify(|next| next.retries = job.retries.saturating_add(1));
+            }
+        }
+        None
+    }
+
+    pub fn handle_outcome(&mut self, machine: MachineId, order: &Order, outcome: Outcome) {
+        let id = order.id;
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| matches!(job.stage, Stage::Ordered))
+        else {
+            return;
+        };
+        self.ordered_count -= 1;
+        if outcome == Outcome::Held && self.roster.member(machine).is_some() {
+            let is_repair = job.goal == Goal::Repair;
+            self.repair_count +=
+                u64::from(is_repair && self.copies(id).iter().all(|copy| copy.0 != machine));
+            // Its own announcement follows, but the next order must not wait for that.
+            let was_protected =
+                self.copies(id).iter().any(|copy| copy.0 == machine && copy.1.protected);
+            let protected = order.standing.protected || was_protected;
+            self.set_copy(id, machine, Some(Standing { protected, ..order.standing }));
+            let generation = self.roster.member(machine).map_or(0, |member| member.generation);
+            self.generations.entry(machine).or_insert(generation);
+        } else {
+            job.passed_over.push(machine);
+            job.has_failed |= outcome != Outcome::Declined;
+        }
+        self.make_ready(id);
+    }
+
+    fn track_slots(&mut self, old: &Roster, now: Duration) {
+        let is_mine =
+            |roster: &Roster, slot| roster.keeper(slot).is_some_and(|keeper| keeper.id == self.me);
+        let expired = self.foreign_slots.extract_if(.., |_, forget_at| *forget_at <= now);
+        for (slot, _) in expired {
+            self.records.extract_if(slot.ids(), |_, _| true).for_each(drop);
+        }
+        for slot in Slot::all() {
+            match (is_mine(old, slot), is_mine(&self.roster, slot)) {
+                (true, false) => self.foreign_slots.insert(slot, now + FOREIGN_SLOT_LIFE),
+                (false, true) => self.foreign_slots.remove(&slot),
+                _ => None,
+            };
+        }
+    }
+
+    /// Drops these machines' copies, and repairs each block that lost one the office counted on.
+    fn forget(&mut self, machines: &[MachineId], delay: Duration, now: Duration) {
+        if machines.is_empty() {
+            return;
+        }
+        self.generations.retain(|machine, _| !machines.contains(machine));
+        let mut harmed = Vec::new();
+        self.records.retain(|id, record| {
+            let lost = record.copies.extract_if(.., |(machine, _)| machines.contains(machine));
+            if lost.filter(|(_, standing)| *standing != Class::Read.into()).count() > 0 {
+                harmed.push(*id);
+            }
+            !record.copies.is_empty()
+        });
+        harmed.into_iter().for_each(|id| self.schedule(id, Goal::Repair, now + delay));
+    }
+
+    fn set_copy(&mut self, id: BlockId, machine: MachineId, standing: Option<Standing>) {
+        if !self.records.contains_key(&id)
+            && (standing.is_none() || self.records.len() >= MAX_BLOCKS)
+        {
+            return;
+        }
+        let record = self.records.entry(id).or_default();
+        match (record.copies.iter_mut().find(|copy| copy.0 == machine), standing) {
+            (Some((_, old)), Some(new)) => {
+                record.is_archived |= old.protected && !new.protected;
+                *old = new;
+            }
+            (None, Some(new)) => record.copies.push((machine, new)),
+            (_, None) => record.copies.retain(|copy| copy.0 != machine),
+        }
+        if record.copies.is_empty() {
+            self.records.remove(&id);
+        }
+    }
+
+    fn schedule(&mut self, id: BlockId, goal: Goal, at: Duration) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            // The more far-reaching goal sets the time, since its delay is what guards its copying.
+            let is_raised = goal > job.goal;
+            let is_as_high = goal >= job.goal;
+            job.goal = job.goal.max(goal);
+            match job.stage {
+                Stage::Delayed { until } if is_raised || is_as_high && at < until => {}
+                Stage::Ready(_) if is_raised => {}
+                _ => return,
+            }
+        } else if self.situation(id).next_order(goal, &[]).is_some() || goal == Goal::Repair {
+            let passed_over = Vec::new();
+            let job =
+                Job { goal, stage: Stage::Ordered, passed_over, has_failed: false, retries: 0 };
+            self.jobs.insert(id, job);
+        } else {
+            return;
+        }
+        self.set_stage(id, Stage::Delayed { until: at });
+    }
+
+    fn make_ready(&mut self, id: BlockId) {
+        let situation = self.situation(id);
+        let is_archived = !situation.is_unarchived;
+        let count = if is_archived { situation.copies.len() } else { situation.protected_count() };
+        self.set_stage(id, Stage::Ready((is_archived, self.jobs[&id].goal != Goal::Repair, count)));
+    }
+
+    /// Keeps `delayed` and `ready` in step with the job.
+    fn set_stage(&mut self, id: BlockId, stage: Stage) {
+        let job = self.jobs.get_mut(&id).expect("only jobs have stages");
+        match std::mem::replace(&mut job.stage, stage) {
+            Stage::Delayed { until } => self.delayed.remove(&(until, id)),
+            Stage::Ready(urgency) => self.ready.remove(&(urgency, id)),
+            Stage::Ordered => false,
+        };
+        match stage {
+            Stage::Delayed { until } => self.delayed.insert((until, id)),
+            Stage::Ready(urgency) => self.ready.insert((urgency, id)),
+            Stage::Ordered => false,
+        };
+    }
+
+    fn situation(&self, id: BlockId) -> Situation<'_> {
+        let is_unarchived = self.records.get(&id).is_some_and(Record::is_unarchived);
+        Situation { id, copies: self.copies(id), is_unarchived, roster: &self.roster }
+    }
+}
+
+impl Record {
+    fn is_unarchived(&self) -> bool {
+        !self.is_archived && self.copies.iter().any(|(_, standing)| standing.protected)
+    }
+}
+
+#[cfg(test)]
+mod tests;

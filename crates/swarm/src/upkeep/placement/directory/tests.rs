@@ -1,0 +1,267 @@
+//! An office of announcers and directories, with instant messages and copies.
+
+use rushes_format::DiskId;
+
+use super::*;
+use crate::upkeep::placement::Announcer;
+
+struct Machine {
+    held: BTreeMap<BlockId, Standing>,
+    announcer: Announcer,
+    directory: Directory,
+    is_full: bool,
+}
+
+#[derive(Default)]
+struct Office {
+    members: Vec<Member>,
+    machines: BTreeMap<MachineId, Machine>,
+    now: Duration,
+    copied: Vec<BlockId>,
+}
+
+const PROTECTED: Standing = Standing { class: Class::Read, protected: true };
+
+fn ids(numbers: std::ops::Range<u32>) -> impl Iterator<Item = BlockId> {
+    numbers.map(|number| BlockId::of(&number.to_le_bytes()))
+}
+
+impl Office {
+    fn of(count: u64) -> Self {
+        let mut office = Self::default();
+        (1..=count).for_each(|number| office.start(number, 1, BTreeMap::new()));
+        office.settle();
+        office
+    }
+
+    fn start(&mut self, number: u64, weight: u32, held: BTreeMap<BlockId, Standing>) {
+        let (id, generation) = (MachineId(number), self.now.as_millis() as u64);
+        let address = ([127, 0, 0, 1], 1).into();
+        let me = Member { id, address, weight, disk: DiskId(number), generation };
+        let alone = Arc::new(Roster::new(vec![me]));
+        let directory = Directory::new(id, alone.clone(), self.now);
+        let machine =
+            Machine { held, announcer: Announcer::new(id, alone), directory, is_full: false };
+        self.machines.insert(id, machine);
+        self.members.retain(|member| member.id != id);
+        self.members.push(me);
+        self.publish_roster();
+    }
+
+    fn lose(&mut self, number: u64) -> BTreeMap<BlockId, Standing> {
+        self.members.retain(|member| member.id.0 != number);
+        let lost = self.machines.remove(&MachineId(number)).unwrap();
+        self.publish_roster();
+        lost.held
+    }
+
+    fn publish_roster(&mut self) {
+        let roster = Arc::new(Roster::new(self.members.clone()));
+        for machine in self.machines.values_mut() {
+            machine.announcer.handle_roster(roster.clone());
+            machine.directory.handle_roster(roster.clone(), self.now);
+        }
+    }
+
+    fn set(&mut self, number: u64, id: BlockId, standing: Option<Standing>, cause: Cause) {
+        let machine = self.machines.get_mut(&MachineId(number)).unwrap();
+        machine.held.remove(&id);
+        machine.held.extend(standing.map(|standing| (id, standing)));
+        machine.announcer.handle_change(id, cause);
+    }
+
+    fn write(&mut self, number: u64, blocks: std::ops::Range<u32>, standing: Standing) {
+        ids(blocks).for_each(|id| self.set(number, id, Some(standing), Cause::Written));
+        self.settle();
+    }
+
+    fn obey(&mut self, to: MachineId, order: &Order) -> Outcome {
+        let old = self.machines[&to].held.get(&order.id).copied();
+        if old.is_none() {
+            if self.machines[&to].is_full {
+                return Outcome::Declined;
+            }
+            if !order
+                .sources
+                .iter()
+                .any(|source| self.machines[source].held.contains_key(&order.id))
+            {
+                return Outcome::Failed;
+            }
+            self.copied.push(order.id);
+        }
+        let protected = order.standing.protected || old.is_some_and(|old| old.protected);
+        self.set(to.0, order.id, Some(Standing { protected, ..order.standing }), Cause::Routine);
+        Outcome::Held
+    }
+
+    /// Runs for long enough to finish any work, and returns how many copies that made.
+    fn settle(&mut self) -> usize {
+        self.copied.clear();
+        for _ in 0..150 {
+            self.now += Duration::from_millis(100);
+            let now = self.now;
+            for id in self.machines.keys().copied().collect::<Vec<_>>() {
+                let Machine { held, announcer, .. } = self.machines.get_mut(&id).unwrap();
+                let list =
+                    |range| held.range(range).map(|(id, standing)| (*id, *standing)).collect();
+                for (keeper, news) in announcer.poll_announcements(list) {
+                    self.directory(keeper.id).handle_announcement(id, &news, now);
+                    self.machines.get_mut(&id).unwrap().announcer.handle_outcome(keeper.id, None);
+                }
+                while let Some((to, order)) = self.directory(id).poll_order(now) {
+                    let outcome = self.obey(to.id, &order);
+                    self.directory(id).handle_outcome(to.id, &order, outcome);
+                }
+            }
+        }
+        self.copied.len()
+    }
+
+    fn directory(&mut self, id: MachineId) -> &mut Directory {
+        &mut self.machines.get_mut(&id).unwrap().directory
+    }
+
+    fn standings(&self, id: BlockId) -> Vec<Standing> {
+        self.machines.values().filter_map(|machine| machine.held.get(&id).copied()).collect()
+    }
+
+    fn assert_kept(&self, blocks: std::ops::Range<u32>, expected: &[Class]) {
+        for id in ids(blocks) {
+            let mut classes: Vec<Class> =
+                self.standings(id).iter().map(|standing| standing.class).collect();
+            classes.retain(|&class| class != Class::Read);
+            classes.sort();
+            assert_eq!(classes, expected, "{id:?}");
+        }
+    }
+
+    fn assert_protected(&self, blocks: std::ops::Range<u32>, expected: usize) {
+        for id in ids(blocks) {
+            assert_eq!(
+                self.standings(id).iter().filter(|s| s.protected).count(),
+                expected,
+                "{id:?}"
+            );
+        }
+    }
+}
+
+const THREE: &[Class] = &[Class::Third, Class::Second, Class::Last];
+
+/// Machine 100 has weight 0, so it is never a holder.
+fn office_with_a_written_file(count: u64) -> Office {
+    let mut office = Office::of(count);
+    office.start(100, 0, BTreeMap::new());
+    office.write(100, 0..200, Class::Read.into());
+    office.assert_kept(0..200, THREE);
+    office
+}
+
+#[test]
+fn losing_two_machines_again_and_again_copies_exactly_what_they_held() {
+    let mut office = office_with_a_written_file(10);
+    office.lose(100);
+    assert_eq!(office.settle(), 0);
+    for pair in [[1, 2], [3, 4], [5, 6]] {
+        let lost: usize = pair.map(|number| office.lose(number).len()).iter().sum();
+        assert_eq!(office.settle(), lost);
+        office.assert_kept(0..200, THREE);
+    }
+}
+
+#[test]
+fn joins_restarts_and_evictions_move_no_data() {
+    let mut office = office_with_a_written_file(4);
+    (5..20).for_each(|number| office.start(number, 1, BTreeMap::new()));
+    assert_eq!(office.settle(), 0);
+    let roster = Roster::new(office.members.clone());
+    for id in ids(0..200) {
+        assert_eq!(office.directory(roster.keeper(Slot::of(id)).unwrap().id).copies(id).len(), 4);
+    }
+
+    office.start(1, 1, office.machines[&MachineId(1)].held.clone());
+    assert_eq!(office.settle(), 0);
+
+    for id in ids(0..200) {
+        let is_last =
+            |machine: &&Machine| machine.held.get(&id).is_some_and(|s| s.class == Class::Last);
+        let holder = office.machines.iter().find(|(_, machine)| is_last(machine)).unwrap().0.0;
+        office.set(holder, id, None, Cause::Routine);
+    }
+    assert_eq!(office.settle(), 0);
+    office.assert_kept(0..200, &THREE[1..]);
+}
+
+#[test]
+fn a_machine_that_returns_with_its_disk_leaves_spares_that_repair_uses() {
+    let mut office = office_with_a_written_file(4);
+    let disk = office.lose(1);
+    office.settle();
+    office.start(1, 1, disk);
+    assert_eq!(office.settle(), 0);
+    office.assert_kept(0..200, THREE);
+    office.lose(1);
+    assert_eq!(office.settle(), 0);
+    office.assert_kept(0..200, THREE);
+}
+
+#[test]
+fn a_damaged_copy_is_replaced_and_a_full_machine_passed_over() {
+    let mut office = office_with_a_written_file(5);
+    office.machines.get_mut(&MachineId(1)).unwrap().is_full = true;
+    let damaged: Vec<BlockId> = office.machines[&MachineId(1)].held.keys().copied().collect();
+    damaged.iter().for_each(|&id| office.set(1, id, None, Cause::Loss));
+    assert_eq!(office.settle(), damaged.len());
+    office.assert_kept(0..200, THREE);
+}
+
+#[test]
+fn unarchived_blocks_stay_at_four_copies_until_a_holder_lets_go() {
+    let mut office = Office::of(3);
+    office.write(1, 0..100, PROTECTED);
+    office.assert_protected(0..100, 3);
+    (4..8).for_each(|number| office.start(number, 1, BTreeMap::new()));
+    office.settle();
+    office.assert_protected(0..100, 4);
+    office.lose(1);
+    office.lose(4);
+    office.settle();
+    office.assert_protected(0..100, 4);
+
+    for id in ids(0..100) {
+        let protects = |machine: &Machine| machine.held.get(&id).filter(|s| s.protected).copied();
+        let (holder, was) =
+            office.machines.iter().find_map(|(n, m)| Some((n.0, protects(m)?))).unwrap();
+        office.set(holder, id, Some(was.class.into()), Cause::Routine);
+    }
+    assert_eq!(office.settle(), 0);
+    office.assert_protected(0..100, 3);
+}
+
+#[test]
+fn repair_takes_unarchived_blocks_first_then_those_with_fewest_copies() {
+    let mut office = Office::of(8);
+    let roster = Roster::new(office.members.clone());
+    let mut kept_by_1 =
+        ids(0..1000).filter(|&id| roster.rank(Slot::of(id), MachineId(1)) == Some(0));
+    let [two_left, one_left, unarchived] = [(); 3].map(|()| kept_by_1.next().unwrap());
+    let now = office.now;
+    let directory = office.directory(MachineId(1));
+    let kept = Standing::from(Class::Last);
+    for (id, standing, holders) in
+        [(two_left, kept, 2..5), (one_left, kept, 2..4), (unarchived, PROTECTED, 2..6)]
+    {
+        for holder in holders {
+            let copies = vec![(id, Some(standing), Cause::Routine)];
+            let news = Announcement { generation: 0, whole_slots: Vec::new(), copies };
+            directory.handle_announcement(MachineId(holder), &news, now);
+        }
+    }
+    office.lose(2);
+    let orders = std::iter::from_fn(|| office.directory(MachineId(1)).poll_order(now));
+    assert_eq!(
+        orders.map(|(_, order)| order.id).collect::<Vec<_>>(),
+        [unarchived, one_left, two_left]
+    );
+}

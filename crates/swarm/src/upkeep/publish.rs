@@ -1,0 +1,172 @@
+//! An author's side of a save: its blocks go to the store, or to three machines of the office.
+//!
+//! Nothing here is durable by itself. Until the save commits, the author's staged copy is what
+//! counts, and a publication that is dropped or lost in a crash is simply made again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use rushes_format::{BlockId, MachineId, Receipt, VerifiedBlock};
+use rushes_store::{StoreError, Walked};
+use rushes_wire::Priority;
+use tokio::sync::Semaphore;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::placement::{Cause, RECEIPT_HOLDERS};
+use crate::Swarm;
+
+/// A smaller save crosses a 1 Gbit/s uplink in about the time that placing and vouching
+/// would take.
+const MIN_LAN_FIRST_BYTES: u64 = 8 << 20;
+
+/// Each publication has its own window, so a small save never queues behind a large one.
+const BLOCKS_AT_ONCE: u32 = 24;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PublishError {
+    #[error("the store cannot be reached")]
+    Offline,
+    /// Add these blocks to a publication, if they can be made again, and finish that.
+    #[error("{} of the file's blocks are neither in the store nor in this office", .0.len())]
+    Missing(Vec<BlockId>),
+    #[error("the store failed: {0}")]
+    Store(String),
+}
+
+impl From<StoreError> for PublishError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Unreachable => Self::Offline,
+            StoreError::NotFound => Self::Store(error.to_string()),
+            StoreError::Failed(cause) => Self::Store(cause),
+        }
+    }
+}
+
+/// The blocks of one save, on their way. Dropping it stops those still in flight.
+pub struct Publication {
+    swarm: Swarm,
+    size_hint: u64,
+    added_bytes: AtomicU64,
+    window: Arc<Semaphore>,
+    progress: Arc<Mutex<Progress>>,
+    abandoned: CancellationToken,
+    _abandon_on_drop: DropGuard,
+}
+
+/// Where a block went: the office machines that protect it, or none if the store has it.
+pub(super) type Whereabouts = BTreeMap<BlockId, Vec<MachineId>>;
+
+#[derive(Default)]
+struct Progress {
+    delivered: Whereabouts,
+    failure: Option<PublishError>,
+}
+
+impl Swarm {
+    /// `size_hint` is how many bytes will be added, or a lower bound.
+    pub fn publication(&self, size_hint: u64) -> Publication {
+        let abandoned = self.0.stopped.child_token();
+        Publication {
+            swarm: self.clone(),
+            size_hint,
+            added_bytes: AtomicU64::new(0),
+            window: Arc::new(Semaphore::new(BLOCKS_AT_ONCE as usize)),
+            progress: Arc::default(),
+            _abandon_on_drop: abandoned.clone().drop_guard(),
+            abandoned,
+        }
+    }
+
+    pub fn may_commit_lan_first(&self, size: u64) -> bool {
+        size >= MIN_LAN_FIRST_BYTES && self.can_stand_in_for_store()
+    }
+
+    /// Whether the office is set up for LAN-first commits, and has enough machines now.
+    pub(super) fn can_stand_in_for_store(&self) -> bool {
+        self.0.upkeep.lan_first && self.other_holder_count() >= RECEIPT_HOLDERS
+    }
+
+    /// Returns the machines that protect the block, or none once the store has it.
+    pub(super) async fn deliver(
+        &self,
+        block: VerifiedBlock,
+        to_office: bool,
+    ) -> Result<Vec<MachineId>, PublishError> {
+        let (id, upkeep) = (block.id(), &self.0.upkeep);
+        let _loan = upkeep.holding.lend(&block);
+        // The author's own copy is a bonus: a full cache must not stop a save.
+        let keep = async {
+            let (block, class) = (block.clone(), upkeep.class_of_read(id));
+            let kept = self.on_disk(move |cache| match to_office {
+                true => cache.protect(&block, class),
+                false => cache.put(&block, class),
+            });
+            if kept.await.is_ok() {
+                upkeep.announce(id, Cause::Written);
+            }
+        };
+        let send = async {
+            if to_office {
+                let holders = self.place(id, RECEIPT_HOLDERS).await;
+                if holders.len() == RECEIPT_HOLDERS {
+                    return Ok(holders);
+                }
+            }
+            self.upload(&block, Priority::Save).await?;
+            Ok(Vec::new())
+        };
+        tokio::join!(keep, send).1
+    }
+}
+
+impl Publication {
+    /// Waits only for room in the window. Fails if an earlier block had nowhere to go.
+    pub async fn add(&self, block: VerifiedBlock) -> Result<(), PublishError> {
+        let turn = self.window.clone().acquire_owned().await.expect("the window is never closed");
+        self.check_progress()?;
+        if self.progress.lock().delivered.contains_key(&block.id()) {
+            return Ok(());
+        }
+        let bytes = block.bytes().len() as u64;
+        let size = self.size_hint.max(self.added_bytes.fetch_add(bytes, Relaxed) + bytes);
+        let to_office = self.swarm.may_commit_lan_first(size);
+        let (swarm, progress) = (self.swarm.clone(), self.progress.clone());
+        tokio::spawn(self.abandoned.clone().run_until_cancelled_owned(async move {
+            let id = block.id();
+            match swarm.deliver(block, to_office).await {
+                Ok(holders) => drop(progress.lock().delivered.insert(id, holders)),
+                Err(error) => progress.lock().failure = Some(error),
+            }
+            drop(turn);
+        }));
+        Ok(())
+    }
+
+    /// A receipt for every block under `root`, added here or not.
+    ///
+    /// An office's receipt is only as good as it is fresh, so call this again before each attempt
+    /// to commit. A new publication with nothing added will do.
+    pub async fn finish(&self, root: BlockId) -> Result<Receipt, PublishError> {
+        drop(self.window.acquire_many(BLOCKS_AT_ONCE).await);
+        self.check_progress()?;
+        let delivered = self.progress.lock().delivered.clone();
+        if delivered.values().all(Vec::is_empty) {
+            match self.swarm.store().receipt(root).await {
+                Ok(Walked::Whole(receipt)) => return Ok(receipt),
+                Ok(Walked::Missing(_)) => {}
+                Err(StoreError::Unreachable) if self.swarm.can_stand_in_for_store() => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.swarm.gather_receipt(root, delivered).await
+    }
+
+    fn check_progress(&self) -> Result<(), PublishError> {
+        let stopped = self.abandoned.is_cancelled().then_some(PublishError::Offline);
+        self.progress.lock().failure.clone().or(stopped).map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,122 @@
+//! What people ask of the office: who holds these blocks, and bring them here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rushes_cache::Class;
+use rushes_format::{BlockId, MachineId};
+use rushes_office::Slot;
+use rushes_wire::Priority;
+use serde::{Deserialize, Serialize};
+
+use super::messages::Questions;
+use super::placement::{self, Announcement, UNARCHIVED_COPIES};
+use super::{Request, Response};
+use crate::{Cause, Swarm};
+
+const WARMED_AT_ONCE: usize = 48;
+
+/// A keeper that fails is replaced within a few seconds, or was only slow.
+const MAX_KEEPERS_TRIED: usize = 8;
+const KEEPER_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Automatic warming stops when a cache is this full, so it never causes an eviction.
+const SPARE_ROOM_PERCENT: u64 = 80;
+
+#[derive(Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum WarmError {
+    #[error("cannot warm it: {0}")]
+    Unobtainable(Cause),
+    #[error("cannot warm it: on one of the office's machines, {0}")]
+    NoRoom(String),
+}
+
+impl Swarm {
+    /// For each block, how many machines of the office say that they hold it now.
+    pub async fn copies(&self, ids: &[BlockId]) -> Vec<usize> {
+        let mut counts: BTreeMap<BlockId, usize> = ids.iter().map(|&id| (id, 0)).collect();
+        let questions = self.likely_holders(counts.keys().copied().collect()).await;
+        self.check(questions, |id, _, _, _| *counts.entry(id).or_default() += 1).await;
+        ids.iter().map(|id| counts[id]).collect()
+    }
+
+    /// Brings blocks into the office, three copies each, as far as its caches hold. No block comes
+    /// to this machine unless it is a holder. With `only_into_spare_room`, nothing is evicted.
+    pub async fn warm(&self, ids: &[BlockId], only_into_spare_room: bool) -> Result<(), WarmError> {
+        let warm = |id| self.warm_block(id, only_into_spare_room);
+        stream::iter(ids.to_vec()).map(Ok).try_for_each_concurrent(WARMED_AT_ONCE, warm).await
+    }
+
+    /// The machines that each block's keeper names, its slot's holders, and this machine.
+    pub(super) async fn likely_holders(&self, ids: Vec<BlockId>) -> Questions {
+        let (roster, mut for_keepers) = (self.0.office.roster(), Questions::new());
+        let mut pairs: BTreeSet<(MachineId, BlockId)> = BTreeSet::new();
+        for id in ids {
+            let ranked = roster.ranked(Slot::of(id)).map(|member| member.id);
+            ranked
+                .clone()
+                .take(1)
+                .for_each(|keeper| for_keepers.entry(keeper).or_default().push(id));
+            pairs.extend(
+                ranked.take(UNARCHIVED_COPIES).chain([self.id()]).map(|machine| (machine, id)),
+            );
+        }
+        self.ask_each(for_keepers, Request::Where, |_, ids, response| {
+            let Response::Holders(lists) = response else { return };
+            for (id, holders) in ids.into_iter().zip(lists) {
+                pairs.extend(holders.into_iter().map(|machine| (machine, id)));
+            }
+        })
+        .await;
+        let mut questions = Questions::new();
+        pairs.into_iter().for_each(|(machine, id)| questions.entry(machine).or_default().push(id));
+        questions
+    }
+
+    async fn warm_block(&self, id: BlockId, only_into_spare_room: bool) -> Result<(), WarmError> {
+        for _ in 0..MAX_KEEPERS_TRIED {
+            let Some(keeper) = self.0.office.roster().keeper(Slot::of(id)).map(|keeper| keeper.id)
+            else {
+                break;
+            };
+            let reply = self.ask(keeper, Request::Warm { id, only_into_spare_room }).await;
+            if let Some(Response::Warmed(result)) = reply.map(|reply| reply.head) {
+                return result;
+            }
+            tokio::time::sleep(KEEPER_RETRY_DELAY).await;
+        }
+        self.warm_as_keeper(id, only_into_spare_room).await
+    }
+
+    pub(super) async fn warm_as_keeper(
+        &self,
+        id: BlockId,
+        only_into_spare_room: bool,
+    ) -> Result<(), WarmError> {
+        let (upkeep, cache) = (&self.0.upkeep, self.cache());
+        if only_into_spare_room
+            && cache.usage().bytes > cache.capacity_bytes() / 100 * SPARE_ROOM_PERCENT
+        {
+            return Ok(());
+        }
+        if upkeep.holders(id).is_empty() {
+            let block = self
+                .fetch(id, Priority::Warming)
+                .await
+                .map_err(|error| WarmError::Unobtainable(error.cause))?;
+            upkeep.background_pace.admit(block.bytes().len()).await;
+            let kept = self.on_disk(move |cache| cache.put(&block, Class::Last)).await;
+            kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
+            // The announcer would say the same, but too late for the filling below.
+            let generation = self.0.office.roster().member(self.id()).map_or(0, |me| me.generation);
+            let copies = vec![(id, cache.standing(id), placement::Cause::Routine)];
+            self.take_announcement(
+                self.id(),
+                &Announcement { generation, whole_slots: Vec::new(), copies },
+            );
+        }
+        self.fill(id).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! A receipt for a file of which the store may lack some blocks: each of those must be vouched for
+//! now by three office machines, or else be sent to the store.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rushes_format::{BlockId, BlockKind, Holder, MachineId, Receipt, VerifiedBlock};
+use rushes_store::{StoreError, Walked};
+use rushes_wire::Priority;
+
+use super::PublishError;
+use super::placement::Vouchers;
+use super::publish::Whereabouts;
+use crate::Swarm;
+
+/// Each round mends what the one before found short. The last sends it all to the store.
+const MAX_ROUNDS: usize = 3;
+const MENDED_AT_ONCE: usize = 16;
+
+impl Swarm {
+    pub(super) async fn gather_receipt(
+        &self,
+        root: BlockId,
+        mut known: Whereabouts,
+    ) -> Result<Receipt, PublishError> {
+        let mut unconfirmed = self.unconfirmed_blocks(root, &known).await?;
+        for round in 1..=MAX_ROUNDS + 1 {
+            let mut vouchers = self.collect_vouchers(&unconfirmed, &known).await;
+            // Holders let go of a block as soon as it is archived.
+            let short = vouchers.short();
+            let lacking = self.not_confirmed_by_store(&short).await?;
+            for id in short.into_iter().filter(|id| !lacking.contains(id)) {
+                vouchers.handle_stored(id);
+                unconfirmed.remove(&id);
+            }
+            if let Some(receipt) = vouchers.receipt() {
+                return Ok(receipt);
+            }
+            if lacking.is_empty() || round > MAX_ROUNDS {
+                break;
+            }
+            let to_office = round < MAX_ROUNDS && self.can_stand_in_for_store();
+            let mend = |id| async move {
+                Ok::<_, PublishError>((
+                    id,
+                    self.deliver(self.fetch_to_publish(id).await?, to_office).await?,
+                ))
+            };
+            let mended = stream::iter(lacking).map(mend).buffer_unordered(MENDED_AT_ONCE);
+            known.extend(mended.try_collect::<Vec<_>>().await?);
+        }
+        match self.0.store.receipt(root).await? {
+            Walked::Whole(receipt) => Ok(receipt),
+            Walked::Missing(ids) => Err(PublishError::Missing(ids)),
+        }
+    }
+
+    /// Every block under `root` that the store has not confirmed, inherited ones included.
+    async fn unconfirmed_blocks(
+        &self,
+        root: BlockId,
+        known: &Whereabouts,
+    ) -> Result<BTreeSet<BlockId>, PublishError> {
+        let (mut reached, mut level) = (BTreeSet::from([root]), vec![root]);
+        while !level.is_empty() {
+            let open = |id| async move {
+                // That the store has an index block says nothing of what lies under it.
+                let is_inherited = id != root && !known.contains_key(&id);
+                if is_inherited && matches!(self.0.store.receipt(id).await, Ok(Walked::Whole(_))) {
+                    return Ok((id, None));
+                }
+                let children = self.fetch_to_publish(id).await?.children();
+                children
+                    .map(|children| (id, Some(children)))
+                    .map_err(|_| PublishError::Missing(vec![id]))
+            };
+            let opened =
+                stream::iter(std::mem::take(&mut level)).map(open).buffer_unordered(MENDED_AT_ONCE);
+            for (id, children) in opened.try_collect::<Vec<_>>().await? {
+                if children.is_none() {
+                    reached.remove(&id);
+                }
+                for child in children.into_iter().flatten() {
+                    if reached.insert(child.id) && child.kind == BlockKind::Index {
+                        level.push(child.id);
+                    }
+                }
+            }
+        }
+        let (placed, inherited): (Vec<_>, Vec<_>) =
+            reached.into_iter().partition(|id| known.contains_key(id));
+        let mut unconfirmed = self.not_confirmed_by_store(&inherited).await?;
+        unconfirmed.extend(placed.into_iter().filter(|id| !known[id].is_empty()));
+        Ok(unconfirmed)
+    }
+
+    async fn collect_vouchers(&self, ids: &BTreeSet<BlockId>, known: &Whereabouts) -> Vouchers {
+        let mut vouchers = Vouchers::new(self.id(), ids.iter().copied());
+        if !self.0.upkeep.lan_first {
+            return vouchers;
+        }
+        let mut questions = self
+            .likely_holders(ids.iter().copied().filter(|id| !known.contains_key(id)).collect())
+            .await;
+        for &id in ids {
+            let holders: &[MachineId] = known.get(&id).map_or(&[], Vec::as_slice);
+            holders.iter().for_each(|&machine| questions.entry(machine).or_default().push(id));
+        }
+        self.check(questions, |id, standing, machine, checked| {
+            if standing.protected && !checked.is_leaving {
+                vouchers.handle_protected(id, Holder { machine, disk: checked.disk });
+            }
+        })
+        .await;
+        vouchers
+    }
+
+    /// A store that cannot be reached confirms nothing.
+    async fn not_confirmed_by_store(
+        &self,
+        ids: &[BlockId],
+    ) -> Result<BTreeSet<BlockId>, StoreError> {
+        match self.0.store.missing(ids).await {
+            Err(StoreError::Unreachable) => Ok(ids.iter().copied().collect()),
+            missing => Ok(missing?.into_iter().collect()),
+        }
+    }
+
+    async fn fetch_to_publish(&self, id: BlockId) -> Result<VerifiedBlock, PublishError> {
+        self.fetch(id, Priority::Save).await.map_err(|error| match error.cause {
+            crate::Cause::Offline => PublishError::Offline,
+            crate::Cause::Missing => PublishError::Missing(vec![id]),
+            crate::Cause::Store(cause) => PublishError::Store(cause),
+        })
+    }
+}
