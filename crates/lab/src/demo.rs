@@ -38,7 +38,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let shaped = rustix::process::geteuid().is_root();
     let spec = Spec {
         links: Links { uplink: shaped.then_some(UPLINK), ..Links::default() },
-        metrics: !shaped,
+        node_metrics: !shaped,
         ..Spec::new(&[(ROOM, machines), (ELSEWHERE, 1)])
     };
     let link = if shaped {

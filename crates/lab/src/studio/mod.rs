@@ -193,7 +193,8 @@ impl Lab {
 
     /// The sum of a node's Prometheus series of this name, which is 0 until one exists.
     pub fn metric(&self, node: &str, name: &str) -> Result<f64> {
-        let address = self.node(node)?.metrics.context("this lab was made without --metrics")?;
+        let address =
+            self.node(node)?.metrics.context("this lab was made without --node-metrics")?;
         let page = self.inside(node, || {
             let mut connection = TcpStream::connect(address)?;
             connection.set_read_timeout(Some(EXIT_PATIENCE))?;

@@ -131,6 +131,8 @@ impl Lab {
         for site in 0..=state.offices.len() {
             let name = router(state, site);
             self.batch("ip", None, &format!("netns add {name}"))?;
+            // The kernel accepts no gateway until the namespace has an address of its own.
+            self.batch("ip", Some(&name), "link set lo up")?;
             inside(Some(&name), || Ok(fs::write("/proc/sys/net/ipv4/ip_forward", "1")?))?;
         }
         (1..=state.offices.len()).try_for_each(|site| self.build_uplink(state, site))

@@ -40,7 +40,7 @@ pub struct Spec {
     pub auto_warm: bool,
     /// Have each node serve Prometheus metrics, at the address given in lab.json
     #[arg(long)]
-    pub metrics: bool,
+    pub node_metrics: bool,
     /// An extra argument for every `rushes mount`, such as --mount-arg=--lan-first=off
     #[arg(long = "mount-arg", allow_hyphen_values = true, value_name = "ARGUMENT")]
     pub mount_arguments: Vec<String>,
@@ -121,7 +121,7 @@ impl Spec {
             links: Links::default(),
             tmpfs_bytes: None,
             auto_warm: false,
-            metrics: false,
+            node_metrics: false,
             mount_arguments: Vec::new(),
             hub_arguments: Vec::new(),
             store_arguments: Vec::new(),

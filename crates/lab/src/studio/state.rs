@@ -173,7 +173,7 @@ impl State {
             interface: self.addresses.in_namespaces.then(|| PORT_INTERFACE.to_owned()),
             user: office.map(|_| format!("user-{name}")),
             address: SocketAddrV4::new(ip, NODE_PORT),
-            metrics: self.spec.metrics.then_some(SocketAddrV4::new(ip, METRICS_PORT)),
+            metrics: self.spec.node_metrics.then_some(SocketAddrV4::new(ip, METRICS_PORT)),
             log: dir.join(LOGS).join(format!("{name}.log")),
             arguments,
             paused: false,
