@@ -1,1 +1,103 @@
-//! The `mount` part of Rushes.
+//! Shows a workstation's drive to programs, through FUSE.
+//!
+//! This crate owns what the kernel holds: inodes, open handles, locks within this machine, and
+//! the kernel's caches. Every rule about saves is the drive's, and every byte is in staging or
+//! behind a reader, so a crash loses nothing here.
+//!
+//! A request is decoded in `requests` and carried out in `volume`. `inodes` explains why a file
+//! has one kernel inode for each open version.
+
+mod body;
+mod failure;
+mod inodes;
+mod invalidation;
+mod lock_table;
+mod mount_point;
+mod process;
+mod requests;
+mod volume;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Context, Result};
+use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use rushes_workstation::Workstation;
+use tokio_util::sync::CancellationToken;
+
+use crate::requests::Requests;
+use crate::volume::Volume;
+
+#[derive(Clone, Debug)]
+pub struct MountOptions {
+    /// Lets every local user who can reach the mount point act as this workstation's user.
+    pub allow_other: bool,
+    /// Threads that take requests from the kernel.
+    pub threads: usize,
+}
+
+/// A mounted drive.
+pub struct Mount {
+    unmounter: SessionUnmounter,
+    ended: CancellationToken,
+}
+
+impl Mount {
+    /// Says why `folder` cannot be mounted on, before anything slower is started. It makes the
+    /// folder if need be, and removes a mount that a killed process left there.
+    pub fn check(folder: &Path) -> Result<()> {
+        mount_point::check_device()?;
+        mount_point::prepare(folder)
+    }
+
+    /// Mounts on a folder that has passed [`check`](Self::check): directly for root, and through
+    /// `fusermount3` for other users. Call it inside a Tokio runtime.
+    pub fn start(workstation: Workstation, folder: &Path, options: &MountOptions) -> Result<Self> {
+        let mut config = Config::default();
+        config.mount_options = vec![
+            MountOption::FSName("rushes".into()),
+            MountOption::Subtype("rushes".into()),
+            MountOption::NoAtime,
+            MountOption::NoDev,
+            MountOption::NoSuid,
+        ];
+        config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
+        config.n_threads = Some(options.threads.max(1));
+        config.clone_fd = true;
+
+        let volume = Arc::new(Volume::new(workstation));
+        let mut session = Session::new(Requests::new(volume.clone()), folder, &config)
+            .with_context(|| {
+                format!(
+                    "cannot mount on {}; a user other than root needs the fuse3 package, and \
+                     `user_allow_other` in /etc/fuse.conf for --allow-other",
+                    folder.display()
+                )
+            })?;
+        invalidation::start(volume, session.notifier())?;
+
+        let mount = Self { unmounter: session.unmount_callable(), ended: CancellationToken::new() };
+        let ended = mount.ended.clone().drop_guard();
+        thread::Builder::new().name("fuse".into()).spawn(move || {
+            if let Err(error) = session.run() {
+                tracing::error!("the mount has stopped: {error}");
+            }
+            drop(ended);
+        })?;
+        Ok(mount)
+    }
+
+    /// Returns once someone has unmounted the drive, and no program uses it any more.
+    pub async fn ended(&self) {
+        self.ended.cancelled().await;
+    }
+
+    /// Takes the drive out of its folder. Files that are still open work until the process ends,
+    /// and their unsaved bytes are recovered at the next start.
+    pub async fn unmount(mut self) -> Result<()> {
+        tokio::task::spawn_blocking(move || self.unmounter.unmount())
+            .await?
+            .context("cannot unmount the drive; remove it with `fusermount3 -uz`")
+    }
+}

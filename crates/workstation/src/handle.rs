@@ -80,7 +80,7 @@ impl Workstation {
 
     /// Takes the snapshot and hands it to the drive; follow it with [`Self::durable`]. It blocks
     /// on a sync only for a large save.
-    pub fn save(&self, ticket: SnapshotTicket) -> io::Result<()> {
+    pub fn save(&self, ticket: SnapshotTicket) -> io::Result<Content> {
         self.0.local.save(ticket)
     }
 
@@ -95,6 +95,12 @@ impl Workstation {
             (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
         Ok(Space { total_bytes, free_bytes })
     }
+
+    pub fn readers(&self) -> &rushes_reader::Readers {
+        &self.0.readers
+    }
+
+    pub fn note_read(&self, _folder: rushes_drive::NodeId) {}
 
     pub fn control_socket(&self) -> &Path {
         &self.0.control_socket

@@ -11,6 +11,7 @@ pub use local::Invalidations;
 
 pub(crate) struct Parts {
     local: local::Local,
+    readers: rushes_reader::Readers,
     data: std::path::PathBuf,
     control_socket: std::path::PathBuf,
 }

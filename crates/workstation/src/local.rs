@@ -205,7 +205,7 @@ impl Local {
         }
     }
 
-    pub fn save(&self, ticket: SnapshotTicket) -> io::Result<()> {
+    pub fn save(&self, ticket: SnapshotTicket) -> io::Result<Content> {
         let open = self.staged.draft(ticket.draft);
         let saving = open.as_ref().ok().map(|open| open.saving.clone());
         let _in_order = saving.as_ref().map(|saving| saving.lock());
@@ -213,7 +213,7 @@ impl Local {
         self.with_drive(|drive, now| {
             drive.handle_snapshot(now, ticket, content.as_ref().ok().cloned())
         });
-        content.map(drop)
+        content
     }
 
     pub fn invalidations(&self) -> blocking::Receiver<Invalidations> {

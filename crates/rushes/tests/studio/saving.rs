@@ -1,1 +1,341 @@
-//! Saving, in every style.
+//! What counts as a save, and that each one is kept, whole and once.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
+
+use libc::{O_APPEND, O_CREAT, O_RDWR, O_TRUNC, O_WRONLY};
+
+use crate::support::*;
+
+/// What each item of a file's history holds, oldest first.
+fn contents_in_history(workstation: &Workstation, name: &str) -> Vec<String> {
+    let history = workstation.history(name);
+    let files = history.iter().filter_map(|item| item["file"].as_str());
+    files.map(|file| fs::read_to_string(file).unwrap()).collect()
+}
+
+#[test]
+fn s1_a_save_in_any_style_is_one_version_and_never_seen_in_part() {
+    const SAVES: u64 = 6;
+    let (studio, a, b) = Studio::pair();
+    let mut editor = studio.program();
+    for style in SaveStyle::ALL {
+        let name = format!("p/{style:?}");
+        // Longer and shorter by turns, and on both sides of a block's size.
+        let lengths = (0..=SAVES).map(|save| 100 * KIB + save % 2 * 2 * MIB + save);
+        let versions: Vec<_> = lengths.map(|length| random_bytes(length, length)).collect();
+        a.write(&name, &versions[0]);
+        sync(&a, &b);
+
+        std::thread::scope(|scope| {
+            let watcher = scope.spawn(|| {
+                let mut latest = 0;
+                wait_until("B has seen the last save", || {
+                    let seen = b.read(&name);
+                    let version = versions.iter().position(|version| *version == seen);
+                    let version = version.unwrap_or_else(|| panic!("{style:?}: a mix of saves"));
+                    assert!(version >= latest, "{style:?}: went back from {latest} to {version}");
+                    latest = version;
+                    latest == versions.len() - 1
+                });
+            });
+            editor.read(a.path(&name)).unwrap();
+            for version in &versions[1..] {
+                editor.save(a.path(&name), version, style).unwrap();
+                a.sync();
+            }
+            watcher.join().unwrap();
+        });
+        assert_eq!(b.history(&name).len(), versions.len(), "{style:?}");
+    }
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn s2_a_save_survives_a_crash_straight_after_close_or_fsync() {
+    let (studio, a, b) = Studio::pair();
+    let sizes = [10, 3 * MIB];
+    let cases = || SaveStyle::ALL.into_iter().flat_map(|style| sizes.map(|size| (style, size)));
+    for (style, size) in cases() {
+        a.write(format!("p/{style:?}-{size}"), "old");
+    }
+    a.sync();
+    studio.go_offline(&a);
+
+    let mut editor = studio.program();
+    let synced = editor.open(a.path("p/synced"), O_WRONLY | O_CREAT).unwrap();
+    editor.write(synced, "synced and still open").unwrap();
+    editor.sync(synced).unwrap();
+    for (style, size) in cases() {
+        editor.save(a.path(format!("p/{style:?}-{size}")), random_bytes(1, size), style).unwrap();
+    }
+    studio.kill(&[&a.name]).unwrap();
+    studio.heal(&[&a.name]).unwrap();
+    studio.start(&[&a.name]).unwrap();
+
+    sync(&a, &b);
+    for workstation in [&a, &b] {
+        assert_eq!(workstation.text("p/synced"), "synced and still open");
+        for (style, size) in cases() {
+            let name = format!("p/{style:?}-{size}");
+            assert!(workstation.read(&name) == random_bytes(1, size), "{name}");
+            assert_eq!(workstation.history(&name).len(), 2, "{name}");
+        }
+    }
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn s3_early_closes_make_no_empty_or_half_version() {
+    let (_studio, a, b) = Studio::pair();
+    a.shell(
+        "mkdir p; echo one > p/echo; echo two > p/echo
+         { echo first; sleep 0.3; /bin/echo second; echo third; } > p/children",
+    );
+    a.write("p/mapped", "........");
+    let file = File::options().read(true).write(true).open(a.path("p/mapped")).unwrap();
+    let mut mapping = Mapping::writable(&file, 8);
+    mapping.store(0, b"half");
+    drop(file);
+    mapping.store(4, b"done");
+    drop(mapping);
+
+    wait_until("the mapping's stores arrive", || a.text("p/mapped") == "halfdone");
+    sync(&a, &b);
+    assert_eq!(contents_in_history(&b, "p/echo"), ["one\n", "two\n"]);
+    assert_eq!(contents_in_history(&b, "p/children"), ["first\nsecond\nthird\n"]);
+    assert_eq!(contents_in_history(&b, "p/mapped"), ["........", "halfdone"]);
+}
+
+/// Leaves `program` half-way through replacing `path`, with the new file open.
+fn begin_replacing(program: &mut Program, path: &std::path::Path, style: SaveStyle) {
+    program.read(path).unwrap();
+    match style {
+        SaveStyle::RenameAwayAndCreate => program.rename(path, path.with_added_extension("bak")),
+        SaveStyle::UnlinkAndCreate => program.remove(path),
+        _ => Ok(()),
+    }
+    .unwrap();
+    let file = program.open(path, O_WRONLY | O_CREAT | O_TRUNC).unwrap();
+    program.write(file, "half of the").unwrap();
+}
+
+fn check_interrupted_replacement(interrupt: impl Fn(&Studio, &Workstation, Program)) {
+    let (studio, a, b) = Studio::pair();
+    let styles = [SaveStyle::Truncate, SaveStyle::RenameAwayAndCreate, SaveStyle::UnlinkAndCreate];
+    let names = styles.map(|style| format!("p/{style:?}"));
+    names.iter().for_each(|name| a.write(name, "the last save"));
+    a.sync();
+    let mut editor = studio.program();
+    for (name, style) in names.iter().zip(styles) {
+        begin_replacing(&mut editor, &a.path(name), style);
+    }
+    interrupt(&studio, &a, editor);
+
+    for name in &names {
+        assert_eq!(a.text(name), "the last save", "{name}");
+        sync(&a, &b);
+        assert_eq!(b.text(name), "the last save", "{name}");
+        assert_eq!(contents_in_history(&b, name), ["the last save", "half of the"], "{name}");
+        wait_until("the author is told", || a.rushes(&["status"]).contains(name));
+        b.write(name, "not frozen");
+        sync(&b, &a);
+        assert_eq!(a.text(name), "not frozen");
+    }
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn s4_a_killed_program_leaves_the_last_save() {
+    check_interrupted_replacement(|_, _, editor| editor.kill().unwrap());
+}
+
+#[test]
+fn s4_a_crashed_workstation_leaves_the_last_save() {
+    check_interrupted_replacement(|studio, a, _editor| {
+        // Any save syncs the journal, and with it the record that those files are open.
+        a.write("p/other", "");
+        studio.crash_and_restart(&a.name);
+    });
+}
+
+#[test]
+fn s4_a_killed_child_spoils_its_shells_redirection() {
+    let (_studio, a, b) = Studio::pair();
+    a.write("p/f", "the last save");
+    a.shell("{ sh -c 'printf half; kill -9 $$' || true; } > p/f");
+    sync(&a, &b);
+    assert_eq!([a.text("p/f"), b.text("p/f")], ["the last save"; 2]);
+}
+
+#[test]
+fn s5_a_killed_program_keeps_what_it_appended_overwrote_or_created() {
+    let (studio, a, b) = Studio::pair();
+    a.write("p/log", "one ");
+    a.write("p/patched", "0123456789");
+    a.write("p/was empty", "");
+    a.sync();
+    let mut program = studio.program();
+    for (name, flags) in [
+        ("p/log", O_WRONLY | O_APPEND),
+        ("p/patched", O_RDWR),
+        ("p/was empty", O_WRONLY | O_TRUNC),
+        ("p/new", O_WRONLY | O_CREAT | O_TRUNC),
+    ] {
+        let file = program.open(a.path(name), flags).unwrap();
+        program.write(file, "two").unwrap();
+    }
+    program.kill().unwrap();
+
+    let texts =
+        |on: &Workstation| ["p/log", "p/patched", "p/was empty", "p/new"].map(|f| on.text(f));
+    assert_eq!(texts(&a), ["one two", "two3456789", "two", "two"]);
+    sync(&a, &b);
+    assert_eq!(texts(&b), texts(&a));
+}
+
+#[test]
+fn s8_a_full_disk_fails_the_write_and_loses_no_queued_save() {
+    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    spec.cache_bytes = 16 * MIB;
+    let studio = Studio::up_after(&spec, |lab| lab.limit_disk("soho-1", 96 * MIB));
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    a.write("p/first", "");
+    a.sync();
+    studio.go_offline(&a);
+    let queued = random_bytes(1, 32 * MIB);
+    a.write("p/queued", &queued);
+
+    let mut program = studio.program();
+    let file = program.open(a.path("p/filler"), O_WRONLY | O_CREAT).unwrap();
+    let filler = random_bytes(2, 96 * MIB);
+    let mut chunks = filler.chunks(MIB as usize).map(|chunk| program.write(file, chunk));
+    assert_eq!(errno(chunks.find(Result::is_err).unwrap()), libc::ENOSPC);
+    let accepted = program.size(file).unwrap() as usize;
+    program.close(file).unwrap();
+    assert!(accepted > 0 && a.read("p/queued") == queued);
+
+    studio.go_online(&a);
+    sync(&a, &b);
+    assert!(b.read("p/queued") == queued && b.read("p/filler") == filler[..accepted]);
+    wait_until("there is room again", || fs::write(a.path("p/later"), &queued).is_ok());
+}
+
+/// A studio whose offices' traffic can be counted.
+fn counted_pair(uplink: Option<&str>) -> (Studio, Workstation, Workstation) {
+    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    spec.links.namespaces = true;
+    spec.links.uplink = uplink.map(|rate| rate.parse().unwrap());
+    let studio = Studio::up(&spec);
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    (studio, a, b)
+}
+
+#[test]
+fn s9_a_small_save_overtakes_a_large_one() {
+    // The large save needs over a minute of this uplink.
+    let (_studio, a, b) = counted_pair(Some("20mbit"));
+    a.write("p/large", random_bytes(1, 200 * MIB));
+    let small = random_bytes(2, 100 * KIB);
+    a.write("p/small", &small);
+    wait_until("B has the small file", || fs::read(b.path("p/small")).is_ok_and(|f| f == small));
+    assert_eq!(names_in(b.path("p")), ["small"]);
+}
+
+#[test]
+fn s10_a_patch_moves_its_block_and_a_copy_or_move_nothing() {
+    let (studio, a, b) = counted_pair(None);
+    let mut content = random_bytes(1, 96 * MIB);
+    b.write("p/large", &content);
+    sync(&b, &a);
+    let moved_by = |change: &mut dyn FnMut()| {
+        let total = || studio.traffic("soho").map(|bytes| bytes.rx_bytes + bytes.tx_bytes).unwrap();
+        let before = total();
+        change();
+        a.sync();
+        total() - before
+    };
+
+    let copied = moved_by(&mut || drop(a.shell("cp p/large p/copy; mkdir q; mv p/copy q/moved")));
+    assert!(copied < 256 * KIB, "a copy and a move took {copied} bytes");
+    let (patch, offset) = ([7; 4096], 50 * MIB + 12_345);
+    let patched = moved_by(&mut || {
+        let file = File::options().write(true).open(a.path("p/large")).unwrap();
+        file.write_all_at(&patch, offset).unwrap();
+    });
+    // One block comes down and goes up again.
+    assert!(patched < 5 * MIB / 2, "4 KiB took {patched} bytes");
+
+    b.sync();
+    assert!(b.read("q/moved") == content);
+    content[offset as usize..][..patch.len()].copy_from_slice(&patch);
+    assert!(b.read("p/large") == content);
+}
+
+#[test]
+fn s11_ffmpeg_writes_the_same_bytes_as_on_a_local_disk() {
+    let (studio, a, b) = Studio::pair();
+    fs::create_dir(a.path("p")).unwrap();
+    for (name, options) in [
+        ("clip.mov", "-c:v prores_ks"),
+        ("clip.mxf", "-c:v mpeg2video -q:v 2"),
+        ("clip.mp4", "-c:v mpeg4 -q:v 2 -movflags +faststart"),
+    ] {
+        // The second run replaces a saved file, so ffmpeg must reread its draft and not that.
+        for seconds in [1, 2] {
+            for folder in [studio.scratch(), a.path("p")] {
+                let line = format!(
+                    "-v error -y -f lavfi -i testsrc2=s=960x540:r=25:d={seconds} -bitexact {options}"
+                );
+                succeed(Command::new("ffmpeg").args(line.split(' ')).arg(folder.join(name)));
+            }
+        }
+        sync(&a, &b);
+        let (expected, name) =
+            (fs::read(studio.scratch().join(name)).unwrap(), format!("p/{name}"));
+        assert!(a.read(&name) == expected && b.read(&name) == expected, "{name}");
+        assert_eq!(b.history(&name).len(), 2, "{name}");
+    }
+}
+
+#[test]
+fn s12_times_modes_and_xattrs_outlast_the_commit() {
+    let (studio, a, b) = Studio::pair();
+    a.write("p/first", "");
+    a.sync();
+    studio.go_offline(&a);
+    a.write("p/plain", "x");
+    let written = fs::metadata(a.path("p/plain")).unwrap().modified().unwrap();
+
+    let source = studio.scratch().join("source");
+    let supplied = UNIX_EPOCH + Duration::new(1_000_000_000, 123_456_789);
+    fs::write(&source, "x").unwrap();
+    fs::set_permissions(&source, fs::Permissions::from_mode(0o751)).unwrap();
+    File::open(&source).unwrap().set_modified(supplied).unwrap();
+    let source = source.display();
+    a.shell(&format!(
+        "setfattr -n user.shot -v 042 {source}; cp -a {source} p/cp; rsync -aX {source} p/rsync"
+    ));
+    studio.go_online(&a);
+    sync(&a, &b);
+    studio.crash_and_restart(&a.name);
+
+    for workstation in [&a, &b] {
+        assert_eq!(fs::metadata(workstation.path("p/plain")).unwrap().modified().unwrap(), written);
+        for name in ["p/cp", "p/rsync"] {
+            let kept = fs::metadata(workstation.path(name)).unwrap();
+            assert_eq!(
+                (kept.modified().unwrap(), kept.mode() & 0o7777),
+                (supplied, 0o751),
+                "{name}"
+            );
+            assert_eq!(
+                workstation.shell(&format!("getfattr --only-values -n user.shot {name}")),
+                "042"
+            );
+            assert_eq!(workstation.history(name).len(), 1, "{name}");
+        }
+    }
+}

@@ -1,1 +1,165 @@
-//! A mount shared through Samba.
+//! A mount shared through Samba, with the configuration that is shipped.
+
+use std::fs::{self, Permissions};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use crate::support::*;
+
+/// Unix users that every Debian machine has.
+const ANN: &str = "daemon";
+const BOB: &str = "bin";
+const PASSWORD: &str = "only for this test";
+
+/// Workstation A as a gateway, with an `smbd` of its own on loopback.
+struct Gateway {
+    smbd: Child,
+    folder: PathBuf,
+    port: u16,
+}
+
+impl Gateway {
+    fn up() -> (Gateway, Studio, Workstation, Workstation) {
+        let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+        spec.mount_arguments.push("--allow-other".into());
+        let studio = Studio::up(&spec);
+        let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+        for folder in a.mount.ancestors().skip(1).take_while(|path| path.starts_with(studio.dir()))
+        {
+            fs::set_permissions(folder, Permissions::from_mode(0o755)).unwrap();
+        }
+        let folder = studio.scratch();
+        let port =
+            TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap().port();
+        let state = [
+            "private dir",
+            "lock directory",
+            "state directory",
+            "cache directory",
+            "pid directory",
+            "ncalrpc dir",
+        ]
+        .map(|setting| format!("{setting} = {}\n", folder.display()));
+        let settings = format!(
+            "{}\npath = {}\nvalid users = {ANN} {BOB}\n\
+             [global]\ninterfaces = 127.0.0.1\nbind interfaces only = yes\nsmb ports = {port}\n\
+             disable netbios = yes\nmulticast dns register = no\nlog file = {}/smbd-debug.log\n{}",
+            include_str!("../../../../packaging/smb.conf"),
+            a.mount.display(),
+            studio.logs().display(),
+            state.concat(),
+        );
+        let file = folder.join("smb.conf");
+        fs::write(&file, settings).unwrap();
+        for user in [ANN, BOB] {
+            let add = format!("smbpasswd -c {} -s -a {user}", file.display());
+            a.shell(&format!("printf '%s\\n' '{PASSWORD}' '{PASSWORD}' | {add}"));
+        }
+
+        let mut smbd = Command::new("/usr/sbin/smbd");
+        smbd.args(["--foreground", "--no-process-group", "-s"]).arg(file);
+        // It ends at once if its standard input is a closed pipe, and takes a socket for inetd's.
+        smbd.stdin(std::process::Stdio::null());
+        let smbd = studio.spawn_on(&studio.node(&a.name).unwrap(), &mut smbd, "smbd").unwrap();
+        wait_until("smbd listens", || TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_ok());
+        (Gateway { smbd, folder, port }, studio, a, b)
+    }
+
+    /// One connection, in which local names are in the gateway's scratch folder.
+    fn client(&self, user: &str, commands: &str) -> Command {
+        let mut client = Command::new("smbclient");
+        client
+            .args(["//127.0.0.1/rushes", "-s", "smb.conf", "-c", commands])
+            .current_dir(&self.folder);
+        client.args(["-p", &self.port.to_string(), "-U", &format!("{user}%{PASSWORD}")]);
+        client
+    }
+
+    #[track_caller]
+    fn get(&self, user: &str, name: &str) -> Vec<u8> {
+        succeed(&mut self.client(user, &format!("get {name} fetched")));
+        fs::read(self.folder.join("fetched")).unwrap()
+    }
+
+    /// Runs `commands` with `content` in the local file `edited`.
+    #[track_caller]
+    fn save(&self, user: &str, content: impl AsRef<[u8]>, commands: &str) {
+        fs::write(self.folder.join("edited"), content).unwrap();
+        let said = succeed(&mut self.client(user, commands));
+        assert!(!said.contains("NT_STATUS"), "{commands}: {said}");
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.smbd.kill().unwrap();
+        self.smbd.wait().unwrap();
+    }
+}
+
+#[test]
+fn smb_users_share_files_with_workstations() {
+    let (gateway, studio, a, b) = Gateway::up();
+    let footage = random_bytes(1, 20 * MIB);
+    b.write("p/footage.mov", &footage);
+    sync(&b, &a);
+    assert!(gateway.get(ANN, "p/FOOTAGE.mov") == footage);
+
+    gateway.save(
+        ANN,
+        "cut",
+        "mkdir p/edit; put edited p/edit/a; rename p/edit/a p/edit/cut; del p/footage.mov",
+    );
+    assert_eq!(gateway.get(BOB, "p/edit/cut"), b"cut");
+    // Someone on the gateway itself is reading the file meanwhile.
+    let mut reader = studio.program();
+    let held = reader.open(a.path("p/edit/cut"), libc::O_RDONLY).unwrap();
+    gateway.save(BOB, "recut", "put edited p/edit/cut");
+    assert_eq!(reader.read_at(held, 0, 99).unwrap(), b"cut");
+
+    sync(&a, &b);
+    assert_eq!(
+        (names_in(b.path("p")), b.text("p/edit/cut")),
+        (vec!["edit".into()], "recut".into())
+    );
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn a_stale_save_over_smb_conflicts_with_another_users_or_a_workstations() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    let styles = [
+        "put edited NAME",
+        "put edited NAME.tmp; rename NAME.tmp NAME -f",
+        "put edited NAME.tmp; rename NAME NAME~; rename NAME.tmp NAME; del NAME~",
+    ];
+    for (index, style) in styles.into_iter().enumerate() {
+        for rival in [BOB, &b.name] {
+            let name = format!("p/{index}-{rival}");
+            let commands = style.replace("NAME", &name);
+            b.write(&name, "original");
+            sync(&b, &a);
+            assert_eq!(gateway.get(ANN, &name), b"original");
+            if rival == BOB {
+                gateway.get(BOB, &name);
+                gateway.save(BOB, "the rival's", &commands);
+            } else {
+                b.write(&name, "the rival's");
+                sync(&b, &a);
+            }
+            gateway.save(ANN, "Ann's", &commands);
+
+            sync(&a, &b);
+            let conflicts = b.json(&["conflicts", &name]);
+            let side = conflicts[0]["sides"][0]["file"]
+                .as_str()
+                .unwrap_or_else(|| panic!("{name} was overwritten"));
+            assert_eq!(
+                [b.text(&name), fs::read_to_string(side).unwrap()],
+                ["the rival's", "Ann's"]
+            );
+        }
+    }
+}

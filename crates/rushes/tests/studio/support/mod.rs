@@ -1,5 +1,7 @@
 //! What every end-to-end test uses. Helpers panic on failure, at the caller's line.
 
+mod mapping;
+mod pairs;
 mod studio;
 
 use std::fmt::Debug;
@@ -14,6 +16,8 @@ pub use rushes_lab::units::{GIB, KIB, MIB, Rate};
 pub use rushes_lab::{Lab, Links, Role, Spec};
 pub use serde_json::{Value, json};
 
+pub use self::mapping::Mapping;
+pub use self::pairs::{assert_no_conflicts, sync};
 pub use self::studio::{Studio, Workstation};
 
 pub const RUSHES: &str = env!("CARGO_BIN_EXE_rushes");

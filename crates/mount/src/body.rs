@@ -1,0 +1,108 @@
+//! The bytes behind an open file: one version for good, or a live draft.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::Errno;
+use parking_lot::Mutex;
+use rushes_drive::DraftId;
+use rushes_format::FileRef;
+use rushes_ledger::OpId;
+use rushes_reader::{FileReader, Place, Readers};
+use rushes_staging::{Draft, Piece, Snapshot};
+
+use crate::failure::{Result, disk_errno};
+
+/// A draft may be made of references to many stored files, and each reader holds memory.
+const MAX_READERS_PER_HANDLE: usize = 4;
+
+#[derive(Clone)]
+pub(crate) enum Body {
+    Version(Snapshot),
+    Draft(Arc<OpenDraft>),
+}
+
+pub(crate) struct OpenDraft {
+    pub id: DraftId,
+    pub bytes: Draft,
+    /// Held from asking the drive whether to take a snapshot until handing it one.
+    pub saving: tokio::sync::Mutex<()>,
+    /// The version that the bytes were equal to, and their revision at the time.
+    pub equal_to: Mutex<Option<(OpId, u64)>>,
+}
+
+impl OpenDraft {
+    /// The version that has the same bytes now, if one does.
+    pub fn version(&self) -> Option<OpId> {
+        let (version, revision) = (*self.equal_to.lock())?;
+        (revision == self.bytes.revision()).then_some(version)
+    }
+}
+
+impl Body {
+    /// Something that holds the range, and the range's offset in it, to copy by reference.
+    pub fn excerpt(&self, offset: u64, len: u64) -> (Snapshot, u64) {
+        match self {
+            Self::Version(snapshot) => (snapshot.clone(), offset),
+            Self::Draft(draft) => (draft.bytes.excerpt(offset, len), 0),
+        }
+    }
+
+    fn pieces(&self, offset: u64, len: u64) -> io::Result<Vec<Piece>> {
+        match self {
+            Self::Version(snapshot) => snapshot.read(offset, len),
+            Self::Draft(draft) => draft.bytes.read(offset, len),
+        }
+    }
+}
+
+/// One handle's reading of a body. Each handle has readers of its own, as they learn its pattern.
+pub(crate) struct BodyReader {
+    pub body: Body,
+    readers: Mutex<Vec<(FileRef, Arc<FileReader>)>>,
+}
+
+impl BodyReader {
+    pub fn new(body: Body) -> Self {
+        Self { body, readers: Mutex::default() }
+    }
+
+    /// Up to `len` bytes from `offset`, uncopied; fewer only at the end of the file.
+    pub async fn read(&self, readers: &Readers, offset: u64, len: u64) -> Result<Vec<Bytes>> {
+        let mut parts = Vec::new();
+        for piece in self.body.pieces(offset, len).map_err(disk_errno)? {
+            match piece {
+                Piece::Bytes(bytes) => parts.push(bytes),
+                Piece::Zeros(len) => parts.push(vec![0; len as usize].into()),
+                Piece::Stored { file, offset, len } => {
+                    let reader = self.reader(readers, file, None).await?;
+                    parts.extend(reader.read(offset, len as usize).await.map_err(unreadable)?);
+                }
+            }
+        }
+        Ok(parts)
+    }
+
+    /// Opens a stored file's reader, unless this handle has one.
+    pub async fn reader(
+        &self,
+        readers: &Readers,
+        file: FileRef,
+        place: Option<Place>,
+    ) -> Result<Arc<FileReader>> {
+        if let Some((_, reader)) = self.readers.lock().iter().find(|(open, _)| *open == file) {
+            return Ok(reader.clone());
+        }
+        let reader = Arc::new(readers.open(file, place).await.map_err(unreadable)?);
+        let mut open = self.readers.lock();
+        open.truncate(MAX_READERS_PER_HANDLE - 1);
+        open.insert(0, (file, reader.clone()));
+        Ok(reader)
+    }
+}
+
+fn unreadable(error: impl std::fmt::Display) -> Errno {
+    tracing::warn!("a read has failed: {error}");
+    Errno::EIO
+}

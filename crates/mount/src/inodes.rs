@@ -1,0 +1,299 @@
+//! The kernel's inodes, and which of them each lookup and each open gets.
+//!
+//! The kernel keeps one size and one page cache for an inode, so two versions of a file can be
+//! open at once only as two inodes. Both report the same `st_ino`. An inode shows one version
+//! for as long as anyone has it open; a writer takes over an inode that nobody else has open.
+//!
+//! When an open arrives at the wrong inode it is refused with `ESTALE`, and the kernel looks the
+//! path up again. It does that only once, so the inode that the second lookup gives is set aside
+//! for that thread, and accepted whatever has been saved meanwhile.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use fuser::{Errno, FileAttr, INodeNo};
+use rushes_drive::{DraftId, NodeId, Stat};
+use rushes_ledger::{Name, OpId};
+
+use crate::body::Body;
+use crate::failure::Result;
+
+/// A file's first inode has its `st_ino` for a number. Those are all below this.
+const FIRST_SPARE_NUMBER: u64 = 1 << 63;
+
+/// Past this, the kernel is not allowed to cache further names of a folder.
+const MAX_CACHED_NAMES: usize = 1 << 18;
+
+/// A refused thread that has not come back by now has died, or found that its path had gone.
+const MAX_RETRY_WAIT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shows {
+    Folder,
+    Version(OpId),
+    Draft(DraftId),
+}
+
+impl Shows {
+    /// `None` for a new file that has not been saved yet.
+    pub fn last_save(stat: &Stat) -> Option<Self> {
+        let saved = stat.saved.as_ref()?;
+        Some(if stat.is_folder() { Self::Folder } else { Self::Version(saved.version) })
+    }
+}
+
+pub(crate) struct Inode {
+    pub node: NodeId,
+    pub shows: Shows,
+    /// As last known, for when the drive has moved on from what the inode shows.
+    pub attributes: FileAttr,
+    /// Kept while the inode is in use, as the drive forgets a version that has been replaced.
+    pub body: Option<Body>,
+    lookups: u64,
+    handles: u32,
+    awaited_by_readers: u32,
+    awaited_by_writers: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Intent {
+    Read,
+    Write,
+}
+
+/// An open that was refused, and that the kernel is about to make again.
+struct Retry {
+    intent: Intent,
+    refused: INodeNo,
+    given: Option<INodeNo>,
+    since: Instant,
+}
+
+/// Whether an open is the kernel's last attempt, and why it is at this inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Attempt {
+    First,
+    /// The second lookup gave this inode.
+    Directed,
+    /// There was no second lookup: the path is a descriptor's, under `/proc`.
+    Reopened,
+}
+
+pub(crate) struct Inodes {
+    by_number: HashMap<INodeNo, Inode>,
+    by_node: HashMap<NodeId, Vec<INodeNo>>,
+    /// The names that the kernel may have cached in each folder, present or missing.
+    cached_names: HashMap<NodeId, HashMap<Name, bool>>,
+    retries: HashMap<u32, Retry>,
+    next_spare_number: u64,
+}
+
+impl Inodes {
+    pub fn new(root: FileAttr) -> Self {
+        let mut inodes = Self {
+            by_number: HashMap::new(),
+            by_node: HashMap::new(),
+            cached_names: HashMap::new(),
+            retries: HashMap::new(),
+            next_spare_number: FIRST_SPARE_NUMBER,
+        };
+        inodes.look_up(NodeId::ROOT, Shows::Folder, root);
+        inodes
+    }
+
+    pub fn get(&mut self, number: INodeNo) -> Result<&mut Inode> {
+        self.by_number.get_mut(&number).ok_or(Errno::ESTALE)
+    }
+
+    pub fn node(&mut self, number: INodeNo) -> Result<NodeId> {
+        Ok(self.get(number)?.node)
+    }
+
+    pub fn of_node(&self, node: NodeId) -> &[INodeNo] {
+        self.by_node.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// Counts one lookup of an inode that shows this, and is not set aside for a writer.
+    pub fn look_up(&mut self, node: NodeId, shows: Shows, attributes: FileAttr) -> INodeNo {
+        let number = self.find(node, |inode| {
+            inode.shows == shows && (inode.awaited_by_writers == 0 || inode.handles > 0)
+        });
+        self.count_lookup(number, node, shows, attributes)
+    }
+
+    /// Counts one lookup of an inode that a new draft can take over. Writers that are refused
+    /// together get the same one, as they will share the draft.
+    pub fn look_up_for_writer(
+        &mut self,
+        node: NodeId,
+        shows: Shows,
+        attributes: FileAttr,
+    ) -> INodeNo {
+        let number = self.find(node, |inode| inode.awaited_by_writers > 0 && inode.handles == 0);
+        self.count_lookup(number, node, shows, attributes)
+    }
+
+    pub fn forget(&mut self, number: INodeNo, lookups: u64) {
+        self.update(number, |inode| inode.lookups = inode.lookups.saturating_sub(lookups));
+    }
+
+    pub fn opened(&mut self, number: INodeNo, body: &Body) {
+        self.update(number, |inode| {
+            inode.handles += 1;
+            inode.body = Some(body.clone());
+        });
+    }
+
+    pub fn released(&mut self, number: INodeNo) {
+        self.update(number, |inode| inode.handles -= 1);
+    }
+
+    pub fn is_open(&self, number: INodeNo) -> bool {
+        self.by_number.get(&number).is_some_and(|inode| inode.handles > 0)
+    }
+
+    /// Whether a writer may turn the inode into its draft without anyone else noticing.
+    pub fn is_free_for_writer(&self, number: INodeNo) -> bool {
+        self.by_number.get(&number).is_some_and(|inode| {
+            inode.handles == 0
+                && inode.awaited_by_readers == 0
+                && (inode.awaited_by_writers > 0 || !self.awaits_writer(inode.node))
+        })
+    }
+
+    pub fn is_set_aside_for_writer(&self, number: INodeNo) -> bool {
+        self.by_number.get(&number).is_some_and(|inode| inode.awaited_by_writers > 0)
+    }
+
+    pub fn awaits_writer(&self, node: NodeId) -> bool {
+        self.find(node, |inode| inode.awaited_by_writers > 0).is_some()
+    }
+
+    /// Notes that the thread's open is being refused, and returns the errno that makes it retry.
+    pub fn refuse(&mut self, thread: u32, intent: Intent, refused: INodeNo) -> Errno {
+        let lapsed =
+            self.retries.iter().filter(|(_, retry)| retry.since.elapsed() > MAX_RETRY_WAIT);
+        for thread in lapsed.map(|(&thread, _)| thread).chain([thread]).collect::<Vec<_>>() {
+            self.end_retry(thread);
+        }
+        self.retries.insert(thread, Retry { intent, refused, given: None, since: Instant::now() });
+        Errno::ESTALE
+    }
+
+    /// What the thread wants, if it is looking a path up for the second time.
+    pub fn retry_intent(&self, thread: u32) -> Option<Intent> {
+        let retry = self.retries.get(&thread)?;
+        (retry.since.elapsed() <= MAX_RETRY_WAIT).then_some(retry.intent)
+    }
+
+    /// Sets the inode aside for the thread's second attempt.
+    pub fn direct(&mut self, thread: u32, number: INodeNo, body: Option<Body>) {
+        let Some(retry) = self.retries.get_mut(&thread) else { return };
+        let (intent, earlier) = (retry.intent, retry.given.replace(number));
+        self.update(number, |inode| {
+            *inode.awaited_by(intent) += 1;
+            inode.body = inode.body.take().or(body);
+        });
+        if let Some(earlier) = earlier {
+            self.update(earlier, |inode| *inode.awaited_by(intent) -= 1);
+        }
+    }
+
+    pub fn attempt(&self, thread: u32, number: INodeNo) -> Attempt {
+        match self.retries.get(&thread) {
+            Some(retry) if retry.given == Some(number) => Attempt::Directed,
+            Some(retry) if retry.refused == number && retry.given.is_none() => Attempt::Reopened,
+            _ => Attempt::First,
+        }
+    }
+
+    pub fn end_retry(&mut self, thread: u32) {
+        if let Some(Retry { intent, given: Some(given), .. }) = self.retries.remove(&thread) {
+            self.update(given, |inode| *inode.awaited_by(intent) -= 1);
+        }
+    }
+
+    /// Returns whether the kernel may cache the name. One with several spellings is never cached,
+    /// as a change made through one spelling would leave the others behind.
+    pub fn cache_name(&mut self, folder: NodeId, name: &Name, is_folder: bool) -> bool {
+        let names = self.cached_names.entry(folder).or_default();
+        let may_cache = name.as_bytes().is_ascii() && names.len() < MAX_CACHED_NAMES;
+        if may_cache {
+            names.insert(name.clone(), is_folder);
+        }
+        may_cache
+    }
+
+    pub fn uncache_name(&mut self, folder: NodeId, name: &Name) {
+        self.cached_names.get_mut(&folder).and_then(|names| names.remove(name));
+    }
+
+    /// Each name comes with whether it led to a folder.
+    pub fn take_cached_names(&mut self, folder: NodeId) -> HashMap<Name, bool> {
+        self.cached_names.remove(&folder).unwrap_or_default()
+    }
+
+    fn find(&self, node: NodeId, suits: impl Fn(&Inode) -> bool) -> Option<INodeNo> {
+        self.of_node(node).iter().copied().find(|number| suits(&self.by_number[number]))
+    }
+
+    fn count_lookup(
+        &mut self,
+        existing: Option<INodeNo>,
+        node: NodeId,
+        shows: Shows,
+        attributes: FileAttr,
+    ) -> INodeNo {
+        let number = existing.unwrap_or_else(|| {
+            let mut number = attributes.ino;
+            if self.by_number.contains_key(&number) {
+                number = INodeNo(self.next_spare_number);
+                self.next_spare_number += 1;
+            }
+            self.by_node.entry(node).or_default().push(number);
+            number
+        });
+        let inode = self.by_number.entry(number).or_insert(Inode {
+            node,
+            shows,
+            attributes,
+            body: None,
+            lookups: 0,
+            handles: 0,
+            awaited_by_readers: 0,
+            awaited_by_writers: 0,
+        });
+        inode.lookups += 1;
+        inode.attributes = attributes;
+        number
+    }
+
+    /// Makes a change, then drops whatever nobody needs any more.
+    fn update(&mut self, number: INodeNo, change: impl FnOnce(&mut Inode)) {
+        let Some(inode) = self.by_number.get_mut(&number) else { return };
+        change(inode);
+        if inode.handles + inode.awaited_by_readers + inode.awaited_by_writers > 0 {
+            return;
+        }
+        inode.body = None;
+        if inode.lookups == 0 && number != INodeNo::ROOT {
+            let node = inode.node;
+            self.by_number.remove(&number);
+            let siblings = self.by_node.entry(node).or_default();
+            siblings.retain(|&sibling| sibling != number);
+            if siblings.is_empty() {
+                self.by_node.remove(&node);
+                self.cached_names.remove(&node);
+            }
+        }
+    }
+}
+
+impl Inode {
+    fn awaited_by(&mut self, intent: Intent) -> &mut u32 {
+        match intent {
+            Intent::Read => &mut self.awaited_by_readers,
+            Intent::Write => &mut self.awaited_by_writers,
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Tells the kernel what has changed behind its back.
+//!
+//! Dropping a name waits for every request in progress in its folder. So it is done on a thread
+//! that answers no request and holds no lock meanwhile.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+use std::thread;
+
+use fuser::{INodeNo, Notifier};
+use rushes_drive::{Invalidation, NodeId};
+use rushes_ledger::Name;
+
+use crate::volume::Volume;
+
+#[derive(Clone)]
+pub(crate) struct KernelCache(Notifier);
+
+impl KernelCache {
+    /// Never waits, so a request's handler may call it.
+    pub fn drop_attributes(&self, inode: INodeNo) {
+        const NO_DATA: i64 = -1;
+        report(self.0.inval_inode(inode, NO_DATA, 0));
+    }
+
+    /// Also outlasts a lookup that is in progress, which merely expiring the name does not.
+    fn drop_name(&self, folder: INodeNo, name: &Name) {
+        report(self.0.inval_entry(folder, OsStr::from_bytes(name.as_bytes())));
+    }
+
+    /// Has the name looked up again. Unlike dropping it, this leaves the paths of open files and
+    /// working folders intact. Kernels before 6.2 can only drop it.
+    pub fn expire_name(&self, folder: INodeNo, name: &Name) {
+        if self.0.expire_entry(folder, OsStr::from_bytes(name.as_bytes())).is_err() {
+            self.drop_name(folder, name);
+        }
+    }
+}
+
+pub(crate) fn start(volume: Arc<Volume>, notifier: Notifier) -> io::Result<()> {
+    volume.kernel.get_or_init(|| KernelCache(notifier));
+    let batches = volume.workstation.invalidations();
+    thread::Builder::new().name("invalidation".into()).spawn(move || {
+        // Dropping a batch tells the workstation that programs now see its changes.
+        for batch in batches {
+            batch.items.iter().for_each(|invalidation| apply(&volume, invalidation));
+        }
+    })?;
+    Ok(())
+}
+
+fn apply(volume: &Volume, invalidation: &Invalidation) {
+    let kernel = volume.kernel();
+    let inode_of = |folder: NodeId| volume.inodes.lock().of_node(folder).first().copied();
+    match invalidation {
+        Invalidation::Name { folder, name } => {
+            volume.inodes.lock().uncache_name(*folder, name);
+            if let Some(inode) = inode_of(*folder) {
+                kernel.drop_name(inode, name);
+            }
+        }
+        Invalidation::Attributes(node) => volume.drop_attributes(*node, None),
+        Invalidation::Folder(folder) => {
+            let Some(inode) = inode_of(*folder) else { return };
+            let names = volume.inodes.lock().take_cached_names(*folder);
+            for (name, is_folder) in names {
+                match is_folder {
+                    true => kernel.expire_name(inode, &name),
+                    false => kernel.drop_name(inode, &name),
+                }
+            }
+            kernel.drop_attributes(inode);
+        }
+        Invalidation::Unlocked(node) => volume.locks.wake(*node),
+    }
+}
+
+fn report(result: io::Result<()>) {
+    // It fails once the drive is unmounted, when there is no cache left to be wrong.
+    if let Err(error) = result {
+        tracing::debug!("the kernel refused an invalidation: {error}");
+    }
+}

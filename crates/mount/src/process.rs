@@ -1,0 +1,186 @@
+//! Who is behind a request, from `/proc`.
+//!
+//! `/proc/PID/stat` waits while that process is inside `execve`, which may itself be waiting for
+//! this mount to answer a flush. So a thread that takes requests reads `stat` only for a caller
+//! that cannot be there. `/proc/PID/status` never waits.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rushes_drive::{Caller, ProcessId};
+
+const MAX_REMEMBERED_THREADS: usize = 1024;
+const MAX_ANCESTORS: usize = 64;
+
+/// What the kernel says of a request's sender.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sender {
+    /// Zero for the kernel itself, and for a process in a PID namespace that this one cannot see.
+    pub thread: u32,
+    pub uid: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Callers {
+    by_thread: Mutex<HashMap<u32, (Incarnation, Arc<Caller>)>>,
+}
+
+/// Changes when a thread's number is reused, or it runs another program or as another user.
+#[derive(PartialEq, Eq)]
+struct Incarnation {
+    started: u64,
+    name: String,
+    uid: u32,
+}
+
+impl Callers {
+    /// Not for a flush: see [`Closer`].
+    pub async fn identify(&self, sender: Sender) -> Arc<Caller> {
+        let Sender { thread, uid } = sender;
+        let unknown = || Caller { uid, ..Caller::default() };
+        let Some(stat) = Stat::read(&format!("/proc/{thread}/task/{thread}/stat")) else {
+            return unknown().into();
+        };
+        let incarnation = Incarnation { started: stat.started, name: stat.name, uid };
+        if let Some((known, caller)) = self.by_thread.lock().get(&thread)
+            && *known == incarnation
+        {
+            return caller.clone();
+        }
+        // An ancestor may be inside `execve`.
+        let caller = tokio::task::spawn_blocking(move || inspect(sender)).await;
+        let caller = Arc::new(caller.ok().flatten().unwrap_or_else(unknown));
+        let mut by_thread = self.by_thread.lock();
+        if by_thread.len() >= MAX_REMEMBERED_THREADS {
+            by_thread.clear();
+        }
+        by_thread.insert(thread, (incarnation, caller.clone()));
+        caller
+    }
+}
+
+/// The process of a thread that is waiting for a write.
+pub(crate) fn process_of(thread: u32) -> Option<ProcessId> {
+    let pid = Status::read(thread)?.pid;
+    Some(ProcessId { pid, started: Stat::of_process(pid)?.started })
+}
+
+/// A process that is closing a descriptor, perhaps as it ends or runs another program.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Closer {
+    pub pid: u32,
+    /// It is dying of a signal. Linux tells this only to root and to the process's own user.
+    pub killed: bool,
+}
+
+impl Closer {
+    pub fn inspect(thread: u32) -> Self {
+        const SIGNAL_BITS: u32 = 0x7f;
+        let Some(Status { pid, has_memory }) = Status::read(thread) else {
+            return Self::default();
+        };
+        // A process gives up its memory before its files.
+        let stat = (!has_memory).then(|| Stat::of_process(thread)).flatten();
+        Self { pid, killed: stat.is_some_and(|stat| stat.wait_status & SIGNAL_BITS != 0) }
+    }
+}
+
+fn inspect(sender: Sender) -> Option<Caller> {
+    let pid = Status::read(sender.thread)?.pid;
+    let stat = Stat::of_process(pid)?;
+    let mut ancestors = Vec::new();
+    let mut parent = stat.parent;
+    while ancestors.len() < MAX_ANCESTORS
+        && let Some(ancestor) = Stat::of_process(parent)
+    {
+        ancestors.push(ProcessId { pid: parent, started: ancestor.started });
+        parent = ancestor.parent;
+    }
+    // The name in `stat` is cut short, and is a script's own name where a shell runs one.
+    let executable = fs::read_link(format!("/proc/{pid}/exe")).ok();
+    let executable = executable.as_ref().and_then(|path| path.file_name()?.to_str());
+    let program = executable.map_or(stat.name, |name| name.trim_end_matches(" (deleted)").into());
+    let process = ProcessId { pid, started: stat.started };
+    Some(Caller { uid: sender.uid, process, ancestors, program })
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Stat {
+    name: String,
+    parent: u32,
+    started: u64,
+    wait_status: u32,
+}
+
+impl Stat {
+    fn of_process(pid: u32) -> Option<Self> {
+        Self::read(&format!("/proc/{pid}/stat"))
+    }
+
+    fn read(path: &str) -> Option<Self> {
+        Self::parse(&read_text(path)?)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        // A process chooses its name, which may hold spaces and brackets.
+        let (name, rest) = text.split_once('(')?.1.rsplit_once(')')?;
+        // As proc_pid_stat(5) numbers them.
+        let field = |number: usize| rest.split_ascii_whitespace().nth(number - 3);
+        Some(Self {
+            name: name.into(),
+            parent: field(4)?.parse().ok()?,
+            started: field(22)?.parse().ok()?,
+            wait_status: field(52)?.parse().ok()?,
+        })
+    }
+}
+
+struct Status {
+    pid: u32,
+    has_memory: bool,
+}
+
+impl Status {
+    fn read(thread: u32) -> Option<Self> {
+        let text = read_text(&format!("/proc/{thread}/status"))?;
+        let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
+        let pid = field("Tgid:")?.trim().parse().ok()?;
+        Some(Self { pid, has_memory: field("VmSize:").is_some() })
+    }
+}
+
+fn read_text(path: &str) -> Option<String> {
+    // These files report no size, and would otherwise be read a few bytes at a time.
+    let mut bytes = Vec::with_capacity(4096);
+    File::open(path).ok()?.read_to_end(&mut bytes).ok()?;
+    Some(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::parent_id;
+
+    use super::*;
+
+    #[test]
+    fn a_name_cannot_forge_fields() {
+        let fields: Vec<_> = (4..=52).map(|number| number.to_string()).collect();
+        let stat = Stat::parse(&format!("7 (a) R 9 (b) S {}\n", fields.join(" ")));
+        let name = "a) R 9 (b".into();
+        assert_eq!(stat, Some(Stat { name, parent: 4, started: 22, wait_status: 52 }));
+    }
+
+    #[tokio::test]
+    async fn a_thread_is_known_by_its_process() {
+        let thread = nix::unistd::gettid().as_raw() as u32;
+        let caller = Callers::default().identify(Sender { thread, uid: 5 }).await;
+        assert_eq!((caller.uid, caller.process.pid), (5, std::process::id()));
+        assert_eq!(caller.ancestors[0].pid, parent_id());
+        assert!(caller.program.starts_with("rushes_mount"));
+        assert_eq!(process_of(thread), Some(caller.process));
+        assert!(!Closer::inspect(thread).killed);
+    }
+}

@@ -1,0 +1,540 @@
+//! Decodes the kernel's requests, and encodes the replies.
+//!
+//! A request starts on the thread that read it, and most finish there. One that has to wait, for
+//! the network or for a sync, moves to the Tokio runtime, so it holds up no other.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::io::{self, IoSlice};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+
+use fuser::*;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::failure::{Result, disk_errno};
+use crate::lock_table::{self, Family};
+use crate::process::Sender;
+use crate::volume::{CACHE_TIME, Entry, LockRequest, Volume};
+
+/// What the drive cannot be right without. Linux has had all of it since 3.9.
+const REQUIRED: InitFlags = InitFlags::FUSE_ATOMIC_O_TRUNC
+    .union(InitFlags::FUSE_POSIX_LOCKS)
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_DO_READDIRPLUS);
+
+/// Without `KILLPRIV_V2` every write costs a second request. The duty that comes with it is void,
+/// as the mount is `nosuid` and stores no file capabilities.
+const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS.union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+
+/// Reads wait in this many slots, and so do releases. With the default of 16, a few programs
+/// waiting on the network would hold up everyone's.
+const MAX_BACKGROUND_REQUESTS: u16 = 256;
+
+const MAX_WRITE_BYTES: u32 = 1 << 20;
+const STATFS_BLOCK_BYTES: u32 = 4096;
+
+pub(crate) struct Requests {
+    volume: Arc<Volume>,
+    runtime: tokio::runtime::Handle,
+    lock_waits: Arc<Mutex<HashMap<RequestId, CancellationToken>>>,
+}
+
+/// Sends `result` through the reply's `error`, or through the call given for its value.
+macro_rules! answer {
+    ($reply:ident, $result:expr) => {
+        answer!($reply, $result, () => $reply.ok())
+    };
+    ($reply:ident, $result:expr, $value:pat => $send:expr) => {
+        match $result {
+            Ok($value) => $send,
+            Err(errno) => $reply.error(errno),
+        }
+    };
+}
+
+impl Requests {
+    pub fn new(volume: Arc<Volume>) -> Self {
+        Self { volume, runtime: tokio::runtime::Handle::current(), lock_waits: Arc::default() }
+    }
+
+    fn run<F: Future<Output = ()> + Send + 'static>(&self, request: impl FnOnce(Arc<Volume>) -> F) {
+        let _runtime = self.runtime.enter();
+        let mut request = Box::pin(request(self.volume.clone()));
+        // A new task is polled at once, which replaces this waker with a real one.
+        if request.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.runtime.spawn(request);
+        }
+    }
+
+    fn set_lock(&self, id: RequestId, request: LockRequest, waits: bool, reply: ReplyEmpty) {
+        let lock_waits = self.lock_waits.clone();
+        let interrupted = waits.then(|| lock_waits.lock().entry(id).or_default().clone());
+        self.run(async move |volume| {
+            let result = volume.set_lock(request, interrupted).await;
+            lock_waits.lock().remove(&id);
+            answer!(reply, result);
+        });
+    }
+}
+
+fn sender(request: &Request) -> Sender {
+    Sender { thread: request.pid(), uid: request.uid().unwrap_or(u32::MAX) }
+}
+
+fn send_entry(reply: ReplyEntry, result: Result<Entry>) {
+    answer!(reply, result, Entry { attributes, name_time, attributes_time } => {
+        reply.entry_with_ttls(&attributes_time, &name_time, &attributes, Generation(0));
+    });
+}
+
+/// A `size` of zero asks how much room the value needs.
+fn send_xattr(reply: ReplyXattr, size: u32, result: Result<Vec<u8>>) {
+    answer!(reply, result, value => match size as usize {
+        0 => reply.size(value.len() as u32),
+        size if size < value.len() => reply.error(Errno::ERANGE),
+        _ => reply.data(&value),
+    });
+}
+
+impl Filesystem for Requests {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        config.add_capabilities(REQUIRED | (WANTED & config.capabilities())).map_err(
+            |missing| {
+                io::Error::other(format!("this kernel's FUSE lacks {missing:?}; upgrade Linux"))
+            },
+        )?;
+        config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("it is above zero");
+        config.set_max_write(MAX_WRITE_BYTES).expect("it is within fuser's buffer");
+        Ok(())
+    }
+
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<()> {
+        // Every other request ends by itself within a bounded time.
+        if let Some(interrupted) = self.lock_waits.lock().get(&id) {
+            interrupted.cancel();
+        }
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (sender, name) = (sender(request), name.to_owned());
+        self.run(async move |volume| {
+            send_entry(reply, volume.look_up(sender, folder, &name).await)
+        });
+    }
+
+    fn forget(&self, _: &Request, inode: INodeNo, lookups: u64) {
+        self.volume.forget(inode, lookups);
+    }
+
+    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.run(async move |volume| {
+            answer!(reply, volume.attributes(inode).await, found => reply.attr(&CACHE_TIME, &found));
+        });
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        let sender = sender(request);
+        self.run(async move |volume| {
+            let result = volume.set_attributes(sender, inode, handle, changes).await;
+            answer!(reply, result, attributes => reply.attr(&CACHE_TIME, &attributes));
+        });
+    }
+
+    fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
+        let sender = sender(request);
+        self.run(async move |volume| {
+            answer!(reply, volume.access(sender, inode, wanted.bits()).await)
+        });
+    }
+
+    fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
+        self.run(async move |volume| {
+            answer!(reply, volume.read_link(inode).await, target => reply.data(&target));
+        });
+    }
+
+    fn mknod(
+        &self,
+        request: &Request,
+        folder: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
+        _: Mode,
+        _: u32,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        if kind != FileType::RegularFile {
+            return reply.error(Errno::EPERM);
+        }
+        let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
+        self.run(async move |volume| {
+            let made =
+                volume.create(sender, folder, &name, mode, libc::O_WRONLY | libc::O_EXCL).await;
+            answer!(reply, made, (entry, handle, _) => {
+                send_entry(reply, volume.close(sender, handle).await.map(|()| entry));
+            });
+        });
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        folder: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
+        self.run(async move |volume| {
+            send_entry(reply, volume.make_folder(sender, folder, &name, mode).await);
+        });
+    }
+
+    fn symlink(
+        &self,
+        request: &Request,
+        folder: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyEntry,
+    ) {
+        let (sender, name, target) =
+            (sender(request), name.to_owned(), target.as_os_str().to_owned());
+        self.run(async move |volume| {
+            send_entry(reply, volume.symlink(sender, folder, &name, target.as_bytes()).await);
+        });
+    }
+
+    /// A file has one name, which its history, conflicts and reservations all go by.
+    fn link(&self, _: &Request, _: INodeNo, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
+        reply.error(Errno::EPERM);
+    }
+
+    fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (sender, name) = (sender(request), name.to_owned());
+        self.run(async move |volume| answer!(reply, volume.unlink(sender, folder, &name).await));
+    }
+
+    fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (sender, name) = (sender(request), name.to_owned());
+        self.run(async move |volume| {
+            answer!(reply, volume.remove_folder(sender, folder, &name).await)
+        });
+    }
+
+    fn rename(
+        &self,
+        request: &Request,
+        old_folder: INodeNo,
+        old_name: &OsStr,
+        folder: INodeNo,
+        name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let (sender, old_name, name) = (sender(request), old_name.to_owned(), name.to_owned());
+        self.run(async move |volume| {
+            let (from, to) = ((old_folder, &*old_name), (folder, &*name));
+            answer!(reply, volume.rename(sender, from, to, flags).await);
+        });
+    }
+
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let sender = sender(request);
+        self.run(async move |volume| {
+            let opened = volume.open(sender, inode, flags.0).await;
+            answer!(reply, opened, (handle, flags) => reply.opened(handle, flags));
+        });
+    }
+
+    fn create(
+        &self,
+        request: &Request,
+        folder: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext],
+        reply: ReplyCreate,
+    ) {
+        let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
+        self.run(async move |volume| {
+            answer!(reply, volume.create(sender, folder, &name, mode, flags.0).await, (entry, handle, flags) => {
+                let Entry { attributes, name_time, attributes_time } = &entry;
+                reply.created_with_ttls(attributes_time, name_time, attributes, Generation(0), handle, flags);
+            });
+        });
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        len: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        self.run(async move |volume| {
+            answer!(reply, volume.read(handle, offset, len).await, parts => {
+                reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
+            });
+        });
+    }
+
+    fn write(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        origin: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let _runtime = self.runtime.enter();
+        let sender = (!origin.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| sender(request));
+        let appends = sender.is_some() && flags.0 & libc::O_APPEND != 0;
+        let written = self.volume.write(sender, handle, (!appends).then_some(offset), data);
+        answer!(reply, written, () => reply.written(data.len() as u32));
+    }
+
+    fn fallocate(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        len: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let sender = sender(request);
+        self.run(async move |volume| {
+            answer!(reply, volume.allocate(sender, handle, offset, len, mode))
+        });
+    }
+
+    fn copy_file_range(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        source: FileHandle,
+        from: u64,
+        _: INodeNo,
+        target: FileHandle,
+        to: u64,
+        len: u64,
+        _: CopyFileRangeFlags,
+        reply: ReplyCopyFileRange,
+    ) {
+        let sender = sender(request);
+        self.run(async move |volume| {
+            let copied = volume.copy_range(sender, (source, from), (target, to), len);
+            answer!(reply, copied, bytes => reply.copied(bytes));
+        });
+    }
+
+    fn flush(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        let sender = sender(request);
+        self.run(async move |volume| {
+            answer!(reply, volume.flush(sender, handle, Some(owner)).await)
+        });
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.run(async move |volume| answer!(reply, volume.sync(handle).await));
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.run(async move |volume| {
+            volume.release(handle).await;
+            reply.ok();
+        });
+    }
+
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let sender = sender(request);
+        self.run(async move |volume| {
+            let opened = volume.open_folder(sender, inode).await;
+            answer!(reply, opened, handle => reply.opened(handle, FopenFlags::empty()));
+        });
+    }
+
+    fn readdirplus(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectoryPlus,
+    ) {
+        self.run(async move |volume| {
+            answer!(reply, volume.list(inode, handle, offset as usize, &mut reply).await);
+        });
+    }
+
+    fn releasedir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.volume.release_folder(handle);
+        reply.ok();
+    }
+
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.run(async move |volume| {
+            volume.workstation.durable().await;
+            reply.ok();
+        });
+    }
+
+    /// Reports this machine's disk, as that is what a write can run out of.
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
+        answer!(reply, self.volume.workstation.space().map_err(disk_errno), space => {
+            let [total, free] = [space.total_bytes, space.free_bytes].map(|bytes| bytes / u64::from(STATFS_BLOCK_BYTES));
+            let name_bytes = rushes_ledger::limits::MAX_NAME_BYTES as u32;
+            reply.statfs(total, free, free, total, free, STATFS_BLOCK_BYTES, name_bytes, STATFS_BLOCK_BYTES);
+        });
+    }
+
+    fn getxattr(&self, _: &Request, inode: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
+        let name = name.to_owned();
+        self.run(async move |volume| send_xattr(reply, size, volume.xattr(inode, &name).await));
+    }
+
+    fn listxattr(&self, _: &Request, inode: INodeNo, size: u32, reply: ReplyXattr) {
+        self.run(async move |volume| send_xattr(reply, size, volume.xattr_names(inode).await));
+    }
+
+    fn setxattr(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _: u32,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (name, value) = (name.to_owned(), Some(value.to_vec()));
+        self.run(async move |volume| {
+            answer!(reply, volume.set_xattr(inode, &name, value, flags).await)
+        });
+    }
+
+    fn removexattr(&self, _: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (name, flags) = (name.to_owned(), XattrFlags::empty());
+        self.run(async move |volume| {
+            answer!(reply, volume.set_xattr(inode, &name, None, flags).await)
+        });
+    }
+
+    fn getlk(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        kind: LockType,
+        reply: ReplyLock,
+    ) {
+        let owner = lock_table::Owner { family: Family::Posix, id: owner.0 };
+        let request = LockRequest { handle, owner, first, last, kind, pid: 0 };
+        self.run(async move |volume| {
+            answer!(reply, volume.lock_obstacle(request).await, obstacle => match obstacle {
+                None => reply.locked(first, last, LockType::Unlock, 0),
+                Some(held) => {
+                    let kind = if held.exclusive { LockType::Write } else { LockType::Read };
+                    reply.locked(held.first, held.last, kind, held.pid);
+                }
+            });
+        });
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        kind: LockType,
+        pid: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let owner = lock_table::Owner { family: Family::Posix, id: owner.0 };
+        let lock = LockRequest { handle, owner, first, last, kind, pid };
+        self.set_lock(request.request_id(), lock, waits, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        kind: LockType,
+        pid: u32,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let owner = lock_table::Owner { family: Family::Flock, id: owner.0 };
+        let lock = LockRequest { handle, owner, first: 0, last: u64::MAX, kind, pid };
+        self.set_lock(request.request_id(), lock, waits, reply);
+    }
+}

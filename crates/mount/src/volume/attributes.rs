@@ -1,0 +1,272 @@
+//! `stat`, `chmod` and their kin, permissions, and extended attributes.
+//!
+//! User ids mean nothing across machines, so none is stored. Every file belongs to whoever
+//! mounted the drive, and everyone whom the mount admits is judged by the owner's bits.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow, XattrFlags};
+use rushes_drive::{Content, NodeId, Stat};
+use rushes_ledger::{AttributePatch, Attributes};
+use serde_bytes::ByteBuf;
+
+use super::{Locked, Volume};
+use crate::body::Body;
+use crate::failure::{Failure, Result, found};
+use crate::inodes::Shows;
+use crate::process::Sender;
+
+/// Programs size their first read by `st_blksize`, and a file's root block holds this much.
+const PREFERRED_IO_BYTES: u32 = 64 << 10;
+
+/// Answered on every file, and never listed: it leads a command to this workstation.
+const SOCKET_XATTR: &str = "user.rushes.socket";
+
+/// The other namespaces grant privileges, which must not travel between machines.
+const XATTR_NAMESPACE: &[u8] = b"user.";
+
+#[derive(Clone, Copy)]
+pub(super) struct Owner {
+    uid: u32,
+    gid: u32,
+}
+
+impl Owner {
+    pub fn of_this_process() -> Self {
+        Self { uid: nix::unistd::geteuid().as_raw(), gid: nix::unistd::getegid().as_raw() }
+    }
+
+    /// Stands in until the drive is first asked.
+    pub fn root_attributes(self) -> FileAttr {
+        self.describe(NodeId::ROOT, FileType::Directory, 0, &Attributes::default(), 0)
+    }
+
+    fn describe(
+        self,
+        node: NodeId,
+        kind: FileType,
+        size: u64,
+        of: &Attributes,
+        changed_ns: i64,
+    ) -> FileAttr {
+        let modified = time_from_ns(of.modified_ns);
+        FileAttr {
+            ino: INodeNo(node.inode_number()),
+            size,
+            blocks: size.div_ceil(512),
+            atime: modified,
+            mtime: modified,
+            ctime: time_from_ns(changed_ns),
+            crtime: modified,
+            kind,
+            perm: (of.mode & 0o7777) as u16,
+            // For a folder, one tells `find` that the number of subfolders is unknown.
+            nlink: 1,
+            uid: self.uid,
+            gid: self.gid,
+            rdev: 0,
+            blksize: PREFERRED_IO_BYTES,
+            flags: 0,
+        }
+    }
+}
+
+/// `wanted` is made of `R_OK`, `W_OK` and `X_OK`.
+pub(super) fn check_permission(sender: Sender, mode: u32, wanted: i32) -> Result<()> {
+    let granted = (mode >> 6) as i32;
+    if sender.uid == 0 || wanted & !granted == 0 { Ok(()) } else { Err(Errno::EACCES) }
+}
+
+impl Volume {
+    /// The attributes of a file's draft or of its last save, whichever `shows` names.
+    pub(super) fn describe(&self, locked: &Locked, stat: &Stat, shows: Shows) -> FileAttr {
+        let (kind, size, attributes) = match (shows, stat.content()) {
+            (Shows::Draft(id), _) => (
+                FileType::RegularFile,
+                self.drafts.lock().get(&id).map_or(0, |draft| draft.bytes.len()),
+                locked.drive.draft_attributes(id).unwrap_or(&stat.attributes),
+            ),
+            (_, content) => {
+                let kind = match content {
+                    Some(Content::Folder) => FileType::Directory,
+                    Some(Content::Symlink(_)) => FileType::Symlink,
+                    _ => FileType::RegularFile,
+                };
+                (kind, content.map_or(0, Content::size), &stat.attributes)
+            }
+        };
+        self.owner.describe(stat.node, kind, size, attributes, stat.changed_ns)
+    }
+
+    pub async fn attributes(&self, number: INodeNo) -> Result<FileAttr> {
+        self.ask(|locked| self.refresh_attributes(locked, number)).await
+    }
+
+    pub(super) fn refresh_attributes(
+        &self,
+        locked: &mut Locked,
+        number: INodeNo,
+    ) -> Result<FileAttr, Failure> {
+        let inode = locked.inodes.get(number)?;
+        let (node, shows, mut attributes) = (inode.node, inode.shows, inode.attributes);
+        if let Some(Body::Draft(draft)) = &inode.body {
+            attributes.size = draft.bytes.len();
+        }
+        let stat = found(locked.drive.stat(locked.now, node))?;
+        let draft_attributes = match shows {
+            Shows::Draft(id) => locked.drive.draft_attributes(id),
+            _ => None,
+        };
+        if let Some(current) = draft_attributes {
+            let changed_ns = stat.as_ref().map_or(0, |stat| stat.changed_ns);
+            let kind = FileType::RegularFile;
+            attributes = self.owner.describe(node, kind, attributes.size, current, changed_ns);
+        } else if let Some(stat) =
+            stat.as_ref().filter(|stat| Shows::last_save(stat) == Some(shows))
+        {
+            attributes = self.describe(locked, stat, shows);
+        }
+        attributes.nlink = stat.is_some().into();
+        locked.inodes.get(number)?.attributes = attributes;
+        Ok(attributes)
+    }
+
+    pub async fn set_attributes(
+        &self,
+        sender: Sender,
+        number: INodeNo,
+        handle: Option<FileHandle>,
+        changes: SetAttr,
+    ) -> Result<FileAttr> {
+        // `tar` and `cp -a` set owners when they run as root, and fail if that is refused.
+        let gives_away = changes.uid.is_some_and(|uid| uid != self.owner.uid && uid != sender.uid);
+        if gives_away && sender.uid != 0 {
+            return Err(Errno::EPERM);
+        }
+        match (changes.size, handle) {
+            (Some(size), Some(handle)) => self.truncate(handle, size)?,
+            (Some(size), None) => self.truncate_by_path(sender, number, size).await?,
+            (None, _) => {}
+        }
+        let patch = AttributePatch {
+            mode: changes.mode.map(|mode| mode.bits().into()),
+            // Truncating has stamped the file already.
+            modified_ns: changes.mtime.filter(|_| changes.size.is_none()).map(|time| match time {
+                TimeOrNow::SpecificTime(time) => time_to_ns(time),
+                TimeOrNow::Now => time_to_ns(SystemTime::now()),
+            }),
+            ..AttributePatch::default()
+        };
+        if patch != AttributePatch::default() {
+            self.patch(number, &patch, |_| Ok(())).await?;
+        }
+        self.attributes(number).await
+    }
+
+    pub async fn access(&self, sender: Sender, number: INodeNo, wanted: i32) -> Result<()> {
+        let FileAttr { perm, kind, .. } = self.attributes(number).await?;
+        // Not even root may run a file that nobody may.
+        if wanted & libc::X_OK != 0 && kind == FileType::RegularFile && perm & 0o111 == 0 {
+            return Err(Errno::EACCES);
+        }
+        check_permission(sender, perm.into(), wanted)
+    }
+
+    pub async fn xattr(&self, number: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
+        if name == SOCKET_XATTR {
+            return Ok(self.workstation.control_socket().as_os_str().as_bytes().into());
+        }
+        let name = xattr_name(name).map_err(|_| Errno::ENODATA)?;
+        self.ask(|locked| {
+            let value = current_attributes(locked, number)?.xattrs.remove(&name);
+            Ok(value.ok_or(Errno::ENODATA)?.into_vec())
+        })
+        .await
+    }
+
+    /// Each name is followed by a zero byte.
+    pub async fn xattr_names(&self, number: INodeNo) -> Result<Vec<u8>> {
+        let attributes = self.ask(|locked| current_attributes(locked, number)).await?;
+        Ok(attributes.xattrs.into_keys().flat_map(|name| name.into_iter().chain([0])).collect())
+    }
+
+    /// No `value` removes it.
+    pub async fn set_xattr(
+        &self,
+        number: INodeNo,
+        name: &OsStr,
+        value: Option<Vec<u8>>,
+        flags: XattrFlags,
+    ) -> Result<()> {
+        let name = xattr_name(name)?;
+        let must_exist = value.is_none() || flags.contains(XattrFlags::XATTR_REPLACE);
+        let xattrs = [(name.clone(), value.map(ByteBuf::from))].into();
+        self.patch(number, &AttributePatch { xattrs, ..AttributePatch::default() }, |current| {
+            match current.xattrs.contains_key(&name) {
+                true if flags.contains(XattrFlags::XATTR_CREATE) => Err(Errno::EEXIST),
+                false if must_exist => Err(Errno::ENODATA),
+                _ => Ok(()),
+            }
+        })
+        .await
+    }
+
+    async fn patch(
+        &self,
+        number: INodeNo,
+        patch: &AttributePatch,
+        check: impl Fn(&Attributes) -> Result<()>,
+    ) -> Result<()> {
+        let (node, draft) = self
+            .ask(|locked| {
+                check(&current_attributes(locked, number)?)?;
+                let inode = locked.inodes.get(number)?;
+                let draft = match inode.shows {
+                    Shows::Draft(id) => Some(id),
+                    _ => None,
+                };
+                let draft = draft.filter(|&id| locked.drive.draft_attributes(id).is_some());
+                locked.drive.set_attributes(locked.now, inode.node, draft, patch)?;
+                Ok((inode.node, draft))
+            })
+            .await?;
+        self.drop_attributes(node, Some(number));
+        // The coming `close` syncs a draft that has unsaved bytes.
+        let draft = draft.and_then(|id| self.drafts.lock().get(&id).cloned());
+        if draft.is_none_or(|draft| draft.version().is_some()) {
+            self.workstation.durable().await;
+        }
+        Ok(())
+    }
+}
+
+fn current_attributes(locked: &mut Locked, number: INodeNo) -> Result<Attributes, Failure> {
+    let inode = locked.inodes.get(number)?;
+    if let Shows::Draft(id) = inode.shows
+        && let Some(attributes) = locked.drive.draft_attributes(id)
+    {
+        return Ok(attributes.clone());
+    }
+    let stat = found(locked.drive.stat(locked.now, inode.node))?;
+    Ok(stat.map(|stat| stat.attributes).unwrap_or_default())
+}
+
+fn xattr_name(name: &OsStr) -> Result<ByteBuf> {
+    match name.as_bytes().starts_with(XATTR_NAMESPACE) && name != SOCKET_XATTR {
+        true => Ok(ByteBuf::from(name.as_bytes())),
+        false => Err(Errno::EOPNOTSUPP),
+    }
+}
+
+fn time_from_ns(ns: i64) -> SystemTime {
+    let distance = Duration::from_nanos(ns.unsigned_abs());
+    if ns < 0 { UNIX_EPOCH - distance } else { UNIX_EPOCH + distance }
+}
+
+/// A time outside the years 1678 to 2262 becomes the nearest one inside, as on other file systems.
+fn time_to_ns(time: SystemTime) -> i64 {
+    let clamped = |distance: Duration| i64::try_from(distance.as_nanos()).unwrap_or(i64::MAX);
+    time.duration_since(UNIX_EPOCH).map_or_else(|before| -clamped(before.duration()), clamped)
+}

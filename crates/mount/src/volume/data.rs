@@ -1,0 +1,133 @@
+//! Reading and changing the bytes of open files.
+//!
+//! The kernel's write-back cache is off: it would report a full disk only at `close`, where most
+//! programs ignore errors.
+
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use fuser::{Errno, FallocateFlags, FileHandle, INodeNo};
+use rushes_drive::ProcessId;
+
+use super::{Volume, Writer};
+use crate::failure::{Result, disk_errno};
+use crate::process::{self, Sender};
+
+const MAX_THREADS_PER_HANDLE: usize = 64;
+
+impl Volume {
+    pub async fn read(&self, handle: FileHandle, offset: u64, len: u32) -> Result<Vec<Bytes>> {
+        let handle = self.handle(handle)?;
+        self.note_read(handle.writer.as_ref());
+        handle.reader.read(self.workstation.readers(), offset, len.into()).await
+    }
+
+    /// No `offset` appends. No `sender` is the kernel, writing mapped pages back.
+    pub fn write(
+        &self,
+        sender: Option<Sender>,
+        handle: FileHandle,
+        offset: Option<u64>,
+        data: &[u8],
+    ) -> Result<()> {
+        let handle = self.handle(handle)?;
+        let writer = handle.writer()?;
+        // The kernel's idea of the end may date from before the draft.
+        let offset = offset.unwrap_or_else(|| writer.draft.bytes.len());
+        writer.draft.bytes.write(offset, data).map_err(disk_errno)?;
+        self.note_write(sender, writer);
+        Ok(())
+    }
+
+    pub(super) fn truncate(&self, handle: FileHandle, size: u64) -> Result<()> {
+        let handle = self.handle(handle)?;
+        let writer = handle.writer()?;
+        writer.draft.bytes.set_len(size).map_err(disk_errno)?;
+        self.workstation.with_drive(|drive, now| drive.truncated(now, writer.id, size));
+        Ok(())
+    }
+
+    /// `truncate(2)` is a whole save.
+    pub(super) async fn truncate_by_path(
+        &self,
+        sender: Sender,
+        number: INodeNo,
+        size: u64,
+    ) -> Result<()> {
+        let (handle, _) = self.open(sender, number, libc::O_WRONLY).await?;
+        let truncated = self.truncate(handle, size);
+        truncated.and(self.close(sender, handle).await)
+    }
+
+    /// Sets no space aside: a draft's holes take none, and staging shares its disk.
+    pub fn allocate(
+        &self,
+        sender: Sender,
+        handle: FileHandle,
+        offset: u64,
+        len: u64,
+        mode: FallocateFlags,
+    ) -> Result<()> {
+        let open = self.handle(handle)?;
+        let writer = open.writer()?;
+        let end = offset.checked_add(len).ok_or(Errno::EFBIG)?;
+        if mode
+            .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE)
+        {
+            writer.draft.bytes.punch_hole(offset, len).map_err(disk_errno)?;
+            self.note_write(Some(sender), writer);
+        }
+        if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > writer.draft.bytes.len() {
+            self.truncate(handle, end)?;
+        }
+        Ok(())
+    }
+
+    /// Copies references to blocks, so nothing is fetched. Returns how many bytes that covered.
+    pub fn copy_range(
+        &self,
+        sender: Sender,
+        from: (FileHandle, u64),
+        to: (FileHandle, u64),
+        len: u64,
+    ) -> Result<u64> {
+        let (source, target) = (self.handle(from.0)?, self.handle(to.0)?);
+        let writer = target.writer()?;
+        self.note_read(source.writer.as_ref());
+        let (excerpt, offset) = source.reader.body.excerpt(from.1, len);
+        let copied =
+            writer.draft.bytes.copy_from(&excerpt, offset, to.1, len).map_err(disk_errno)?;
+        if copied > 0 {
+            self.note_write(Some(sender), writer);
+        }
+        Ok(copied)
+    }
+
+    fn note_read(&self, writer: Option<&Writer>) {
+        if let Some(writer) = writer.filter(|writer| !writer.has_read.swap(true, Ordering::Relaxed))
+        {
+            self.workstation.with_drive(|drive, _| drive.read_through(writer.id));
+        }
+    }
+
+    fn note_write(&self, sender: Option<Sender>, writer: &Writer) {
+        let process = sender.and_then(|sender| writer.process_of(sender.thread));
+        self.workstation.with_drive(|drive, now| drive.wrote(now, writer.id, process));
+    }
+}
+
+impl Writer {
+    fn process_of(&self, thread: u32) -> Option<ProcessId> {
+        let mut threads = self.threads.lock();
+        if let Some(&(_, process)) = threads.iter().find(|(known, _)| *known == thread) {
+            return Some(process);
+        }
+        let process = process::process_of(thread)?;
+        if threads.len() == MAX_THREADS_PER_HANDLE {
+            // The first is the opener's.
+            threads.remove(1);
+        }
+        threads.push((thread, process));
+        Some(process)
+    }
+}

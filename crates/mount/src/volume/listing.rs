@@ -1,0 +1,120 @@
+//! Listing a folder, a page at a time and with attributes, so that `ls -l` asks nothing more.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
+use fuser::{Errno, FileHandle, FileType, Generation, INodeNo, ReplyDirectoryPlus};
+use rushes_drive::{Listed, NodeId};
+use rushes_ledger::NameKey;
+
+use super::attributes::check_permission;
+use super::{Locked, Volume};
+use crate::failure::Result;
+use crate::inodes::Shows;
+use crate::process::Sender;
+
+/// `.` and `..` have the first offsets.
+const DOT_ENTRIES: usize = 2;
+
+/// The keys given out so far, by offset. A listing goes on after a key, so a name that stays in
+/// the folder is listed exactly once, whatever else comes and goes.
+pub(super) type Cursor = Vec<NameKey>;
+
+impl Volume {
+    pub async fn open_folder(&self, sender: Sender, number: INodeNo) -> Result<FileHandle> {
+        self.ask(|locked| {
+            let node = locked.inodes.node(number)?;
+            check_permission(
+                sender,
+                locked.drive.stat(locked.now, node)?.attributes.mode,
+                libc::R_OK,
+            )?;
+            // Some programs take a failed listing for an empty folder; none a failed open.
+            Ok(locked.drive.list(locked.now, node, None, 1)?)
+        })
+        .await?;
+        let handle = self.new_handle_number();
+        self.cursors.lock().insert(handle, Cursor::new());
+        Ok(handle)
+    }
+
+    pub fn release_folder(&self, handle: FileHandle) {
+        self.cursors.lock().remove(&handle);
+    }
+
+    pub async fn list(
+        &self,
+        number: INodeNo,
+        handle: FileHandle,
+        offset: usize,
+        page: &mut ReplyDirectoryPlus,
+    ) -> Result<()> {
+        self.ask(|locked| {
+            let folder = locked.inodes.node(number)?;
+            let parent = locked.drive.stat(locked.now, folder)?.parent;
+            let mut cursors = self.cursors.lock();
+            let cursor = cursors.get_mut(&handle).ok_or(Errno::EBADF)?;
+            let mut given = offset.saturating_sub(DOT_ENTRIES);
+            if given > cursor.len() {
+                return Err(Errno::EINVAL.into());
+            }
+            let limit = page.remaining_capacity() / record_bytes(1);
+            let listed = locked.drive.list(locked.now, folder, cursor[..given].last(), limit)?;
+
+            for (index, (name, node)) in
+                [(".", folder), ("..", parent)].iter().enumerate().skip(offset)
+            {
+                let inode = INodeNo(node.inode_number());
+                let _ = page.add_without_attr(inode, index as u64 + 1, FileType::Directory, name);
+            }
+            cursor.truncate(given);
+            for entry in listed {
+                // Checked first, since an entry counts as a lookup only if it fits.
+                if record_bytes(entry.stat.name.as_bytes().len()) > page.remaining_capacity() {
+                    break;
+                }
+                given += 1;
+                self.add(locked, folder, &entry, (DOT_ENTRIES + given) as u64, page);
+                cursor.push(entry.key);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    fn add(
+        &self,
+        locked: &mut Locked,
+        folder: NodeId,
+        Listed { stat, .. }: &Listed,
+        next_offset: u64,
+        page: &mut ReplyDirectoryPlus,
+    ) {
+        let name = OsStr::from_bytes(stat.name.as_bytes());
+        let inode_number = INodeNo(stat.node.inode_number());
+        let mut kind = FileType::RegularFile;
+        if let Some(shows) = Shows::last_save(stat).filter(|_| stat.draft.is_none()) {
+            let entry = self.enter(locked, folder, &stat.name, stat, shows);
+            if entry.attributes.ino == inode_number {
+                let _ = page.add_with_ttls(
+                    next_offset,
+                    name,
+                    &entry.attributes_time,
+                    &entry.name_time,
+                    &entry.attributes,
+                    Generation(0),
+                );
+                return;
+            }
+            // With attributes, the listing would show this inode's number as `d_ino`.
+            locked.inodes.forget(entry.attributes.ino, 1);
+            kind = entry.attributes.kind;
+        }
+        let _ = page.add_without_attr(inode_number, next_offset, kind, name);
+    }
+}
+
+/// The size of the kernel's `fuse_direntplus`.
+fn record_bytes(name_bytes: usize) -> usize {
+    (152 + name_bytes).next_multiple_of(8)
+}

@@ -1,0 +1,164 @@
+//! Carries out each kind of request. Nothing here blocks on the network or on a sync: it awaits.
+//!
+//! Locks are taken in this order: the drive, the inodes, and then any other.
+
+mod attributes;
+mod data;
+mod listing;
+mod locks;
+mod names;
+mod opening;
+mod saving;
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use fuser::{Errno, FileHandle, INodeNo};
+use parking_lot::{Mutex, RwLock};
+use rushes_drive::{DraftId, Drive, HandleId, NodeId, Now, ProcessId};
+use rushes_workstation::Workstation;
+use tokio::sync::Notify;
+
+use self::attributes::Owner;
+use self::listing::Cursor;
+pub(crate) use self::locks::LockRequest;
+use self::locks::Locks;
+pub(crate) use self::names::Entry;
+use crate::body::{BodyReader, OpenDraft};
+use crate::failure::{Failure, Result};
+use crate::inodes::Inodes;
+use crate::invalidation::KernelCache;
+use crate::process::Callers;
+
+/// Changes are pushed to the kernel as they happen, so this only bounds the harm of a lost race.
+pub(crate) const CACHE_TIME: Duration = Duration::from_secs(60);
+
+/// `close` returns before the kernel has reported the release. A handle that has been closed and
+/// stands in someone's way is given this long to go, as another descriptor may still hold it.
+const MAX_RELEASE_WAIT: Duration = Duration::from_millis(50);
+
+pub(crate) struct Volume {
+    pub workstation: Workstation,
+    pub inodes: Mutex<Inodes>,
+    pub kernel: OnceLock<KernelCache>,
+    pub locks: Locks,
+    owner: Owner,
+    callers: Callers,
+    drafts: Mutex<HashMap<DraftId, Arc<OpenDraft>>>,
+    handles: RwLock<HashMap<FileHandle, Arc<Handle>>>,
+    cursors: Mutex<HashMap<FileHandle, Cursor>>,
+    next_handle: AtomicU64,
+    handle_released: Notify,
+}
+
+/// One open of a file.
+struct Handle {
+    inode: INodeNo,
+    node: NodeId,
+    reader: BodyReader,
+    writer: Option<Writer>,
+    has_been_closed: AtomicBool,
+}
+
+struct Writer {
+    id: HandleId,
+    draft: Arc<OpenDraft>,
+    /// The threads that have opened or written through the handle, latest last.
+    threads: Mutex<Vec<(u32, ProcessId)>>,
+    has_read: AtomicBool,
+}
+
+/// The drive and the inodes, locked together so that they cannot disagree.
+struct Locked<'a> {
+    drive: &'a mut Drive,
+    inodes: &'a mut Inodes,
+    now: Now,
+}
+
+impl Volume {
+    pub fn new(workstation: Workstation) -> Self {
+        let owner = Owner::of_this_process();
+        Self {
+            workstation,
+            inodes: Inodes::new(owner.root_attributes()).into(),
+            kernel: OnceLock::new(),
+            locks: Locks::default(),
+            owner,
+            callers: Callers::default(),
+            drafts: Mutex::default(),
+            handles: RwLock::default(),
+            cursors: Mutex::default(),
+            next_handle: 1.into(),
+            handle_released: Notify::new(),
+        }
+    }
+
+    pub fn kernel(&self) -> &KernelCache {
+        self.kernel.get().expect("set before the first request is read")
+    }
+
+    /// Makes the kernel ask again for the attributes of every inode of a file, `except` one.
+    pub fn drop_attributes(&self, node: NodeId, except: Option<INodeNo>) {
+        let inodes = self.inodes.lock().of_node(node).to_vec();
+        for inode in inodes.into_iter().filter(|&inode| Some(inode) != except) {
+            self.kernel().drop_attributes(inode);
+        }
+    }
+
+    fn locked<T>(&self, call: impl FnOnce(&mut Locked) -> T) -> T {
+        self.workstation.with_drive(|drive, now| {
+            call(&mut Locked { drive, inodes: &mut self.inodes.lock(), now })
+        })
+    }
+
+    /// Makes `call` until the drive no longer needs the hub first. It returns only once what the
+    /// call saw of the hub is on disk, so that a restart cannot show anything older.
+    async fn ask<T>(&self, mut call: impl FnMut(&mut Locked) -> Result<T, Failure>) -> Result<T> {
+        let result = loop {
+            match self.locked(&mut call) {
+                Ok(value) => break Ok(value),
+                Err(Failure::Errno(errno)) => break Err(errno),
+                Err(Failure::Need(need)) => self.workstation.satisfy(need).await,
+            }
+        };
+        self.workstation.showable().await;
+        result
+    }
+
+    /// As [`ask`](Self::ask), and returns once the change is on disk.
+    async fn change<T>(&self, call: impl FnMut(&mut Locked) -> Result<T, Failure>) -> Result<T> {
+        let value = self.ask(call).await?;
+        self.workstation.durable().await;
+        Ok(value)
+    }
+
+    fn new_handle_number(&self) -> FileHandle {
+        FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed))
+    }
+
+    fn handle(&self, number: FileHandle) -> Result<Arc<Handle>> {
+        self.handles.read().get(&number).cloned().ok_or(Errno::EBADF)
+    }
+
+    /// Waits briefly for releases, until `is_clear`.
+    async fn await_releases(&self, is_clear: impl Fn() -> bool) {
+        let wait = async {
+            loop {
+                let released = self.handle_released.notified();
+                if is_clear() {
+                    break;
+                }
+                released.await;
+            }
+        };
+        tokio::time::timeout(MAX_RELEASE_WAIT, wait).await.ok();
+    }
+}
+
+impl Handle {
+    fn writer(&self) -> Result<&Writer> {
+        self.writer.as_ref().ok_or(Errno::EBADF)
+    }
+}

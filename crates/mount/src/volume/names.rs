@@ -1,0 +1,232 @@
+//! Looking names up, and making, moving and removing them.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
+
+use fuser::{Errno, FileAttr, INodeNo, RenameFlags};
+use rushes_drive::{Content, NodeId, Stat};
+use rushes_ledger::Name;
+
+use super::attributes::check_permission;
+use super::{CACHE_TIME, Locked, Volume};
+use crate::failure::{Failure, Result, found};
+use crate::inodes::{Intent, Shows};
+use crate::process::Sender;
+
+/// What the kernel is told of a name, and for how long it may rely on it.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry {
+    /// `ino` is the inode's number here. Zero says that the name does not exist.
+    pub attributes: FileAttr,
+    pub name_time: Duration,
+    pub attributes_time: Duration,
+}
+
+impl Entry {
+    /// fuser sends one number as both the inode's and `st_ino`. Where they differ the attributes
+    /// are not cached, so `stat` asks again and gets the right one.
+    pub(super) fn new(number: INodeNo, attributes: FileAttr, caches_name: bool) -> Self {
+        let time = |cached| if cached { CACHE_TIME } else { Duration::ZERO };
+        Self {
+            attributes: FileAttr { ino: number, ..attributes },
+            name_time: time(caches_name),
+            attributes_time: time(number == attributes.ino),
+        }
+    }
+}
+
+impl Volume {
+    pub async fn look_up(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<Entry> {
+        // Identifying the caller is slow, and matters only for a file that is being rewritten.
+        let mut process = None;
+        loop {
+            let entry = self.ask(|locked| {
+                let (folder, name) = (locked.inodes.node(folder)?, Name::new(name.as_bytes())?);
+                let Some(stat) = found(locked.drive.lookup(locked.now, folder, &name))? else {
+                    locked.inodes.end_retry(sender.thread);
+                    let caches_name = locked.inodes.cache_name(folder, &name, false);
+                    return Ok(Some(Entry::new(
+                        INodeNo(0),
+                        self.owner.root_attributes(),
+                        caches_name,
+                    )));
+                };
+                let is_file =
+                    !matches!(stat.content(), Some(Content::Folder | Content::Symlink(_)));
+                let intent = locked.inodes.retry_intent(sender.thread).filter(|_| is_file);
+                if intent == Some(Intent::Write) {
+                    return self.direct_writer(locked, sender, &stat).map(Some);
+                }
+                let shows = match (Shows::last_save(&stat), stat.draft, process) {
+                    (Some(_), Some(_), None) => return Ok(None),
+                    (_, Some(draft), Some(process)) if locked.drive.sees_draft(process, draft) => {
+                        Shows::Draft(draft)
+                    }
+                    (Some(saved), ..) => saved,
+                    (None, draft, _) => Shows::Draft(draft.ok_or(Errno::ENOENT)?),
+                };
+                let body = intent.map(|_| self.body(&stat, shows)).transpose()?;
+                let entry = self.enter(locked, folder, &name, &stat, shows);
+                if body.is_some() {
+                    locked.inodes.direct(sender.thread, entry.attributes.ino, body);
+                }
+                Ok(Some(entry))
+            });
+            match entry.await? {
+                Some(entry) => return Ok(entry),
+                None => process = Some(self.callers.identify(sender).await.process),
+            }
+        }
+    }
+
+    /// Gives a refused writer the draft that it will share, or an inode for a draft of its own.
+    fn direct_writer(
+        &self,
+        locked: &mut Locked,
+        sender: Sender,
+        stat: &Stat,
+    ) -> Result<Entry, Failure> {
+        let shared = locked.drive.check_write(locked.now, stat.node)?;
+        let shows = shared.map(Shows::Draft).or(Shows::last_save(stat)).ok_or(Errno::ENOENT)?;
+        let attributes = self.describe(locked, stat, shows);
+        let number = match shared {
+            Some(_) => locked.inodes.look_up(stat.node, shows, attributes),
+            None => locked.inodes.look_up_for_writer(stat.node, shows, attributes),
+        };
+        locked.inodes.direct(sender.thread, number, None);
+        Ok(Entry::new(number, attributes, false))
+    }
+
+    /// Counts a lookup. While a file is being written, what its name leads to depends on who asks.
+    pub(super) fn enter(
+        &self,
+        locked: &mut Locked,
+        folder: NodeId,
+        name: &Name,
+        stat: &Stat,
+        shows: Shows,
+    ) -> Entry {
+        let attributes = self.describe(locked, stat, shows);
+        let number = locked.inodes.look_up(stat.node, shows, attributes);
+        let caches_name = stat.draft.is_none()
+            && !locked.inodes.awaits_writer(stat.node)
+            && locked.inodes.cache_name(folder, name, stat.is_folder());
+        Entry::new(number, attributes, caches_name)
+    }
+
+    pub fn forget(&self, number: INodeNo, lookups: u64) {
+        self.inodes.lock().forget(number, lookups);
+    }
+
+    pub async fn read_link(&self, number: INodeNo) -> Result<Vec<u8>> {
+        self.ask(|locked| {
+            let node = locked.inodes.node(number)?;
+            match locked.drive.stat(locked.now, node)?.content() {
+                Some(Content::Symlink(target)) => Ok(target.to_vec()),
+                _ => Err(Errno::ESTALE.into()),
+            }
+        })
+        .await
+    }
+
+    pub async fn make_folder(
+        &self,
+        sender: Sender,
+        folder: INodeNo,
+        name: &OsStr,
+        mode: u32,
+    ) -> Result<Entry> {
+        self.change(|locked| {
+            let (folder, name) = locked.place_to_change(sender, folder, name)?;
+            let stat = locked.drive.make_folder(locked.now, folder, &name, mode)?;
+            Ok(self.enter(locked, folder, &name, &stat, Shows::Folder))
+        })
+        .await
+    }
+
+    pub async fn symlink(
+        &self,
+        sender: Sender,
+        folder: INodeNo,
+        name: &OsStr,
+        target: &[u8],
+    ) -> Result<Entry> {
+        let caller = self.callers.identify(sender).await;
+        self.change(|locked| {
+            let (folder, name) = locked.place_to_change(sender, folder, name)?;
+            let stat = locked.drive.symlink(locked.now, &caller, folder, &name, target)?;
+            let shows = Shows::last_save(&stat).ok_or(Errno::EIO)?;
+            Ok(self.enter(locked, folder, &name, &stat, shows))
+        })
+        .await
+    }
+
+    pub async fn unlink(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {
+        self.change(|locked| {
+            let (folder, name) = locked.place_to_change(sender, folder, name)?;
+            locked.drive.unlink(locked.now, folder, &name)?;
+            locked.inodes.uncache_name(folder, &name);
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn remove_folder(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {
+        self.change(|locked| {
+            let (folder, name) = locked.place_to_change(sender, folder, name)?;
+            locked.drive.remove_folder(locked.now, folder, &name)?;
+            locked.inodes.uncache_name(folder, &name);
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn rename(
+        &self,
+        sender: Sender,
+        from: (INodeNo, &OsStr),
+        to: (INodeNo, &OsStr),
+        flags: RenameFlags,
+    ) -> Result<()> {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return Err(Errno::EINVAL);
+        }
+        let caller = self.callers.identify(sender).await;
+        self.change(|locked| {
+            let (old_folder, old_name) = locked.place_to_change(sender, from.0, from.1)?;
+            let (folder, name) = locked.place_to_change(sender, to.0, to.1)?;
+            let is_folder = locked.drive.lookup(locked.now, old_folder, &old_name)?.is_folder();
+            let (old, new) = ((old_folder, &old_name), (folder, &name));
+            locked.drive.rename(locked.now, &caller, old, new, flags.is_empty())?;
+            // The kernel moves its cached entry to the new name.
+            locked.inodes.uncache_name(old_folder, &old_name);
+            if !locked.inodes.cache_name(folder, &name, is_folder) {
+                self.expire_name_soon(to.0, name);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Not at once, as that would wait for the request that is being answered.
+    pub(super) fn expire_name_soon(&self, folder: INodeNo, name: Name) {
+        let kernel = self.kernel().clone();
+        tokio::task::spawn_blocking(move || kernel.expire_name(folder, &name));
+    }
+}
+
+impl Locked<'_> {
+    /// A name that the sender may make or remove.
+    pub(super) fn place_to_change(
+        &mut self,
+        sender: Sender,
+        folder: INodeNo,
+        name: &OsStr,
+    ) -> Result<(NodeId, Name), Failure> {
+        let folder = self.inodes.node(folder)?;
+        let mode = self.drive.stat(self.now, folder)?.attributes.mode;
+        check_permission(sender, mode, libc::W_OK | libc::X_OK)?;
+        Ok((folder, Name::new(name.as_bytes())?))
+    }
+}

@@ -1,0 +1,329 @@
+//! Opening and creating files. A write is refused here or never, as programs ignore later errors.
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+
+use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
+use rushes_drive::{Caller, Content, NodeId, OpenFlags, Opened, Stat};
+use rushes_ledger::{Name, OpId};
+use rushes_reader::Place;
+
+use super::attributes::check_permission;
+use super::{Entry, Handle, Locked, Volume, Writer};
+use crate::body::{Body, BodyReader, OpenDraft};
+use crate::failure::{Failure, Result, disk_errno, found};
+use crate::inodes::{Attempt, Intent, Shows};
+use crate::process::Sender;
+
+/// The kernel's mark on the open that `execve` makes.
+const OPEN_TO_EXECUTE: i32 = 0x20;
+
+impl Volume {
+    pub async fn open(
+        &self,
+        sender: Sender,
+        number: INodeNo,
+        flags: i32,
+    ) -> Result<(FileHandle, FopenFlags)> {
+        let caller = self.callers.identify(sender).await;
+        let opened = if flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDONLY {
+            self.open_to_read(sender, &caller, number, flags).await
+        } else {
+            self.open_to_write(sender, &caller, number, flags).await
+        };
+        if opened != Err(Errno::ESTALE) {
+            self.inodes.lock().end_retry(sender.thread);
+        }
+        opened
+    }
+
+    async fn open_to_read(
+        &self,
+        sender: Sender,
+        caller: &Caller,
+        number: INodeNo,
+        flags: i32,
+    ) -> Result<(FileHandle, FopenFlags)> {
+        let (handle_number, stat) = self
+            .ask(|locked| {
+                let inode = locked.inodes.get(number)?;
+                let (node, shows, kept) = (inode.node, inode.shows, inode.body.clone());
+                let wanted = if flags & OPEN_TO_EXECUTE == 0 { libc::R_OK } else { libc::X_OK };
+                check_permission(sender, inode.attributes.perm.into(), wanted)?;
+
+                let stat = found(locked.drive.stat(locked.now, node))?;
+                let current =
+                    stat.as_ref().filter(|stat| is_for_reader(locked, caller, number, stat, shows));
+                let body = match (current, kept) {
+                    (Some(stat), _) => self.body(stat, shows)?,
+                    (None, Some(kept))
+                        if locked.inodes.attempt(sender.thread, number) != Attempt::First =>
+                    {
+                        kept
+                    }
+                    _ => {
+                        return Err(locked
+                            .inodes
+                            .refuse(sender.thread, Intent::Read, number)
+                            .into());
+                    }
+                };
+                Ok((self.add_handle(locked, number, node, body, None), stat.zip(Some(shows))))
+            })
+            .await?;
+
+        let handle = self.handle(handle_number)?;
+        // A file that cannot be read is refused now, and reading ahead starts now.
+        if let Body::Version(snapshot) = &handle.reader.body
+            && let Some(file) = snapshot.as_stored()
+        {
+            let place = stat.as_ref().map(|(stat, _)| self.place(stat));
+            if let Err(errno) = handle.reader.reader(self.workstation.readers(), file, place).await
+            {
+                self.release(handle_number).await;
+                return Err(errno);
+            }
+        }
+        if let Some((stat, Shows::Version(version))) = stat {
+            self.workstation.note_read(stat.parent);
+            self.workstation.with_drive(|drive, _| drive.open_read(caller, handle.node, version));
+        }
+        Ok((handle_number, FopenFlags::FOPEN_KEEP_CACHE))
+    }
+
+    pub(super) async fn open_to_write(
+        &self,
+        sender: Sender,
+        caller: &Caller,
+        number: INodeNo,
+        flags: i32,
+    ) -> Result<(FileHandle, FopenFlags)> {
+        if self.inodes.lock().attempt(sender.thread, number) == Attempt::Reopened {
+            self.await_releases(|| !self.inodes.lock().is_open(number)).await;
+        }
+        let handle = self
+            .ask(|locked| {
+                let inode = locked.inodes.get(number)?;
+                let (node, shows) = (inode.node, inode.shows);
+                let refuse = |locked: &mut Locked| {
+                    locked.inodes.refuse(sender.thread, Intent::Write, number)
+                };
+                let Some(stat) = found(locked.drive.stat(locked.now, node))? else {
+                    return Err(refuse(locked).into());
+                };
+                check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
+                let is_current = Shows::last_save(&stat) == Some(shows);
+                let suits = match locked.drive.check_write(locked.now, node)? {
+                    Some(draft) => shows == Shows::Draft(draft),
+                    None => {
+                        locked.inodes.is_free_for_writer(number)
+                            && (is_current
+                                || locked.inodes.attempt(sender.thread, number)
+                                    == Attempt::Directed)
+                    }
+                };
+                if !suits {
+                    return Err(refuse(locked).into());
+                }
+                let writer = self.join_draft(locked, sender, caller, &stat, flags)?;
+                let draft = Shows::Draft(writer.draft.id);
+                if shows != draft {
+                    self.take_over(locked, number, &stat, draft)?;
+                }
+                Ok(self.add_handle(
+                    locked,
+                    number,
+                    node,
+                    Body::Draft(writer.draft.clone()),
+                    Some(writer),
+                ))
+            })
+            .await?;
+        Ok((handle, writer_flags(flags)))
+    }
+
+    pub async fn create(
+        &self,
+        sender: Sender,
+        folder: INodeNo,
+        name: &OsStr,
+        mode: u32,
+        flags: i32,
+    ) -> Result<(Entry, FileHandle, FopenFlags)> {
+        let caller = self.callers.identify(sender).await;
+        self.ask(|locked| {
+            let (folder, name) = locked.place_to_change(sender, folder, name)?;
+            locked.inodes.end_retry(sender.thread);
+            let (stat, writer) = match found(locked.drive.lookup(locked.now, folder, &name))? {
+                None => {
+                    self.workstation.check_room()?;
+                    let opened = locked.drive.create(locked.now, &caller, folder, &name, mode)?;
+                    let node = opened.node;
+                    let writer = self.start_writer(locked, sender, &caller, opened, None)?;
+                    (locked.drive.stat(locked.now, node)?, writer)
+                }
+                // The rest is for a name that has appeared since the kernel looked.
+                Some(_) if flags & libc::O_EXCL != 0 => return Err(Errno::EEXIST.into()),
+                Some(stat) => match stat.content() {
+                    Some(Content::Folder | Content::Symlink(_)) => return Err(Errno::ESTALE.into()),
+                    _ => {
+                        check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
+                        let writer = self.join_draft(locked, sender, &caller, &stat, flags)?;
+                        (stat, writer)
+                    }
+                },
+            };
+            let shows = Shows::Draft(writer.draft.id);
+            let attributes = self.describe(locked, &stat, shows);
+            let number = locked.inodes.look_up(stat.node, shows, attributes);
+            let body = Body::Draft(writer.draft.clone());
+            let handle = self.add_handle(locked, number, stat.node, body, Some(writer));
+            Ok((Entry::new(number, attributes, false), handle, writer_flags(flags)))
+        })
+        .await
+    }
+
+    /// The bytes that `shows` names. Call it under the lock that gave `stat`.
+    pub(super) fn body(&self, stat: &Stat, shows: Shows) -> Result<Body> {
+        match shows {
+            Shows::Draft(id) => {
+                self.drafts.lock().get(&id).cloned().map(Body::Draft).ok_or(Errno::EIO)
+            }
+            _ => {
+                let bytes = self.workstation.bytes_of(stat.content().ok_or(Errno::EIO)?);
+                bytes.map(Body::Version).map_err(disk_errno)
+            }
+        }
+    }
+
+    /// Opens an existing file for writing, in a new draft or a shared one.
+    fn join_draft(
+        &self,
+        locked: &mut Locked,
+        sender: Sender,
+        caller: &Caller,
+        stat: &Stat,
+        flags: i32,
+    ) -> Result<Writer, Failure> {
+        let truncate = flags & libc::O_TRUNC != 0;
+        let flags = OpenFlags { truncate, append: flags & libc::O_APPEND != 0 };
+        self.workstation.check_room()?;
+        let opened = locked.drive.open_write(locked.now, caller, stat.node, flags)?;
+        let is_shared = opened.starts_as.is_none();
+        let base =
+            stat.saved.as_ref().filter(|saved| Some(&saved.content) == opened.starts_as.as_ref());
+        let writer =
+            self.start_writer(locked, sender, caller, opened, base.map(|saved| saved.version))?;
+        if truncate
+            && is_shared
+            && let Err(error) = writer.draft.bytes.set_len(0)
+        {
+            locked.abandon(writer.id);
+            return Err(error.into());
+        }
+        Ok(writer)
+    }
+
+    /// `base` is the version whose bytes a new draft starts with.
+    fn start_writer(
+        &self,
+        locked: &mut Locked,
+        sender: Sender,
+        caller: &Caller,
+        opened: Opened,
+        base: Option<OpId>,
+    ) -> Result<Writer> {
+        let id = opened.draft;
+        let bytes = self.workstation.open_draft(&opened).map_err(|error| {
+            locked.abandon(opened.handle);
+            disk_errno(error)
+        })?;
+        let new = || {
+            let equal_to = base.map(|version| (version, bytes.revision())).into();
+            Arc::new(OpenDraft { id, bytes, saving: Default::default(), equal_to })
+        };
+        let draft = self.drafts.lock().entry(id).or_insert_with(new).clone();
+        let threads = vec![(sender.thread, caller.process)].into();
+        Ok(Writer { id: opened.handle, draft, threads, has_read: false.into() })
+    }
+
+    /// Turns an inode that nobody has open into a new draft's.
+    fn take_over(
+        &self,
+        locked: &mut Locked,
+        number: INodeNo,
+        stat: &Stat,
+        draft: Shows,
+    ) -> Result<()> {
+        locked.inodes.get(number)?.shows = draft;
+        self.kernel().drop_attributes(number);
+        // Other programs must now be led to the last save.
+        if let Some(&folder) = locked.inodes.of_node(stat.parent).first() {
+            self.expire_name_soon(folder, stat.name.clone());
+        }
+        Ok(())
+    }
+
+    fn add_handle(
+        &self,
+        locked: &mut Locked,
+        inode: INodeNo,
+        node: NodeId,
+        body: Body,
+        writer: Option<Writer>,
+    ) -> FileHandle {
+        locked.inodes.opened(inode, &body);
+        let reader = BodyReader::new(body);
+        let handle = Handle { inode, node, reader, writer, has_been_closed: false.into() };
+        let number = self.new_handle_number();
+        self.handles.write().insert(number, handle.into());
+        number
+    }
+
+    /// Lets the reader find the frames that follow this one.
+    fn place(&self, stat: &Stat) -> Place {
+        let (workstation, folder) = (self.workstation.clone(), stat.parent);
+        let siblings = move |name: &[u8]| {
+            let name = Name::new(name).ok()?;
+            let stat =
+                workstation.with_drive(|drive, now| drive.lookup(now, folder, &name)).ok()?;
+            match stat.saved?.content {
+                Content::Blocks(file) => Some(file),
+                _ => None,
+            }
+        };
+        Place { folder: folder.0, name: stat.name.as_bytes().into(), siblings: Arc::new(siblings) }
+    }
+}
+
+/// Whether the inode shows what this caller should read.
+fn is_for_reader(
+    locked: &Locked,
+    caller: &Caller,
+    number: INodeNo,
+    stat: &Stat,
+    shows: Shows,
+) -> bool {
+    let draft = stat
+        .draft
+        .filter(|&draft| stat.saved.is_none() || locked.drive.sees_draft(caller.process, draft));
+    match draft {
+        Some(draft) => shows == Shows::Draft(draft),
+        None => {
+            Shows::last_save(stat) == Some(shows) && !locked.inodes.is_set_aside_for_writer(number)
+        }
+    }
+}
+
+fn wanted_access(flags: i32) -> i32 {
+    if flags & libc::O_ACCMODE == libc::O_WRONLY { libc::W_OK } else { libc::R_OK | libc::W_OK }
+}
+
+/// A handle that cannot read or map has no use for the page cache. Any other starts with it
+/// empty, so that its first read is seen: reading is what gives a program its base.
+fn writer_flags(flags: i32) -> FopenFlags {
+    match flags & libc::O_ACCMODE {
+        libc::O_WRONLY => FopenFlags::FOPEN_DIRECT_IO,
+        _ => FopenFlags::empty(),
+    }
+}

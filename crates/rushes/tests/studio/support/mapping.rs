@@ -1,0 +1,51 @@
+//! A file mapped into the test's own memory.
+#![allow(unsafe_code)]
+
+use std::ffi::c_void;
+use std::fs::File;
+use std::ptr::NonNull;
+
+use nix::sys::mman::{MapFlags, ProtFlags, mmap, munmap};
+
+/// A shared mapping, which outlives the descriptor that it was made from.
+pub struct Mapping {
+    start: NonNull<c_void>,
+    length: usize,
+}
+
+impl Mapping {
+    pub fn new(file: &File, length: usize) -> Mapping {
+        Mapping::with(file, length, ProtFlags::PROT_READ)
+    }
+
+    pub fn writable(file: &File, length: usize) -> Mapping {
+        Mapping::with(file, length, ProtFlags::PROT_READ | ProtFlags::PROT_WRITE)
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        // SAFETY: the range is mapped for as long as `self` lives.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr().cast(), self.length) }
+    }
+
+    pub fn store(&mut self, offset: usize, bytes: &[u8]) {
+        // SAFETY: as above, and `&mut self` rules out any other view of it in this process.
+        let all =
+            unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), self.length) };
+        all[offset..][..bytes.len()].copy_from_slice(bytes);
+    }
+
+    fn with(file: &File, length: usize, access: ProtFlags) -> Mapping {
+        // SAFETY: the kernel picks an address that nothing else uses.
+        let start = unsafe {
+            mmap(None, length.try_into().unwrap(), access, MapFlags::MAP_SHARED, file, 0)
+        };
+        Mapping { start: start.unwrap(), length }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: no slice of it outlives `self`.
+        unsafe { munmap(self.start, self.length) }.unwrap();
+    }
+}
