@@ -55,6 +55,10 @@ impl Links {
         Self { identity, office, links: Mutex::default(), shunned: Mutex::default() }
     }
 
+    pub fn office_name(&self) -> &str {
+        &self.identity.peer().office
+    }
+
     pub async fn connect(&self, peer: Contact) -> Result<Connection<Peers>, Error> {
         self.dial(peer).await
     }

@@ -26,6 +26,8 @@ impl Swarm {
             responder.finish(answer, Bytes::new(), Priority::Waiting);
         };
         match head {
+            // Offices share no uplink and no duty to keep each other's copies.
+            _ if peer.office != self.0.links.office_name() => {}
             Request::Ask { id, priority, mut tried } => {
                 tried.truncate(MAX_SOURCES_TRIED);
                 return self.handle_ask(peer.id, (id, priority, tried), responder).boxed();

@@ -18,6 +18,7 @@ mod import;
 mod lab;
 mod lan_first;
 mod locks;
+mod monitoring;
 mod names;
 mod offline;
 mod posix_suites;
