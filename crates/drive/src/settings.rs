@@ -3,7 +3,7 @@
 use rushes_ledger::Name;
 use serde::{Deserialize, Serialize};
 
-/// In patterns `*` stands for any run of characters, and letter case is ignored.
+/// In patterns `*` stands for any run of bytes, `?` for one, and letter case is ignored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -27,7 +27,10 @@ impl Default for Settings {
         Self {
             local_names: list(".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx"),
             lock_names: list("*.lck *.prlock *.lock"),
-            temporary_names: list("*~ *@ *.tmp *.tmp.* *.temp *.temp.* tmp_* *-journal .#* 4913"),
+            temporary_names: list(
+                "*~ *@ *.tmp *.tmp.* *.temp *.temp.* *.part *-journal .#* .tmp* .goutputstream-* \
+                 .*.?????? sed?????? tmp_obj_* tmp???????? 4913",
+            ),
             shells: list("sh bash dash zsh fish ksh csh tcsh ash busybox"),
             previewers: list(
                 "*thumbnail* tumblerd tracker-* localsearch* baloo* nautilus dolphin thunar nemo \
@@ -68,17 +71,22 @@ fn any_matches(patterns: &[String], text: &[u8]) -> bool {
 fn matches(pattern: &[u8], text: &[u8]) -> bool {
     let mut pieces = pattern.split(|&byte| byte == b'*');
     let first = pieces.next().unwrap_or_default();
-    let Some(last) = pieces.next_back() else { return text.eq_ignore_ascii_case(first) };
+    let Some(last) = pieces.next_back() else { return fits(first, text) };
     let Some(end) = text.len().checked_sub(last.len()).filter(|&end| end >= first.len()) else {
         return false;
     };
     let mut middle = &text[first.len()..end];
-    text[..first.len()].eq_ignore_ascii_case(first)
-        && text[end..].eq_ignore_ascii_case(last)
+    fits(first, &text[..first.len()])
+        && fits(last, &text[end..])
         && pieces.filter(|piece| !piece.is_empty()).all(|piece| {
-            let found = middle.windows(piece.len()).position(|at| at.eq_ignore_ascii_case(piece));
+            let found = middle.windows(piece.len()).position(|at| fits(piece, at));
             found.inspect(|at| middle = &middle[at + piece.len()..]).is_some()
         })
+}
+
+fn fits(piece: &[u8], text: &[u8]) -> bool {
+    piece.len() == text.len()
+        && piece.iter().zip(text).all(|(a, b)| *a == b'?' || a.eq_ignore_ascii_case(b))
 }
 
 #[cfg(test)]
@@ -93,6 +101,7 @@ mod tests {
             ("*.lock", "index.locks", false),
             ("*.temp.*", "o.x7.temp.exr", true),
             ("*.temp.*", "o.temp", false),
+            (".*.??????", ".shot.exr.Xy12zQ", true),
             ("a*a", "a", false),
             ("*", "", true),
         ] {

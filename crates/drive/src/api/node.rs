@@ -151,7 +151,7 @@ pub struct Flush {
 #[derive(Debug, PartialEq, Eq)]
 pub struct SnapshotTicket {
     pub draft: DraftId,
-    pub(crate) purpose: crate::drafts::Purpose,
+    pub(crate) purpose: crate::state::drafts::Purpose,
     /// How many changes the draft had had.
     pub(crate) changes: u64,
 }

@@ -1,0 +1,128 @@
+//! Refusals that come before anything is changed.
+//!
+//! Programs ignore errors from `write` and `close`, and destroy their own work. So a write is
+//! refused when its file is opened, and never later. The hub checks all this again.
+
+use rushes_ledger::{Access, FileId, Place, Refusal, Reservation};
+
+use crate::state::Slot;
+use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
+use crate::{Drive, Errno, NodeId, Now, Stop};
+
+type Objection = (Errno, String);
+
+impl Drive {
+    /// For a change to the file at `place`, or with no `file` for a new name there.
+    pub(super) fn check(
+        &mut self,
+        now: Now,
+        place: &Place,
+        file: Option<FileId>,
+    ) -> Result<(), Stop> {
+        let objection = self.objection(place, file);
+        self.refuse(now, place, objection)
+    }
+
+    /// The same, for a folder that is being made, moved or deleted.
+    pub(super) fn check_folder(
+        &mut self,
+        now: Now,
+        place: &Place,
+        folder: Option<FileId>,
+    ) -> Result<(), Stop> {
+        let objection = if place.folder == FileId::ROOT {
+            self.project_objection(folder).or_else(|| self.reserved(&[FileId::ROOT]))
+        } else {
+            self.objection(place, None)
+        };
+        let objection = objection.or_else(|| {
+            let folder = folder?;
+            let mut others = self.others_reservations();
+            others.find(|it| it.scope == folder || it.ancestors.contains(&folder)).map(busy)
+        });
+        self.refuse(now, place, objection)
+    }
+
+    pub(super) fn check_not_read_only(&self, node: NodeId) -> Result<(), Stop> {
+        if self.mirror.read_only.by_node.contains_key(&node) || node == VERSIONS_FOLDER.into() {
+            return Err(read_only());
+        }
+        Ok(())
+    }
+
+    /// The file at `place`, in any spelling. Names that belong to the drive itself are refused.
+    pub(super) fn changeable_occupant(&self, place: &Place) -> Result<Option<FileId>, Stop> {
+        let slot = Slot::of(place);
+        let occupant = self.occupant(&slot);
+        let is_special = place.folder == VERSIONS_FOLDER
+            || (place.folder == FileId::ROOT && slot.key.0 == VERSIONS_NAME.as_bytes())
+            || (occupant.is_none() && self.mirror.read_only.by_name.contains_key(&slot));
+        if is_special { Err(read_only()) } else { Ok(occupant) }
+    }
+
+    fn objection(&self, place: &Place, file: Option<FileId>) -> Option<Objection> {
+        let is_local = match file {
+            Some(file) => self.is_local_file(file),
+            None => self.settings.is_local(&place.name),
+        };
+        if is_local {
+            return None;
+        }
+        if file.is_some_and(|file| self.is_conflicted(file)) {
+            let reason =
+                "it has an open conflict; save under another name, or see `rushes conflicts`";
+            return Some((Errno::Busy, reason.into()));
+        }
+        let lineage: Vec<_> = file.into_iter().chain(self.lineage(place.folder)).collect();
+        let is_project = place.folder == FileId::ROOT && file.is_some_and(|it| self.is_folder(it));
+        let project = match lineage[..] {
+            [_, FileId::ROOT] | [FileId::ROOT] if place.folder == FileId::ROOT && !is_project => {
+                Some(FileId::ROOT)
+            }
+            [.., project, FileId::ROOT] => Some(project),
+            _ => None,
+        };
+        if let (Some(rights), Some(project)) = (&self.standing.rights, project)
+            && rights.access(project) < Some(Access::Editor)
+        {
+            return Some(forbidden());
+        }
+        self.reserved(&lineage)
+    }
+
+    fn project_objection(&self, project: Option<FileId>) -> Option<Objection> {
+        let rights = self.standing.rights.as_ref()?;
+        let is_admin = project.is_some_and(|it| rights.access(it) == Some(Access::Admin));
+        (!rights.may_create_projects() && !is_admin).then(forbidden)
+    }
+
+    /// Offline, the list may be out of date and the work may be urgent, so the save is taken and
+    /// the hub holds it.
+    fn reserved(&self, lineage: &[FileId]) -> Option<Objection> {
+        let mut covering = self.reservations.covering(lineage);
+        covering.find(|it| self.online && it.holder.machine != self.machine).map(busy)
+    }
+
+    fn others_reservations(&self) -> impl Iterator<Item = &Reservation> {
+        let active = self.reservations.active.values();
+        active.filter(|it| self.online && it.holder.machine != self.machine)
+    }
+
+    fn refuse(&mut self, now: Now, place: &Place, why: Option<Objection>) -> Result<(), Stop> {
+        let Some((errno, reason)) = why else { return Ok(()) };
+        self.tell_refusal(now, self.path_to(place), &reason);
+        Err(errno.because(reason))
+    }
+}
+
+fn busy(reservation: &Reservation) -> Objection {
+    (Errno::Busy, reservation.to_string())
+}
+
+fn forbidden() -> Objection {
+    (Errno::Forbidden, Refusal::Forbidden.to_string())
+}
+
+fn read_only() -> Stop {
+    Errno::Forbidden.because("sides of conflicts and old versions are read-only; copy it instead")
+}

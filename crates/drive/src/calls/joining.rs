@@ -1,0 +1,210 @@
+//! Every way of replacing what is at a name is one save of that file, based on what was read there.
+//!
+//! Programs replace a file in steps: they unlink it or rename it away, and then create it or rename
+//! another onto it. The first step waits a moment in the queue, and the second takes it back.
+
+use std::time::Duration;
+
+use rushes_ledger::{FileId, Name, OpId, Place, SaveKind};
+
+use crate::state::Slot;
+use crate::state::bases::Base;
+use crate::state::drafts::Attachment;
+use crate::state::queue::{Action, Op, Save, Turn};
+use crate::view::{Current, same_spelling};
+use crate::{Caller, Drive, Now};
+
+/// How long a step that may be part of a larger save stays unsent.
+const JOIN_WINDOW: Duration = Duration::from_secs(2);
+
+/// The file that content put at a name becomes a version of.
+#[derive(Clone, Copy)]
+pub(super) struct Target {
+    pub file: FileId,
+    /// The version that was at the name.
+    pub present: OpId,
+    pub base: OpId,
+}
+
+impl Drive {
+    /// What the caller last read or saved at `place`; failing that, its user; failing that,
+    /// `present`.
+    pub(super) fn target(&self, caller: &Caller, place: &Place, present: Base) -> Target {
+        let remembered = self.bases.names.get(&Slot::of(place)).and_then(|memory| {
+            let is_shell = self.settings.is_shell(&caller.program);
+            let own = memory.of_process(caller.process).filter(|_| !is_shell);
+            own.map(|record| record.base).or_else(|| memory.of_user(caller.uid))
+        });
+        // Lock files come and go, and having seen an earlier one says nothing about this one.
+        let is_lock = self.settings.is_lock(&place.name);
+        let base = remembered.filter(|it| !is_lock || it.file == present.file).unwrap_or(present);
+        Target { file: present.file, present: present.version, base: base.version }
+    }
+
+    /// The file that the caller loaded from this now empty name, and that someone else has deleted
+    /// or moved out of sight. Saving it contests the deletion.
+    pub(super) fn vanished(&self, caller: &Caller, place: &Place) -> Option<Target> {
+        let record = self.bases.names.get(&Slot::of(place))?.of_process(caller.process)?;
+        let Base { file, version } = record.base;
+        let is_disposable = self.settings.is_lock(&place.name)
+            || self.settings.is_temporary(&place.name)
+            || self.settings.is_local(&place.name);
+        let is_known = self.mirror.entries.contains_key(&file)
+            || self.queue.last_of(file).is_some()
+            || self.drafts.introducing(file).is_some();
+        (record.has_read && !is_disposable && !is_known).then_some(Target {
+            file,
+            present: version,
+            base: version,
+        })
+    }
+
+    pub(super) fn note_save(&mut self, authors: &[Caller], uid: u32, place: &Place, base: Base) {
+        let settings = &self.settings;
+        self.bases.update(&Slot::of(place), |memory| {
+            memory.set_user(uid, base);
+            for author in authors {
+                memory.set_user(author.uid, base);
+                memory.advance(&author.ancestors, base);
+                if !settings.is_shell(&author.program) {
+                    memory.set_process(author.process, base, false);
+                }
+            }
+        });
+    }
+
+    /// Queues an operation that empties `from`.
+    pub(super) fn vacate(&mut self, now: Now, mut op: Op, from: &Place, may_be_refilled: bool) {
+        op.progress.vacated = self.bases.take(&Slot::of(from)).map(Box::new);
+        if matches!(op.action, Action::Delete { .. }) && self.settings.is_lock(&from.name) {
+            // Whoever takes the lock next must find the saves that it protected.
+            op.drains = Some(from.folder);
+            self.drain_folder(now, from.folder);
+        } else if may_be_refilled {
+            delay(&mut op, now);
+        }
+        self.touch(from.folder, now.wall_ns);
+        self.queue.push(op);
+    }
+
+    /// The operation that emptied `place`, if it can still be taken back.
+    pub(super) fn joinable(&self, now: Now, place: &Place) -> Option<Turn> {
+        let turn = self.queue.index.names.last(&Slot::of(place))?;
+        let op = &self.queue.ops[&turn];
+        let (Action::Rename { from, version: Some(_), .. }
+        | Action::Delete { from, version: Some(_) }) = &op.action
+        else {
+            return None;
+        };
+        // A lock file whose removal has not left yet is still this workstation's.
+        let is_waiting = is_delayed(op, now) || (op.progress.never_sent && op.drains.is_some());
+        let is_joinable = is_waiting
+            && from.folder == place.folder
+            && same_spelling(&from.name, &place.name)
+            && self.queue.index.files.last(&op.file) == Some(turn)
+            && self.current(op.file).is_some();
+        is_joinable.then_some(turn)
+    }
+
+    /// Takes back the operation that emptied `place`, so that its file is there to be replaced.
+    pub(super) fn rejoin(&mut self, now: Now, caller: &Caller, place: &Place) -> Option<Target> {
+        let turn = self.joinable(now, place)?;
+        let old = self.current(self.queue.ops[&turn].file)?;
+        let op = *self.queue.remove(turn)?;
+        let (Action::Rename { version, .. } | Action::Delete { version, .. }) = op.action else {
+            return None;
+        };
+        if let Some(memory) = op.progress.vacated {
+            self.bases.put_back(&Slot::of(place), *memory);
+        }
+        if let Action::Rename { to, .. } = op.action {
+            self.leave_backup(now, op.file, old, to);
+        } else if let Some(backup) = op.moved_onto {
+            self.turn_into_backup(backup);
+        }
+        Some(self.target(caller, place, Base { file: op.file, version: version? }))
+    }
+
+    /// What a program took for `file` under a new name becomes a new file with the old content.
+    fn leave_backup(&mut self, now: Now, file: FileId, old: Current, place: Place) {
+        let backup = self.new_file_id();
+        let kind = (!self.settings.is_local(&place.name)).then_some(SaveKind::Backup);
+        let (content, attributes) = (old.saved.content, old.attributes);
+        let save = Save { base: None, place: place.clone(), content, attributes, kind };
+        let mut op = self.new_op(now, backup, Action::Save(save));
+        let version = op.id;
+        if kind.is_some() {
+            delay(&mut op, now);
+        }
+        self.queue.push(op);
+        self.bases.take(&Slot::of(&place));
+        self.nodes.bind(self.nodes.node(file), backup);
+        self.move_drafts(file, backup, &place, Some(version));
+    }
+
+    /// The save that a rename onto `file` made turns out to be the first half of another save.
+    fn turn_into_backup(&mut self, file: FileId) {
+        let last = self.queue.last_of(file);
+        let Some((turn, _)) = last.filter(|(_, op)| op.progress.never_sent) else { return };
+        self.queue.rewrite(turn, |op| {
+            if let (Action::Save(save), Some(replaced)) = (&mut op.action, op.progress.replaced) {
+                save.kind = Some(SaveKind::Backup);
+                save.base = Some(replaced);
+            }
+        });
+    }
+
+    /// Open handles follow their node to the file that it now shows.
+    pub(super) fn move_drafts(
+        &mut self,
+        from: FileId,
+        to: FileId,
+        place: &Place,
+        version: Option<OpId>,
+    ) {
+        for id in self.drafts.ids_of(from) {
+            self.drafts.relink(id, |draft| {
+                (draft.file, draft.place) = (to, place.clone());
+                if version.is_some() {
+                    (draft.base, draft.live.grown_from) = (version, version);
+                    draft.attachment = Attachment::Attached;
+                }
+            });
+        }
+    }
+
+    /// Whether renaming `from` onto `to` finishes a save, as opposed to moving a file of its own.
+    pub(super) fn is_scratch_for(&self, from: &Name, to: &Name) -> bool {
+        let (long, short) = (from.as_bytes(), to.as_bytes());
+        self.settings.is_temporary(from)
+            || (long.len() > short.len() && long.windows(short.len()).any(|part| part == short))
+    }
+
+    /// The turns of a file's saves, if they are all that it consists of and none has left.
+    pub(super) fn unsent_creation(&self, file: FileId) -> Option<Vec<Turn>> {
+        let is_unsent_save = |turn: &Turn| {
+            let op = &self.queue.ops[turn];
+            op.is_local() || (op.progress.never_sent && op.save().is_some() && op.edits())
+        };
+        let first = self.queue.index.files.all(&file).next().filter(is_unsent_save)?;
+        let turns = self.queue.index.files.all(&file);
+        (self.queue.ops[&first].placement().is_some()).then_some(())?;
+        turns.map(|turn| is_unsent_save(&turn).then_some(turn)).collect()
+    }
+
+    pub(crate) fn is_local_file(&self, file: FileId) -> bool {
+        match self.drafts.introducing(file) {
+            Some(draft) => self.settings.is_local(&draft.place.name),
+            None => self.queue.last_of(file).is_some_and(|(_, op)| op.is_local()),
+        }
+    }
+}
+
+pub(super) fn delay(op: &mut Op, now: Now) {
+    op.progress.delayed_at = Some(now.steady);
+    op.progress.not_before = Some(now.steady + JOIN_WINDOW);
+}
+
+pub(super) fn is_delayed(op: &Op, now: Now) -> bool {
+    op.progress.never_sent && op.progress.not_before.is_some_and(|time| now.steady < time)
+}

@@ -1,0 +1,246 @@
+//! This machine's whole-file locks on the hub. The mount keeps the POSIX table within the machine.
+//!
+//! A crash forgets them all, and the hub lets their leases lapse.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
+use rushes_ledger::{Change, FileId, LockMode, OpId, Outcome, Refusal, SaveKind, Verdict};
+
+use crate::state::Slot;
+use crate::state::bases::Base;
+use crate::state::drafts::Mark;
+use crate::state::queue::Action;
+use crate::{Content, Drive, Errno, Need, NodeId, Now, ProcessId, Saved, Seen, Stop};
+
+/// Several renewals can be lost before a lease lapses.
+const RENEWAL_INTERVAL: Duration = LOCK_LEASE.checked_div(4).unwrap();
+/// Claims outlive their call only if its program is killed while it waits.
+const MAX_CLAIMS: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Locks {
+    files: BTreeMap<FileId, Lock>,
+    /// The file that each locked node was showing when it was locked.
+    nodes: BTreeMap<NodeId, FileId>,
+    /// Lock files that a process has asked the hub for.
+    pub(super) claims: BTreeMap<Slot, (ProcessId, Base)>,
+    pub next_renewal: Option<Duration>,
+    renewal: Option<OpId>,
+}
+
+#[derive(Default)]
+struct Lock {
+    held: Option<LockMode>,
+    asking: Option<OpId>,
+    /// The hub's answer, until the caller comes back for it.
+    refusal: Option<Stop>,
+    /// The lease is renewed until this is decided, since it may wait long for uploads.
+    unlocking: Option<OpId>,
+}
+
+impl Locks {
+    pub(super) fn add_claim(&mut self, slot: Slot, process: ProcessId, save: Base) {
+        if self.claims.len() >= MAX_CLAIMS {
+            self.claims.pop_first();
+        }
+        self.claims.insert(slot, (process, save));
+    }
+
+    pub(super) fn claim_of(&self, slot: &Slot, process: ProcessId) -> Option<Base> {
+        self.claims.get(slot).filter(|(claimant, _)| *claimant == process).map(|(_, save)| *save)
+    }
+}
+
+fn stale() -> Stop {
+    Errno::Stale.because("the file has a newer version; open it again")
+}
+
+impl Drive {
+    /// Call it for every lock that the machine's own table would grant. On `Locked`, a waiter tries
+    /// again at `Invalidation::Unlocked`, and twice a second, since a lapse is not announced.
+    pub fn lock(&mut self, now: Now, node: NodeId, seen: Seen, mode: LockMode) -> Result<(), Stop> {
+        let file = self.nodes.file(node).filter(|file| self.position_of(*file).is_some());
+        let Some(file) = file else { return Ok(()) };
+        let version = match seen {
+            Seen::Version(version) => Some(version),
+            Seen::Draft(draft) => self.drafts.all.get(&draft).and_then(|it| it.live.grown_from),
+        };
+        if version != self.version_of(file) && !self.is_folder(file) {
+            return Err(stale());
+        }
+        if self.online && !self.is_local_file(file) {
+            self.lock_on_hub(now, node, file, mode)?;
+        }
+        if let Seen::Draft(draft) = seen {
+            let handles = self.drafts.all.get(&draft).map(|draft| draft.live.handles.clone());
+            handles.into_iter().flatten().for_each(|handle| self.read_through(handle));
+        }
+        Ok(())
+    }
+
+    fn lock_on_hub(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        file: FileId,
+        mode: LockMode,
+    ) -> Result<(), Stop> {
+        let lock = self.locks.files.get_mut(&file);
+        let (held, asking, refusal) =
+            lock.map_or((None, None, None), |it| (it.held, it.asking, it.refusal.take()));
+        if held >= Some(mode) {
+            return Ok(());
+        } else if let Some(refusal) = refusal {
+            self.forget_idle_lock(file);
+            return Err(refusal);
+        } else if let Some(asking) = asking {
+            return Err(match self.awaits_decision(asking) {
+                true => Need::Decision(asking).into(),
+                false => Errno::Locked.because("the hub is holding its saves; see `rushes status`"),
+            });
+        }
+        self.send_marks(now, file);
+        self.announce_if_blank(now, file);
+        let Some(version) = self.version_of(file) else { return Ok(()) };
+        self.queue.hurry(|op| op.file == file);
+        let base = (!self.is_folder(file)).then_some(version);
+        let id = self.queue_request(now, file, Change::Lock { file, mode, base }, None);
+        self.locks.files.entry(file).or_default().asking = Some(id);
+        self.locks.nodes.insert(node, file);
+        Err(Need::Decision(id).into())
+    }
+
+    /// A file that was created in order to be locked must exist on the hub first.
+    fn announce_if_blank(&mut self, now: Now, file: FileId) {
+        let blank = self.drafts.of(file).find(|(_, it)| it.base.is_none() && !it.live.written);
+        let Some((id, draft)) = blank else { return };
+        let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
+        let Some(version) = self.take_save_id(id, changes) else { return };
+        let mark = Mark { saved: Saved { version, content: Content::Empty }, modified_ns };
+        self.queue_draft(now, id, mark, SaveKind::Exclusive);
+        self.attach(id, version);
+        if let Some(draft) = self.drafts.all.edit_volatile(&id) {
+            draft.live.grown_from = Some(version);
+        }
+    }
+
+    /// This machine's last lock on the file has gone, or a waiter has given up.
+    pub fn unlock(&mut self, now: Now, node: NodeId) {
+        if let Some(file) = self.nodes.file(node) {
+            self.send_marks(now, file);
+        }
+        let Some(file) = self.locks.nodes.remove(&node) else { return };
+        let Some(lock) = self.locks.files.get_mut(&file) else { return };
+        let (held, asking) = (lock.held.take(), lock.asking.take());
+        lock.refusal = None;
+        if held.is_some() || asking.is_some() {
+            // The next holder must find everything that was saved under the lock.
+            let folder = self.position_of(file).map(|(folder, _)| folder);
+            let drains = folder.filter(|_| held == Some(LockMode::Exclusive));
+            if let Some(folder) = drains {
+                self.drain_folder(now, folder);
+            }
+            let id = self.queue_request(now, file, Change::Unlock { file }, drains);
+            self.locks.files.entry(file).or_default().unlocking = Some(id);
+        }
+        self.forget_idle_lock(file);
+    }
+
+    /// Gets everything that has been saved directly in `folder` moving.
+    pub(super) fn drain_folder(&mut self, now: Now, folder: FileId) {
+        let marked = self.drafts.all.iter().filter(|(_, it)| it.mark.is_some());
+        let marked = marked.filter(|(_, draft)| draft.place.folder == folder).map(|(id, _)| *id);
+        for id in marked.collect::<Vec<_>>() {
+            self.send_mark(now, id);
+        }
+        self.queue.hurry(|op| op.places().any(|place| place.folder == folder));
+    }
+
+    pub(crate) fn queue_request(
+        &mut self,
+        now: Now,
+        file: FileId,
+        change: Change,
+        drains: Option<FileId>,
+    ) -> OpId {
+        let mut op = self.new_op(now, file, Action::Request(change));
+        op.drains = drains;
+        let id = op.id;
+        self.queue.push(op);
+        id
+    }
+
+    pub(crate) fn renew_locks(&mut self, now: Now) {
+        let leased =
+            self.locks.files.iter().filter(|(_, it)| it.held.is_some() || it.unlocking.is_some());
+        let leased: Vec<_> = leased.map(|(file, _)| *file).collect();
+        self.locks.next_renewal = (!leased.is_empty()).then(|| now.steady + RENEWAL_INTERVAL);
+        if self.online && self.locks.renewal.and_then(|id| self.queue.turn_of(id)).is_none() {
+            for files in leased.chunks(MAX_LISTED_IDS) {
+                let (renewal, nobody) =
+                    (Change::RenewLocks { files: files.to_vec() }, self.new_file_id());
+                self.locks.renewal = Some(self.queue_request(now, nobody, renewal, None));
+            }
+        }
+    }
+
+    /// `outcome` is `None` if the request was dropped on going offline.
+    pub(crate) fn lock_answered(
+        &mut self,
+        now: Now,
+        id: OpId,
+        change: &Change,
+        outcome: Option<&Outcome>,
+    ) {
+        let verdict = match outcome {
+            Some(Outcome::Decided { verdict, .. }) => Some(verdict),
+            _ => None,
+        };
+        if let Some(Verdict::Renewed { lost }) = verdict {
+            return lost.iter().for_each(|file| self.lose_lock(now, *file));
+        }
+        let (Change::Lock { file, .. } | Change::Unlock { file }) = change else { return };
+        let Some(lock) = self.locks.files.get_mut(file) else { return };
+        lock.unlocking.take_if(|unlocking| *unlocking == id);
+        if let (Some(_), Change::Lock { mode, .. }) = (lock.asking.take_if(|it| *it == id), change)
+        {
+            match verdict {
+                Some(Verdict::Refused(Refusal::Stale | Refusal::NotFound)) => {
+                    lock.refusal = Some(stale())
+                }
+                Some(Verdict::Refused(why)) => {
+                    lock.refusal = Some(Errno::Locked.because(why.to_string()))
+                }
+                Some(_) => {
+                    lock.held = Some(*mode);
+                    self.locks.next_renewal.get_or_insert(now.steady + RENEWAL_INTERVAL);
+                }
+                None if outcome.is_some() => {
+                    lock.refusal = Some(Errno::Locked.because("the hub is holding changes to it"));
+                }
+                None => {}
+            }
+        }
+        self.forget_idle_lock(*file);
+    }
+
+    fn lose_lock(&mut self, now: Now, file: FileId) {
+        if self.locks.files.get_mut(&file).and_then(|lock| lock.held.take()).is_some() {
+            self.forget_idle_lock(file);
+            let text = "is no longer locked: the lock lapsed while the hub was out of reach";
+            self.tell(now, self.path_of(file), text);
+        }
+    }
+
+    fn forget_idle_lock(&mut self, file: FileId) {
+        let is_idle = |lock: &Lock| {
+            let Lock { held, asking, refusal, unlocking } = lock;
+            held.is_none() && asking.is_none() && refusal.is_none() && unlocking.is_none()
+        };
+        if self.locks.files.get(&file).is_some_and(is_idle) {
+            self.locks.files.remove(&file);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! What programs do to the drive.
+
+mod attributes;
+mod checks;
+mod closing;
+mod joining;
+pub(crate) mod locks;
+mod names;
+mod opening;
+mod reading;
+mod renaming;
+
+use rushes_ledger::{FileId, Place, ReservationId};
+
+use crate::state::queue::{Action, Op, Progress};
+use crate::{Drive, Now};
+
+impl Drive {
+    /// An operation on `file` as it stands now, not yet queued.
+    pub(crate) fn new_op(&mut self, now: Now, file: FileId, action: Action) -> Op {
+        let mut op = Op {
+            id: self.new_op_id(),
+            file,
+            action,
+            reservation: None,
+            ancestors: Vec::new(),
+            moved_onto: None,
+            drains: None,
+            queued_ns: now.wall_ns,
+            progress: Progress { never_sent: true, ..Progress::default() },
+        };
+        if !op.is_request() {
+            let folders = op.places().map(|place| place.folder);
+            let folders = folders.chain(self.position_of(file).map(|(folder, _)| folder));
+            let mut ancestors = Vec::new();
+            for folder in folders {
+                if !ancestors.contains(&folder) {
+                    ancestors.extend(self.lineage(folder));
+                }
+            }
+            ancestors.sort_unstable();
+            ancestors.dedup();
+            op.reservation = self.own_reservation_over(&[&ancestors[..], &[file]].concat());
+            op.ancestors = ancestors;
+        }
+        op
+    }
+
+    fn reservation_at(&self, file: FileId, place: &Place) -> Option<ReservationId> {
+        self.own_reservation_over(&[&self.lineage(place.folder)[..], &[file]].concat())
+    }
+
+    pub(crate) fn own_reservation_over(&self, lineage: &[FileId]) -> Option<ReservationId> {
+        let own =
+            self.reservations.covering(lineage).filter(|it| it.holder.machine == self.machine);
+        own.map(|it| it.id).find(|id| !self.reservations.releasing.contains(id))
+    }
+}

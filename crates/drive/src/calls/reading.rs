@@ -1,0 +1,139 @@
+//! Looking, listing and opening to read.
+
+use rushes_ledger::{Attributes, FileId, Name, NameKey, OpId};
+
+use crate::state::Slot;
+use crate::state::bases::Base;
+use crate::state::drafts::Attachment;
+use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
+use crate::view::same_spelling;
+use crate::{Caller, DraftId, Drive, Errno, Listed, Need, NodeId, Now, ProcessId, Stat, Stop};
+
+pub(super) fn not_found() -> Stop {
+    Errno::NotFound.because("it does not exist")
+}
+
+impl Drive {
+    pub fn lookup(&mut self, now: Now, folder: NodeId, name: &Name) -> Result<Stat, Stop> {
+        if folder == NodeId::ROOT && name.as_bytes() == VERSIONS_NAME.as_bytes() {
+            return Ok(Stat { name: name.clone(), ..self.bare_folder(VERSIONS_FOLDER) });
+        }
+        let slot = Slot::new(self.enter(now, folder)?, name);
+        let stat = self.stat_at(&slot).filter(|stat| same_spelling(&stat.name, name));
+        self.settled(now, stat.ok_or_else(not_found)?)
+    }
+
+    /// `NotFound` once it is unlinked or replaced, so keep the last answer for open files.
+    pub fn stat(&mut self, now: Now, node: NodeId) -> Result<Stat, Stop> {
+        if let Some(stat) = self.read_only_stat(node) {
+            return Ok(stat);
+        }
+        let file = self.nodes.file(node).ok_or_else(not_found)?;
+        let is_bare = [FileId::ROOT, VERSIONS_FOLDER].contains(&file)
+            || (self.mirror.listings.contains_key(&file)
+                && !self.mirror.entries.contains_key(&file));
+        if is_bare {
+            return Ok(self.bare_folder(file));
+        }
+        let file = self.revalidated(now, node)?;
+        let stat = self.stat_of(file).ok_or_else(not_found)?;
+        self.settled(now, Stat { node, ..stat })
+    }
+
+    /// In key order, without `.` and `..`. Fewer than `limit` means the end.
+    pub fn list(
+        &mut self,
+        now: Now,
+        folder: NodeId,
+        after: Option<&NameKey>,
+        limit: usize,
+    ) -> Result<Vec<Listed>, Stop> {
+        let folder = self.enter(now, folder)?;
+        if folder == VERSIONS_FOLDER {
+            return Ok(Vec::new());
+        }
+        let mut slot =
+            after.map_or(Slot::start_of(folder), |key| Slot { folder, key: key.clone() });
+        let next = || self.next_stat(&mut slot).map(|stat| Listed { key: slot.key.clone(), stat });
+        Ok(std::iter::from_fn(next).take(limit).collect())
+    }
+
+    /// Whether this process reads the draft, and not the last save.
+    pub fn sees_draft(&self, process: ProcessId, draft: DraftId) -> bool {
+        let Some(draft) = self.drafts.all.get(&draft) else { return false };
+        let is_saved = !draft.dirty && draft.live.changes > 0;
+        let mut handles = draft.live.handles.iter().map(|handle| &self.drafts.handles[handle]);
+        // Once it has closed and all is saved, it gets the save, which later writers cannot alter.
+        (draft.attachment == Attachment::Introduces && draft.mark.is_none())
+            || handles.any(|handle| {
+                (handle.opener.process == process || handle.writers.contains(&Some(process)))
+                    && !(handle.flushed && is_saved)
+            })
+    }
+
+    /// For `fstat` on a draft, unlinked or not. `None` once the draft has gone.
+    pub fn draft_attributes(&self, draft: DraftId) -> Option<&Attributes> {
+        self.drafts.all.get(&draft).map(|draft| &draft.attributes)
+    }
+
+    /// Notes the version that a read-only open really got: it is the base of the caller's next save.
+    pub fn open_read(&mut self, caller: &Caller, node: NodeId, version: OpId) {
+        if let Some(file) = self.nodes.file(node) {
+            self.note_read(caller, Base { file, version });
+        }
+    }
+
+    pub(super) fn note_read(&mut self, caller: &Caller, base: Base) {
+        let Some((folder, name)) = self.position_of(base.file) else { return };
+        let slot = Slot::new(folder, name);
+        let is_shell = self.settings.is_shell(&caller.program);
+        let is_previewer = self.settings.is_previewer(&caller.program);
+        self.bases.update(&slot, |memory| {
+            if !is_shell {
+                memory.set_process(caller.process, base, true);
+            }
+            if !is_previewer {
+                memory.set_user(caller.uid, base);
+            }
+        });
+    }
+
+    /// The id of a folder whose names are known well enough to use.
+    pub(super) fn enter(&mut self, now: Now, folder: NodeId) -> Result<FileId, Stop> {
+        let folder = self.nodes.file(folder).ok_or_else(not_found)?;
+        if folder == VERSIONS_FOLDER {
+            return Ok(folder);
+        }
+        let is_deleted = self.queue.index.placements.last(&folder).is_some()
+            && self.position_of(folder).is_none();
+        if is_deleted || !self.is_folder(folder) {
+            return Err(match self.position_of(folder) {
+                Some(_) => Errno::NotFolder.because("it is not a folder"),
+                None => not_found(),
+            });
+        }
+        self.visit(now, folder)?;
+        Ok(folder)
+    }
+
+    /// The id of a file that exists, by a view of its folder that is as new as can be had.
+    pub(super) fn revalidated(&mut self, now: Now, node: NodeId) -> Result<FileId, Stop> {
+        let file = self.nodes.file(node).ok_or_else(not_found)?;
+        let (folder, _) = self.position_of(file).ok_or_else(not_found)?;
+        match self.visit(now, folder) {
+            Err(need @ Stop::Need(_)) => Err(need),
+            _ => Ok(file),
+        }
+    }
+
+    /// `: > f; cat f` must find the file empty, although that save is made only at the release.
+    fn settled(&self, now: Now, stat: Stat) -> Result<Stat, Stop> {
+        if let (Some(draft), Some(_)) = (stat.draft, &stat.saved)
+            && let Some(until) = self.drafts.all[&draft].live.closing_until
+            && now.steady < until
+        {
+            return Err(Need::Release { draft, until }.into());
+        }
+        Ok(stat)
+    }
+}

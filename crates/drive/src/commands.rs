@@ -1,0 +1,205 @@
+//! What `rushes status`, `sync`, `reserve` and the other commands ask of the drive.
+
+use std::collections::BTreeMap;
+
+use rushes_ledger::{
+    self as ledger, Change, DrivePath, Entry, FileId, Name, OpId, Reservation, Time,
+};
+
+use crate::state::drafts::Draft;
+use crate::state::queue::{Action, Turn};
+use crate::state::read_only::VERSIONS_NAME;
+use crate::{Drive, Errno, NodeId, Now, QueuedChange, QueuedState, Stat, Status, Stop};
+
+const MAX_CHANGES_SHOWN: usize = 100;
+
+impl Drive {
+    pub fn locate(&mut self, now: Now, path: &DrivePath) -> Result<Stat, Stop> {
+        let root = self.stat(now, NodeId::ROOT)?;
+        path.0.iter().try_fold(root, |folder, name| self.lookup(now, folder.node, name))
+    }
+
+    /// The hub's id for a node. A conflict's side leads to the conflicted file.
+    pub fn file_id(&self, node: NodeId) -> Option<FileId> {
+        match self.mirror.read_only.by_node.get(&node) {
+            Some(file) => file.side_of,
+            None => self.nodes.file(node),
+        }
+    }
+
+    pub fn status(&self, under: FileId) -> Status {
+        let stuck = self.queue.behind_holds();
+        let mut status = Status { online: self.online, ..Status::default() };
+        let (mut held, mut moving) = (Vec::new(), Vec::new());
+        for turn in self.queue.index.under.all(&under) {
+            let op = &self.queue.ops[&turn];
+            status.queued += 1;
+            status.queued_bytes += op.save().map_or(0, |save| save.content.size());
+            status.oldest_queued.get_or_insert(wall_time(op.queued_ns));
+            if stuck.contains_key(&turn) { &mut held } else { &mut moving }.push(turn);
+        }
+        status.held = held.len() as u64;
+        let shown = held.into_iter().chain(moving).take(MAX_CHANGES_SHOWN);
+        status.changes = shown.map(|turn| self.describe(turn, &stuck)).collect();
+        for draft in self.drafts.all.values().filter(|it| self.is_draft_under(it, under)) {
+            status.queued += u64::from(draft.mark.is_some());
+            status.open_drafts += u64::from(draft.dirty);
+        }
+        let path = self.path_of(under);
+        let notices = self.notices.recent.values();
+        let relevant =
+            notices.filter(|it| it.path.0.starts_with(&path.0) || path.0.starts_with(&it.path.0));
+        status.notices = relevant.cloned().collect();
+        status
+    }
+
+    /// Every save that is waiting for the hub, oldest first.
+    pub fn queued_saves(&self) -> Vec<QueuedChange> {
+        let stuck = self.queue.behind_holds();
+        let saves = self.queue.ops.iter().filter(|(_, op)| op.save().is_some() && !op.is_local());
+        saves.map(|(turn, _)| self.describe(*turn, &stuck)).collect()
+    }
+
+    /// The open conflicts in the folders that this workstation has visited.
+    pub fn conflicts(&self, under: FileId) -> Vec<(DrivePath, Entry)> {
+        let files = self.mirror.conflicted.iter().filter(|it| self.lineage(**it).contains(&under));
+        files.filter_map(|it| Some((self.path_of(*it), self.mirror.entry(*it)?.clone()))).collect()
+    }
+
+    fn describe(&self, turn: Turn, stuck: &BTreeMap<Turn, Turn>) -> QueuedChange {
+        let op = &self.queue.ops[&turn];
+        let content = op.save().map(|save| save.content.clone());
+        let hold = stuck.get(&turn).and_then(|cause| self.queue.ops[cause].progress.hold.as_ref());
+        QueuedChange {
+            id: op.id,
+            path: op.places().last().map_or_else(|| self.path_of(op.file), |it| self.path_to(it)),
+            action: match op.action {
+                Action::Save(_) => "save",
+                Action::MakeFolder { .. } => "mkdir",
+                Action::SetAttributes { .. } => "attributes",
+                Action::Rename { .. } => "rename",
+                Action::Delete { .. } => "delete",
+                Action::Request(_) => "request",
+            },
+            queued: wall_time(op.queued_ns),
+            state: match (hold, &content) {
+                (Some(hold), _) => QueuedState::Held(hold.to_string()),
+                (_, Some(content)) if self.queue.uploads.is_running(content) => {
+                    QueuedState::Uploading
+                }
+                _ => QueuedState::Waiting,
+            },
+            content,
+        }
+    }
+
+    /// Gets every save under a file or folder moving, and returns a mark for `progress`.
+    pub fn hurry(&mut self, now: Now, under: FileId) -> u64 {
+        self.send_marks_under(now, under);
+        // What is under it may be waiting for something that is not, so everything is hurried.
+        self.queue.hurry(|_| true);
+        self.queue.next_turn
+    }
+
+    /// `true` once everything queued before `mark` is decided. The error says why one is held.
+    pub fn progress(&self, under: FileId, mark: u64) -> Result<bool, String> {
+        let under = self.nodes.merged_into(under);
+        let mut waiting = self.queue.index.under.before(&under, mark).peekable();
+        if waiting.peek().is_none() || self.queue.held.is_empty() {
+            return Ok(waiting.peek().is_none());
+        }
+        let stuck = self.queue.behind_holds();
+        let mut reason = Ok(false);
+        for turn in waiting {
+            if !stuck.contains_key(&turn) {
+                return Ok(false);
+            }
+            if reason.is_ok()
+                && let QueuedChange { path, state: QueuedState::Held(why), .. } =
+                    self.describe(turn, &stuck)
+            {
+                reason = Err(format!("{path} is held: {why}"));
+            }
+        }
+        reason
+    }
+
+    pub(crate) fn send_marks_under(&mut self, now: Now, under: FileId) {
+        let marked = self.drafts.all.iter().filter(|(_, draft)| draft.mark.is_some());
+        let marked = marked.filter(|(_, draft)| self.is_draft_under(draft, under));
+        for id in marked.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.send_mark(now, id);
+        }
+    }
+
+    fn is_draft_under(&self, draft: &Draft, under: FileId) -> bool {
+        !self.is_local_file(draft.file) && self.lineage(draft.file).contains(&under)
+    }
+
+    /// Queues a `Resolve`, `Restore`, `Delete`, `Reserve` or `Release` behind this machine's earlier
+    /// changes to its file. [`crate::Task::Answer`] brings the outcome; going offline forgets it.
+    pub fn request(&mut self, now: Now, change: Change) -> Result<OpId, Stop> {
+        if !self.online {
+            return Err(
+                Errno::Offline.because("the hub cannot be reached; try again when it is back")
+            );
+        }
+        let file = match change {
+            Change::Resolve { file, .. }
+            | Change::Restore { file, .. }
+            | Change::Delete { file, .. }
+            | Change::Reserve { scope: file, .. } => file,
+            Change::Release { reservation } => {
+                let known = self.reservations.active.get(&reservation);
+                known.ok_or_else(|| Errno::NotFound.because("that reservation has ended"))?.scope
+            }
+            _ => return Err(Errno::Invalid.because("only programs make that kind of change")),
+        };
+        self.hurry(now, file);
+        if let Some((turn, _)) = self.queue.last_of(file)
+            && let stuck = self.queue.behind_holds()
+            && let QueuedState::Held(why) = self.describe(turn, &stuck).state
+        {
+            return Err(Errno::Busy.because(format!("an earlier change to it is held: {why}")));
+        }
+        if let Change::Release { reservation } = change {
+            // Files that are still open go on as ordinary saves.
+            self.reservations.releasing.insert(reservation);
+            let drafts =
+                self.drafts.all.iter().filter(|(_, it)| it.reservation == Some(reservation));
+            for id in drafts.map(|(id, _)| *id).collect::<Vec<_>>() {
+                self.drafts.relink(id, |draft| draft.reservation = None);
+            }
+        }
+        let mut op = self.new_op(now, file, Action::Request(change));
+        if let Action::Request(
+            Change::Resolve { .. } | Change::Restore { .. } | Change::Delete { .. },
+        ) = op.action
+        {
+            op.reservation = self.own_reservation_over(&self.lineage(file));
+        }
+        let id = op.id;
+        self.queue.push(op);
+        Ok(id)
+    }
+
+    pub fn reservations(&self) -> impl Iterator<Item = &Reservation> {
+        self.reservations.active.values()
+    }
+
+    /// Makes any content openable, read-only, at the returned path, until the workstation stops.
+    pub fn show_version(
+        &mut self,
+        name: &Name,
+        version: OpId,
+        content: ledger::Content,
+        modified_ns: i64,
+    ) -> DrivePath {
+        let name = self.mirror.read_only.add_version(name, version, content, modified_ns);
+        DrivePath(vec![Name::new(VERSIONS_NAME).expect("a valid name"), name])
+    }
+}
+
+fn wall_time(wall_ns: i64) -> Time {
+    Now { wall_ns, ..Now::default() }.wall()
+}

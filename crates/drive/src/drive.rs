@@ -1,0 +1,226 @@
+//! The [`Drive`] itself: how it starts, and how its writes, tasks and timers leave.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rushes_format::MachineId;
+use rushes_format::codec::DecodeError;
+use rushes_ledger::{Attributes, FileId, OpId, Position, User};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::locks::Locks;
+use crate::hub::listings::Listings;
+use crate::notices::Notices;
+use crate::state::bases::Bases;
+use crate::state::drafts::Drafts;
+use crate::state::mirror::Mirror;
+use crate::state::nodes::Nodes;
+use crate::state::queue::Queue;
+use crate::state::reservations::Reservations;
+use crate::state::table::Table;
+use crate::{Need, Now, Settings, SnapshotId, Task, Writes};
+
+/// A workstation's state and rules.
+///
+/// # Calling order
+///
+/// 1. [`recover`](Self::recover), then [`recover_drafts`](Self::recover_drafts), then within two
+///    seconds [`handle_online`](Self::handle_online) or [`handle_offline`](Self::handle_offline).
+/// 2. After every call, drain [`take_writes`](Self::take_writes) and
+///    [`poll_task`](Self::poll_task), and look at [`has_batch`](Self::has_batch) and
+///    [`next_timer`](Self::next_timer).
+/// 3. Send a batch only once every write taken so far is synced.
+/// 4. Answer a program only once no write with [`Writes::changes_view`] is unsynced. After `flush`,
+///    `sync`, `handle_snapshot`, `set_attributes` and the calls that change names, wait for all.
+/// 5. On a [`Need`], wait for [`is_met`](Self::is_met), and make the same call again.
+pub struct Drive {
+    pub(crate) settings: Settings,
+    pub(crate) machine: MachineId,
+    incarnation: u64,
+    sequence: u64,
+    pub(crate) online: bool,
+
+    pub(crate) standing: Standing,
+    recorded: Table<b's', (), Standing>,
+    pub(crate) mirror: Mirror,
+    pub(crate) queue: Queue,
+    pub(crate) drafts: Drafts,
+    pub(crate) bases: Bases,
+    pub(crate) reservations: Reservations,
+    pub(crate) notices: Notices,
+
+    pub(crate) nodes: Nodes,
+    pub(crate) locks: Locks,
+    pub(crate) listings: Listings,
+    /// When a name in each folder last changed. The hub does not keep that.
+    pub(crate) touched_ns: BTreeMap<FileId, i64>,
+    pub(crate) kept_folders: BTreeSet<FileId>,
+    pub(crate) next_warning_check: Option<Duration>,
+    pub(crate) tasks: VecDeque<Task>,
+    pub(crate) view_changed: bool,
+}
+
+/// Where this workstation stands with the hub.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub position: Position,
+    pub last_notice: u64,
+    /// `None` until the hub has said.
+    pub rights: Option<User>,
+    /// The root has no entry on the hub, so its attributes are this workstation's own.
+    pub root: Attributes,
+}
+
+impl Default for Standing {
+    fn default() -> Self {
+        let root = Attributes { mode: 0o755, ..Attributes::default() };
+        Self { position: Position::default(), last_notice: 0, rights: None, root }
+    }
+}
+
+impl Drive {
+    /// `incarnation` is random for each start. With no rows, this is a new workstation. It starts
+    /// as if online with every folder stale, so that nothing old is shown while the hub is dialled.
+    pub fn recover(
+        settings: Settings,
+        machine: MachineId,
+        incarnation: u64,
+        rows: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
+    ) -> Result<Self, DecodeError> {
+        let mut drive = Self {
+            settings,
+            machine,
+            incarnation,
+            sequence: 0,
+            online: true,
+            standing: Standing::default(),
+            recorded: Table::default(),
+            mirror: Mirror::default(),
+            queue: Queue::default(),
+            drafts: Drafts::default(),
+            bases: Bases::default(),
+            reservations: Reservations::default(),
+            notices: Notices::default(),
+            nodes: Nodes::default(),
+            locks: Locks::default(),
+            listings: Listings::default(),
+            touched_ns: BTreeMap::new(),
+            kept_folders: BTreeSet::new(),
+            next_warning_check: None,
+            tasks: VecDeque::new(),
+            view_changed: false,
+        };
+        for (key, value) in rows {
+            drive.recorded.load(&key, &value)?;
+            drive.mirror.entries.load(&key, &value)?;
+            drive.mirror.listings.load(&key, &value)?;
+            drive.queue.ops.load(&key, &value)?;
+            drive.queue.recent.load(&key, &value)?;
+            drive.drafts.all.load(&key, &value)?;
+            drive.bases.names.load(&key, &value)?;
+            drive.reservations.active.load(&key, &value)?;
+            drive.notices.recent.load(&key, &value)?;
+        }
+        drive.standing = drive.recorded.get(&()).cloned().unwrap_or_default();
+        drive.listings.floor = drive.standing.position.index;
+        drive.mirror.rebuild();
+        drive.queue.rebuild();
+        drive.drafts.rebuild();
+        drive.bases.rebuild();
+        drive.reservations.rebuild();
+        for mark in drive.drafts.all.values().filter_map(|draft| draft.mark.as_ref()) {
+            drive.queue.uploads.hold(&mark.saved.content);
+        }
+        if drive.own_reservations().next().is_some() {
+            drive.next_warning_check = Some(Duration::ZERO);
+        }
+        Ok(drive)
+    }
+
+    /// The snapshots that saves refer to. Once the drafts are recovered, any other can be deleted.
+    pub fn snapshots(&self) -> impl Iterator<Item = SnapshotId> + '_ {
+        self.queue.uploads.snapshots()
+    }
+
+    pub fn take_writes(&mut self) -> Writes {
+        let mut rows = Vec::new();
+        self.mirror.entries.take_rows(&mut rows);
+        self.mirror.listings.take_rows(&mut rows);
+        self.queue.ops.take_rows(&mut rows);
+        self.queue.recent.take_rows(&mut rows);
+        self.drafts.all.take_rows(&mut rows);
+        self.bases.names.take_rows(&mut rows);
+        self.reservations.active.take_rows(&mut rows);
+        self.notices.recent.take_rows(&mut rows);
+        // A position that has moved on with nothing to show for it is not worth a write.
+        let recorded = self.recorded.get(&());
+        let only_moved = rows.is_empty()
+            && recorded.is_none_or(|it| it.position.index <= self.standing.position.index);
+        if !only_moved && recorded != Some(&self.standing) {
+            self.record_standing();
+        }
+        self.recorded.take_rows(&mut rows);
+        let changes_view = std::mem::take(&mut self.view_changed) && !rows.is_empty();
+        Writes { rows, changes_view }
+    }
+
+    pub(crate) fn record_standing(&mut self) {
+        self.recorded.insert((), self.standing.clone());
+    }
+
+    pub fn poll_task(&mut self) -> Option<Task> {
+        self.tasks.pop_front().or_else(|| self.queue.uploads.poll_task())
+    }
+
+    /// On the steady clock. It may be in the past.
+    pub fn next_timer(&self) -> Option<Duration> {
+        let timers = [self.queue.next_timer(), self.locks.next_renewal, self.next_warning_check];
+        timers.into_iter().flatten().min()
+    }
+
+    pub fn handle_timer(&mut self, now: Now) {
+        self.queue.run_timers(now.steady);
+        if self.locks.next_renewal.is_some_and(|time| time <= now.steady) {
+            self.renew_locks(now);
+        }
+        if self.next_warning_check.is_some_and(|time| time <= now.steady) {
+            self.warn_of_ending_reservations(now);
+        }
+    }
+
+    /// Going offline meets every need that depends on the hub.
+    pub fn is_met(&self, now: Now, need: Need) -> bool {
+        match need {
+            Need::Listing(folder) => !self.listings.is_asked(folder),
+            Need::Decision(op) => !self.awaits_decision(op),
+            Need::Release { draft, until } => {
+                let closing = self.drafts.all.get(&draft).and_then(|it| it.live.closing_until);
+                until <= now.steady || closing.is_none()
+            }
+        }
+    }
+
+    pub(crate) fn awaits_decision(&self, op: OpId) -> bool {
+        let turn = self.queue.turn_of(op).filter(|_| self.online);
+        turn.is_some_and(|turn| !self.queue.is_stuck(turn))
+    }
+
+    pub fn new_file_id(&mut self) -> FileId {
+        FileId::new(self.incarnation, self.next_sequence())
+    }
+
+    pub(crate) fn new_op_id(&mut self) -> OpId {
+        OpId { incarnation: self.incarnation, sequence: self.next_sequence() }
+    }
+
+    /// For drafts and handles. Each start counts from its own random point, and stays below 2^63.
+    pub(crate) fn new_local_id(&mut self) -> u64 {
+        const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+        (self.incarnation.wrapping_mul(SPREAD) >> 2) + self.next_sequence()
+    }
+
+    fn next_sequence(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+}

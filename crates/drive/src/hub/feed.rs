@@ -1,0 +1,127 @@
+//! The link to the hub, and the news that it brings.
+
+use rushes_ledger::{
+    self as ledger, DrivePath, Hold, News, Position, Reservation, ReservationId, User,
+};
+
+use crate::{Drive, Invalidation, Now, Task};
+
+impl Drive {
+    /// The feed is flowing. It is `resumed` if it goes on where it stopped, with the same folders
+    /// watched. If not, nothing is watched, and `handle_rights`, `handle_reservations` and the
+    /// notices after `last_notice` should follow.
+    pub fn handle_online(&mut self, now: Now, resumed: bool) {
+        self.online = true;
+        if !resumed {
+            self.listings.floor = self.standing.position.index;
+            self.distrust_folders();
+            self.queue.retry_held(|_| true);
+        }
+        self.renew_locks(now);
+    }
+
+    pub fn handle_offline(&mut self, now: Now) {
+        self.online = false;
+        self.abandon_listings();
+        self.drop_requests(now);
+    }
+
+    /// The hub does not know [`Self::position`]: it was restored from a backup, or overridden.
+    /// Call this before `handle_online(now, false)`.
+    ///
+    /// Recent changes are sent again. The hub answers those that it still has as repeats, and
+    /// judges the rest by their bases.
+    pub fn handle_history_lost(&mut self, now: Now) {
+        self.standing.position = Position::default();
+        self.standing.last_notice = 0;
+        self.listings.floor = 0;
+        self.record_standing();
+        self.remember_folder_places();
+        self.mirror.forget_indexes();
+        self.reservations.forget_indexes();
+        let count = self.queue.requeue_recent();
+        let text = format!(
+            "may have gone back in time: the hub has lost part of its history. This workstation is \
+             sending its last {count} changes again; tell an administrator"
+        );
+        self.tell(now, DrivePath::default(), text);
+    }
+
+    /// All of one position's news, in the feed's order.
+    pub fn handle_news(
+        &mut self,
+        now: Now,
+        position: Position,
+        news: impl IntoIterator<Item = News>,
+    ) {
+        let mut updates = Vec::new();
+        for item in news {
+            match item {
+                News::File(update) if position.index >= self.listings.floor => updates.push(update),
+                News::Reserved(reservation) => self.note_reservation(now, *reservation, position),
+                News::ReservationEnded(reservation) => self.end_reservation(now, reservation.id),
+                News::Unlocked(file) if self.mirror.entries.contains_key(&file) => {
+                    let unlocked = Invalidation::Unlocked(self.nodes.node(file));
+                    self.tasks.push_back(Task::Invalidate(unlocked));
+                }
+                News::Notice(notice) => self.handle_notice(*notice),
+                News::Rights(user) => self.handle_rights(user),
+                _ => {}
+            }
+        }
+        self.reach(position);
+        self.show_updates(now, position.index, updates);
+    }
+
+    /// Every active reservation that this user may see, as of `position`.
+    pub fn handle_reservations(&mut self, now: Now, position: Position, all: Vec<Reservation>) {
+        for reservation in all {
+            self.note_reservation(now, reservation, position);
+        }
+        for id in self.reservations.unconfirmed(position.index) {
+            self.end_reservation(now, id);
+        }
+    }
+
+    pub fn handle_rights(&mut self, user: User) {
+        let previous = self.standing.rights.replace(user);
+        if previous != self.standing.rights {
+            self.record_standing();
+            self.queue.retry_held(|hold| *hold == Hold::Forbidden);
+            if previous.is_some() && self.online {
+                self.distrust_folders();
+            }
+        }
+    }
+
+    pub fn handle_notice(&mut self, notice: ledger::Notice) {
+        if notice.number > self.standing.last_notice {
+            self.standing.last_notice = notice.number;
+            let (time, path, text) = (notice.time, notice.path, notice.kind.to_string());
+            self.announce(crate::Notice { time, path, text });
+        }
+    }
+
+    pub fn last_notice(&self) -> u64 {
+        self.standing.last_notice
+    }
+
+    pub(super) fn note_reservation(&mut self, now: Now, reservation: Reservation, at: Position) {
+        if reservation.holder.machine == self.machine {
+            self.next_warning_check = Some(now.steady);
+        }
+        self.reservations.grant(reservation, at.index);
+    }
+
+    pub(super) fn end_reservation(&mut self, now: Now, id: ReservationId) {
+        let was_given_back = self.reservations.releasing.contains(&id);
+        if let Some(ended) = self.reservations.end(id)
+            && ended.holder.machine == self.machine
+            && !was_given_back
+        {
+            let text = "is no longer reserved: files that are still open will save as conflicts";
+            self.tell(now, ended.path, text);
+        }
+        self.queue.retry_held(|hold| matches!(hold, Hold::Reserved(by) if by.id == id));
+    }
+}

@@ -1,0 +1,250 @@
+//! Which folders are in the view: listing them, listing them again after an absence, and
+//! forgetting them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rushes_ledger::{Entry, FileId, Place, Position, Refusal, Update};
+
+use crate::state::mirror::{Freshness, Listing};
+use crate::{Drive, Errno, Invalidation, Need, Now, Stop, Task};
+
+/// After a listing fails, its folder is used as it is for this long, as if offline.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// After an absence, this many of the folders in use are listed again without being asked for.
+const MAX_REFRESHED: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Listings {
+    asked: BTreeMap<FileId, Asked>,
+    failed: BTreeMap<FileId, Failure>,
+    /// News from before this log index is older than what has been shown.
+    pub floor: u64,
+    /// Forgetting folders takes a pass over all of them, so it is not tried again below this size.
+    next_eviction_size: usize,
+    /// Where folders were when the hub was found to have lost history.
+    pub(super) former_places: BTreeMap<FileId, Place>,
+}
+
+struct Asked {
+    at_least: u64,
+    /// The log index of the first page.
+    begun_at: Option<u64>,
+}
+
+struct Failure {
+    until: Duration,
+    is_gone: bool,
+}
+
+impl Listings {
+    pub fn is_asked(&self, folder: FileId) -> bool {
+        self.asked.contains_key(&folder)
+    }
+
+    pub(super) fn forget(&mut self, folder: FileId) {
+        self.asked.remove(&folder);
+    }
+}
+
+impl Drive {
+    /// Succeeds once the folder's names are as fresh as they can be.
+    pub(crate) fn visit(&mut self, now: Now, folder: FileId) -> Result<(), Stop> {
+        if self.queue.making(folder).is_some() && !self.mirror.listings.contains_key(&folder) {
+            return Ok(());
+        }
+        let listing = self.mirror.listings.edit_volatile(&folder).filter(|it| it.complete);
+        let freshness = listing.map(|listing| {
+            listing.used = Some(now.steady);
+            listing.freshness
+        });
+        let failure = self.listings.failed.get(&folder).filter(|it| now.steady < it.until);
+        match (freshness, failure) {
+            (Some(Freshness::Followed | Freshness::Young), _) => Ok(()),
+            (_, None) if self.online => {
+                self.ask_for(folder);
+                Err(Need::Listing(folder).into())
+            }
+            (Some(_), _) => Ok(()),
+            (None, Some(Failure { is_gone: true, .. })) => {
+                Err(Errno::NotFound.because(Refusal::NotFound.to_string()))
+            }
+            (None, _) => Err(Errno::Offline.because(
+                "the hub cannot be reached, and this folder was never opened here; pin it next time",
+            )),
+        }
+    }
+
+    fn ask_for(&mut self, folder: FileId) {
+        if !self.listings.is_asked(folder) {
+            let asked = Asked { at_least: self.standing.position.index, begun_at: None };
+            self.listings.asked.insert(folder, asked);
+            self.tasks.push_back(Task::List(folder));
+        }
+    }
+
+    /// A folder made here is known to be empty, so programs need not wait for its first listing.
+    pub(super) fn adopt_folder(&mut self, now: Now, folder: FileId) {
+        if !self.mirror.listings.contains_key(&folder) {
+            let mut listing = Listing::default();
+            (listing.complete, listing.used) = (true, Some(now.steady));
+            if self.online {
+                listing.freshness = Freshness::Young;
+                self.ask_for(folder);
+            }
+            self.mirror.listings.insert(folder, listing);
+        }
+    }
+
+    /// One page of a listing. A listing that was not asked for is ignored.
+    pub fn handle_page(
+        &mut self,
+        now: Now,
+        folder: FileId,
+        position: Position,
+        entries: Vec<Entry>,
+        last: bool,
+    ) {
+        let Some(asked) = self.listings.asked.get_mut(&folder) else { return };
+        if position.index < asked.at_least {
+            return self.handle_listing_failed(now, folder, None);
+        }
+        let begun_at = *asked.begun_at.get_or_insert(position.index);
+        self.reach(position);
+        if !self.mirror.listings.contains_key(&folder) {
+            self.mirror.listings.insert(folder, Listing::default());
+        }
+        let was_shown = self.mirror.listings[&folder].complete;
+        if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
+            listing.listed_at = begun_at;
+        }
+        for entry in entries {
+            if self.mirror.entry(entry.id).map_or(was_shown, |known| *known != entry) {
+                self.show_updates(now, position.index, vec![Update::Present(Box::new(entry))]);
+            } else {
+                self.mirror.present(entry, position.index, None);
+            }
+        }
+        self.view_changed = true;
+        if last {
+            let gone = self.mirror.unconfirmed(folder, begun_at).into_iter();
+            let gone = gone.map(|file| Update::Absent { folder, file }).collect();
+            self.show_updates(now, begun_at, gone);
+            self.finish_listing(now, folder);
+        }
+    }
+
+    fn finish_listing(&mut self, now: Now, folder: FileId) {
+        let listings = &mut self.mirror.listings;
+        let is_first = listings.get(&folder).is_some_and(|listing| !listing.complete);
+        let listing =
+            if is_first { listings.edit(&folder) } else { listings.edit_volatile(&folder) };
+        if let Some(listing) = listing {
+            (listing.complete, listing.freshness) = (true, Freshness::Followed);
+            listing.used.get_or_insert(now.steady);
+        }
+        self.listings.forget(folder);
+        self.listings.failed.remove(&folder);
+        self.evict_folders(folder);
+    }
+
+    /// `refusal` is `None` if the hub did not answer.
+    pub fn handle_listing_failed(&mut self, now: Now, folder: FileId, refusal: Option<Refusal>) {
+        if self.listings.asked.remove(&folder).is_none() {
+            return;
+        }
+        let is_gone = matches!(refusal, Some(Refusal::NotFound | Refusal::Forbidden));
+        self.listings.failed.retain(|_, failure| now.steady < failure.until);
+        self.listings.failed.insert(folder, Failure { until: now.steady + RETRY_AFTER, is_gone });
+        if is_gone {
+            let index = self.standing.position.index;
+            let files = self.mirror.unconfirmed(folder, u64::MAX).into_iter();
+            self.show_updates(
+                now,
+                index,
+                files.map(|file| Update::Absent { folder, file }).collect(),
+            );
+            // What is queued here brings the folder back, and must be seen until then.
+            if self.queue.index.under.last(&folder).is_none() {
+                return self.leave_folder(folder);
+            }
+        }
+        if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
+            listing.freshness = Freshness::Stale;
+        }
+    }
+
+    pub(super) fn show_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
+        let places = self.places_of(&updates);
+        self.observing(now.wall_ns, places, |drive| drive.apply_updates(now, index, updates));
+    }
+
+    pub(super) fn abandon_listings(&mut self) {
+        self.listings.failed.clear();
+        for folder in std::mem::take(&mut self.listings.asked).into_keys() {
+            if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
+                listing.freshness = Freshness::Stale;
+            }
+        }
+    }
+
+    /// Changes may have been missed, so every folder is listed again before its next use.
+    pub(super) fn distrust_folders(&mut self) {
+        self.abandon_listings();
+        self.mirror.listings.values_volatile().for_each(|it| it.freshness = Freshness::Stale);
+        let listings = self.mirror.listings.iter();
+        let mut used: Vec<_> =
+            listings.filter_map(|(id, it)| Some((Reverse(it.used?), *id))).collect();
+        used.sort_unstable();
+        // The kernel answers for these from its own cache, so it would never ask.
+        for (rank, (_, folder)) in used.into_iter().enumerate() {
+            if rank < MAX_REFRESHED {
+                self.ask_for(folder);
+            } else {
+                self.invalidate_folder(folder);
+            }
+        }
+    }
+
+    fn invalidate_folder(&mut self, folder: FileId) {
+        self.tasks.push_back(Task::Invalidate(Invalidation::Folder(self.nodes.node(folder))));
+    }
+
+    /// A kept folder, such as a pinned one, is never forgotten.
+    pub fn keep_folder(&mut self, folder: FileId, keep: bool) {
+        if keep {
+            self.kept_folders.insert(folder);
+        } else {
+            self.kept_folders.remove(&folder);
+        }
+    }
+
+    /// Forgets the folders used longest ago, leaves before their parents.
+    pub(super) fn evict_folders(&mut self, in_use: FileId) {
+        let limit = self.settings.max_view_entries;
+        if self.mirror.size() <= limit.max(self.listings.next_eviction_size) {
+            return;
+        }
+        let listings = &self.mirror.listings;
+        let parents = listings.keys().filter_map(|id| self.mirror.entry(*id)).map(|it| it.parent);
+        let open = self.drafts.all.values().map(|draft| draft.place.folder);
+        let needed: BTreeSet<_> = parents.chain(open).chain([FileId::ROOT, in_use]).collect();
+        let is_spare = |folder: &FileId| {
+            !needed.contains(folder)
+                && !self.kept_folders.contains(folder)
+                && !self.listings.is_asked(*folder)
+                && self.queue.index.under.last(folder).is_none()
+        };
+        let spare = listings.iter().filter(|(folder, _)| is_spare(folder));
+        let by_use: BTreeSet<_> = spare.map(|(folder, listing)| (listing.used, *folder)).collect();
+        for (_, folder) in by_use {
+            if self.mirror.size() <= limit - limit / 10 {
+                break;
+            }
+            self.leave_folder(folder);
+            self.invalidate_folder(folder);
+        }
+        self.listings.next_eviction_size = self.mirror.size() + limit / 10;
+    }
+}

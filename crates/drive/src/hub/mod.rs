@@ -1,0 +1,73 @@
+//! What the hub says, and what is said to it.
+
+mod feed;
+pub(crate) mod listings;
+mod outcomes;
+
+use rushes_ledger::{Entry, Place, Position, Update};
+
+use crate::{Drive, Now, Task, side_name};
+
+impl Drive {
+    /// The latest position seen. Accept no answer from before it, and on every connection ask
+    /// whether the hub knows it.
+    pub fn position(&self) -> Position {
+        self.standing.position
+    }
+
+    fn reach(&mut self, position: Position) {
+        if position.index > self.standing.position.index {
+            self.standing.position = position;
+        }
+    }
+
+    /// The names that `updates` may alter, the sides of conflicts included.
+    fn places_of(&self, updates: &[Update]) -> Vec<Place> {
+        let mut places = Vec::new();
+        for update in updates {
+            let new = match update {
+                Update::Present(entry) => Some(&**entry),
+                Update::Absent { .. } => None,
+            };
+            places.extend(self.place_of(update.file()));
+            for entry in new.into_iter().chain(self.mirror.entry(update.file())) {
+                places.extend(shown_as(entry));
+            }
+        }
+        places
+    }
+
+    /// Takes in the state of some files at log index `index`.
+    fn apply_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
+        let mut departed = Vec::new();
+        for update in updates {
+            match update {
+                Update::Present(entry) => self.mirror.present(*entry, index, Some(now.wall_ns)),
+                Update::Absent { folder, file } => {
+                    self.mirror.absent(folder, file, index);
+                    departed.push(file);
+                }
+            }
+        }
+        for folder in departed {
+            if self.mirror.is_deserted(folder) && self.queue.index.under.last(&folder).is_none() {
+                self.leave_folder(folder);
+                for turn in self.queue.local_files_in(folder) {
+                    self.queue.remove(turn);
+                }
+            }
+        }
+    }
+
+    fn leave_folder(&mut self, folder: rushes_ledger::FileId) {
+        self.mirror.drop_listing(folder);
+        self.touched_ns.remove(&folder);
+        self.listings.forget(folder);
+        self.tasks.push_back(Task::Unwatch(folder));
+    }
+}
+
+fn shown_as(entry: &Entry) -> impl Iterator<Item = Place> {
+    let sides = entry.sides.iter().map(|side| side_name(entry, side));
+    sides.chain([entry.name.clone()]).map(|name| Place { folder: entry.parent, name })
+}

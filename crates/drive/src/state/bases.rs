@@ -1,0 +1,176 @@
+//! What each process and each user last read or saved at each name.
+//!
+//! A restart forgets the processes and keeps the users. Past the bounds the names used longest ago
+//! are forgotten, and a save there is based on the version present when it opens the file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushes_ledger::{FileId, OpId};
+use serde::{Deserialize, Serialize};
+
+use super::Slot;
+use super::table::Table;
+use crate::ProcessId;
+
+/// Names plus process records. Numbered frames are counted apart from everything else, so that
+/// playing a few sequences does not push out the project file that was opened last week.
+const MAX_RECORDS: [usize; 2] = [200_000, 50_000];
+const MAX_PROCESSES_PER_NAME: usize = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Base {
+    pub file: FileId,
+    pub version: OpId,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ProcessBase {
+    process: ProcessId,
+    pub base: Base,
+    /// It has loaded the file, as opposed to only having written it.
+    pub has_read: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    users: Vec<(u32, Base)>,
+    used: u64,
+    /// Least recent first.
+    #[serde(skip)]
+    processes: Vec<ProcessBase>,
+    /// Stands for the processes that were dropped from the list: the oldest base among them, and
+    /// their latest start. Using it can make a needless conflict, but never an overwrite.
+    #[serde(skip)]
+    dropped: Option<(Base, u64)>,
+}
+
+impl Memory {
+    pub fn of_user(&self, uid: u32) -> Option<Base> {
+        self.users.iter().find(|(user, _)| *user == uid).map(|(_, base)| *base)
+    }
+
+    pub fn of_process(&self, process: ProcessId) -> Option<ProcessBase> {
+        let recorded = self.processes.iter().find(|record| record.process == process);
+        recorded.copied().or_else(|| {
+            let (base, latest_start) = self.dropped?;
+            (process.started <= latest_start).then_some(ProcessBase {
+                process,
+                base,
+                has_read: false,
+            })
+        })
+    }
+
+    pub fn set_user(&mut self, uid: u32, base: Base) {
+        self.users.retain(|(user, _)| *user != uid);
+        self.users.push((uid, base));
+    }
+
+    pub fn set_process(&mut self, process: ProcessId, base: Base, read: bool) {
+        let at = self.processes.iter().position(|record| record.process == process);
+        let had_read = at.is_some_and(|at| self.processes.remove(at).has_read);
+        self.processes.push(ProcessBase { process, base, has_read: read || had_read });
+        if self.processes.len() > MAX_PROCESSES_PER_NAME {
+            let oldest = self.processes.remove(0);
+            let (_, latest_start) = self.dropped.get_or_insert((oldest.base, 0));
+            *latest_start = oldest.process.started.max(*latest_start);
+        }
+    }
+
+    /// A child's save counts as its parent's. A parent that never touched the file needs no record.
+    pub fn advance(&mut self, ancestors: &[ProcessId], base: Base) {
+        for record in &mut self.processes {
+            if ancestors.contains(&record.process) {
+                record.base = base;
+            }
+        }
+    }
+
+    pub fn forget_users(&mut self) {
+        self.users.clear();
+    }
+
+    fn records(&self) -> usize {
+        1 + self.processes.len()
+    }
+}
+
+#[derive(Default)]
+struct Class {
+    by_use: BTreeMap<u64, Slot>,
+    records: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Bases {
+    pub names: Table<b'b', Slot, Memory>,
+    classes: [Class; 2],
+    clock: u64,
+}
+
+impl Bases {
+    pub fn rebuild(&mut self) {
+        for (slot, memory) in self.names.iter() {
+            let class = &mut self.classes[class_of(slot)];
+            class.by_use.insert(memory.used, slot.clone());
+            class.records += memory.records();
+            self.clock = self.clock.max(memory.used);
+        }
+    }
+
+    pub fn update(&mut self, slot: &Slot, change: impl FnOnce(&mut Memory)) {
+        let index = class_of(slot);
+        let class = &mut self.classes[index];
+        let mut memory = self.names.edit_volatile(slot).map_or_else(Memory::default, |memory| {
+            class.by_use.remove(&memory.used);
+            class.records -= memory.records();
+            std::mem::take(memory)
+        });
+        let users_before = memory.users.clone();
+        change(&mut memory);
+        self.clock += 1;
+        memory.used = self.clock;
+        class.by_use.insert(self.clock, slot.clone());
+        class.records += memory.records();
+        // Reading one version again, as playback does, writes nothing.
+        if memory.users == users_before {
+            self.names.insert_volatile(slot.clone(), memory);
+        } else {
+            self.names.insert(slot.clone(), memory);
+        }
+        while self.classes[index].records > MAX_RECORDS[index]
+            && let Some((_, oldest)) = self.classes[index].by_use.pop_first()
+        {
+            self.take(&oldest);
+        }
+    }
+
+    pub fn take(&mut self, slot: &Slot) -> Option<Memory> {
+        let memory = self.names.remove(slot)?;
+        let class = &mut self.classes[class_of(slot)];
+        class.by_use.remove(&memory.used);
+        class.records -= memory.records();
+        Some(memory)
+    }
+
+    pub fn put_back(&mut self, slot: &Slot, memory: Memory) {
+        self.update(slot, |empty| *empty = memory);
+    }
+
+    pub fn merge_folder(&mut self, from: FileId, into: FileId) {
+        let slots = self.names.range(Slot::start_of(from)..).map(|(slot, _)| slot);
+        let slots: BTreeSet<_> = slots.take_while(|slot| slot.folder == from).cloned().collect();
+        for slot in slots {
+            if let Some(memory) = self.take(&slot) {
+                self.put_back(&Slot { folder: into, key: slot.key }, memory);
+            }
+        }
+    }
+}
+
+/// 1 for a name such as `shot.1001.exr`, else 0.
+fn class_of(slot: &Slot) -> usize {
+    const FRAME_DIGITS: usize = 4;
+    let stem = slot.key.0.rsplitn(2, |&byte| byte == b'.').nth(1).unwrap_or_default();
+    usize::from(stem.iter().rev().take_while(|byte| byte.is_ascii_digit()).count() >= FRAME_DIGITS)
+}

@@ -1,0 +1,202 @@
+//! The hub's entries in the folders that this workstation has visited.
+//!
+//! The feed, listings and replies to operations race each other, so every fact carries the log
+//! index at which it held, and an older one never replaces a newer. Entries survive a restart;
+//! their indexes need not, since nothing from before the recorded position is accepted afterwards.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+use std::time::Duration;
+
+use rushes_ledger::{Entry, FileId, NameKey};
+use serde::{Deserialize, Serialize};
+
+use super::Slot;
+use super::read_only::ReadOnlyFiles;
+use super::table::Table;
+
+/// Far more removals than can overtake one reply on its way here.
+const MAX_REMOVALS_REMEMBERED: usize = 65_536;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Mirrored {
+    pub entry: Entry,
+    pub changed_ns: i64,
+    #[serde(skip)]
+    as_of: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Freshness {
+    /// Good enough offline; online, it is listed again before use.
+    #[default]
+    Stale,
+    /// Made here a moment ago, and its first listing is on its way.
+    Young,
+    Followed,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    /// False until the last page of its first listing.
+    pub complete: bool,
+    #[serde(skip)]
+    pub freshness: Freshness,
+    /// The log index of its latest listing's first page.
+    #[serde(skip)]
+    pub listed_at: u64,
+    /// `None` if no program has used it since the start.
+    #[serde(skip)]
+    pub used: Option<Duration>,
+    #[serde(skip)]
+    names: BTreeMap<NameKey, FileId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Mirror {
+    pub entries: Table<b'e', FileId, Box<Mirrored>>,
+    pub listings: Table<b'f', FileId, Listing>,
+    pub read_only: ReadOnlyFiles,
+    pub conflicted: BTreeSet<FileId>,
+    /// When each file was known to be absent from a folder.
+    removals: BTreeMap<(FileId, FileId), u64>,
+    removal_order: VecDeque<(FileId, FileId)>,
+}
+
+impl Mirror {
+    pub fn rebuild(&mut self) {
+        for Mirrored { entry, .. } in self.entries.values().map(Box::as_ref) {
+            if let Some(listing) = self.listings.edit_volatile(&entry.parent) {
+                listing.names.insert(entry.name.key(), entry.id);
+            }
+            self.read_only.add_sides(entry);
+            self.conflicted.extend(entry.is_conflicted().then_some(entry.id));
+        }
+    }
+
+    pub fn entry(&self, file: FileId) -> Option<&Entry> {
+        self.entries.get(&file).map(|mirrored| &mirrored.entry)
+    }
+
+    pub fn at(&self, slot: &Slot) -> Option<FileId> {
+        self.listings.get(&slot.folder)?.names.get(&slot.key).copied()
+    }
+
+    pub fn next_key(&self, after: &Slot) -> Option<&NameKey> {
+        let names = &self.listings.get(&after.folder)?.names;
+        names.range((Bound::Excluded(&after.key), Bound::Unbounded)).next().map(|(key, _)| key)
+    }
+
+    pub fn size(&self) -> usize {
+        self.entries.len() + self.listings.len()
+    }
+
+    /// Records that `entry` held at log index `index`, unless something later is known.
+    pub fn present(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) {
+        let known = self.entries.edit_volatile(&entry.id);
+        let is_known = known.is_some();
+        if let Some(known) = known {
+            if known.as_of > index {
+                return;
+            }
+            if known.entry == entry {
+                known.as_of = index;
+                return;
+            }
+        }
+        let key = entry.name.key();
+        let Some(listing) = self.listings.get(&entry.parent) else {
+            return self.remove(entry.id, index);
+        };
+        let occupant = listing.names.get(&key).copied().filter(|other| *other != entry.id);
+        let is_outdated = self.removals.get(&(entry.parent, entry.id)) > Some(&index)
+            || occupant.is_some_and(|other| self.entries[&other].as_of > index)
+            || (!is_known && listing.listed_at > index);
+        if is_outdated {
+            return;
+        }
+        if let Some(occupant) = occupant {
+            self.remove(occupant, index);
+        }
+        if self.entry(entry.id).is_some_and(|old| old.parent != entry.parent) {
+            self.remove(entry.id, index);
+        } else {
+            self.forget(entry.id);
+        }
+        if let Some(listing) = self.listings.edit_volatile(&entry.parent) {
+            listing.names.insert(key, entry.id);
+        }
+        self.read_only.add_sides(&entry);
+        self.conflicted.extend(entry.is_conflicted().then_some(entry.id));
+        let committed_ns = i64::try_from(entry.committed.0).unwrap_or(0).saturating_mul(1_000_000);
+        let changed_ns = now_ns.unwrap_or(committed_ns);
+        self.entries.insert(entry.id, Box::new(Mirrored { entry, changed_ns, as_of: index }));
+    }
+
+    /// Records that `file` was not in `folder` at log index `index`.
+    pub fn absent(&mut self, folder: FileId, file: FileId, index: u64) {
+        let known = self.entries.get(&file);
+        if known.is_some_and(|known| known.entry.parent == folder && known.as_of <= index) {
+            self.forget(file);
+        }
+        if self.listings.contains_key(&folder) {
+            self.note_removal(folder, file, index);
+        }
+    }
+
+    /// The entries that a whole listing begun at `index` did not mention.
+    pub fn unconfirmed(&self, folder: FileId, index: u64) -> Vec<FileId> {
+        let files = self.listings.get(&folder).into_iter().flat_map(|it| it.names.values());
+        files.copied().filter(|file| self.entries[file].as_of < index).collect()
+    }
+
+    /// A deleted folder is empty; one that only moved out of sight keeps what is known of it.
+    pub fn is_deserted(&self, folder: FileId) -> bool {
+        !self.entries.contains_key(&folder)
+            && self.listings.get(&folder).is_some_and(|listing| listing.names.is_empty())
+    }
+
+    pub fn drop_listing(&mut self, folder: FileId) {
+        for file in self.listings.remove(&folder).into_iter().flat_map(|it| it.names.into_values())
+        {
+            self.forget(file);
+        }
+    }
+
+    /// The log that the indexes referred to is gone.
+    pub fn forget_indexes(&mut self) {
+        self.entries.values_volatile().for_each(|mirrored| mirrored.as_of = 0);
+        self.listings.values_volatile().for_each(|listing| listing.listed_at = 0);
+        self.removals.clear();
+        self.removal_order.clear();
+    }
+
+    fn remove(&mut self, file: FileId, index: u64) {
+        if let Some(entry) = self.forget(file) {
+            self.note_removal(entry.parent, file, index);
+        }
+    }
+
+    fn forget(&mut self, file: FileId) -> Option<Entry> {
+        let entry = self.entries.remove(&file)?.entry;
+        if let Some(listing) = self.listings.edit_volatile(&entry.parent) {
+            listing.names.remove(&entry.name.key());
+        }
+        self.read_only.remove_sides(&entry);
+        self.conflicted.remove(&file);
+        Some(entry)
+    }
+
+    fn note_removal(&mut self, folder: FileId, file: FileId, index: u64) {
+        let latest = self.removals.entry((folder, file)).or_insert_with(|| {
+            self.removal_order.push_back((folder, file));
+            index
+        });
+        *latest = index.max(*latest);
+        if self.removal_order.len() > MAX_REMOVALS_REMEMBERED
+            && let Some(oldest) = self.removal_order.pop_front()
+        {
+            self.removals.remove(&oldest);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Finds the queued operations that share a file, a name or a folder.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use rushes_ledger::{FileId, NameKey};
+
+use super::{Op, Turn};
+use crate::state::Slot;
+
+pub(crate) struct Index<K>(BTreeSet<(K, Turn)>);
+
+impl<K> Default for Index<K> {
+    fn default() -> Self {
+        Self(BTreeSet::new())
+    }
+}
+
+impl<K: Ord + Clone> Index<K> {
+    pub fn before(
+        &self,
+        key: &K,
+        turn: Turn,
+    ) -> impl DoubleEndedIterator<Item = Turn> + use<'_, K> {
+        self.0.range((key.clone(), 0)..(key.clone(), turn)).map(|(_, turn)| *turn)
+    }
+
+    pub fn all(&self, key: &K) -> impl DoubleEndedIterator<Item = Turn> + use<'_, K> {
+        self.before(key, Turn::MAX)
+    }
+
+    pub fn last(&self, key: &K) -> Option<Turn> {
+        self.all(key).next_back()
+    }
+
+    pub fn set(&mut self, key: K, turn: Turn, present: bool) {
+        if present {
+            self.0.insert((key, turn));
+        } else {
+            self.0.remove(&(key, turn));
+        }
+    }
+}
+
+impl Index<Slot> {
+    pub fn next_key(&self, after: &Slot) -> Option<&NameKey> {
+        let from = Bound::Excluded((after.clone(), Turn::MAX));
+        let (next, _) = self.0.range((from, Bound::Unbounded)).next()?;
+        (next.folder == after.folder).then_some(&next.key)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Indexes {
+    pub files: Index<FileId>,
+    /// Those that create, move or delete a file.
+    pub placements: Index<FileId>,
+    /// Those that change a file's content or attributes.
+    pub edits: Index<FileId>,
+    pub names: Index<Slot>,
+    /// Changes bound for the hub that are directly in a folder.
+    pub within: Index<FileId>,
+    /// Changes bound for the hub that are to a file or folder, or anywhere below it.
+    pub under: Index<FileId>,
+    /// The files in a folder that stay on this workstation.
+    pub local: Index<FileId>,
+}
+
+impl Indexes {
+    pub fn set(&mut self, turn: Turn, op: &Op, present: bool) {
+        let is_shared = !op.is_request() && !op.is_local();
+        self.files.set(op.file, turn, present);
+        if op.placement().is_some() {
+            self.placements.set(op.file, turn, present);
+        }
+        if op.edits() {
+            self.edits.set(op.file, turn, present);
+        }
+        for place in op.places() {
+            self.names.set(Slot::of(place), turn, present);
+            if is_shared {
+                self.within.set(place.folder, turn, present);
+            } else {
+                self.local.set(place.folder, turn, present);
+            }
+        }
+        if is_shared {
+            for scope in op.ancestors.iter().chain([&op.file]) {
+                self.under.set(*scope, turn, present);
+            }
+        }
+    }
+}

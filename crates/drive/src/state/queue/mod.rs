@@ -1,0 +1,177 @@
+//! The changes made here that the hub has not decided, in the order in which they were made.
+//!
+//! The queue is also the overlay on the hub's entries: what a file looks like here is found through
+//! its last operations, so queueing, cancelling or deciding one costs the same however many wait.
+//! A crash loses no change, only requests, delays and receipts.
+
+mod index;
+mod op;
+mod sending;
+mod uploads;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use index::{Index, Indexes};
+pub(crate) use op::{Action, Op, Progress, Save};
+use rushes_ledger::{FileId, OpId};
+use uploads::Uploads;
+
+use super::table::Table;
+use crate::Content;
+
+/// An operation's place in the order.
+pub(crate) type Turn = u64;
+
+/// How many decided changes are kept for a hub that is restored from a backup.
+const MAX_RECENT: usize = 10_000;
+
+#[derive(Default)]
+pub(crate) struct Queue {
+    pub ops: Table<b'q', Turn, Box<Op>>,
+    pub recent: Table<b'c', Turn, Box<Op>>,
+    pub index: Indexes,
+    pub uploads: Uploads,
+    pub next_turn: Turn,
+    turns: BTreeMap<OpId, Turn>,
+    /// Operations that may have become ready to send.
+    candidates: BTreeSet<Turn>,
+    /// For each operation, those found to be waiting for it.
+    waiters: Index<Turn>,
+    timers: BTreeSet<(Duration, Turn)>,
+    pub held: BTreeSet<Turn>,
+    pub requests: BTreeSet<Turn>,
+}
+
+impl Queue {
+    pub fn rebuild(&mut self) {
+        let turns: Vec<_> = self.ops.keys().copied().collect();
+        let last = turns.last().max(self.recent.keys().next_back());
+        self.next_turn = last.map_or(0, |last| last + 1);
+        turns.into_iter().for_each(|turn| self.admit(turn));
+    }
+
+    pub fn push(&mut self, op: Op) {
+        let turn = self.next_turn;
+        self.next_turn += 1;
+        self.insert(turn, Box::new(op));
+    }
+
+    pub fn remove(&mut self, turn: Turn) -> Option<Box<Op>> {
+        let op = self.ops.remove(&turn)?;
+        self.index.set(turn, &op, false);
+        self.turns.remove(&op.id);
+        self.candidates.remove(&turn);
+        self.held.remove(&turn);
+        self.requests.remove(&turn);
+        if let Some(time) = op.progress.not_before {
+            self.timers.remove(&(time, turn));
+        }
+        if let Some(save) = op.save() {
+            self.uploads.let_go(&save.content);
+        }
+        self.wake_waiters(turn);
+        Some(op)
+    }
+
+    /// Changes an operation in any way, keeping its turn.
+    pub fn rewrite(&mut self, turn: Turn, change: impl FnOnce(&mut Op)) {
+        if let Some(mut op) = self.remove(turn) {
+            change(&mut op);
+            self.insert(turn, op);
+        }
+    }
+
+    pub fn turn_of(&self, id: OpId) -> Option<Turn> {
+        self.turns.get(&id).copied()
+    }
+
+    pub fn last_of(&self, file: FileId) -> Option<(Turn, &Op)> {
+        self.index.files.last(&file).map(|turn| (turn, &*self.ops[&turn]))
+    }
+
+    /// Newest first.
+    pub fn edits_of(&self, file: FileId) -> impl Iterator<Item = &Op> {
+        self.index.edits.all(&file).rev().map(|turn| &*self.ops[&turn])
+    }
+
+    /// The turn of the operation that creates `folder`.
+    pub fn making(&self, folder: FileId) -> Option<Turn> {
+        let first = self.index.edits.all(&folder).next()?;
+        matches!(self.ops[&first].action, Action::MakeFolder { .. }).then_some(first)
+    }
+
+    pub fn follow_alias(&mut self, from: FileId, into: FileId) {
+        let local = self.local_files_in(from);
+        let turns: BTreeSet<_> = self.index.under.all(&from).chain(local).collect();
+        for turn in turns {
+            self.rewrite(turn, |op| op.follow_alias(from, into));
+        }
+    }
+
+    pub fn local_files_in(&self, folder: FileId) -> Vec<Turn> {
+        self.index.local.all(&folder).collect()
+    }
+
+    pub fn remember(&mut self, turn: Turn, mut op: Box<Op>) {
+        op.progress = Progress::default();
+        self.recent.insert(turn, op);
+        if self.recent.len() > MAX_RECENT
+            && let Some(oldest) = self.recent.keys().next().copied()
+        {
+            self.recent.remove(&oldest);
+        }
+    }
+
+    /// Queues the recent changes again, in their old turns. Returns how many.
+    pub fn requeue_recent(&mut self) -> usize {
+        let turns: Vec<_> = self.recent.keys().copied().collect();
+        for &turn in &turns {
+            if let Some(op) = self.recent.remove(&turn) {
+                self.insert(turn, op);
+            }
+        }
+        turns.len()
+    }
+
+    fn insert(&mut self, turn: Turn, op: Box<Op>) {
+        if op.is_request() {
+            self.ops.insert_volatile(turn, op);
+        } else {
+            self.ops.insert(turn, op);
+        }
+        self.admit(turn);
+    }
+
+    fn admit(&mut self, turn: Turn) {
+        let op = &self.ops[&turn];
+        self.index.set(turn, op, true);
+        self.turns.insert(op.id, turn);
+        if let Some(save) = op.save() {
+            self.uploads.hold(&save.content);
+            // New bytes move at once, whatever their save waits for. Blocks that exist already
+            // need only a receipt, which can wait until the save is sure to be sent.
+            if matches!(save.content, Content::Staged { .. }) && !op.is_local() {
+                self.uploads.start(&save.content);
+            }
+        }
+        if op.is_request() {
+            self.requests.insert(turn);
+        }
+        if op.progress.hold.is_some() {
+            self.held.insert(turn);
+        }
+        if let Some(time) = op.progress.not_before {
+            self.timers.insert((time, turn));
+        } else if !op.is_local() {
+            self.candidates.insert(turn);
+        }
+    }
+
+    fn wake_waiters(&mut self, turn: Turn) {
+        for waiter in self.waiters.all(&turn).collect::<Vec<_>>() {
+            self.waiters.set(turn, waiter, false);
+            self.candidates.insert(waiter);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! One queued operation.
+
+use std::time::Duration;
+
+use rushes_format::FileRef;
+use rushes_ledger::{
+    self as ledger, AttributePatch, Attributes, Change, FileId, Hold, OpId, Operation, Place,
+    ReservationId, SaveKind,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Content;
+use crate::state::bases::Memory;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Op {
+    pub id: OpId,
+    pub file: FileId,
+    pub action: Action,
+    pub reservation: Option<ReservationId>,
+    /// The folders that it was under when it was queued, at both ends of a move.
+    pub ancestors: Vec<FileId>,
+    /// The file that this one's content was moved onto, which must be saved first.
+    pub moved_onto: Option<FileId>,
+    /// It also waits for everything queued earlier directly in this folder.
+    pub drains: Option<FileId>,
+    pub queued_ns: i64,
+    #[serde(skip)]
+    pub progress: Progress,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Action {
+    Save(Save),
+    MakeFolder {
+        place: Place,
+        attributes: Attributes,
+    },
+    SetAttributes {
+        base: Option<OpId>,
+        patch: AttributePatch,
+    },
+    /// `version` is what the file held, and `None` for a folder.
+    Rename {
+        from: Place,
+        to: Place,
+        version: Option<OpId>,
+    },
+    Delete {
+        from: Place,
+        version: Option<OpId>,
+    },
+    /// A lock or a command. It changes nothing in the view, and is never written to the journal.
+    Request(Change),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Save {
+    pub base: Option<OpId>,
+    pub place: Place,
+    pub content: Content,
+    pub attributes: Attributes,
+    /// `None` for a file that stays on this workstation: its save is never sent.
+    pub kind: Option<SaveKind>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Progress {
+    /// Only while this is set may it be altered or cancelled. It does not survive a restart, since
+    /// the disk may be an old copy of one that went on to send it.
+    pub never_sent: bool,
+    pub in_flight: bool,
+    /// It is not sent before this.
+    pub not_before: Option<Duration>,
+    /// When it was queued, if it then waited to see whether it was part of a larger save.
+    pub delayed_at: Option<Duration>,
+    /// Why the hub last put it off.
+    pub hold: Option<Hold>,
+    /// What had been read at the name that it empties, for the program that refills it.
+    pub vacated: Option<Box<Memory>>,
+    /// The version that a save by renaming found at its name.
+    pub replaced: Option<OpId>,
+}
+
+impl Op {
+    pub fn save(&self) -> Option<&Save> {
+        match &self.action {
+            Action::Save(save) => Some(save),
+            _ => None,
+        }
+    }
+
+    pub fn is_request(&self) -> bool {
+        matches!(self.action, Action::Request(_))
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.save().is_some_and(|save| save.kind.is_none())
+    }
+
+    pub fn is_kind(&self, kind: SaveKind) -> bool {
+        self.save().is_some_and(|save| save.kind == Some(kind))
+    }
+
+    /// Whether it says where its file is: `Some(None)` for nowhere.
+    pub fn placement(&self) -> Option<Option<&Place>> {
+        match &self.action {
+            Action::Save(save) if save.base.is_none() && self.edits() => Some(Some(&save.place)),
+            Action::MakeFolder { place, .. } | Action::Rename { to: place, .. } => {
+                Some(Some(place))
+            }
+            Action::Delete { .. } => Some(None),
+            _ => None,
+        }
+    }
+
+    /// Whether it changes its file's content or attributes.
+    pub fn edits(&self) -> bool {
+        match &self.action {
+            Action::Save(save) => save.kind != Some(SaveKind::Unfinished),
+            Action::MakeFolder { .. } | Action::SetAttributes { .. } => true,
+            _ => false,
+        }
+    }
+
+    /// The names that it fills or empties, the one that it ends at last.
+    pub fn places(&self) -> impl Iterator<Item = &Place> {
+        let (from, to) = match &self.action {
+            Action::Save(Save { place, .. }) | Action::MakeFolder { place, .. } => {
+                (None, Some(place))
+            }
+            Action::Rename { from, to, .. } => (Some(from), Some(to)),
+            Action::Delete { from, .. } => (Some(from), None),
+            Action::SetAttributes { .. } | Action::Request(_) => (None, None),
+        };
+        from.into_iter().chain(to)
+    }
+
+    /// The hub has said that `from` is another name for `into`.
+    pub fn follow_alias(&mut self, from: FileId, into: FileId) {
+        let mut ids = vec![&mut self.file];
+        ids.extend(self.ancestors.iter_mut().chain(&mut self.moved_onto).chain(&mut self.drains));
+        match &mut self.action {
+            Action::Save(Save { place, .. })
+            | Action::MakeFolder { place, .. }
+            | Action::Delete { from: place, .. } => ids.push(&mut place.folder),
+            Action::Rename { from, to, .. } => ids.extend([&mut from.folder, &mut to.folder]),
+            Action::SetAttributes { .. } | Action::Request(_) => {}
+        }
+        ids.into_iter().filter(|id| **id == from).for_each(|id| *id = into);
+    }
+
+    /// `sealed` is what a staged or borrowed content was published as. `None` if it cannot be sent.
+    pub fn operation(&self, sealed: Option<FileRef>) -> Option<Operation> {
+        let file = self.file;
+        let change = match self.action.clone() {
+            Action::Save(Save { base, place, content, attributes, kind }) => {
+                let content = match content {
+                    Content::Folder => ledger::Content::Folder,
+                    Content::Empty => ledger::Content::Empty,
+                    Content::Symlink(target) => ledger::Content::Symlink(target),
+                    Content::Blocks(_) | Content::Staged { .. } => ledger::Content::Blocks(sealed?),
+                };
+                let save = ledger::Save::new(file, base, place, content, attributes);
+                ledger::Save { kind: kind?, ..save }.into()
+            }
+            Action::MakeFolder { place, attributes } => {
+                Change::MakeFolder { folder: file, place, attributes }
+            }
+            Action::SetAttributes { base, patch } => Change::SetAttributes { file, base, patch },
+            Action::Rename { from, to, .. } => Change::Rename { file, from, to },
+            Action::Delete { version, .. } => Change::Delete { file, base: version },
+            Action::Request(change) => change,
+        };
+        Some(Operation { id: self.id, reservation: self.reservation, change })
+    }
+}

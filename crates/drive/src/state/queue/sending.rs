@@ -1,0 +1,213 @@
+//! Which operations may be sent now.
+//!
+//! An operation waits only for earlier ones that it shares something with. One that cannot go is
+//! not looked at again until its timer, its upload or the one operation in its way says so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rushes_ledger::{Change, FileId, Hold, Submission, limits::MAX_SUBMISSIONS};
+
+use super::{Action, Op, Progress, Queue, Turn};
+use crate::state::Slot;
+
+/// Leaves room under the hub's message limit for one more operation of the largest size.
+const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
+/// More than an operation takes, apart from its extended attributes and a link's target.
+const OPERATION_BYTES: usize = 1536;
+/// Even a hurried delay outlasts the gap between the two halves of another program's save.
+const HURRIED_DELAY: Duration = Duration::from_millis(100);
+
+impl Queue {
+    pub fn has_candidates(&self) -> bool {
+        !self.candidates.is_empty()
+    }
+
+    /// A chain of operations goes in one batch, each naming those before it.
+    pub fn take_batch(&mut self, now: Duration) -> Vec<Submission> {
+        let (mut batch, mut taken, mut bytes) = (Vec::new(), BTreeSet::new(), 0);
+        while batch.len() < MAX_SUBMISSIONS
+            && bytes < MAX_BATCH_BYTES
+            && let Some(turn) = self.candidates.pop_first()
+        {
+            let Some(submission) = self.submission(turn, &taken, now) else { continue };
+            bytes += OPERATION_BYTES + variable_bytes(&self.ops[&turn]);
+            batch.push(submission);
+            taken.insert(turn);
+            self.update_progress(turn, |progress| {
+                *progress = Progress { in_flight: true, ..Progress::default() };
+            });
+            self.wake_waiters(turn);
+        }
+        batch
+    }
+
+    fn submission(
+        &mut self,
+        turn: Turn,
+        batch: &BTreeSet<Turn>,
+        now: Duration,
+    ) -> Option<Submission> {
+        let op = self.ops.get(&turn)?;
+        let Progress { in_flight, not_before, hold, .. } = &op.progress;
+        if *in_flight || not_before.is_some() || hold.is_some() {
+            return None;
+        }
+        let predecessors = self.predecessors(turn, op);
+        let outside = predecessors.iter().copied().find(|earlier| !batch.contains(earlier));
+        if let Some(blocker) = outside.or_else(|| self.barrier(turn, op)) {
+            self.waiters.set(blocker, turn, true);
+            return None;
+        }
+        let evidence = match op.save() {
+            Some(save) => self.uploads.evidence(&save.content, turn, now)?,
+            None => None,
+        };
+        let (sealed, receipt) = evidence.unzip();
+        let after = predecessors.iter().map(|earlier| self.ops[earlier].id).collect();
+        Some(Submission { operation: op.operation(sealed)?, receipt, after })
+    }
+
+    /// The operations that must be decided first, or go before it in its batch.
+    fn predecessors(&self, turn: Turn, op: &Op) -> BTreeSet<Turn> {
+        let index = &self.index;
+        let mut earlier = BTreeSet::new();
+        if let Action::Request(Change::RenewLocks { .. }) = op.action {
+            return earlier;
+        }
+        for file in [op.file].iter().chain(&op.moved_onto) {
+            earlier.extend(index.files.before(file, turn).next_back());
+        }
+        for place in op.places() {
+            earlier.extend(index.names.before(&Slot::of(place), turn).next_back());
+            earlier.extend(self.making(place.folder).filter(|making| *making < turn));
+        }
+        // Two moves of folders can each be legal only after the other.
+        if let Action::Rename { version: None, .. } = op.action {
+            for folder in &op.ancestors {
+                earlier.extend(index.placements.before(folder, turn).next_back());
+            }
+        }
+        earlier.retain(|turn| !self.ops[turn].is_local());
+        earlier
+    }
+
+    /// The latest of a whole set of operations that must all be decided first.
+    fn barrier(&self, turn: Turn, op: &Op) -> Option<Turn> {
+        let drained = op.drains.and_then(|it| self.index.within.before(&it, turn).next_back());
+        drained.or_else(|| match op.action {
+            Action::Rename { version: None, .. }
+            | Action::Delete { version: None, .. }
+            | Action::Request(Change::Release { .. }) => {
+                self.index.under.before(&op.file, turn).next_back()
+            }
+            _ => None,
+        })
+    }
+
+    /// Every operation that is held or waits behind one, with the held one's turn.
+    pub fn behind_holds(&self) -> BTreeMap<Turn, Turn> {
+        let mut stuck = BTreeMap::new();
+        let Some(first) = self.held.first() else { return stuck };
+        for (&turn, op) in self.ops.range(first..) {
+            let cause = op.progress.hold.as_ref().map(|_| turn).or_else(|| {
+                let earlier = self.predecessors(turn, op).into_iter().chain(self.barrier(turn, op));
+                earlier.filter_map(|earlier| stuck.get(&earlier).copied()).next()
+            });
+            stuck.extend(cause.map(|cause| (turn, cause)));
+        }
+        stuck
+    }
+
+    pub fn is_stuck(&self, turn: Turn) -> bool {
+        self.behind_holds().contains_key(&turn)
+    }
+
+    /// It was sent and not decided. With a `hold` and no time, it waits for [`Self::hasten`].
+    pub fn put_back(&mut self, turn: Turn, hold: Option<Hold>, not_before: Option<Duration>) {
+        self.held.extend(hold.is_some().then_some(turn));
+        self.timers.extend(not_before.map(|time| (time, turn)));
+        self.candidates.insert(turn);
+        self.update_progress(turn, |progress| {
+            *progress = Progress { hold, not_before, ..Progress::default() };
+        });
+    }
+
+    /// Ends its delay and its hold.
+    pub fn hasten(&mut self, turn: Turn) {
+        let Some(op) = self.ops.edit_volatile(&turn) else { return };
+        if let Some(time) = op.progress.not_before.take() {
+            self.timers.remove(&(time, turn));
+        }
+        op.progress.hold = None;
+        self.held.remove(&turn);
+        self.candidates.insert(turn);
+    }
+
+    /// Cuts short the delays of the new operations that pass the test.
+    pub fn hurry(&mut self, test: impl Fn(&Op) -> bool) {
+        let delayed = self.timers.iter().copied().filter(|(_, turn)| test(&self.ops[turn]));
+        for (time, turn) in delayed.collect::<Vec<_>>() {
+            let Some(queued) = self.ops[&turn].progress.delayed_at else { continue };
+            let sooner = time.min(queued + HURRIED_DELAY);
+            self.timers.remove(&(time, turn));
+            self.timers.insert((sooner, turn));
+            self.update_progress(turn, |progress| progress.not_before = Some(sooner));
+        }
+    }
+
+    /// Ends the delays of the new operations directly in `folder`.
+    pub fn hasten_within(&mut self, folder: FileId) {
+        let within = self.index.within.all(&folder);
+        let delayed = within.filter(|turn| self.ops[turn].progress.delayed_at.is_some());
+        delayed.collect::<Vec<_>>().into_iter().for_each(|turn| self.hasten(turn));
+    }
+
+    pub fn retry_held(&mut self, test: impl Fn(&Hold) -> bool) {
+        let held = self.held.iter().copied();
+        let chosen = held.filter(|turn| self.ops[turn].progress.hold.as_ref().is_some_and(&test));
+        chosen.collect::<Vec<_>>().into_iter().for_each(|turn| self.hasten(turn));
+    }
+
+    pub fn wake(&mut self, turns: BTreeSet<Turn>) {
+        self.candidates.extend(turns);
+    }
+
+    pub fn next_timer(&self) -> Option<Duration> {
+        self.timers.first().map(|(time, _)| *time)
+    }
+
+    pub fn run_timers(&mut self, now: Duration) {
+        while let Some(&(time, turn)) = self.timers.first()
+            && time <= now
+        {
+            self.timers.pop_first();
+            self.hasten(turn);
+        }
+    }
+
+    fn update_progress(&mut self, turn: Turn, change: impl FnOnce(&mut Progress)) {
+        if let Some(op) = self.ops.edit_volatile(&turn) {
+            change(&mut op.progress);
+        }
+    }
+}
+
+fn variable_bytes(op: &Op) -> usize {
+    const FRAMING_BYTES: usize = 8;
+    let pair = |name: &[u8], value: &[u8]| name.len() + value.len() + FRAMING_BYTES;
+    match &op.action {
+        Action::Save(super::Save { attributes, .. }) | Action::MakeFolder { attributes, .. } => {
+            let link = match op.save().map(|save| &save.content) {
+                Some(crate::Content::Symlink(target)) => target.len(),
+                _ => 0,
+            };
+            link + attributes.xattrs.iter().map(|(name, value)| pair(name, value)).sum::<usize>()
+        }
+        Action::SetAttributes { patch, .. } => {
+            let values = patch.xattrs.iter();
+            values.map(|(name, value)| pair(name, value.as_ref().map_or(&[], |it| it))).sum()
+        }
+        _ => 0,
+    }
+}

@@ -1,0 +1,104 @@
+//! Files that exist only to be read: the sides of conflicts, and versions from history.
+//!
+//! Sides are rebuilt from their entries at a start. Versions are forgotten.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rushes_ledger::{self as ledger, Attributes, Entry, FileId, Name, OpId, Place, Side};
+
+use super::Slot;
+use crate::{NodeId, Saved};
+
+/// The unlisted folder in the root that holds versions from history.
+pub(crate) const VERSIONS_FOLDER: FileId = FileId(*b"\0\0\0\0\0\0\0\0versions");
+pub(crate) const VERSIONS_NAME: &str = ".rushes-versions";
+const MAX_VERSIONS_SHOWN: usize = 100_000;
+
+pub(crate) struct ReadOnlyFile {
+    pub place: Place,
+    pub saved: Saved,
+    pub attributes: Attributes,
+    /// The conflicted file, if this is a side.
+    pub side_of: Option<FileId>,
+}
+
+#[derive(Default)]
+pub(crate) struct ReadOnlyFiles {
+    pub by_node: BTreeMap<NodeId, ReadOnlyFile>,
+    pub by_name: BTreeMap<Slot, NodeId>,
+    versions: VecDeque<Slot>,
+}
+
+impl ReadOnlyFiles {
+    pub fn add_sides(&mut self, entry: &Entry) {
+        for side in &entry.sides {
+            if let Some(content) = &side.content {
+                let place = Place { folder: entry.parent, name: side_name(entry, side) };
+                let saved = Saved { version: side.op, content: content.clone().into() };
+                self.add(place, saved, side.modified_ns, Some(entry.id));
+            }
+        }
+    }
+
+    pub fn remove_sides(&mut self, entry: &Entry) {
+        for side in &entry.sides {
+            self.remove(&Slot::new(entry.parent, &side_name(entry, side)));
+        }
+    }
+
+    /// Returns its name in [`VERSIONS_FOLDER`], which keeps the file's extension.
+    pub fn add_version(
+        &mut self,
+        name: &Name,
+        version: OpId,
+        content: ledger::Content,
+        modified_ns: i64,
+    ) -> Name {
+        let name = name.with_note(&format!("{:x}-{}", version.incarnation, version.sequence));
+        let place = Place { folder: VERSIONS_FOLDER, name: name.clone() };
+        let slot = Slot::of(&place);
+        if !self.by_name.contains_key(&slot) {
+            self.add(place, Saved { version, content: content.into() }, modified_ns, None);
+            self.versions.push_back(slot);
+        }
+        if self.versions.len() > MAX_VERSIONS_SHOWN
+            && let Some(oldest) = self.versions.pop_front()
+        {
+            self.remove(&oldest);
+        }
+        name
+    }
+
+    fn add(&mut self, place: Place, saved: Saved, modified_ns: i64, side_of: Option<FileId>) {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&place.folder.0).update(place.name.as_bytes());
+        let mut id = [0; 16];
+        hasher.finalize_xof().fill(&mut id);
+        let node = NodeId(u128::from_be_bytes(id));
+        let attributes = Attributes { mode: 0o444, modified_ns, ..Attributes::default() };
+        self.by_name.insert(Slot::of(&place), node);
+        self.by_node.insert(node, ReadOnlyFile { place, saved, attributes, side_of });
+    }
+
+    fn remove(&mut self, slot: &Slot) {
+        if let Some(node) = self.by_name.remove(slot) {
+            self.by_node.remove(&node);
+        }
+    }
+}
+
+/// The name of the read-only file that shows a conflict's side beside its file.
+///
+/// The time is UTC, so that every workstation gives the same name, and has no colons, which Windows
+/// forbids.
+pub fn side_name(entry: &Entry, side: &Side) -> Name {
+    let second = |side: &Side| side.committed.0 / 1000;
+    let has_twin = entry.sides.iter().any(|other| {
+        other.version < side.version
+            && other.author.user == side.author.user
+            && second(other) == second(side)
+    });
+    let number = if has_twin { format!(" #{}", side.version) } else { String::new() };
+    let time = side.committed.timestamp().strftime("%Y-%m-%d %H.%M.%S");
+    entry.name.with_note(&format!("conflict, {}, {time}{number}", side.author.user))
+}

@@ -1,0 +1,76 @@
+//! The active reservations, as last heard. They survive a restart, because work done offline must
+//! carry the number of the reservation that it was done under.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushes_ledger::{FileId, Reservation, ReservationId};
+
+use super::table::Table;
+
+/// Far more than can end while one reply is on its way here.
+const MAX_ENDED_REMEMBERED: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Reservations {
+    pub active: Table<b'r', ReservationId, Reservation>,
+    by_scope: BTreeMap<FileId, ReservationId>,
+    /// The log index at which each active one was last heard of.
+    as_of: BTreeMap<ReservationId, u64>,
+    /// Numbers are never reused, so an end is final.
+    ended: BTreeSet<ReservationId>,
+    /// Being given back by this workstation: new work no longer carries their numbers.
+    pub releasing: BTreeSet<ReservationId>,
+    pub warned: BTreeSet<ReservationId>,
+}
+
+impl Reservations {
+    pub fn rebuild(&mut self) {
+        self.by_scope = self.active.values().map(|it| (it.scope, it.id)).collect();
+    }
+
+    /// `lineage` is a file and the folders above it.
+    pub fn covering<'a>(&'a self, lineage: &'a [FileId]) -> impl Iterator<Item = &'a Reservation> {
+        lineage.iter().filter_map(|file| self.active.get(self.by_scope.get(file)?))
+    }
+
+    pub fn grant(&mut self, reservation: Reservation, index: u64) {
+        let id = reservation.id;
+        if self.ended.contains(&id) || self.as_of.get(&id) > Some(&index) {
+            return;
+        }
+        if self.active.get(&id).is_some_and(|old| old.until < reservation.until) {
+            self.warned.remove(&id);
+        }
+        self.as_of.insert(id, index);
+        let newest = self.by_scope.entry(reservation.scope).or_insert(id);
+        *newest = id.max(*newest);
+        self.active.insert(id, reservation);
+    }
+
+    /// Returns it if it was thought active.
+    pub fn end(&mut self, id: ReservationId) -> Option<Reservation> {
+        self.ended.insert(id);
+        if self.ended.len() > MAX_ENDED_REMEMBERED {
+            self.ended.pop_first();
+        }
+        self.as_of.remove(&id);
+        self.warned.remove(&id);
+        self.releasing.remove(&id);
+        let reservation = self.active.remove(&id)?;
+        if self.by_scope.get(&reservation.scope) == Some(&id) {
+            self.by_scope.remove(&reservation.scope);
+        }
+        Some(reservation)
+    }
+
+    /// Those that a whole list taken at `index`, and already granted, did not mention.
+    pub fn unconfirmed(&self, index: u64) -> Vec<ReservationId> {
+        self.active.keys().copied().filter(|id| self.as_of.get(id) < Some(&index)).collect()
+    }
+
+    /// The log that the indexes and numbers referred to is gone.
+    pub fn forget_indexes(&mut self) {
+        self.as_of.clear();
+        self.ended.clear();
+    }
+}
