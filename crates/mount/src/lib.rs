@@ -14,6 +14,7 @@ mod invalidation;
 mod lock_table;
 mod mount_point;
 mod process;
+mod read_mode;
 mod requests;
 mod volume;
 

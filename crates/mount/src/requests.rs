@@ -107,6 +107,9 @@ impl Filesystem for Requests {
                 io::Error::other(format!("this kernel's FUSE lacks {missing:?}; upgrade Linux"))
             },
         )?;
+        if config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok() {
+            self.volume.read_modes.can_bypass_cache.get_or_init(|| ());
+        }
         config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("it is above zero");
         config.set_max_write(MAX_WRITE_BYTES).expect("it is within fuser's buffer");
         Ok(())

@@ -19,6 +19,9 @@ impl Volume {
     pub async fn read(&self, handle: FileHandle, offset: u64, len: u32) -> Result<Vec<Bytes>> {
         let handle = self.handle(handle)?;
         self.note_read(handle.writer.as_ref());
+        if let Some(reads) = handle.direct_reads.get() {
+            self.read_modes.note_read(reads, len);
+        }
         handle.reader.read(self.workstation.readers(), offset, len.into()).await
     }
 

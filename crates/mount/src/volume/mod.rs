@@ -31,6 +31,7 @@ use crate::failure::{Failure, Result};
 use crate::inodes::Inodes;
 use crate::invalidation::KernelCache;
 use crate::process::Callers;
+use crate::read_mode::{DirectReads, ReadModes};
 
 /// Changes are pushed to the kernel as they happen, so this only bounds the harm of a lost race.
 pub(crate) const CACHE_TIME: Duration = Duration::from_secs(60);
@@ -44,6 +45,7 @@ pub(crate) struct Volume {
     pub inodes: Mutex<Inodes>,
     pub kernel: OnceLock<KernelCache>,
     pub locks: Locks,
+    pub read_modes: ReadModes,
     owner: Owner,
     callers: Callers,
     drafts: Mutex<HashMap<DraftId, Arc<OpenDraft>>>,
@@ -59,6 +61,8 @@ struct Handle {
     node: NodeId,
     reader: BodyReader,
     writer: Option<Writer>,
+    /// Set if the handle only reads, and bypasses the page cache.
+    direct_reads: OnceLock<DirectReads>,
     has_been_closed: AtomicBool,
 }
 
@@ -85,6 +89,7 @@ impl Volume {
             inodes: Inodes::new(owner.root_attributes()).into(),
             kernel: OnceLock::new(),
             locks: Locks::default(),
+            read_modes: ReadModes::default(),
             owner,
             callers: Callers::default(),
             drafts: Mutex::default(),

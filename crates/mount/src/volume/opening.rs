@@ -1,7 +1,7 @@
 //! Opening and creating files. A write is refused here or never, as programs ignore later errors.
 
 use std::ffi::OsStr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
 use rushes_drive::{Caller, Content, NodeId, OpenFlags, Opened, Stat};
@@ -88,7 +88,14 @@ impl Volume {
             self.workstation.note_read(stat.parent);
             self.workstation.with_drive(|drive, _| drive.open_read(caller, handle.node, version));
         }
-        Ok((handle_number, FopenFlags::FOPEN_KEEP_CACHE))
+        let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
+        if let Body::Version(snapshot) = &handle.reader.body
+            && let Some(reads) = self.read_modes.choose(&caller.program, snapshot.len())
+        {
+            handle.direct_reads.get_or_init(|| reads);
+            flags |= FopenFlags::FOPEN_DIRECT_IO;
+        }
+        Ok((handle_number, flags))
     }
 
     pub(super) async fn open_to_write(
@@ -274,7 +281,14 @@ impl Volume {
     ) -> FileHandle {
         locked.inodes.opened(inode, &body);
         let reader = BodyReader::new(body);
-        let handle = Handle { inode, node, reader, writer, has_been_closed: false.into() };
+        let handle = Handle {
+            inode,
+            node,
+            reader,
+            writer,
+            direct_reads: OnceLock::new(),
+            has_been_closed: false.into(),
+        };
         let number = self.new_handle_number();
         self.handles.write().insert(number, handle.into());
         number

@@ -1,0 +1,89 @@
+//! Whether a file is read through the kernel's page cache, or straight into the program's memory.
+//!
+//! Reading straight takes a third of the CPU for large reads, and shows the reader exactly what
+//! the program asked for. But every read is then a request, so small ones are several times
+//! slower. The choice must be made at `open`, so it goes by how the program has read lately.
+
+use std::collections::HashMap;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// Scripts, libraries and project files are read again and again, and cost little to cache.
+const MAX_ALWAYS_CACHED_BYTES: u64 = 1 << 20;
+
+/// Below this, a request costs more than the copy that it saves.
+const SMALL_READ_BYTES: u32 = 32 << 10;
+
+/// More small reads in a row than parsing a header takes.
+const SMALL_READS_IN_A_HABIT: u32 = 256;
+
+/// Reads through the cache hide their sizes, so a habit is forgotten in order to be checked.
+const HABIT_TIME: Duration = Duration::from_secs(600);
+const MAX_HABITS: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct ReadModes {
+    /// Set if the kernel can map a file that is read straight, as Linux can from 6.6.
+    pub can_bypass_cache: OnceLock<()>,
+    /// When each program was last seen making small reads.
+    small_readers: Mutex<HashMap<String, Instant>>,
+}
+
+/// Follows the reads of one handle that bypasses the cache.
+pub(crate) struct DirectReads {
+    program: String,
+    small_in_a_row: AtomicU32,
+}
+
+impl ReadModes {
+    /// `None` means through the cache.
+    pub fn choose(&self, program: &str, file_bytes: u64) -> Option<DirectReads> {
+        let is_direct = file_bytes > MAX_ALWAYS_CACHED_BYTES
+            && self.can_bypass_cache.get().is_some()
+            && self
+                .small_readers
+                .lock()
+                .get(program)
+                .is_none_or(|seen| seen.elapsed() > HABIT_TIME);
+        is_direct.then(|| DirectReads { program: program.into(), small_in_a_row: 0.into() })
+    }
+
+    pub fn note_read(&self, reads: &DirectReads, len: u32) {
+        if len >= SMALL_READ_BYTES {
+            reads.small_in_a_row.store(0, Relaxed);
+        } else if reads.small_in_a_row.fetch_add(1, Relaxed) == SMALL_READS_IN_A_HABIT {
+            let mut small_readers = self.small_readers.lock();
+            if small_readers.len() >= MAX_HABITS {
+                small_readers.clear();
+            }
+            small_readers.insert(reads.program.clone(), Instant::now());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGE_FILE_BYTES: u64 = 50 << 20;
+
+    #[test]
+    fn only_a_long_run_of_small_reads_sends_a_program_through_the_cache() {
+        let modes = ReadModes::default();
+        assert!(modes.choose("player", LARGE_FILE_BYTES).is_none());
+        modes.can_bypass_cache.set(()).unwrap();
+        assert!(modes.choose("player", 1000).is_none());
+
+        let [player, parser] =
+            ["player", "parser"].map(|name| modes.choose(name, LARGE_FILE_BYTES).unwrap());
+        for read in 0..1000 {
+            modes.note_read(&player, if read % 10 == 0 { 1 << 20 } else { 4096 });
+            modes.note_read(&parser, 4096);
+        }
+        assert!(modes.choose("player", LARGE_FILE_BYTES).is_some());
+        assert!(modes.choose("parser", LARGE_FILE_BYTES).is_none());
+    }
+}
