@@ -18,7 +18,7 @@ use crate::session::Session;
 const MAX_PIPED_TOKEN_BYTES: u64 = 64 << 10;
 
 #[derive(clap::Args)]
-struct Addresses {
+pub struct Addresses {
     /// Where to listen [default: every interface; port 7700 for a hub, 7701 for a store, 7702 for
     /// a workstation]
     #[arg(long, value_name = "IP:PORT")]
@@ -34,6 +34,17 @@ impl Addresses {
         ensure!(listen.port() != 0, "--listen needs a fixed port, so that others can find it");
         let advertise = self.advertise.as_deref().map(|text| host_and_port(text, listen.port()));
         Ok((listen, advertise.transpose()?))
+    }
+
+    /// Where a hub's first replica listens, and where it is dialled. It has no hub to face yet.
+    pub fn of_hub(&self) -> Result<(SocketAddr, String)> {
+        let (listen, advertise) = self.resolve(Role::Hub)?;
+        let address = match advertise {
+            Some(address) => address,
+            None if listen.ip().is_unspecified() => host_and_port(&host_name()?, listen.port())?,
+            None => listen.to_string(),
+        };
+        Ok((listen, address))
     }
 }
 
@@ -78,12 +89,7 @@ pub struct Init {
 impl Init {
     pub fn run(self) -> Result<()> {
         let folder = self.data.path(Role::Hub)?;
-        let (listen, advertise) = self.addresses.resolve(Role::Hub)?;
-        let address = match advertise {
-            Some(address) => address,
-            None if listen.ip().is_unspecified() => host_and_port(&host_name()?, listen.port())?,
-            None => listen.to_string(),
-        };
+        let (listen, address) = self.addresses.of_hub()?;
         rushes_hub::service::found_studio(&folder, &self.name, listen, &address)
             .context("cannot start a new studio")?;
         println!("Started a new studio in {}.", folder.display());

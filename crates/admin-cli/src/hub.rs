@@ -5,11 +5,14 @@ use rushes_format::Role;
 use rushes_hub::service::Hub;
 
 use crate::node::{DataFolder, stop_signal};
+use crate::recovery::RecoveryCommand;
 
 #[derive(clap::Subcommand)]
 pub enum HubCommand {
     /// Run this machine's replica until it is stopped
     Run(Run),
+    #[command(flatten)]
+    Recovery(RecoveryCommand),
 }
 
 #[derive(clap::Args)]
@@ -22,6 +25,7 @@ impl HubCommand {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Run(run) => run.run().await,
+            Self::Recovery(command) => command.run().await,
         }
     }
 }

@@ -4,6 +4,7 @@ mod admin;
 mod enrol;
 mod hub;
 mod node;
+mod recovery;
 mod session;
 mod store;
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -22,7 +22,7 @@ use super::protocol::{Floor, Request, Response, Testimony, Witness};
 use super::restart_rule::{Electorate, SURVEY_ROUNDS, Survey};
 use super::state::StateMachine;
 use super::types::{LogId, Raft, ReplicaId, StoredMembership, Vote};
-use super::{Shared, config, recovery};
+use super::{Shared, config};
 
 const CATCHING_UP: &str = "this replica to catch up with the log";
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -69,7 +69,7 @@ pub async fn run(shared: Arc<Shared>) -> Result<()> {
         shared.set_starting(Some(shared.leaderless().unwrap_or(CATCHING_UP.into())));
         tokio::time::sleep(RETRY_INTERVAL / 5).await;
     }
-    recovery::forget_lost_voters(&shared.dir)?;
+    shared.declared_lost.lock().clear();
     shared.set_starting(None);
     tracing::info!("this replica has caught up, and serves clients");
     Ok(())
@@ -198,9 +198,8 @@ pub async fn testify(shared: &Shared) -> Result<Witness> {
     let seats: BTreeMap<_, _> =
         memberships.iter().flat_map(|(membership, _)| membership.nodes()).collect();
 
-    let declared = recovery::lost_voters(&shared.dir)?;
-    let mut lost: BTreeSet<_> = shared.seat.replaces.iter().map(|machine| machine.0).collect();
-    lost.extend(seats.iter().filter(|(_, seat)| declared.contains(&seat.name)).map(|(id, _)| **id));
+    let mut lost = shared.declared_lost.lock().clone();
+    lost.extend(shared.seat.replaces.map(|machine| machine.0));
     let testimony = Testimony {
         vote: shared.log.header().vote,
         last_log_id: shared.log.last_log_id().max(progress.applied),
@@ -209,6 +208,37 @@ pub async fn testify(shared: &Shared) -> Result<Witness> {
     };
     let seats = seats.into_iter().map(|(id, seat)| (*id, seat.clone())).collect();
     Ok(Witness { testimony, seats, is_leader: shared.raft.get().is_some_and(Raft::is_leader) })
+}
+
+pub async fn declare_lost(shared: &Shared, names: &[String]) -> Result<()> {
+    ensure!(
+        shared.starting.borrow().is_some(),
+        "this replica is not waiting after a start, so there is nothing to override"
+    );
+    let Witness { seats, testimony, .. } = testify(shared).await?;
+    let others = seats.iter().filter(|(id, _)| *id != shared.id).collect_vec();
+    let mut lost = BTreeSet::new();
+    for name in names {
+        let named = others.iter().filter(|(_, seat)| seat.name.eq_ignore_ascii_case(name.trim()));
+        // A replacement may have taken its predecessor's name.
+        let oldest = named.min_by_key(|(id, _)| {
+            others.iter().all(|(_, seat)| seat.replaces.map(|it| it.0) != Some(*id))
+        });
+        let known = others.iter().map(|(_, seat)| &seat.name).join(", ");
+        lost.insert(
+            oldest.with_context(|| format!("{name:?} is none of the other replicas ({known})"))?.0,
+        );
+    }
+    let voters =
+        testimony.electorates.last().map(|latest| latest.voters.clone()).unwrap_or_default();
+    ensure!(
+        voters.difference(&lost).count() > voters.len() / 2,
+        "without {} no majority is left; stop this replica and use `rushes hub override --alone`",
+        names.join(" and ")
+    );
+    tracing::warn!("the operator has declared {} lost", names.join(" and "));
+    shared.declared_lost.lock().extend(lost);
+    Ok(())
 }
 
 impl Shared {

@@ -14,8 +14,3 @@ pub fn state(dir: &Path) -> PathBuf {
 pub fn incoming(dir: &Path) -> PathBuf {
     dir.join("incoming.redb")
 }
-
-/// The operator's word that some voters are gone for good. It lasts for one start.
-pub fn lost_voters(dir: &Path) -> PathBuf {
-    dir.join("lost-voters")
-}

@@ -71,12 +71,16 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
         Request::SnapshotChunk { transfer } => {
             raft()?;
             take_chunk(shared, transfer, message.payload).await?;
-            Response::ChunkTaken
+            Response::Done
         }
         Request::InstallSnapshot { transfer, vote } => {
             Response::SnapshotInstalled(install(shared, raft()?, transfer, vote).await?)
         }
         Request::ReadIndex => Response::ReadIndex(super::read_index(raft()?).await?),
+        Request::DeclareLost(names) => {
+            admission::declare_lost(shared, &names).await?;
+            Response::Done
+        }
         Request::Admit(seat) => {
             let floor = membership::admit(shared, raft()?, peer.id.0, seat).await?;
             let generation = shared.log.header().generation.context("it has no generation")?;

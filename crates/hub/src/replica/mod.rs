@@ -75,6 +75,11 @@ pub enum Unavailable {
     TooLarge,
 }
 
+pub struct Export {
+    pub position: Position,
+    pub chunks: mpsc::Receiver<Result<Bytes>>,
+}
+
 /// Cheap to clone. Call [`Replica::shutdown`] to stop it.
 #[derive(Clone)]
 pub struct Replica {
@@ -94,6 +99,7 @@ struct Shared {
     /// What the replica needs before it first serves clients.
     starting: watch::Sender<Option<String>>,
     addresses: Mutex<BTreeSet<String>>,
+    declared_lost: Mutex<BTreeSet<ReplicaId>>,
     proposals: mpsc::Sender<proposer::Proposal>,
     incoming: tokio::sync::Mutex<Option<handler::IncomingSnapshot>>,
     changing_membership: tokio::sync::Mutex<()>,
@@ -125,6 +131,7 @@ impl Replica {
             floor: Mutex::default(),
             starting: watch::Sender::new(Some("the other replicas to answer".into())),
             addresses: Mutex::new(hubs.into_iter().collect()),
+            declared_lost: Mutex::default(),
             proposals,
             incoming: Default::default(),
             changing_membership: Default::default(),
@@ -199,13 +206,11 @@ impl Replica {
         self.shared.state.subscribe()
     }
 
-    /// Gives the whole state to `emit` in chunks, for [`Replica::restore`]. It blocks.
-    pub fn export(&self, emit: impl FnMut(Bytes) -> Result<()>) -> Result<Position> {
-        self.shared.state.flush()?;
-        let flushed = self.shared.state.flushed()?;
+    /// Everything applied before the call, for [`Replica::restore`].
+    pub async fn export(&self) -> Result<Export> {
+        let flushed = self.shared.state.flushed_now().await?;
         let position = flushed.position();
-        state::export(&state::Snapshot::from(flushed).snapshot, emit)?;
-        Ok(position)
+        Ok(Export { position, chunks: state::export(state::Snapshot::from(flushed).snapshot) })
     }
 
     /// Returns once the replica first serves clients.
@@ -225,8 +230,7 @@ impl Replica {
             membership::hand_over(shared, raft, shared.membership().voter_ids()).await;
         }
         self.halt().await;
-        let state = shared.state.clone();
-        if let Err(error) = on_disk(move || state.flush()).await {
+        if let Err(error) = shared.state.flushed_now().await {
             tracing::warn!("the next start will replay the log: {error}");
         }
     }

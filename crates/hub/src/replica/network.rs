@@ -17,15 +17,13 @@ use super::Shared;
 use super::links::Target;
 use super::protocol::{Request, Response};
 use super::state::{self, Snapshot, StateFile};
-use super::types::{ReplicaId, Seat, Types, Vote, io_error, on_disk};
+use super::types::{ReplicaId, Seat, Types, Vote, io_error};
 
 /// Votes and heartbeats. A later answer is of no use to an election or a lease.
 pub const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A follower syncs before it answers, and a busy disk can take seconds.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
 const SNAPSHOT_STEP_TIMEOUT: Duration = Duration::from_secs(120);
-/// Chunks that are compressed while the one before is on the wire.
-const CHUNKS_AHEAD: usize = 2;
 
 pub struct Network(pub Arc<Shared>);
 
@@ -75,20 +73,12 @@ impl Client {
         self.call(Request::Testify, Bytes::new(), CONTROL_TIMEOUT, Some).await?;
 
         let transfer = rand::random();
-        let (sender, mut chunks) = tokio::sync::mpsc::channel(CHUNKS_AHEAD);
-        let reading =
-            on_disk(move || state::export(&file, |chunk| Ok(sender.blocking_send(chunk)?)));
-        let sending = async move {
-            while let Some(chunk) = chunks.recv().await {
-                self.call(Request::SnapshotChunk { transfer }, chunk, SNAPSHOT_STEP_TIMEOUT, Some)
-                    .await?;
-                self.shared.hold_log();
-            }
-            anyhow::Ok(())
-        };
-        let (read, sent) = tokio::join!(reading, sending);
-        sent?;
-        read?;
+        let mut chunks = state::export(file);
+        while let Some(chunk) = chunks.recv().await {
+            self.shared.hold_log();
+            self.call(Request::SnapshotChunk { transfer }, chunk?, SNAPSHOT_STEP_TIMEOUT, Some)
+                .await?;
+        }
         let installed = |response| match response {
             Response::SnapshotInstalled(installed) => Some(installed),
             _ => None,

@@ -61,6 +61,8 @@ pub enum Request {
     Testify,
     /// Asks the leader for a floor, and to be made a learner if the caller is no member yet.
     Admit(Seat),
+    /// The operator's word that the voters with these names are gone for good.
+    DeclareLost(Vec<String>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,7 +72,7 @@ pub enum Response {
     HigherVote(Vote),
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
-    ChunkTaken,
+    Done,
     SnapshotInstalled(SnapshotResponse<Types>),
     ReadIndex(u64),
     Witness(Witness),

@@ -1,6 +1,6 @@
 //! What an operator does to a replica's folder: founding a hub, and overriding the restart rule.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -9,11 +9,15 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
-use rushes_format::{MachineId, codec};
-use rushes_ledger::{Action, Command, Position, Reply};
+use rushes_format::{MachineId, Role, codec};
+use rushes_ledger::{
+    Action, Applicant, Command, Invitation, InvitationId, Member, Position, Reply, Time,
+};
+use rushes_wire::{Connection, Expect, Identity, Priority};
 
 use super::clock::wall_clock_ms;
 use super::log_store::LogStore;
+use super::protocol::{Call, ReplicaProtocol, Request};
 use super::state::{self, State};
 use super::types::{Batch, Entry, LogId, Membership, Seat, Vote};
 use super::{Replica, View, files};
@@ -42,38 +46,48 @@ impl Replica {
     }
 
     /// Makes `dir` the only replica of the hub whose state [`Replica::export`] gave as `chunks`.
+    /// It enrols anew, since any of the old replicas may have been revoked after the export.
     pub fn restore(
         dir: &Path,
-        id: MachineId,
-        seat: Seat,
+        applicant: Applicant,
         chunks: impl Iterator<Item = Result<Bytes>>,
-    ) -> Result<Position> {
+    ) -> Result<Member> {
         ensure!(!files::log(dir).exists(), "{} already holds a hub replica", dir.display());
         create_folder(dir)?;
-        drop(state::import(&files::state(dir), chunks)?);
-        Self::continue_alone(dir, id, seat)
+        let (id, address) =
+            (applicant.id, applicant.address.clone().context("a replica needs an address")?);
+        let seat = Seat { name: applicant.name.clone(), address, replaces: None };
+        let exported = state::import(&files::state(dir), chunks)?;
+        let commands =
+            [enrol_replica(&exported, applicant)?, revoke_other_replicas(&exported, id)].concat();
+        drop(exported);
+        let (log, state) = open_files(dir, id)?;
+        begin_generation(log, &state, id, seat, &commands)?;
+        rushes_ledger::member(&state.view(), id).context("the restored replica was not enrolled")
     }
 
-    /// Lets the next start, or the one under way, go on without hearing from these voters.
-    pub fn declare_lost(dir: &Path, names: &BTreeSet<String>) -> Result<()> {
-        ensure!(files::log(dir).exists(), "{} holds no hub replica", dir.display());
-        let unfinished = files::lost_voters(dir).with_extension("new");
-        std::fs::write(&unfinished, codec::encode(names))?;
-        Ok(std::fs::rename(unfinished, files::lost_voters(dir))?)
+    /// Lets the waiting replica that `identity` belongs to, and those that ask it, go on without
+    /// hearing from the named voters. It holds until that replica serves clients, or stops.
+    pub async fn declare_lost(
+        identity: &Identity,
+        address: &str,
+        names: Vec<String>,
+    ) -> Result<()> {
+        let replica = Connection::<ReplicaProtocol>::connect(
+            address,
+            identity,
+            Expect::Machine(identity.id()),
+        )
+        .await
+        .context("this folder's replica must be running; start it with `rushes hub run`")?;
+        let call = Call {
+            generation: None,
+            address: address.into(),
+            request: Request::DeclareLost(names),
+        };
+        let answer = replica.ask(call, Bytes::new(), Priority::Waiting).await?.head;
+        answer.response.map(drop).map_err(anyhow::Error::msg)
     }
-}
-
-pub fn lost_voters(dir: &Path) -> Result<BTreeSet<String>> {
-    match std::fs::read(files::lost_voters(dir)) {
-        // An unreadable file is one that a power cut tore: it excuses nobody.
-        Ok(bytes) => Ok(codec::decode(&bytes).unwrap_or_default()),
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(BTreeSet::new()),
-        Err(error) => Err(error.into()),
-    }
-}
-
-pub fn forget_lost_voters(dir: &Path) -> Result<()> {
-    Ok(state::remove_if_present(&files::lost_voters(dir))?)
 }
 
 pub fn open_files(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
@@ -97,6 +111,26 @@ fn create_folder(dir: &Path) -> Result<()> {
     let created = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
     created.with_context(|| format!("cannot create {}", dir.display()))?;
     state::sync_folder_of(&std::path::absolute(dir)?)
+}
+
+/// An invitation from one of the old voters, and its use.
+fn enrol_replica(view: &View, applicant: Applicant) -> Result<Vec<Command>> {
+    let membership = &view.progress.membership;
+    let sponsor = MachineId(membership.voter_ids().next().context("the backup names no voter")?);
+    let name_is_taken = membership.nodes().any(|(_, seat)| seat.name == applicant.name);
+    let invitation = Invitation {
+        id: InvitationId(rand::random()),
+        role: Role::Hub,
+        office: None,
+        user: None,
+        all_projects: false,
+        admin: false,
+        uses_left: 1,
+        expires: Time(u64::MAX),
+        replace: name_is_taken.then(|| applicant.name.clone()),
+    };
+    let join = Command::Join { invitation: invitation.id, applicant };
+    Ok(vec![Command::Manage { actor: sponsor.into(), action: Action::Invite(invitation) }, join])
 }
 
 fn revoke_other_replicas(view: &View, id: MachineId) -> Vec<Command> {

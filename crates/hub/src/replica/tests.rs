@@ -66,7 +66,12 @@ async fn eventually<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) ->
 
 fn applicant(node: &Node) -> Applicant {
     let public_key = node.id.0.to_be_bytes().to_vec().into();
-    Applicant { id: node.id, name: node.seat.name.clone(), address: None, public_key }
+    Applicant {
+        id: node.id,
+        name: node.seat.name.clone(),
+        address: Some(node.seat.address.clone()),
+        public_key,
+    }
 }
 
 fn copy_files(from: &Path, to: &Path) {
@@ -320,9 +325,17 @@ async fn an_override_on_one_replica_ends_the_wait_on_all() {
     hub.start(0).await;
     hub.start(1).await;
     hub.assert_waits_for(0, "hub-3").await;
-    Replica::declare_lost(hub.nodes[0].dir.path(), &["hub-3".to_owned()].into()).unwrap();
+    let identity = hub.studio.identity(hub.nodes[0].id, Role::Hub, "");
+    let declare = |names: &[&str]| {
+        let names = names.iter().map(|&name| name.into()).collect();
+        Replica::declare_lost(&identity, &hub.nodes[0].seat.address, names)
+    };
+    let refusal = async |names| declare(names).await.unwrap_err().to_string();
+    assert!(refusal(&["hub-9"]).await.contains("hub-2, hub-3"));
+    assert!(refusal(&["hub-2", "hub-3"]).await.contains("no majority"));
+    declare(&["HUB-3"]).await.unwrap();
     hub.assert_all_have(committed).await;
-    assert!(recovery::lost_voters(hub.nodes[0].dir.path()).unwrap().is_empty());
+    assert!(refusal(&["hub-3"]).await.contains("not waiting"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -395,17 +408,19 @@ async fn removal_never_costs_the_hub_its_majority() {
 async fn a_restored_hub_knows_which_positions_it_lost() {
     let mut hub = Hub::of(3).await;
     let backed_up = hub.work(5).await;
+    let mut export = hub.replica(hub.leader().await).export().await.unwrap();
     let mut chunks = Vec::new();
-    let leader = hub.replica(hub.leader().await).clone();
-    leader.export(|chunk| Ok(chunks.push(chunk))).unwrap();
-    drop(leader);
+    while let Some(chunk) = export.chunks.recv().await {
+        chunks.push(chunk);
+    }
     let lost = hub.work(5).await;
     hub.kill(0).await;
 
     hub.nodes[0].dir = tempfile::tempdir().unwrap();
-    let Node { id, seat, dir, .. } = &hub.nodes[0];
-    assert!(Replica::restore(dir.path(), *id, seat.clone(), std::iter::empty()).is_err());
-    Replica::restore(dir.path(), *id, seat.clone(), chunks.into_iter().map(Ok)).unwrap();
+    hub.nodes[0].id = MachineId(99);
+    let node = &hub.nodes[0];
+    assert!(Replica::restore(node.dir.path(), applicant(node), std::iter::empty()).is_err());
+    Replica::restore(node.dir.path(), applicant(node), chunks.into_iter()).unwrap();
     // The old replicas still run, and call it as one of theirs.
     hub.start(0).await;
     hub.replica(0).started().await;

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
@@ -13,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Service;
 use super::credentials::peer_of;
+use crate::backup::Backups;
 use crate::replica::{Options, Replica, ReplicaProtocol, Seat};
 
 /// A running replica.
@@ -21,7 +23,9 @@ pub struct Hub {
     pub identity: Identity,
     /// Attached to the leader, wherever that is, with every right.
     pub client: HubClient,
+    pub backups: Arc<Backups>,
     listener: Listener,
+    _backups: AbortOnDropHandle<()>,
     _service: AbortOnDropHandle<()>,
 }
 
@@ -107,6 +111,8 @@ impl Hub {
         .await?;
 
         let service = Service::new(replica.clone(), &identity, &enrolment.secrets)?;
+        let backups = Backups::new(replica.clone(), identity.clone(), enrolment.secrets.clone());
+        let server = backups.add_to(server);
         let answering = replica.clone();
         let server =
             service.add_to(server).serve::<ReplicaProtocol, _>(move |peer, call, responder| {
@@ -115,6 +121,8 @@ impl Hub {
             });
         Ok(Self {
             _service: AbortOnDropHandle::new(tokio::spawn(service.run())),
+            _backups: AbortOnDropHandle::new(tokio::spawn(backups.clone().run())),
+            backups,
             listener: server.start(),
             client: HubClient::for_node(&enrolment, &identity),
             replica,

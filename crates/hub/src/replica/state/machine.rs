@@ -71,11 +71,6 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     type SnapshotData = StateFile;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let state = self.0.clone();
-        on_disk(move || {
-            state.flush()?;
-            Ok(state.flushed()?.into())
-        })
-        .await
+        Ok(self.0.flushed_now().await?.into())
     }
 }

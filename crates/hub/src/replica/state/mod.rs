@@ -156,12 +156,16 @@ impl State {
         Ok(())
     }
 
+    pub async fn flushed_now(self: &Arc<Self>) -> std::io::Result<View> {
+        let state = self.clone();
+        on_disk(move || state.flush().and_then(|()| state.flushed())).await
+    }
+
     /// Returns only when a flush fails.
     pub async fn flush_continually(self: Arc<Self>) -> Result<()> {
         loop {
             let _ = tokio::time::timeout(FLUSH_INTERVAL, self.flush_wanted.notified()).await;
-            let state = self.clone();
-            on_disk(move || state.flush()).await?;
+            self.flushed_now().await?;
         }
     }
 

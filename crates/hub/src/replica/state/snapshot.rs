@@ -12,11 +12,12 @@ use itertools::Itertools;
 use rushes_format::codec;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tokio::sync::mpsc;
 
 use super::{StateFile, View};
 
-/// A chunk ends with the row that takes it past this, before compression.
-const CHUNK_ROW_BYTES: usize = 4 << 20;
+/// A chunk ends with the row that takes it past this. With that row it fits one of the store's objects.
+const CHUNK_ROW_BYTES: usize = 2 << 20;
 /// The limit on a chunk, compressed or not.
 pub const MAX_CHUNK_BYTES: usize = 16 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -28,8 +29,21 @@ struct Chunk {
     is_last: bool,
 }
 
-/// Blocks until `emit` has taken every chunk, or has failed.
-pub fn export(file: &StateFile, mut emit: impl FnMut(Bytes) -> Result<()>) -> Result<()> {
+/// Chunks that are compressed while the one before is on its way.
+const CHUNKS_AHEAD: usize = 2;
+
+/// Reads on another thread, until the end, an error, or the receiver is dropped.
+pub fn export(file: StateFile) -> mpsc::Receiver<Result<Bytes>> {
+    let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = read_chunks(&file, |chunk| Ok(sender.blocking_send(Ok(chunk))?)) {
+            let _receiver_left = sender.blocking_send(Err(error));
+        }
+    });
+    chunks
+}
+
+fn read_chunks(file: &StateFile, emit: impl Fn(Bytes) -> Result<()>) -> Result<()> {
     let mut rows = file.range((Bound::Unbounded, Bound::Unbounded))?.peekable();
     let mut sequence = 0;
     while rows.peek().is_some() {
@@ -66,7 +80,7 @@ pub fn remove_if_present(path: &Path) -> std::io::Result<()> {
 
 fn build(path: &Path, chunks: impl Iterator<Item = Result<Bytes>>) -> Result<View> {
     // Syncing as it goes keeps the kernel from piling up gigabytes behind other files' syncs.
-    const CHUNKS_PER_SYNC: usize = 16;
+    const CHUNKS_PER_SYNC: usize = 32;
 
     let mut file = StateFile::open(path)?;
     let mut is_complete = false;

@@ -1,0 +1,213 @@
+//! Backups of the hub, kept in the store.
+//!
+//! The hub holds the only keys to the blocks, so without it the store is noise. The leader
+//! therefore exports its whole state whenever it has changed, sealed under the [`RecoveryKey`].
+//! Workstations resubmit what was committed after the last backup.
+
+mod key;
+mod restore;
+mod shelf;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rushes_format::{MachineId, Role};
+use rushes_hub_api::{Enrolment, Secrets};
+use rushes_ledger::{Answer, Cursor, Member, Position, Query, Time};
+use rushes_store::StoreClient;
+use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
+use tokio::sync::watch;
+
+pub use key::RecoveryKey;
+pub use restore::Recovery;
+pub use shelf::Manifest;
+use shelf::Shelf;
+
+use crate::replica::{Replica, View};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A change of members is backed up sooner: no workstation can resubmit a join or a revocation.
+const INTERVAL: Duration = Duration::from_secs(60);
+/// A large hub rests this many times as long as its last backup took.
+const REST_FACTOR: u32 = 20;
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+const STORE_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Asks a replica to back up now.
+struct BackupProtocol;
+
+impl Protocol for BackupProtocol {
+    const NAME: &'static str = "rushes-backup/1";
+    const MAX_PAYLOAD_BYTES: usize = 0;
+    const CALLERS: &'static [Role] = &[Role::Hub];
+
+    type Request = ();
+    type Response = Result<Manifest, String>;
+}
+
+pub struct Backups {
+    replica: Replica,
+    identity: Identity,
+    key: RecoveryKey,
+    one_at_a_time: tokio::sync::Mutex<()>,
+    latest: Mutex<Option<Result<Manifest, String>>>,
+}
+
+/// What the last scheduled backup covered, and when the next may start.
+struct Covered {
+    position: Position,
+    members: Vec<Member>,
+    finished: Instant,
+    rest: Duration,
+}
+
+impl Backups {
+    pub fn new(replica: Replica, identity: Identity, secrets: Secrets) -> Arc<Self> {
+        let key = RecoveryKey(secrets);
+        Arc::new(Self {
+            replica,
+            identity,
+            key,
+            one_at_a_time: Default::default(),
+            latest: Mutex::default(),
+        })
+    }
+
+    /// How this replica's last attempt went. Only the leader makes attempts by itself.
+    pub fn latest(&self) -> Option<Result<Manifest, String>> {
+        self.latest.lock().clone()
+    }
+
+    pub fn add_to(self: &Arc<Self>, server: Server) -> Server {
+        let backups = self.clone();
+        server.serve::<BackupProtocol, _>(move |_, _, responder| {
+            let backups = backups.clone();
+            async move { responder.finish(backups.back_up().await, Bytes::new(), Priority::Waiting) }
+        })
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let mut covered: Option<Covered> = None;
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            let Some(view) = self.replica.view().ok().filter(|_| self.replica.is_leader()) else {
+                continue;
+            };
+            let position = view.position();
+            if covered.as_ref().is_some_and(|last| {
+                last.position == position || last.finished.elapsed() < last.rest
+            }) {
+                continue;
+            }
+            let members = members(&view, self.identity.id());
+            drop(view);
+            let can_wait =
+                |last: &Covered| last.members == members && last.finished.elapsed() < INTERVAL;
+            if store_addresses(&members).is_empty() || covered.as_ref().is_some_and(can_wait) {
+                continue;
+            }
+            let started = Instant::now();
+            match self.back_up().await {
+                Ok(Manifest { position, .. }) => {
+                    let rest = started.elapsed() * REST_FACTOR;
+                    covered = Some(Covered { position, members, finished: Instant::now(), rest });
+                }
+                Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        }
+    }
+
+    async fn back_up(&self) -> Result<Manifest, String> {
+        let _one_at_a_time = self.one_at_a_time.lock().await;
+        let outcome = self.write_backup().await.map_err(|error| format!("{error:#}"));
+        let previous = self.latest.lock().replace(outcome.clone());
+        match &outcome {
+            Ok(manifest) => {
+                metrics::gauge!("rushes_hub_last_backup_timestamp_seconds")
+                    .set(manifest.taken.0 as f64 / 1e3);
+                tracing::debug!("backup {} took {} bytes", manifest.number, manifest.bytes);
+            }
+            Err(cause) if previous.as_ref() != Some(&outcome) => {
+                tracing::warn!("the hub is not being backed up: {cause}")
+            }
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    async fn write_backup(&self) -> Result<Manifest> {
+        let stores = store_addresses(&members(&self.replica.catch_up().await?, self.identity.id()));
+        ensure!(
+            !stores.is_empty(),
+            "the studio has no store; join one with `rushes invite --role store`"
+        );
+        let shelf = open_shelf(&self.identity, stores, &self.key).await?;
+        let existing = shelf.list().await?;
+        let taken = Time(self.replica.now_ms());
+        let mut manifest = Manifest {
+            number: existing.first().map_or(1, |newest| newest.number + 1),
+            slot: shelf::next_slot(&existing, taken).into(),
+            attempt: rand::random(),
+            taken,
+            position: Position::default(),
+            parts: 0,
+            bytes: 0,
+            hub_addresses: self
+                .replica
+                .status()
+                .replicas
+                .into_iter()
+                .map(|it| it.address)
+                .collect(),
+        };
+
+        let mut export = self.replica.export().await?;
+        manifest.position = export.position;
+        while let Some(part) = export.chunks.recv().await {
+            shelf.put_part(&mut manifest, &part?).await?;
+        }
+        shelf.finish(&manifest).await?;
+        Ok(manifest)
+    }
+}
+
+/// Has the running replica of this enrolment back up everything that is committed.
+pub async fn back_up_now(enrolment: &Enrolment) -> Result<Manifest> {
+    let (address, identity) = (enrolment.advertised_address()?, enrolment.identity()?);
+    let replica =
+        Connection::<BackupProtocol>::connect(&*address, &identity, Expect::Machine(identity.id()))
+            .await
+            .context("this folder's replica must be running; start it with `rushes hub run`")?;
+    let outcome = replica.ask((), Bytes::new(), Priority::Waiting).await?.head;
+    outcome.map_err(|cause| anyhow!("cannot back up the hub: {cause}"))
+}
+
+async fn open_shelf(identity: &Identity, stores: Vec<String>, key: &RecoveryKey) -> Result<Shelf> {
+    let unreachable = format!("cannot reach a store of this studio at {}", stores.join(" or "));
+    let store = StoreClient::start(identity.clone(), watch::channel(stores).1);
+    let mut reach = store.reach();
+    let connected = async { while !store.is_reachable() && reach.changed().await.is_ok() {} };
+    tokio::time::timeout(STORE_CONNECT_TIMEOUT, connected).await.ok().context(unreachable)?;
+    Shelf::new(store, key)
+}
+
+fn members(view: &View, asker: MachineId) -> Vec<Member> {
+    let (mut members, mut next) = (Vec::new(), Some(Cursor::default()));
+    while let Some(from) = next
+        && let Ok(Answer::Members(page)) =
+            rushes_ledger::query(view, &asker.into(), &Query::Members { from })
+    {
+        members.extend(page.items);
+        next = page.next;
+    }
+    members
+}
+
+fn store_addresses(members: &[Member]) -> Vec<String> {
+    let stores =
+        members.iter().filter(|member| member.role == Role::Store && member.revoked.is_none());
+    stores.filter_map(|store| store.address.clone()).collect()
+}
