@@ -48,10 +48,12 @@ impl Volume {
             .ask(|locked| {
                 let inode = locked.inodes.get(number)?;
                 let (node, shows, kept) = (inode.node, inode.shows, inode.body.clone());
-                let wanted = if flags & OPEN_TO_EXECUTE == 0 { libc::R_OK } else { libc::X_OK };
-                check_permission(sender, inode.attributes.perm.into(), wanted)?;
-
+                let last_mode = inode.attributes.perm.into();
                 let stat = found(locked.drive.stat(locked.now, node))?;
+                let mode = stat.as_ref().map_or(last_mode, |stat| stat.attributes.mode);
+                let wanted = if flags & OPEN_TO_EXECUTE == 0 { libc::R_OK } else { libc::X_OK };
+                check_permission(sender, mode, wanted)?;
+
                 let current =
                     stat.as_ref().filter(|stat| is_for_reader(locked, caller, number, stat, shows));
                 let body = match (current, kept) {
@@ -158,16 +160,24 @@ impl Volume {
         flags: i32,
     ) -> Result<(Entry, FileHandle, FopenFlags)> {
         let caller = self.callers.identify(sender).await;
+        // Once the hub has been asked for a lock file's name, only its answer counts.
+        let mut was_free = false;
         self.ask(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             locked.inodes.end_retry(sender.thread);
-            let (stat, writer) = match found(locked.drive.lookup(locked.now, folder, &name))? {
+            let occupant = match was_free {
+                true => None,
+                false => found(locked.drive.lookup(locked.now, folder, &name))?,
+            };
+            let (stat, writer) = match occupant {
                 None => {
+                    was_free = true;
                     self.workstation.check_room()?;
                     let opened = locked.drive.create(locked.now, &caller, folder, &name, mode)?;
                     let node = opened.node;
                     let writer = self.start_writer(locked, sender, &caller, opened, None)?;
-                    (locked.drive.stat(locked.now, node)?, writer)
+                    let stat = locked.drive.stat(locked.now, node);
+                    (stat.inspect_err(|_| locked.abandon(writer.id))?, writer)
                 }
                 // The rest is for a name that has appeared since the kernel looked.
                 Some(_) if flags & libc::O_EXCL != 0 => return Err(Errno::EEXIST.into()),
