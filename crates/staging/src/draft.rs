@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
@@ -30,9 +30,6 @@ const MAX_UNLOGGED_GAP_BYTES: u64 = 64 << 20;
 /// A cheap handle: clones share one content. Calls block on the local disk and nothing else.
 #[derive(Clone)]
 pub struct Draft(Arc<Shared>);
-
-/// Follows a draft without keeping its bytes.
-pub struct WeakDraft(Weak<Shared>);
 
 struct Shared {
     id: u64,
@@ -64,10 +61,6 @@ impl Draft {
         let state = State { extents, revision, top: None, next_layer: 0, log: None, is_plain };
         let (folder, state) = (folder.clone(), Mutex::new(state));
         Self(Arc::new(Shared { id, folder, state, memo: Arc::default() }))
-    }
-
-    pub fn downgrade(&self) -> WeakDraft {
-        WeakDraft(Arc::downgrade(&self.0))
     }
 
     pub fn id(&self) -> u64 {
@@ -232,12 +225,6 @@ impl Draft {
         };
         state.revision += 1;
         log.append(state.revision, &change)
-    }
-}
-
-impl WeakDraft {
-    pub fn upgrade(&self) -> Option<Draft> {
-        self.0.upgrade().map(Draft)
     }
 }
 

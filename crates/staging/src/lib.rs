@@ -18,7 +18,7 @@ mod spool;
 mod stored;
 
 pub use area::Staging;
-pub use draft::{Draft, MAX_FILE_BYTES, WeakDraft};
+pub use draft::{Draft, MAX_FILE_BYTES};
 pub use extents::Piece;
 pub use seal::BlockSink;
 pub use snapshot::{Retained, Snapshot};

@@ -59,6 +59,13 @@ impl Snapshot {
         Ok(file)
     }
 
+    /// About how much [`seal`](Self::seal) has to read: the staged bytes, and the blocks that
+    /// they share with stored ones.
+    pub fn bytes_to_seal(&self) -> u64 {
+        let staged = self.extents.iter().filter(|e| !matches!(e.source, Source::Stored { .. }));
+        staged.map(|extent| extent.len.next_multiple_of(DATA_BLOCK_BYTES)).sum()
+    }
+
     /// Makes the next [`seal`](Self::seal) start afresh, for when a sink has lost blocks.
     pub fn forget_sealed(&self) {
         self.memo.iter().for_each(|memo| memo.forget_sealed());
@@ -87,6 +94,11 @@ impl Snapshot {
 }
 
 impl Draft {
+    /// As [`Snapshot::forget_sealed`].
+    pub fn forget_sealed(&self) {
+        self.memo().forget_sealed();
+    }
+
     /// Seals some whole blocks that were written by `revision` and left alone since, so that they
     /// move while the program is still writing. Returns whether there may be more.
     pub async fn seal_settled(

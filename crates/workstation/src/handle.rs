@@ -5,7 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
-use rushes_drive::{Content, DraftId, Drive, Need, Now, Opened, SnapshotTicket};
+use rushes_drive::{Content, DraftId, Drive, Need, NodeId, Now, Opened, SnapshotTicket};
+use rushes_reader::Readers;
 use rushes_staging::{Draft, Snapshot};
 
 use crate::{Invalidations, Parts};
@@ -89,18 +90,27 @@ impl Workstation {
         self.0.local.invalidations()
     }
 
+    pub fn readers(&self) -> &Readers {
+        &self.0.readers
+    }
+
+    /// A program has opened a file in `folder` to read it, so the folder's next versions may be
+    /// worth warming. Call it outside [`Self::with_drive`].
+    pub fn note_read(&self, folder: NodeId) {
+        let automatic = &self.0.scopes.automatic;
+        if automatic.is_on()
+            && let Some(folder) = self.0.local.peek(|drive| drive.file_id(folder))
+        {
+            automatic.note_read(folder);
+        }
+    }
+
     pub fn space(&self) -> io::Result<Space> {
         let disk = rustix::fs::statvfs(&self.0.data)?;
         let (total_bytes, free_bytes) =
             (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
         Ok(Space { total_bytes, free_bytes })
     }
-
-    pub fn readers(&self) -> &rushes_reader::Readers {
-        &self.0.readers
-    }
-
-    pub fn note_read(&self, _folder: rushes_drive::NodeId) {}
 
     pub fn control_socket(&self) -> &Path {
         &self.0.control_socket

@@ -1,17 +1,54 @@
 //! A workstation's runtime: it gives the drive's pure rules a disk, a clock and a network.
-#![allow(dead_code)]
+//!
+//! A save goes through `local` into the `journal`, then `publish` gets its receipt and `submit`
+//! sends it. `follow` brings others' changes back. `commands` answers the [`control`] socket, and
+//! `scopes` keeps pins and warm orders current. This crate knows nothing of FUSE.
 
+mod ask;
+mod commands;
+pub mod control;
+mod desktop;
+mod follow;
 mod handle;
 mod journal;
+mod lifecycle;
 mod local;
+mod network;
+mod publish;
+mod report;
+mod scopes;
 mod staged;
+mod submit;
+
+use std::path::PathBuf;
+
+use tokio_util::sync::CancellationToken;
 
 pub use handle::{Space, Workstation};
+pub use lifecycle::Config;
 pub use local::Invalidations;
 
-pub(crate) struct Parts {
+/// Everything that the runtime's tasks share.
+struct Parts {
+    member: rushes_ledger::Member,
+    mount: PathBuf,
+    data: PathBuf,
+    control_socket: PathBuf,
     local: local::Local,
+    hub: rushes_hub_api::HubClient,
+    following: follow::Following,
+    swarm: rushes_swarm::Swarm,
     readers: rushes_reader::Readers,
-    data: std::path::PathBuf,
-    control_socket: std::path::PathBuf,
+    publisher: publish::Publisher,
+    archive: publish::archive::Archive,
+    scopes: scopes::Scopes,
+    stopped: CancellationToken,
+    _data_lock: std::fs::File,
+}
+
+impl Parts {
+    /// Runs `work` until the workstation stops.
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(work));
+    }
 }

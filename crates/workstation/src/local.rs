@@ -12,10 +12,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use rushes_drive::{Content, Drive, Invalidation, Need, Now, SnapshotTicket, Task};
+use rushes_drive::{Content, Drive, Invalidation, Need, Now, Refusal, SnapshotTicket, Stop, Task};
 use rushes_format::MachineId;
 use rushes_ledger::{OpId, Outcome};
 use rushes_staging::{Snapshot, Staging};
+use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::journal::{Journal, Table, Write};
@@ -83,7 +84,7 @@ impl Local {
     ) -> anyhow::Result<()> {
         for ticket in self.with_drive(|drive, now| drive.recover_drafts(now)) {
             let draft = self.staged.staging.recover(ticket.draft.0)?;
-            let content = draft.map(|draft| self.staged.record(&draft)).transpose()?;
+            let content = draft.map(|draft| self.staged.record(&draft.into())).transpose()?;
             self.with_drive(|drive, now| drive.handle_snapshot(now, ticket, content));
         }
         let queued: BTreeSet<_> = self.peek(|drive| drive.snapshots().collect());
@@ -172,24 +173,38 @@ impl Local {
         }
     }
 
-    /// Waits until `check`, which is run again after every call into the drive, gives something.
-    pub async fn until<R>(&self, mut check: impl FnMut(&Drive) -> Option<R>) -> R {
-        loop {
-            let changed = self.changed.notified();
-            if let Some(result) = self.peek(&mut check) {
-                return result;
-            }
-            changed.await;
-        }
+    /// Completes at the next call into the drive, counting from now and not from its first poll.
+    pub fn changed(&self) -> Notified<'_> {
+        self.changed.notified()
     }
 
     pub async fn satisfy(&self, need: Need) {
-        let met = self.until(|drive| drive.is_met(self.now(), need).then_some(()));
+        let met = async {
+            while let changed = self.changed()
+                && !self.peek(|drive| drive.is_met(self.now(), need))
+            {
+                changed.await;
+            }
+        };
         match need {
             Need::Release { until, .. } => {
                 drop(tokio::time::timeout_at((self.started + until).into(), met).await)
             }
             Need::Listing(_) | Need::Decision(_) => met.await,
+        }
+    }
+
+    /// Makes a call again and again until the drive has all that it needs to answer.
+    pub async fn patiently<R>(
+        &self,
+        mut call: impl FnMut(&mut Drive, Now) -> Result<R, Stop>,
+    ) -> Result<R, Refusal> {
+        loop {
+            match self.with_drive(&mut call) {
+                Ok(answer) => return Ok(answer),
+                Err(Stop::Refused(refusal)) => return Err(refusal),
+                Err(Stop::Need(need)) => self.satisfy(need).await,
+            }
         }
     }
 
@@ -209,7 +224,7 @@ impl Local {
         let open = self.staged.draft(ticket.draft);
         let saving = open.as_ref().ok().map(|open| open.saving.clone());
         let _in_order = saving.as_ref().map(|saving| saving.lock());
-        let content = open.and_then(|open| self.staged.record(&open.draft));
+        let content = open.and_then(|open| self.staged.record(&open));
         self.with_drive(|drive, now| {
             drive.handle_snapshot(now, ticket, content.as_ref().ok().cloned())
         });

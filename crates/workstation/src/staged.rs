@@ -7,8 +7,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rushes_drive::{Content, DraftId, SnapshotId};
 use rushes_staging::{Draft, Retained, Snapshot, Staging};
+use tokio::sync::Notify;
 
 use crate::journal::{Journal, Write};
+use crate::publish::SharedPublication;
 
 /// Snapshots past this are read back from the journal, so a long queue takes little memory.
 const MAX_RESIDENT_BYTES: usize = 8 << 20;
@@ -17,6 +19,7 @@ pub(crate) struct Staged {
     pub staging: Arc<Staging>,
     journal: Arc<Journal>,
     drafts: Mutex<HashMap<DraftId, OpenDraft>>,
+    pub draft_opened: Notify,
     snapshots: Arc<Mutex<Snapshots>>,
 }
 
@@ -25,6 +28,7 @@ pub(crate) struct OpenDraft {
     pub draft: Draft,
     /// Held from a snapshot until the drive has it, so that saves reach the drive in order.
     pub saving: Arc<Mutex<()>>,
+    pub publication: SharedPublication,
 }
 
 #[derive(Default)]
@@ -39,15 +43,26 @@ struct Recorded {
     retained: Retained,
     /// With the size of its record.
     resident: Option<(Snapshot, usize)>,
-    /// The draft that it was taken of, in this run.
-    origin: Option<DraftId>,
+    publication: SharedPublication,
+}
+
+impl From<Draft> for OpenDraft {
+    fn from(draft: Draft) -> Self {
+        Self { draft, saving: Arc::default(), publication: Arc::default() }
+    }
 }
 
 impl Staged {
     /// Claims the spools of every recorded snapshot.
     pub fn load(staging: Arc<Staging>, journal: Arc<Journal>) -> anyhow::Result<Self> {
         let recorded = journal.snapshots()?;
-        let staged = Self { staging, journal, drafts: Mutex::default(), snapshots: Arc::default() };
+        let staged = Self {
+            staging,
+            journal,
+            drafts: Mutex::default(),
+            draft_opened: Notify::new(),
+            snapshots: Arc::default(),
+        };
         let mut snapshots = staged.snapshots.lock();
         for (id, spooled) in recorded {
             // A damaged save must not keep the others from being sent. Publishing reports it.
@@ -62,7 +77,12 @@ impl Staged {
 
     pub fn add_draft(&self, draft: Draft) {
         let id = DraftId(draft.id());
-        self.drafts.lock().insert(id, OpenDraft { draft, saving: Arc::default() });
+        self.drafts.lock().insert(id, draft.into());
+        self.draft_opened.notify_one();
+    }
+
+    pub fn open_drafts(&self) -> Vec<OpenDraft> {
+        self.drafts.lock().values().cloned().collect()
     }
 
     pub fn draft(&self, id: DraftId) -> io::Result<OpenDraft> {
@@ -75,8 +95,8 @@ impl Staged {
     }
 
     /// Takes a snapshot and puts its record in the journal, ahead of whatever will refer to it.
-    pub fn record(&self, draft: &Draft) -> io::Result<Content> {
-        let snapshot = draft.snapshot()?;
+    pub fn record(&self, open: &OpenDraft) -> io::Result<Content> {
+        let snapshot = open.draft.snapshot()?;
         if snapshot.is_empty() {
             return Ok(Content::Empty);
         }
@@ -85,13 +105,13 @@ impl Staged {
         }
         let (record, retained, size) = (snapshot.encode(), snapshot.retain(), snapshot.len());
         let spooled = retained.has_spools();
-        let (resident, origin) = (Some((snapshot, record.len())), Some(DraftId(draft.id())));
+        let (resident, publication) = (Some((snapshot, record.len())), open.publication.clone());
 
         let mut snapshots = self.snapshots.lock();
         let id = SnapshotId(snapshots.next_id);
         snapshots.next_id += 1;
         snapshots.resident_bytes += record.len();
-        snapshots.by_id.insert(id, Recorded { retained, resident, origin });
+        snapshots.by_id.insert(id, Recorded { retained, resident, publication });
         let is_over_budget = snapshots.resident_bytes > MAX_RESIDENT_BYTES;
         drop(snapshots);
 
@@ -114,8 +134,13 @@ impl Staged {
         Ok(self.snapshots.lock().by_id.get(&id).ok_or_else(gone)?.retained.attach(decoded))
     }
 
-    pub fn origin(&self, id: SnapshotId) -> Option<DraftId> {
-        self.snapshots.lock().by_id.get(&id)?.origin
+    pub fn publication_of(&self, id: SnapshotId) -> SharedPublication {
+        self.snapshots
+            .lock()
+            .by_id
+            .get(&id)
+            .map(|recorded| recorded.publication.clone())
+            .unwrap_or_default()
     }
 
     pub fn snapshot_ids(&self) -> Vec<SnapshotId> {

@@ -1,0 +1,208 @@
+//! The commands that artists use. Each finds its workstation from a path in the drive.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use jiff::Timestamp;
+use rushes_terminal::{inert, print_json, typed};
+use rushes_workstation::control::reports::Resolved;
+use rushes_workstation::control::{Choice, Command as Call, RestorePoint};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::session::{self, Session};
+use crate::show;
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// A file or folder in the drive
+    #[arg(default_value = ".")]
+    path: PathBuf,
+    /// Print JSON, for scripts
+    #[arg(long)]
+    json: bool,
+}
+
+/// For a command that changes something, which should never be the current folder by accident.
+#[derive(clap::Args)]
+#[command(mut_arg("path", |path| path.required(true).default_value(None)))]
+pub struct Named {
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show what is saved, held and committed, and whether it is safe to shut down
+    Status(Target),
+    /// Wait until this workstation's saves under a path are on the hub, and it has seen everyone else's
+    Sync {
+        #[command(flatten)]
+        target: Target,
+        /// Also wait until they are in the store
+        #[arg(long)]
+        archived: bool,
+        /// Give up after this long, as in 30s
+        #[arg(long, value_name = "T", value_parser = typed::duration)]
+        timeout: Option<Duration>,
+    },
+    /// Keep a path on this machine, new versions too, for working offline
+    Pin(Named),
+    /// Stop keeping a path on this machine
+    Unpin(Named),
+    /// Bring a path into this office, and keep it current
+    Warm {
+        #[command(flatten)]
+        named: Named,
+        /// Start at this time, as in 03:00, and return at once
+        #[arg(long, value_name = "TIME", value_parser = typed::future_time)]
+        at: Option<Timestamp>,
+    },
+    /// End this office's order to keep a path warm
+    Unwarm(Named),
+    /// Take or extend the sole right to save in a path, and pin it
+    Reserve {
+        #[command(flatten)]
+        named: Named,
+        /// For how long from now, as in 8h
+        #[arg(long = "for", value_name = "T", value_parser = typed::duration)]
+        term: Duration,
+    },
+    /// Send what is saved in a reserved path, then give the reservation back
+    Release(Named),
+    /// List the reservations in or around a path
+    Reservations(Target),
+    /// List the open conflicts under a path, with a file for each side
+    Conflicts(Target),
+    /// End a conflict, or all those under a folder
+    Resolve {
+        #[command(flatten)]
+        named: Named,
+        /// What to keep. FILE is one of the sides, or any file in which you have merged them
+        #[arg(long, value_name = "current|mine|both|FILE")]
+        keep: PathBuf,
+    },
+    /// List a file's versions, oldest first, with a path that opens each
+    History(Named),
+    /// Bring back a version, a folder as it was, or something from the trash
+    Restore {
+        #[command(flatten)]
+        named: Named,
+        /// A number from `rushes history`
+        #[arg(long, value_name = "N", conflicts_with = "at")]
+        version: Option<u64>,
+        /// As it was at this time, as in 14:30 or "2h ago". Newer files go to the trash
+        #[arg(long, value_name = "TIME", value_parser = typed::past_time)]
+        at: Option<Timestamp>,
+    },
+    /// List what was deleted under a path
+    Trash(Target),
+    /// Ask the office who really holds a path's blocks
+    Copies(Target),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Status(target) => target.ask("report on", Call::Status, show::status),
+            Self::Sync { target, archived, timeout } => target.with(
+                "sync",
+                |session| session.call_within(Call::Sync { archived }, timeout),
+                |()| Ok(()),
+            ),
+            Self::Pin(Named { target }) => target.ask("pin", Call::Pin, show::pinned),
+            Self::Unpin(Named { target }) => target.ask("unpin", Call::Unpin, |()| Ok(())),
+            Self::Warm { named, at } => {
+                named.target.ask("warm", Call::Warm { at }, |kept| show::warmed(kept, at))
+            }
+            Self::Unwarm(Named { target }) => target.ask("unwarm", Call::Unwarm, |()| Ok(())),
+            Self::Reserve { named, term } => {
+                named.target.ask("reserve", Call::Reserve { term }, show::reserved)
+            }
+            Self::Release(Named { target }) => target.ask("release", Call::Release, |()| Ok(())),
+            Self::Reservations(target) => {
+                target.ask("list the reservations of", Call::Reservations, show::reservations)
+            }
+            Self::Conflicts(target) => {
+                target.ask("list the conflicts of", Call::Conflicts, show::conflicts)
+            }
+            Self::Resolve { named, keep } => {
+                named.target.with("resolve", |session| resolve(session, &keep), show::resolved)
+            }
+            Self::History(Named { target }) => {
+                target.ask("show the history of", Call::History, show::history)
+            }
+            Self::Restore { named, version, at } => {
+                let point = version.map(RestorePoint::Version).or(at.map(RestorePoint::At));
+                named.target.ask(
+                    "restore",
+                    Call::Restore(point.unwrap_or(RestorePoint::Undeleted)),
+                    show::restored,
+                )
+            }
+            Self::Trash(target) => target.ask("list the trash of", Call::Trash, show::trash),
+            Self::Copies(target) => target.ask("count the copies of", Call::Copies, show::copies),
+        }
+    }
+}
+
+impl Target {
+    fn ask<T: Serialize + DeserializeOwned>(
+        &self,
+        verb: &str,
+        call: Call,
+        for_people: impl FnOnce(T) -> Result<()>,
+    ) -> Result<()> {
+        self.with(verb, |session| session.call(call), for_people)
+    }
+
+    fn with<T: Serialize>(
+        &self,
+        verb: &str,
+        work: impl FnOnce(&Session) -> Result<T>,
+        for_people: impl FnOnce(T) -> Result<()>,
+    ) -> Result<()> {
+        let report =
+            Session::find(&self.path).and_then(|session| work(&session)).map_err(|error| {
+                let path = std::path::absolute(&self.path).unwrap_or_else(|_| self.path.clone());
+                anyhow!(inert(&format!("cannot {verb} {}: {error:#}", path.display())))
+            })?;
+        if self.json { print_json(&report) } else { for_people(report) }
+    }
+}
+
+fn resolve(session: &Session, keep: &Path) -> Result<Vec<String>> {
+    let choice = match keep.to_string_lossy().to_lowercase().as_str() {
+        "current" => Choice::Current,
+        "mine" => Choice::Mine,
+        "both" => Choice::Both,
+        _ => {
+            let is_file = fs::symlink_metadata(keep).is_ok_and(|found| !found.is_dir());
+            ensure!(
+                is_file,
+                "{} is not a file; keep current, mine, both, or a file from `rushes conflicts`",
+                keep.display()
+            );
+            Choice::File(session::resolve(keep)?.into())
+        }
+    };
+    let resolved: Resolved = session.call(Call::Resolve(choice))?;
+    if resolved.copy_needed {
+        let copy = || {
+            let mut merged = File::open(keep)?;
+            // Opening it to read makes the resolved version the base of this save.
+            drop(File::open(&session.path)?);
+            std::io::copy(&mut merged, &mut File::create(&session.path)?)
+        };
+        copy().with_context(|| {
+            format!(
+                "the conflict has ended, but {} was not copied over it; copy it yourself",
+                keep.display()
+            )
+        })?;
+        session.call::<()>(Call::Sync { archived: false })?;
+    }
+    Ok(resolved.paths)
+}

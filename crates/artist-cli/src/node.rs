@@ -1,0 +1,131 @@
+//! `rushes mount` and `rushes peer`: a workstation's process, from start to clean stop.
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rushes_format::Role;
+use rushes_hub_api::Enrolment;
+use rushes_mount::{Mount, MountOptions};
+use rushes_terminal::{DataFolder, stop_signal};
+use rushes_workstation::{Config, Workstation};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::settings::Settings;
+
+/// More threads than this only contend, even at 10 Gbit/s.
+const MAX_DEFAULT_THREADS: usize = 8;
+
+/// Disk calls at once. Each thread keeps a stack, and a share of the allocator.
+const MAX_BLOCKING_THREADS: usize = 64;
+
+/// The default cache takes one part in this many of its disk.
+const CACHE_SHARE_DIVISOR: u64 = 4;
+
+#[derive(clap::Args)]
+pub struct MountCommand {
+    /// An empty folder, made if need be. Use the same one on every workstation
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+    /// Let every local user use the drive as this workstation's user, as a Samba server needs
+    #[arg(long)]
+    allow_other: bool,
+    #[command(flatten)]
+    node: Node,
+}
+
+#[derive(clap::Args)]
+pub struct Node {
+    #[command(flatten)]
+    data: DataFolder,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+impl MountCommand {
+    pub fn run(self) -> Result<()> {
+        self.node.run(Some((&self.folder, self.allow_other)))
+    }
+}
+
+impl Node {
+    pub fn run(self, mount: Option<(&Path, bool)>) -> Result<()> {
+        let enrolment = self.data.load(Role::Workstation)?;
+        let settings = self.settings.or_file_in(&enrolment.folder)?;
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let threads = settings.threads.map_or(cores.min(MAX_DEFAULT_THREADS), |n| n.get().into());
+        let mut folder = PathBuf::new();
+        if let Some((given, _)) = mount {
+            Mount::check(given)?;
+            folder = given.canonicalize()?;
+        }
+        let options = mount.map(|(_, allow_other)| MountOptions { allow_other, threads });
+        let config = config(enrolment, settings, folder)?;
+
+        // A machine keeps a connection to most of its office, and the usual soft limit is 1,024.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime
+            .worker_threads(threads)
+            .max_blocking_threads(MAX_BLOCKING_THREADS)
+            .enable_all()
+            .build()?;
+        let result = runtime.block_on(serve(config, options));
+        // A name lookup that is stuck must not hold up the exit.
+        runtime.shutdown_background();
+        result
+    }
+}
+
+fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Config> {
+    let cache_folder = std::path::absolute(
+        settings.cache_folder.unwrap_or_else(|| enrolment.folder.join("cache")),
+    )?;
+    let is_mounted = !mount.as_os_str().is_empty();
+    ensure!(
+        !(is_mounted && cache_folder.starts_with(&mount)),
+        "the cache cannot be on the drive itself; choose another --cache-folder"
+    );
+    let disk = cache_folder.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
+    let disk =
+        disk.with_context(|| format!("cannot find the disk of {}", cache_folder.display()))?;
+    let bytes_per_second = |bits: Option<u64>| bits.map(|bits| bits / 8);
+    Ok(Config {
+        enrolment,
+        mount,
+        cache_bytes: settings.cache.unwrap_or(disk.f_blocks * disk.f_frsize / CACHE_SHARE_DIVISOR),
+        cache_folder,
+        weight: settings.weight,
+        auto_warm: settings.auto_warm.unwrap_or(true),
+        drive: settings.drive,
+        swarm: rushes_swarm::Settings {
+            lan_first: settings.lan_first.unwrap_or(true),
+            upload_bytes_per_second: bytes_per_second(settings.upload_limit),
+            background_bytes_per_second: bytes_per_second(settings.background_limit),
+        },
+    })
+}
+
+async fn serve(config: Config, options: Option<MountOptions>) -> Result<()> {
+    let stop = stop_signal()?;
+    let (folder, name) = (config.mount.clone(), config.enrolment.member.name.clone());
+    let workstation = Workstation::start(config).await?;
+    let served = async {
+        let Some(options) = options else {
+            tracing::info!(name, "serving the office");
+            stop.await;
+            return Ok(());
+        };
+        let mount = Mount::start(workstation.clone(), &folder, &options)?;
+        tracing::info!(name, "the drive is at {}", folder.display());
+        tokio::select! {
+            () = mount.ended() => Ok(()),
+            () = stop => mount.unmount().await,
+        }
+    };
+    let result = served.await;
+    workstation.stop().await;
+    result
+}

@@ -1,0 +1,112 @@
+//! Finding the workstation behind a path, and calling it with progress on the terminal.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use rushes_terminal::inert;
+use rushes_workstation::control::{self, Command, Progress, Request, SOCKET_XATTR};
+use rustix::io::Errno;
+use serde::de::DeserializeOwned;
+
+const MAX_PATH_BYTES: usize = 4096;
+
+/// One path in a mounted drive.
+pub struct Session {
+    pub path: PathBuf,
+    socket: PathBuf,
+}
+
+impl Session {
+    /// `given` need not exist: it may have been deleted.
+    pub fn find(given: &Path) -> Result<Self> {
+        let path = resolve(given)?;
+        for folder in path.ancestors() {
+            match socket_of(folder) {
+                Ok(socket) => return Ok(Self { path, socket }),
+                Err(Errno::NOTCONN) => bail!("its drive has stopped; run `rushes mount` again"),
+                Err(Errno::ACCESS) => bail!(
+                    "this user may not look there; run the command as the user who mounted the drive"
+                ),
+                Err(_) => {}
+            }
+        }
+        bail!("it is not in a Rushes drive; name a path in one, or run `rushes mount DIR` first")
+    }
+
+    pub fn call<T: DeserializeOwned>(&self, command: Command) -> Result<T> {
+        self.call_within(command, None)
+    }
+
+    pub fn call_within<T: DeserializeOwned>(
+        &self,
+        command: Command,
+        patience: Option<Duration>,
+    ) -> Result<T> {
+        let mut bar = None;
+        let result = self.call_with(command, patience, |progress| {
+            show(bar.get_or_insert_with(ProgressBar::no_length), progress)
+        });
+        bar.inspect(ProgressBar::finish_and_clear);
+        result
+    }
+
+    pub fn call_with<T: DeserializeOwned>(
+        &self,
+        command: Command,
+        patience: Option<Duration>,
+        mut on_progress: impl FnMut(&Progress),
+    ) -> Result<T> {
+        let request = Request { path: self.path.clone().into(), command };
+        let mut doing = String::from("waiting for the hub");
+        let call = control::call(&self.socket, &request, |progress| {
+            on_progress(&progress);
+            doing = progress.doing;
+        });
+        let patience = patience.unwrap_or(Duration::MAX);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async { tokio::time::timeout(patience, call).await }).unwrap_or_else(
+            |_| {
+                let patience = humantime::format_duration(patience);
+                Err(anyhow!(
+                    "after {patience} it was still {doing}; the work goes on, see `rushes status`"
+                ))
+            },
+        )
+    }
+}
+
+/// Absolute, with no symlinks, except that a symlink in the drive stands for itself.
+pub fn resolve(given: &Path) -> Result<PathBuf> {
+    let absolute =
+        std::path::absolute(given).context("the current folder has gone; name a full path")?;
+    let is_drives_link = given.is_symlink()
+        && absolute.parent().is_some_and(|folder| socket_of(&folder.join(".")).is_ok());
+    let followed = absolute.ancestors().skip(is_drives_link.into());
+    let mut existing = followed
+        .filter_map(|path| Some((path.canonicalize().ok()?, absolute.strip_prefix(path).ok()?)));
+    let (mut resolved, rest) = existing.next().context("no part of the path exists")?;
+    resolved.extend(rest);
+    Ok(resolved)
+}
+
+fn socket_of(path: &Path) -> Result<PathBuf, Errno> {
+    let mut value = [0; MAX_PATH_BYTES];
+    let len = rustix::fs::lgetxattr(path, SOCKET_XATTR, &mut value)?;
+    Ok(OsStr::from_bytes(&value[..len]).into())
+}
+
+/// It draws only on a terminal.
+pub fn show(bar: &ProgressBar, progress: &Progress) {
+    let template = match progress.total_bytes {
+        0 => "{spinner} {wide_msg}",
+        _ => "{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}",
+    };
+    bar.set_style(ProgressStyle::with_template(template).expect("a valid template"));
+    bar.set_length(progress.total_bytes);
+    bar.set_position(progress.done_bytes);
+    bar.set_message(inert(&progress.doing));
+}

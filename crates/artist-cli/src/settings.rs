@@ -1,0 +1,178 @@
+//! A workstation's settings: flags, over `settings.toml` in its data folder, over the defaults.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::BoolishValueParser;
+use rushes_terminal::typed;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+
+const FILE_NAME: &str = "settings.toml";
+const MAX_FILE_BYTES: u64 = 1 << 20;
+
+/// Less would not hold the blocks that one program is reading ahead.
+const MIN_CACHE_BYTES: u64 = 4 << 20;
+
+#[derive(clap::Args, Deserialize, Default, Debug, PartialEq)]
+#[serde(default, deny_unknown_fields)]
+#[command(next_help_heading = "Settings, also read from settings.toml in the data folder")]
+pub struct Settings {
+    /// Disk space for blocks, as in 500GiB [default: a quarter of the disk]
+    #[arg(long, value_name = "SIZE", value_parser = cache_size)]
+    #[serde(deserialize_with = "cache_in_file")]
+    pub cache: Option<u64>,
+    /// Where to keep the cache [default: in the data folder]
+    #[arg(long, value_name = "DIR")]
+    pub cache_folder: Option<PathBuf>,
+    /// This machine's share of its office's copies; 0 for a laptop [default: 16 for each GiB of cache]
+    #[arg(long)]
+    pub weight: Option<u32>,
+    /// Fetch new versions in folders lately read from, on idle uplink [default: on]
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    #[serde(deserialize_with = "switch_in_file")]
+    pub auto_warm: Option<bool>,
+    /// Commit large saves once three machines of the office hold them [default: on]
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    #[serde(deserialize_with = "switch_in_file")]
+    pub lan_first: Option<bool>,
+    /// The most that this machine sends to the store, as in 200mbit [default: no limit]
+    #[arg(long, value_name = "RATE", value_parser = typed::bits_per_second)]
+    #[serde(deserialize_with = "rate_in_file")]
+    pub upload_limit: Option<u64>,
+    /// The most that this machine spends on repair and warming [default: no limit]
+    #[arg(long, value_name = "RATE", value_parser = typed::bits_per_second)]
+    #[serde(deserialize_with = "rate_in_file")]
+    pub background_limit: Option<u64>,
+    /// Threads for the network, and as many for the mount [default: one a core, up to 8]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZero<u8>>,
+    /// Lists of special names and programs. These have no flags.
+    #[arg(skip)]
+    pub drive: rushes_drive::Settings,
+}
+
+impl Settings {
+    pub fn file_in(data: &Path) -> PathBuf {
+        data.join(FILE_NAME)
+    }
+
+    /// Fills in from the data folder's file whatever no flag has set.
+    pub fn or_file_in(self, data: &Path) -> Result<Self> {
+        let path = Self::file_in(data);
+        let file = read(&path).with_context(|| format!("cannot use {}", path.display()))?;
+        Ok(Self {
+            cache: self.cache.or(file.cache),
+            cache_folder: self.cache_folder.or(file.cache_folder.map(|folder| data.join(folder))),
+            weight: self.weight.or(file.weight),
+            auto_warm: self.auto_warm.or(file.auto_warm),
+            lan_first: self.lan_first.or(file.lan_first),
+            upload_limit: self.upload_limit.or(file.upload_limit),
+            background_limit: self.background_limit.or(file.background_limit),
+            threads: self.threads.or(file.threads),
+            drive: file.drive,
+        })
+    }
+}
+
+fn read(path: &Path) -> Result<Settings> {
+    let mut bytes = Vec::new();
+    match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        file => _ = file?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?,
+    }
+    ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "it is over 1 MiB, so it is not a settings file");
+    let text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
+    let table: toml::Table = text.context("it is not UTF-8 text; save it as UTF-8")?.parse()?;
+    Ok(with_plain_keys(table)?.try_into()?)
+}
+
+/// `Auto-Warm` and `auto_warm` are one setting.
+fn with_plain_keys(table: toml::Table) -> Result<toml::Table> {
+    let mut plain = toml::Table::new();
+    for (key, mut value) in table {
+        if let toml::Value::Table(inner) = value {
+            value = with_plain_keys(inner)?.into();
+        }
+        let earlier = plain.insert(key.to_lowercase().replace('-', "_"), value);
+        ensure!(earlier.is_none(), "it sets {key:?} twice");
+    }
+    Ok(plain)
+}
+
+fn cache_size(text: &str) -> Result<u64, String> {
+    match typed::size(text)? {
+        ..MIN_CACHE_BYTES => {
+            Err(format!("a cache of {text:?} is too small; give a unit, as in 200GiB"))
+        }
+        bytes => Ok(bytes),
+    }
+}
+
+/// A value in the file is read just as the same text after its flag would be.
+fn as_typed<'a, D: Deserializer<'a>, T>(
+    value: D,
+    parse: fn(&str) -> Result<T, String>,
+) -> Result<Option<T>, D::Error> {
+    let value = toml::Value::deserialize(value)?;
+    parse(&value.as_str().map_or_else(|| value.to_string(), String::from))
+        .map(Some)
+        .map_err(Error::custom)
+}
+
+fn cache_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<u64>, D::Error> {
+    as_typed(value, cache_size)
+}
+
+fn rate_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<u64>, D::Error> {
+    as_typed(value, typed::bits_per_second)
+}
+
+fn switch_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<bool>, D::Error> {
+    as_typed(value, |text| match text.trim().to_lowercase().as_str() {
+        "on" | "true" | "yes" | "1" => Ok(true),
+        "off" | "false" | "no" | "0" => Ok(false),
+        _ => Err(format!("{text:?} is neither on nor off")),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn from_file(flags: Settings, text: impl AsRef<[u8]>) -> Result<Settings, String> {
+        let data = tempfile::tempdir().unwrap();
+        std::fs::write(Settings::file_in(data.path()), text).unwrap();
+        flags.or_file_in(data.path()).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn a_file_saved_on_windows_works_and_flags_come_first() {
+        let text = "\u{feff}Cache = '2 gib'\r\nauto-warm = \"OFF\"\r\nweight = 3\r\n[Drive]\r\nshells = ['nu']\r\n";
+        let settings =
+            from_file(Settings { weight: Some(0), ..Settings::default() }, text).unwrap();
+        assert_eq!(
+            (settings.cache, settings.auto_warm, settings.weight),
+            (Some(2 << 30), Some(false), Some(0))
+        );
+        assert_eq!(settings.drive.shells, ["nu"]);
+    }
+
+    #[test]
+    fn a_bad_setting_is_named_with_its_cause() {
+        for (text, expected) in [
+            (&b"cahce = '2GiB'"[..], "unknown field `cahce`"),
+            (b"cache = 200", "give a unit"),
+            (b"upload_limit = 'fast'", "upload_limit"),
+            (b"threads = 0", "threads"),
+            (b"weight = 1\nWeight = 2", "twice"),
+            (b"\xff\xfec\0", "save it as UTF-8"),
+        ] {
+            let error = from_file(Settings::default(), text).unwrap_err();
+            assert!(error.contains(expected) && error.contains(FILE_NAME), "{error}");
+        }
+    }
+}

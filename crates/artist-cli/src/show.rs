@@ -1,0 +1,211 @@
+//! Reports for people. Every line and cell is made inert, since others choose the names in them.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use rushes_terminal::{inert, print, print_table};
+use rushes_workstation::control::reports::{
+    Conflict, Copies, Kept, Reservation, Reserved, Restored, Side, Status, Trashed, Version, count,
+};
+
+pub fn status(status: Status) -> Result<()> {
+    let Status { workstation, user, office, mount, office_machines, .. } = &status;
+    let mut lines = vec![format!(
+        "{workstation} ({user}) in {office}, with {} up, at {mount}",
+        count(*office_machines, "machine")
+    )];
+    lines.push(match (&status.offline_reason, status.online, status.store_reachable) {
+        (Some(reason), ..) => format!("Offline: {reason}"),
+        (None, false, _) => "Connecting to the hub".into(),
+        (None, true, false) => "Online, but the store cannot be reached".into(),
+        (None, true, true) => "Online".into(),
+    });
+    lines.push(format!(
+        "Cache: {} of {}",
+        ByteSize(status.cache_bytes),
+        ByteSize(status.cache_capacity_bytes)
+    ));
+
+    if status.queued > 0 {
+        let held = if status.held > 0 { format!(", {} held", status.held) } else { String::new() };
+        lines.push(format!(
+            "Saved here, not committed yet: {} ({}){held}",
+            count(status.queued, "change"),
+            ByteSize(status.queued_bytes)
+        ));
+        lines.extend(status.changes.iter().map(|change| {
+            let reason =
+                change.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+            format!("  {} {}, {}{reason}", change.action, change.path, change.state)
+        }));
+        let unlisted = status.queued.saturating_sub(status.changes.len() as u64);
+        lines.extend((unlisted > 0).then(|| format!("  and {unlisted} more")));
+    }
+    lines.push(match (status.unarchived, status.queued) {
+        (0, 0) => "Everything saved here is committed and archived".into(),
+        (0, _) => "Everything committed from here is archived".into(),
+        (saves, _) => format!("Committed, not archived yet: {}", count(saves, "save")),
+    });
+    if status.conflicts > 0 {
+        lines.push(format!("{}: see `rushes conflicts`", count(status.conflicts, "open conflict")));
+    }
+    lines.extend(
+        status
+            .reservations
+            .iter()
+            .map(|r| format!("Reserved: {} until {}", r.path, local(r.until))),
+    );
+    lines.extend(status.pins.iter().map(|pin| format!("Pinned: {}, {}", pin.path, pin.state)));
+    lines.extend(
+        status.warming.iter().map(|warm| format!("Warming: {}, {}", warm.path, warm.state)),
+    );
+    if !status.notices.is_empty() {
+        lines.push("Lately:".into());
+        lines.extend(
+            status.notices.iter().map(|n| format!("  {} {} {}", local(n.time), n.path, n.text)),
+        );
+    }
+    lines.push(match status.safe_to_shut_down {
+        true => "It is safe to shut down".into(),
+        false => format!("Do not shut down yet: {}", status.not_safe_because.join("; ")),
+    });
+    say(lines)
+}
+
+pub fn pinned(kept: Kept) -> Result<()> {
+    say([format!("Ready for offline: {}", amount(kept))])
+}
+
+pub fn warmed(kept: Option<Kept>, at: Option<Timestamp>) -> Result<()> {
+    let later = at.map(|at| format!("Warming starts at {}", local(at)));
+    say(kept.map(|kept| format!("In this office: {}", amount(kept))).or(later))
+}
+
+pub fn reserved(Reserved { reservation, not_ready_offline }: Reserved) -> Result<()> {
+    let offline = not_ready_offline
+        .map_or("Ready for offline".into(), |why| format!("Not ready for offline: {why}"));
+    say([format!("Reserved {} until {}", reservation.path, local(reservation.until)), offline])
+}
+
+pub fn reservations(all: Vec<Reservation>) -> Result<()> {
+    let row = |r: Reservation| [r.user, r.workstation, local(r.until), r.path];
+    table("No reservations", &["user", "workstation", "until", "path"], all, row)
+}
+
+pub fn conflicts(all: Vec<Conflict>) -> Result<()> {
+    if all.is_empty() {
+        return say(["No conflicts".into()]);
+    }
+    let side = |label: &str, side: &Side| {
+        let what = if side.deleted {
+            "deleted it".into()
+        } else {
+            format!("{}, {}", ByteSize(side.size), side.file)
+        };
+        format!("  {label} {} on {}, {}: {what}", side.user, side.workstation, local(side.time))
+    };
+    let mut lines = Vec::new();
+    for conflict in &all {
+        lines.extend([
+            format!("{}: {}", conflict.path, conflict.reason),
+            side("current:", &conflict.current),
+        ]);
+        lines.extend(conflict.sides.iter().map(|other| side("other:  ", other)));
+    }
+    lines.push("End each with `rushes resolve PATH --keep current|mine|both|FILE`".into());
+    say(lines)
+}
+
+pub fn resolved(paths: Vec<String>) -> Result<()> {
+    say(paths.iter().map(|path| format!("Resolved {path}")))
+}
+
+pub fn history(all: Vec<Version>) -> Result<()> {
+    let row = |v: Version| {
+        [
+            v.version.to_string(),
+            local(v.time),
+            v.kind,
+            v.user,
+            v.workstation,
+            ByteSize(v.size).to_string(),
+            v.file.unwrap_or_default(),
+        ]
+    };
+    table(
+        "No version is committed yet",
+        &["version", "time", "kind", "user", "workstation", "size", "file"],
+        all,
+        row,
+    )
+}
+
+pub fn restored(all: Vec<Restored>) -> Result<()> {
+    if all.is_empty() {
+        return say(["Nothing has changed since then".into()]);
+    }
+    say(all.into_iter().map(|Restored { path, version }| match version {
+        Some(version) => format!("Restored {path} from version {version}"),
+        None => format!("Moved {path} to the trash"),
+    }))
+}
+
+pub fn trash(all: Vec<Trashed>) -> Result<()> {
+    let row = |t: Trashed| {
+        [
+            local(t.time),
+            t.user,
+            if t.folder { "folder".into() } else { ByteSize(t.size).to_string() },
+            t.path,
+        ]
+    };
+    table("The trash is empty", &["deleted", "by", "size", "path"], all, row)
+}
+
+pub fn copies(copies: Copies) -> Result<()> {
+    let [none, one, two, more] = copies.blocks_by_copies;
+    let mut lines = vec![
+        format!("{} in {}", count(copies.blocks, "block"), count(copies.files, "file")),
+        format!(
+            "In this office: {more} with three copies or more, {two} with two, {one} with one, {none} with none"
+        ),
+        if copies.archived {
+            "All archived in the store"
+        } else {
+            "Not all archived in the store yet"
+        }
+        .into(),
+    ];
+    lines
+        .extend((copies.queued_files > 0).then(|| {
+            format!("Saved only on this machine: {}", count(copies.queued_files, "file"))
+        }));
+    say(lines)
+}
+
+pub fn say(lines: impl IntoIterator<Item = String>) -> Result<()> {
+    print(&lines.into_iter().map(|line| inert(&line) + "\n").collect::<String>())
+}
+
+fn table<T, const N: usize>(
+    if_empty: &str,
+    headings: &[&str; N],
+    all: Vec<T>,
+    row: impl Fn(T) -> [String; N],
+) -> Result<()> {
+    if all.is_empty() {
+        say([if_empty.into()])
+    } else {
+        print_table(headings, all.into_iter().map(row))
+    }
+}
+
+fn amount(kept: Kept) -> String {
+    format!("{}, {}", count(kept.files, "file"), ByteSize(kept.bytes))
+}
+
+/// In a form that `--at` reads back.
+fn local(time: Timestamp) -> String {
+    time.to_zoned(TimeZone::system()).strftime("%F %T").to_string()
+}

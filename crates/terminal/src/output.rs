@@ -1,0 +1,58 @@
+//! Printing reports, in which other people's file names must not drive the terminal.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+/// A reader that has seen enough, such as `head`, is no error.
+pub fn print(text: &str) -> Result<()> {
+    match io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+pub fn print_json(report: &impl Serialize) -> Result<()> {
+    // JSON escapes only the control characters below a space, and terminals obey others too.
+    let escape = |c: char| match is_active(c) && c > ' ' {
+        true => format!("\\u{:04x}", c as u32),
+        false => c.into(),
+    };
+    let json: String = serde_json::to_string_pretty(report)?.chars().map(escape).collect();
+    print(&(json + "\n"))
+}
+
+/// Aligns the columns, and makes every cell [`inert`].
+pub fn print_table<R: AsRef<[String]>>(
+    headings: &[&str],
+    rows: impl IntoIterator<Item = R>,
+) -> Result<()> {
+    let mut table = TabWriter::new(Vec::new());
+    writeln!(table, "{}", headings.join("\t").to_uppercase())?;
+    for row in rows {
+        let cells: Vec<_> = row.as_ref().iter().map(|cell| inert(cell)).collect();
+        writeln!(table, "{}", cells.join("\t"))?;
+    }
+    print(&String::from_utf8(table.into_inner()?)?)
+}
+
+/// Escapes whatever could drive a terminal, break a row or reorder a line.
+pub fn inert(text: &str) -> String {
+    let escape = |c: char| if is_active(c) { c.escape_default().to_string() } else { c.into() };
+    text.chars().map(escape).collect()
+}
+
+fn is_active(c: char) -> bool {
+    c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn n3_escapes_are_shown_and_ordinary_text_is_left_alone() {
+        assert_eq!(super::inert("a\x1b[2J\n\u{9b}\u{202e}"), r"a\u{1b}[2J\n\u{9b}\u{202e}");
+        assert_eq!(super::inert("Café 🎬 <b> \"x\""), "Café 🎬 <b> \"x\"");
+    }
+}

@@ -1,0 +1,148 @@
+//! Pins, warm orders and reservations: the commands that keep a scope somewhere, or to oneself.
+
+use std::time::Duration;
+
+use anyhow::{Context as _, anyhow, bail, ensure};
+use jiff::Timestamp;
+use rushes_ledger::{self as ledger, Action, Change, Verdict};
+
+use super::{Context, is_within, sync};
+use crate::control::reports::{Kept, Reservation, Reserved};
+use crate::follow;
+use crate::scopes::{self, Owner};
+
+pub(super) async fn pin(context: &Context<'_>) -> anyhow::Result<Kept> {
+    sync::settle(context).await;
+    let (parts, file) = (context.parts, context.file().await?);
+    let was_pinned = parts.scopes.contains(Owner::Pin(file));
+    scopes::pin(parts, file, &context.path).await;
+    let ready = wait_until_ready(context, Owner::Pin(file)).await;
+    // A pin that can never be met would only crowd out the cache. One that waits for the network stays.
+    if !was_pinned && parts.scopes.does_not_fit(Owner::Pin(file)) {
+        scopes::unpin(parts, file).await;
+    }
+    ready
+}
+
+pub(super) async fn unpin(context: &Context<'_>) -> anyhow::Result<()> {
+    let pins = context.parts.scopes.all().into_iter().filter_map(|(owner, path, _)| match owner {
+        Owner::Pin(file) => Some((file, path)),
+        _ => None,
+    });
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        pins.partition(|(_, path)| is_within(path, &context.path));
+    for (file, _) in &inside {
+        scopes::unpin(context.parts, *file).await;
+    }
+    match outside.iter().find(|(_, path)| is_within(&context.path, path)) {
+        Some((_, above)) if inside.is_empty() => {
+            bail!("it is pinned as part of {above}; unpin that")
+        }
+        _ if inside.is_empty() => bail!("it is not pinned; `rushes status` lists what is"),
+        _ => Ok(()),
+    }
+}
+
+pub(super) async fn warm(
+    context: &Context<'_>,
+    at: Option<Timestamp>,
+) -> anyhow::Result<Option<Kept>> {
+    sync::settle(context).await;
+    let scope = context.file().await?;
+    context.parts.hub.manage(Action::Warm { office: None, scope, at: at.map(Into::into) }).await?;
+    follow::catch_up(context.parts).await?;
+    match at {
+        Some(_) => Ok(None),
+        None => wait_until_ready(context, Owner::Warm(scope)).await.map(Some),
+    }
+}
+
+pub(super) async fn unwarm(context: &Context<'_>) -> anyhow::Result<()> {
+    let scope = context.file_or_deleted().await?;
+    context.parts.hub.manage(Action::Unwarm { office: None, scope }).await?;
+    follow::catch_up(context.parts).await?;
+    Ok(())
+}
+
+pub(super) async fn reserve(context: &Context<'_>, term: Duration) -> anyhow::Result<Reserved> {
+    let scope = context.file().await?;
+    let Verdict::Reserved(granted) = context.request(Change::Reserve { scope, term }).await? else {
+        bail!("the hub did not grant it; try again");
+    };
+    // The scope is pinned as it stood when it was granted, or later.
+    let _ = follow::catch_up(context.parts).await;
+    scopes::follow_reservations(context.parts);
+    let ready = wait_until_ready(context, Owner::Reservation(granted.id)).await;
+    let not_ready_offline = ready.err().map(|error| format!("{error:#}"));
+    Ok(Reserved { reservation: describe(context, &granted), not_ready_offline })
+}
+
+pub(super) async fn release(context: &Context<'_>) -> anyhow::Result<()> {
+    let parts = context.parts;
+    let held: Vec<_> = parts.local.peek(|drive| {
+        let mine = drive.reservations().filter(|r| r.holder.machine == parts.member.id);
+        mine.map(|r| (r.id, r.scope, r.path.clone())).collect()
+    });
+    let named = context.stat(&context.path).await.ok().flatten().map(|(_, file)| file);
+    let (inside, outside): (Vec<_>, Vec<_>) = held
+        .into_iter()
+        .partition(|(_, scope, path)| Some(*scope) == named || is_within(path, &context.path));
+    if inside.is_empty() {
+        let above = outside.iter().find(|(.., path)| is_within(&context.path, path));
+        let (.., above) =
+            above.context("this workstation has not reserved it; see `rushes reservations`")?;
+        bail!("it is reserved as part of {above}; release that");
+    }
+    if let Some(reason) = parts.hub.offline_reason() {
+        bail!("{reason}; release it when you are online, or let it run out");
+    }
+    for (reservation, scope, _) in inside {
+        sync::drain(context, scope).await?;
+        context.request(Change::Release { reservation }).await?;
+    }
+    let _ = follow::catch_up(parts).await;
+    Ok(())
+}
+
+pub(super) async fn reservations(context: &Context<'_>) -> Vec<Reservation> {
+    let _ = follow::catch_up(context.parts).await;
+    active_reservations(context, |r| {
+        is_within(&r.path, &context.path) || is_within(&context.path, &r.path)
+    })
+}
+
+pub(super) fn active_reservations(
+    context: &Context<'_>,
+    wanted: impl Fn(&ledger::Reservation) -> bool,
+) -> Vec<Reservation> {
+    let mut all: Vec<_> = context.parts.local.peek(|drive| {
+        drive.reservations().filter(|r| wanted(r)).map(|r| describe(context, r)).collect()
+    });
+    all.sort_by(|a, b| a.path.cmp(&b.path));
+    all
+}
+
+fn describe(context: &Context<'_>, reservation: &ledger::Reservation) -> Reservation {
+    Reservation {
+        number: reservation.id.0,
+        path: context.absolute(&reservation.path),
+        user: reservation.holder.user.clone(),
+        workstation: reservation.holder.workstation.clone(),
+        since: reservation.granted.timestamp(),
+        until: reservation.until.timestamp(),
+        mine: reservation.holder.machine == context.parts.member.id,
+    }
+}
+
+async fn wait_until_ready(context: &Context<'_>, owner: Owner) -> anyhow::Result<Kept> {
+    let ended = || anyhow!("it was cancelled before it was ready");
+    let (mut standing, review) = context.parts.scopes.review(owner).ok_or_else(ended)?;
+    loop {
+        let now = standing.borrow_and_update().clone();
+        if let Some(result) = now.result.filter(|_| now.reviewed >= review) {
+            return result.map_err(|problem| anyhow!(problem));
+        }
+        context.progress.send_replace(now.progress);
+        ensure!(standing.changed().await.is_ok(), ended());
+    }
+}

@@ -1,0 +1,166 @@
+//! The artists' commands, as the running workstation carries them out.
+
+mod conflicts;
+mod copies;
+mod history;
+mod keeping;
+mod status;
+mod sync;
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context as _, anyhow, bail};
+use rushes_drive::{Errno, Stat, Stop};
+use rushes_ledger::{
+    self as ledger, Change, DrivePath, FileId, Name, OpId, Outcome, Query, Verdict,
+};
+use tokio::sync::{oneshot, watch};
+
+use crate::control::server::done;
+use crate::control::{Command, Progress, Request};
+use crate::{Parts, ask};
+
+/// One command under way.
+struct Context<'a> {
+    parts: &'a Arc<Parts>,
+    path: DrivePath,
+    progress: &'a watch::Sender<Progress>,
+}
+
+/// Returns the encoded reply.
+pub(crate) async fn run(
+    parts: &Arc<Parts>,
+    request: Request,
+    progress: &watch::Sender<Progress>,
+) -> anyhow::Result<Vec<u8>> {
+    let context = &Context { parts, path: drive_path(parts, &request.path)?, progress };
+    match request.command {
+        Command::Status => Ok(done(status::status(context).await)),
+        Command::Sync { archived } => sync::sync(context, archived).await.map(done),
+        Command::Pin => keeping::pin(context).await.map(done),
+        Command::Unpin => keeping::unpin(context).await.map(done),
+        Command::Warm { at } => keeping::warm(context, at).await.map(done),
+        Command::Unwarm => keeping::unwarm(context).await.map(done),
+        Command::Reserve { term } => keeping::reserve(context, term).await.map(done),
+        Command::Release => keeping::release(context).await.map(done),
+        Command::Reservations => Ok(done(keeping::reservations(context).await)),
+        Command::Conflicts => conflicts::list(context).await.map(done),
+        Command::Resolve(choice) => conflicts::resolve(context, &choice).await.map(done),
+        Command::History => history::history(context).await.map(done),
+        Command::Restore(point) => history::restore(context, point).await.map(done),
+        Command::Trash => history::trash(context).await.map(done),
+        Command::Copies => copies::copies(context).await.map(done),
+    }
+}
+
+fn drive_path(parts: &Parts, absolute: &OsStr) -> anyhow::Result<DrivePath> {
+    let inside = Path::new(absolute).strip_prefix(&parts.mount).with_context(|| {
+        format!("the drive is mounted at {}; name a path under that", parts.mount.display())
+    })?;
+    Ok(DrivePath(inside.iter().map(|name| Name::new(name.as_bytes())).collect::<Result<_, _>>()?))
+}
+
+impl Context<'_> {
+    fn report(&self, doing: impl Into<String>) {
+        self.progress.send_replace(Progress { doing: doing.into(), ..Progress::default() });
+    }
+
+    fn absolute(&self, path: &DrivePath) -> String {
+        let mut absolute = self.parts.mount.clone();
+        absolute.extend(path.0.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
+        absolute.to_string_lossy().into_owned()
+    }
+
+    /// `None` if nothing is there.
+    async fn stat(&self, path: &DrivePath) -> anyhow::Result<Option<(Stat, FileId)>> {
+        let located = self.parts.local.patiently(|drive, now| {
+            let stat = drive.locate(now, path)?;
+            Ok(drive.file_id(stat.node).map(|file| (stat, file)))
+        });
+        match located.await {
+            Err(refusal) if matches!(refusal.errno, Errno::NotFound | Errno::NotFolder) => Ok(None),
+            located => Ok(located?),
+        }
+    }
+
+    /// The file or folder that the command names.
+    async fn file(&self) -> anyhow::Result<FileId> {
+        let found = self.stat(&self.path).await?;
+        Ok(found.context("it does not exist on the shared drive; see `rushes trash`")?.1)
+    }
+
+    /// As [`Self::file`], or else what was last deleted at that path.
+    async fn file_or_deleted(&self) -> anyhow::Result<FileId> {
+        match self.stat(&self.path).await? {
+            Some((_, file)) => Ok(file),
+            None => Ok(ask::file(self.parts, Query::Lookup(self.path.clone())).await?.entry.id),
+        }
+    }
+
+    /// An absolute path that opens `content`. It is valid UTF-8, so that JSON can carry it.
+    fn openable(
+        &self,
+        name: &Name,
+        op: OpId,
+        content: ledger::Content,
+        modified_ns: i64,
+    ) -> String {
+        let text = name.as_bytes().utf8_chunks().map(|chunk| chunk.valid()).collect::<String>();
+        let name = Name::new(text).or_else(|_| Name::new("file")).expect("a valid name");
+        self.absolute(
+            &self
+                .parts
+                .local
+                .with_drive(|drive, _| drive.show_version(&name, op, content, modified_ns)),
+        )
+    }
+
+    fn openable_entry(&self, entry: &ledger::Entry) -> String {
+        self.openable(
+            &entry.name,
+            entry.made_by,
+            entry.content.clone(),
+            entry.attributes.modified_ns,
+        )
+    }
+
+    /// Has the hub decide `change`, after this machine's earlier changes to the same files.
+    async fn request(&self, change: Change) -> anyhow::Result<Verdict> {
+        let local = &self.parts.local;
+        let answer = local.patiently(|drive, now| {
+            let (sender, answer) = oneshot::channel();
+            let request = drive.request(now, change.clone())?;
+            local.requests.lock().insert(request, sender);
+            Ok::<_, Stop>(answer)
+        });
+        let lost = |_| {
+            anyhow!(
+                "the hub went out of reach before it answered; check, and try again when online"
+            )
+        };
+        match answer.await?.await.map_err(lost)? {
+            Outcome::Decided { verdict: Verdict::Refused(refusal), .. } => bail!(refusal),
+            Outcome::Decided { verdict, .. } => Ok(verdict),
+            Outcome::Held(ledger::Hold::Reserved(reservation)) => bail!("{reservation}"),
+            Outcome::Held(hold) => bail!(hold),
+        }
+    }
+}
+
+/// Whether `path` is `folder` or lies under it.
+fn is_within(path: &DrivePath, folder: &DrivePath) -> bool {
+    path.0.len() >= folder.0.len() && folder.0.iter().zip(&path.0).all(|(a, b)| a.key() == b.key())
+}
+
+/// For a command on many files, each of which has been tried.
+fn all_or_first_error<T>(results: Vec<anyhow::Result<T>>) -> anyhow::Result<Vec<T>> {
+    let (total, failed) = (results.len(), results.iter().filter(|result| result.is_err()).count());
+    let all: anyhow::Result<_> = results.into_iter().collect();
+    match total {
+        1 => all,
+        _ => all.with_context(|| format!("{} of {total} files were done", total - failed)),
+    }
+}

@@ -1,0 +1,106 @@
+//! `rushes status`: what is where, and whether this machine may be switched off.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use rushes_drive::{Content, QueuedChange, QueuedState};
+use rushes_ledger::FileId;
+use tokio::time::timeout;
+
+use super::{Context, conflicts, keeping};
+use crate::control::reports::{Change, Notice, Scope, Status, count};
+use crate::scopes::{Owner, Standing};
+
+/// Status must be quick most of all when the hub is not, so it then counts from the local view.
+const HUB_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) async fn status(context: &Context<'_>) -> Status {
+    let parts = context.parts;
+    let conflicts = match timeout(HUB_PATIENCE, conflicts::open_under(context, FileId::ROOT)).await
+    {
+        Ok(Ok(conflicts)) => conflicts.len(),
+        _ => parts.local.peek(|drive| drive.conflicts(FileId::ROOT).len()),
+    };
+    let queue = parts.local.peek(|drive| drive.status(FileId::ROOT));
+    let (member, cache) = (&parts.member, parts.swarm.cache());
+    let (usage, unarchived) = (cache.usage(), parts.archive.committed().len() as u64);
+    let office_machines = parts.swarm.office().roster().members().len() as u64;
+
+    let mut not_safe_because = Vec::new();
+    if queue.open_drafts > 0 {
+        not_safe_because
+            .push(format!("programs are still writing {}", count(queue.open_drafts, "file")));
+    }
+    if queue.queued > 0 {
+        not_safe_because.push(format!("only this machine has {}", count(queue.queued, "change")));
+    }
+    if usage.protected_bytes > 0 {
+        let bytes = ByteSize(usage.protected_bytes);
+        not_safe_because
+            .push(format!("it holds {bytes} for the office that the store has not received yet"));
+    }
+
+    let scopes = |wanted: fn(Owner) -> bool| {
+        let all = parts.scopes.all().into_iter().filter(|(owner, ..)| wanted(*owner));
+        all.map(|(_, path, standing)| scope(context.absolute(&path), &standing)).collect()
+    };
+    let mut reservations = keeping::active_reservations(context, |_| true);
+    reservations.retain(|reservation| reservation.mine);
+    Status {
+        workstation: member.name.clone(),
+        user: member.user.clone().unwrap_or_default(),
+        office: member.office.clone().unwrap_or_default(),
+        mount: parts.mount.to_string_lossy().into_owned(),
+        online: queue.online && parts.hub.is_online(),
+        offline_reason: parts.hub.offline_reason().map(|reason| reason.to_string()),
+        store_reachable: parts.swarm.store().is_reachable(),
+        office_machines,
+        queued: queue.queued,
+        queued_bytes: queue.queued_bytes,
+        held: queue.held,
+        unarchived,
+        conflicts: conflicts as u64,
+        open_files: queue.open_drafts,
+        protected_bytes: usage.protected_bytes,
+        cache_bytes: usage.bytes,
+        cache_capacity_bytes: cache.capacity_bytes(),
+        safe_to_shut_down: not_safe_because.is_empty(),
+        not_safe_because,
+        changes: queue.changes.into_iter().map(|queued| change(context, queued)).collect(),
+        pins: scopes(|owner| !matches!(owner, Owner::Warm(_))),
+        warming: scopes(|owner| matches!(owner, Owner::Warm(_))),
+        reservations,
+        notices: (queue.notices.into_iter())
+            .map(|n| Notice {
+                time: n.time.timestamp(),
+                path: context.absolute(&n.path),
+                text: n.text,
+            })
+            .collect(),
+    }
+}
+
+fn change(context: &Context<'_>, queued: QueuedChange) -> Change {
+    let (state, reason) = match queued.state {
+        QueuedState::Uploading => ("uploading", context.parts.publisher.problem()),
+        QueuedState::Waiting => ("waiting", None),
+        QueuedState::Held(reason) => ("held", Some(reason)),
+    };
+    Change {
+        path: context.absolute(&queued.path),
+        action: queued.action.into(),
+        size: queued.content.as_ref().map_or(0, Content::size),
+        time: queued.queued.timestamp(),
+        state: state.into(),
+        reason,
+    }
+}
+
+fn scope(path: String, standing: &Standing) -> Scope {
+    let state = match &standing.result {
+        Some(Ok(kept)) if standing.is_current() => format!("ready, {}", ByteSize(kept.bytes)),
+        Some(Err(problem)) => problem.clone(),
+        _ => standing.progress.doing.clone(),
+    };
+    Scope { path, ready: standing.is_current() && matches!(standing.result, Some(Ok(_))), state }
+}

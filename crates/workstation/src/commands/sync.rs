@@ -1,0 +1,126 @@
+//! `rushes sync`, and the waits that other commands share with it.
+
+use std::time::Duration;
+
+use anyhow::{anyhow, bail};
+use rushes_ledger::{FileId, Query};
+use tokio::time::{sleep, timeout};
+
+use super::{Context, is_within};
+use crate::control::Progress;
+use crate::{ask, follow};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Looking at the queue after every call into the drive would slow the programs that fill it.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+
+/// How long a command that reports waits for this machine's own saves to show in its answer.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Result<()> {
+    let under = nearest_existing(context).await;
+    loop {
+        let drained = drain(context, under).await;
+        match follow::catch_up(context.parts).await {
+            // A hub that has lost history makes the drive queue its recent commits again.
+            Ok(follow::CaughtUp::AfterLostHistory) => {}
+            Ok(follow::CaughtUp::Plainly) if drained.is_ok() => break,
+            // Only now is it certain that whatever held a change has not just ended.
+            Ok(follow::CaughtUp::Plainly) => drain(context, under).await?,
+            Err(_) if drained.is_err() => return drained,
+            Err(error)
+                if error.is_transient() || error == rushes_hub_api::HubError::HistoryLost =>
+            {
+                context.report(format!("waiting: {error}"));
+                sleep(PROGRESS_INTERVAL).await;
+            }
+            Err(error) => bail!(error),
+        }
+    }
+    if archived {
+        wait_for_archive(context).await;
+    }
+    Ok(())
+}
+
+/// Waits until what is queued under `under` now has been decided. Fails if any of it is held.
+pub(super) async fn drain(context: &Context<'_>, under: FileId) -> anyhow::Result<()> {
+    let (local, publisher) = (&context.parts.local, &context.parts.publisher);
+    let mark = local.with_drive(|drive, now| drive.hurry(now, under));
+    let sent_before = publisher.sent_bytes();
+    let decided = async {
+        loop {
+            let changed = local.changed();
+            if local.peek(|drive| drive.progress(under, mark)).map_err(|held| anyhow!(held))? {
+                return Ok(());
+            }
+            changed.await;
+            if local.peek(|drive| drive.progress(under, mark)) == Ok(false) {
+                sleep(MIN_CHECK_INTERVAL).await;
+            }
+        }
+    };
+    let reporting = async {
+        let mut total_bytes = 0;
+        loop {
+            sleep(PROGRESS_INTERVAL / 2).await;
+            let status = local.peek(|drive| drive.status(under));
+            total_bytes = status.queued_bytes.max(total_bytes);
+            let problem = context.parts.hub.offline_reason().map(|reason| reason.to_string());
+            let problem = problem.or_else(|| publisher.problem());
+            let doing = match problem {
+                Some(problem) => format!("waiting with {} queued: {problem}", status.queued),
+                None => format!("sending {} queued", status.queued),
+            };
+            let done_bytes =
+                (publisher.sent_bytes() - sent_before).max(total_bytes - status.queued_bytes);
+            context.progress.send_replace(Progress {
+                doing,
+                done_bytes: done_bytes.min(total_bytes),
+                total_bytes,
+            });
+            sleep(PROGRESS_INTERVAL / 2).await;
+        }
+    };
+    tokio::select! {
+        result = decided => result,
+        never = reporting => never,
+    }
+}
+
+/// Gives this machine's queued saves a moment to reach the hub, and catches up with it. A report
+/// is still useful without either, so failure is not an error.
+pub(super) async fn settle(context: &Context<'_>) {
+    if context.parts.hub.offline_reason().is_none() {
+        let under = nearest_existing(context).await;
+        let _ = timeout(SETTLE_TIMEOUT, drain(context, under)).await;
+        let _ = timeout(SETTLE_TIMEOUT, follow::catch_up(context.parts)).await;
+    }
+}
+
+/// A path that was just deleted or renamed away still has changes queued under its folder.
+async fn nearest_existing(context: &Context<'_>) -> FileId {
+    let mut path = context.path.clone();
+    loop {
+        if let Ok(Some((_, file))) = context.stat(&path).await {
+            return file;
+        }
+        if path.0.pop().is_none() {
+            return FileId::ROOT;
+        }
+    }
+}
+
+async fn wait_for_archive(context: &Context<'_>) {
+    let parts = context.parts;
+    let mut waiting = Vec::new();
+    for (root, file) in parts.archive.committed() {
+        let located = ask::file(parts, Query::File(file)).await;
+        if !located.is_ok_and(|located| !is_within(&located.path, &context.path)) {
+            waiting.push(root);
+        }
+    }
+    context.report("waiting for the store to receive what is committed");
+    parts.archive.wait_for(&waiting).await;
+}

@@ -1,0 +1,43 @@
+//! The command's end of the control socket.
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, anyhow, bail};
+use bytes::Bytes;
+use futures::{SinkExt, TryStreamExt};
+use rushes_format::codec;
+use serde::de::DeserializeOwned;
+use tokio::net::UnixStream;
+
+use super::protocol::{MAX_REPLY_BYTES, Message, framed};
+use super::{Progress, Request, ShortPath};
+
+/// Runs `request` on the workstation behind `socket`. `T` is the type that its command names.
+pub async fn call<T: DeserializeOwned>(
+    socket: &Path,
+    request: &Request,
+    mut on_progress: impl FnMut(Progress),
+) -> anyhow::Result<T> {
+    let connected = async { UnixStream::connect(&ShortPath::to(socket)?.path).await };
+    let stream = connected.await.map_err(|error| match error.kind() {
+        ErrorKind::PermissionDenied => {
+            anyhow!("this drive was mounted by another user; run the command as that user")
+        }
+        _ => anyhow!("cannot reach {}: {error}; is `rushes mount` running?", socket.display()),
+    })?;
+    let mut frames = framed(stream, MAX_REPLY_BYTES);
+    frames.send(Bytes::from(codec::encode(request))).await?;
+    loop {
+        let frame = frames.try_next().await.ok().flatten();
+        let frame =
+            frame.context("the workstation stopped before it answered; mount the drive again")?;
+        match codec::decode(&frame)
+            .context("the mount runs another release of Rushes; restart it")?
+        {
+            Message::Progress(progress) => on_progress(progress),
+            Message::Done(reply) => return Ok(reply),
+            Message::Failed(reason) => bail!(reason),
+        }
+    }
+}

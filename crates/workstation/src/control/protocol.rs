@@ -1,0 +1,95 @@
+//! What a command asks of its workstation.
+
+use std::ffi::OsString;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tokio::net::UnixStream;
+use tokio_util::codec::{Framed, LengthDelimitedCodec};
+
+/// Two paths of the longest that Linux allows, however they are encoded.
+pub(super) const MAX_REQUEST_BYTES: usize = 64 << 10;
+pub(super) const MAX_REPLY_BYTES: usize = 512 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Absolute, in the mount, with no symlink before its last name. It need not exist.
+    pub path: OsString,
+    pub command: Command,
+}
+
+/// Each is answered by the type in [`super::reports`] that it names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// `Status`.
+    Status,
+    /// Nothing.
+    Sync { archived: bool },
+    /// `Kept`.
+    Pin,
+    /// Nothing.
+    Unpin,
+    /// `Option<Kept>`, which is `None` for a later time.
+    Warm { at: Option<Timestamp> },
+    /// Nothing.
+    Unwarm,
+    /// `Reserved`.
+    Reserve { term: Duration },
+    /// Nothing.
+    Release,
+    /// `Vec<Reservation>`.
+    Reservations,
+    /// `Vec<Conflict>`.
+    Conflicts,
+    /// `Resolved`.
+    Resolve(Choice),
+    /// `Vec<Version>`.
+    History,
+    /// `Vec<Restored>`.
+    Restore(RestorePoint),
+    /// `Vec<Trashed>`.
+    Trash,
+    /// `Copies`.
+    Copies,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Choice {
+    Current,
+    Mine,
+    Both,
+    /// Absolute. A side, the file itself, or else any file, which the caller then copies over it.
+    File(OsString),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum RestorePoint {
+    Version(u64),
+    At(Timestamp),
+    /// Out of the trash, as it was when it was deleted.
+    Undeleted,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Reads on from "still": "sending 3 changes".
+    pub doing: String,
+    pub done_bytes: u64,
+    /// Zero if the work is not measured in bytes.
+    pub total_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Message<T> {
+    Progress(Progress),
+    Done(T),
+    Failed(String),
+}
+
+pub(super) fn framed(
+    stream: UnixStream,
+    max_bytes: usize,
+) -> Framed<UnixStream, LengthDelimitedCodec> {
+    LengthDelimitedCodec::builder().max_frame_length(max_bytes).new_framed(stream)
+}

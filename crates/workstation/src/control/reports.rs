@@ -1,0 +1,176 @@
+//! What commands report. `--json` prints these as they are, so field names are a public interface.
+//!
+//! Paths are absolute. Nothing is escaped: whoever prints for a terminal must do that.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub workstation: String,
+    pub user: String,
+    pub office: String,
+    pub mount: String,
+    pub online: bool,
+    pub offline_reason: Option<String>,
+    pub store_reachable: bool,
+    /// Live machines in this office, this one included.
+    pub office_machines: u64,
+    /// Changes saved here that the hub has not decided, held ones included.
+    pub queued: u64,
+    pub queued_bytes: u64,
+    pub held: u64,
+    /// This machine's saves that are committed and not yet in the store.
+    pub unarchived: u64,
+    /// Open conflicts that this user can see; offline, those in the folders visited.
+    pub conflicts: u64,
+    /// Files that a program has changed and not closed.
+    pub open_files: u64,
+    /// Unarchived blocks that this machine holds for its office.
+    pub protected_bytes: u64,
+    pub cache_bytes: u64,
+    pub cache_capacity_bytes: u64,
+    pub safe_to_shut_down: bool,
+    pub not_safe_because: Vec<String>,
+    /// The first few queued changes, held ones first.
+    pub changes: Vec<Change>,
+    pub pins: Vec<Scope>,
+    /// The warm orders that this machine is carrying out for its office.
+    pub warming: Vec<Scope>,
+    /// This machine's own.
+    pub reservations: Vec<Reservation>,
+    /// Refused writes and other news, oldest first.
+    pub notices: Vec<Notice>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub path: String,
+    pub action: String,
+    pub size: u64,
+    pub time: Timestamp,
+    /// `uploading`, `waiting` or `held`.
+    pub state: String,
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scope {
+    pub path: String,
+    pub ready: bool,
+    /// What it is doing, or why it cannot.
+    pub state: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Notice {
+    pub time: Timestamp,
+    pub path: String,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    pub files: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reservation {
+    pub number: u64,
+    pub path: String,
+    pub user: String,
+    pub workstation: String,
+    pub since: Timestamp,
+    pub until: Timestamp,
+    pub mine: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserved {
+    #[serde(flatten)]
+    pub reservation: Reservation,
+    /// Why the scope could not all be brought to this machine.
+    pub not_ready_offline: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Conflict {
+    pub path: String,
+    pub reason: String,
+    pub current: Side,
+    /// What did not become the current version.
+    pub sides: Vec<Side>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Side {
+    pub user: String,
+    pub workstation: String,
+    pub time: Timestamp,
+    pub version: u64,
+    pub size: u64,
+    /// This side is that the file should not exist, and `file` is empty.
+    pub deleted: bool,
+    pub file: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resolved {
+    pub paths: Vec<String>,
+    /// The file to keep was not part of the conflict, so the caller has still to copy it over.
+    pub copy_needed: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Version {
+    pub version: u64,
+    pub user: String,
+    pub workstation: String,
+    pub time: Timestamp,
+    pub size: u64,
+    /// `saved`, `restored`, `chosen`, `deleted`, `side` or `unfinished`.
+    pub kind: String,
+    /// Opens this version's content. A deletion has none.
+    pub file: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restored {
+    pub path: String,
+    /// The version brought back; `None` if the file is newer than the time and went to the trash.
+    pub version: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trashed {
+    pub path: String,
+    pub folder: bool,
+    pub size: u64,
+    pub user: String,
+    pub workstation: String,
+    pub time: Timestamp,
+    /// The last version before the deletion.
+    pub version: u64,
+    /// Opens that version. A folder has none.
+    pub file: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Copies {
+    pub files: u64,
+    /// Files that are saved here and not committed, and so not counted.
+    pub queued_files: u64,
+    pub blocks: u64,
+    /// Of the block with the fewest copies in this office.
+    pub min_copies: u64,
+    /// How many blocks have no copy, one, two, and three or more.
+    pub blocks_by_copies: [u64; 4],
+    /// Every block is in the store.
+    pub archived: bool,
+}
+
+/// "1 file", "2 files".
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}

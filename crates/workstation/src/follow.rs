@@ -1,0 +1,207 @@
+//! Follows the hub's feed into the drive, and so decides when the drive is online.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rushes_hub_api::{Feed, FeedItem, HubError, Step, Watcher};
+use rushes_ledger::{Answer, FileId, Position, Query};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::{Parts, ask, scopes};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Steers the feed, and tells how far it has been applied.
+pub(crate) struct Following {
+    watcher: Watcher,
+    state: watch::Sender<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// `None` while offline, or while what a gap in the feed hid is being asked for again.
+    applied: Option<Position>,
+    unlisted: HashSet<FileId>,
+    /// Counts the times that the hub has lost history, which makes positions incomparable.
+    histories_lost: u64,
+}
+
+impl Following {
+    pub fn new(feed: &Feed) -> Self {
+        Self { watcher: feed.watcher(), state: watch::Sender::default() }
+    }
+
+    pub fn list(&self, folder: FileId) {
+        self.state.send_modify(|state| _ = state.unlisted.insert(folder));
+        self.watcher.list(folder);
+    }
+
+    pub fn unwatch(&self, folder: FileId) {
+        self.watcher.unwatch(folder);
+    }
+}
+
+pub(crate) enum CaughtUp {
+    Plainly,
+    AfterLostHistory,
+}
+
+/// Returns once programs here see every commit made before the call.
+pub(crate) async fn catch_up(parts: &Parts) -> Result<CaughtUp, HubError> {
+    let mut state = parts.following.state.subscribe();
+    let histories_lost = state.borrow().histories_lost;
+    let position = parts.hub.catch_up().await?;
+    parts.following.watcher.reach(position);
+    let is_over = |state: &State| {
+        state.histories_lost != histories_lost
+            || state.applied.is_some_and(|at| at.index >= position.index)
+    };
+    tokio::select! {
+        () = async { drop(state.wait_for(is_over).await) } => {}
+        () = parts.hub.offline() => return Err(HubError::Offline("it stopped answering".into())),
+    }
+    if state.borrow().histories_lost != histories_lost {
+        return Ok(CaughtUp::AfterLostHistory);
+    }
+    let unlisted = state.borrow().unlisted.clone();
+    drop(state.wait_for(|state| state.unlisted.is_disjoint(&unlisted)).await);
+    parts.local.journal.durable(parts.local.view_mark()).await;
+    parts.local.kernel_caught_up().await;
+    Ok(CaughtUp::Plainly)
+}
+
+pub(crate) async fn run(parts: Arc<Parts>, mut feed: Feed) {
+    let mut follower =
+        Follower { parts: &parts, position: None, has_followed: false, has_gap: false };
+    loop {
+        if !follower.has_gap || follower.position.is_none() {
+            follower.handle(feed.next().await);
+        } else if let Err(error) = fill_gap(&parts).await {
+            tracing::debug!(%error, "cannot ask the hub for what the feed missed");
+            if let Ok(item) = timeout(RETRY_DELAY, feed.next()).await {
+                follower.handle(item);
+            }
+        } else {
+            follower.has_gap = false;
+        }
+        let applied = follower.position.filter(|_| !follower.has_gap);
+        parts
+            .following
+            .state
+            .send_if_modified(|state| std::mem::replace(&mut state.applied, applied) != applied);
+    }
+}
+
+struct Follower<'a> {
+    parts: &'a Arc<Parts>,
+    /// `None` while offline.
+    position: Option<Position>,
+    has_followed: bool,
+    has_gap: bool,
+}
+
+impl Follower<'_> {
+    fn handle(&mut self, item: FeedItem) {
+        let Parts { local, following, .. } = &**self.parts;
+        let listed =
+            |folder| following.state.send_modify(|state| _ = state.unlisted.remove(&folder));
+        match item {
+            FeedItem::Changes { steps, position } => {
+                if self.position.is_none() {
+                    self.go_online(self.has_followed);
+                }
+                self.apply(steps, position);
+            }
+            FeedItem::Reset { position, history_lost } => {
+                if history_lost {
+                    tracing::warn!("{}; sending recent commits again", HubError::HistoryLost);
+                    local.with_drive(|drive, now| drive.handle_history_lost(now));
+                    following.state.send_modify(|state| {
+                        (state.applied, state.histories_lost) = (None, state.histories_lost + 1)
+                    });
+                }
+                self.go_online(false);
+                self.apply(Vec::new(), position);
+            }
+            FeedItem::Listing { folder, position, entries } => {
+                local.with_drive(|drive, now| {
+                    drive.handle_page(now, folder, position, entries, true)
+                });
+                listed(folder);
+            }
+            FeedItem::NotListed { folder, error } => {
+                let refusal =
+                    if let HubError::Refused(refusal) = error { Some(refusal) } else { None };
+                local.with_drive(|drive, now| drive.handle_listing_failed(now, folder, refusal));
+                listed(folder);
+            }
+            FeedItem::Offline(reason) => {
+                tracing::warn!("offline: {reason}");
+                self.position = None;
+                local.with_drive(|drive, now| {
+                    drive.handle_offline(now);
+                    local.requests.lock().clear();
+                });
+            }
+        }
+    }
+
+    fn go_online(&mut self, resumed: bool) {
+        tracing::info!("online");
+        self.parts.local.with_drive(|drive, now| drive.handle_online(now, resumed));
+        self.has_followed = true;
+        self.has_gap |= !resumed;
+        self.parts.scopes.review_all();
+    }
+
+    fn apply(&mut self, steps: Vec<Step>, position: Position) {
+        let news: Vec<_> = steps
+            .iter()
+            .flat_map(|step| &step.news)
+            .filter(|news| self.parts.scopes.wants(news))
+            .cloned()
+            .collect();
+        self.parts.local.with_drive(|drive, now| {
+            let last = steps.last().map(|step| step.position);
+            steps.into_iter().for_each(|step| drive.handle_news(now, step.position, step.news));
+            if last != Some(position) {
+                drive.handle_news(now, position, []);
+            }
+        });
+        // A program that looks would have to wait for this sync, so it starts before one does.
+        self.parts.local.journal.hasten(self.parts.local.view_mark());
+        news.into_iter().for_each(|news| scopes::handle_news(self.parts, news));
+        self.position = Some(position);
+    }
+}
+
+/// Asks for the standing facts that only the feed keeps current.
+async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
+    let Parts { local, hub, .. } = &**parts;
+    let position = local.peek(|drive| drive.position());
+    let rights = async {
+        if let Answer::Rights(user) = hub.query(Query::Rights, position).await?.value {
+            local.with_drive(|drive, _| drive.handle_rights(user));
+        }
+        Ok(())
+    };
+    let reservations = async {
+        let all = ask::pages(parts, |from| Query::Reservations { from }).await?;
+        local.with_drive(|drive, now| drive.handle_reservations(now, position, all));
+        Ok(())
+    };
+    let notices = async {
+        while let query = (Query::Notices { after: local.peek(|drive| drive.last_notice()) })
+            && let Answer::Notices(notices) = hub.query(query, position).await?.value
+            && !notices.is_empty()
+        {
+            local.with_drive(|drive, _| notices.into_iter().for_each(|n| drive.handle_notice(n)));
+        }
+        Ok(())
+    };
+    tokio::try_join!(rights, reservations, notices, scopes::load_warm_orders(parts))?;
+    scopes::follow_reservations(parts);
+    Ok(())
+}

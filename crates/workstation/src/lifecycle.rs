@@ -1,0 +1,164 @@
+//! Starting a workstation, with or without a hub, and stopping it.
+
+use std::fs::{self, File, Permissions, TryLockError};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use rushes_drive::{Notice, Task};
+use rushes_format::Sealer;
+use rushes_hub_api::{Enrolment, HubClient};
+use rushes_ledger::FileId;
+use rushes_reader::Readers;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::follow::{self, Following};
+use crate::local::Local;
+use crate::publish::archive::{self, Archive};
+use crate::publish::{self, Publisher};
+use crate::scopes::{self, Scopes};
+use crate::{Parts, Workstation, control, desktop, network, report, submit};
+
+/// At a clean stop, the last small saves get this long to reach the hub. The rest stay queued.
+const LAST_SAVES_TIMEOUT: Duration = Duration::from_secs(2);
+const LAST_SAVES_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+pub struct Config {
+    pub enrolment: Enrolment,
+    /// Absolute, with no symlinks. Empty for a machine with no mount.
+    pub mount: PathBuf,
+    pub cache_bytes: u64,
+    pub cache_folder: PathBuf,
+    /// This machine's share of its office's copies. By default it follows the cache's size.
+    pub weight: Option<u32>,
+    pub auto_warm: bool,
+    pub drive: rushes_drive::Settings,
+    pub swarm: rushes_swarm::Settings,
+}
+
+impl Workstation {
+    /// Recovers whatever the last run left, and returns without waiting for the network.
+    pub async fn start(config: Config) -> anyhow::Result<Self> {
+        let enrolment = &config.enrolment;
+        let data = enrolment.folder.canonicalize()?;
+        let data_lock = lock_data_folder(&data)?;
+        let (local, tasks) = Local::open(&data, enrolment.member.id, config.drive.clone())?;
+        let archive = Archive::load(&local.journal)?;
+        local
+            .finish_recovery(&archive.snapshots())
+            .with_context(|| format!("cannot recover the saves in {}", data.display()))?;
+
+        let identity = enrolment.identity()?;
+        let hub = HubClient::for_node(enrolment, &identity);
+        let feed = hub.follow(local.peek(|drive| drive.position()));
+        let (swarm, stores) = network::join_swarm(&config, identity).await?;
+        let control_socket = data.join(control::SOCKET_NAME);
+        let listener = control::server::bind(&control_socket)
+            .with_context(|| format!("cannot listen on {}", control_socket.display()))?;
+
+        let parts = Arc::new(Parts {
+            member: enrolment.member.clone(),
+            mount: config.mount.clone(),
+            data,
+            control_socket,
+            local,
+            hub,
+            following: Following::new(&feed),
+            readers: Readers::new(swarm.clone()),
+            swarm,
+            publisher: Publisher::new(Sealer::new(enrolment.secrets.studio.clone())),
+            archive,
+            scopes: Scopes::new(config.auto_warm),
+            stopped: Default::default(),
+            _data_lock: data_lock,
+        });
+        let (notices, notice_receiver) = mpsc::channel(desktop::MAX_WAITING_NOTICES);
+        scopes::start(&parts)?;
+        parts.spawn(run_tasks(parts.clone(), tasks, notices));
+        parts.spawn(follow::run(parts.clone(), feed));
+        parts.spawn(submit::run(parts.clone()));
+        parts.spawn(publish::early::run(parts.clone()));
+        parts.spawn(archive::run(parts.clone()));
+        parts.spawn(network::follow_roster(parts.clone(), stores));
+        parts.spawn(report::run(parts.clone()));
+        parts.spawn(desktop::run(notice_receiver));
+        parts.spawn(control::server::serve(parts.clone(), listener));
+        let timed = parts.clone();
+        parts.spawn(async move { timed.local.run_timers().await });
+        Ok(Self(parts))
+    }
+
+    /// Hands this machine's unarchived blocks over, leaves the office and closes the journal.
+    pub async fn stop(&self) {
+        let Parts { local, swarm, .. } = &*self.0;
+        let mark = local.with_drive(|drive, now| drive.hurry(now, FileId::ROOT));
+        let last_saves = async {
+            while self.0.hub.is_online()
+                && local.peek(|drive| drive.progress(FileId::ROOT, mark)) == Ok(false)
+            {
+                sleep(LAST_SAVES_CHECK_INTERVAL).await;
+            }
+        };
+        let _ = timeout(LAST_SAVES_TIMEOUT, last_saves).await;
+        self.0.stopped.cancel();
+        self.0.publisher.cancel_all();
+        self.0.scopes.stop();
+        swarm.shut_down().await;
+        local.close();
+        let _ = fs::remove_file(&self.0.control_socket);
+        let queued = local.peek(|drive| drive.status(FileId::ROOT).queued);
+        tracing::info!(queued, "stopped");
+    }
+}
+
+/// Makes the folder private, and this process its only user until the file is dropped.
+pub(crate) fn lock_data_folder(data: &Path) -> anyhow::Result<File> {
+    let open = || {
+        fs::set_permissions(data, Permissions::from_mode(0o700))?;
+        File::options().write(true).create(true).truncate(false).open(data.join("lock"))
+    };
+    let lock =
+        open().with_context(|| format!("cannot use {}; run this as its owner", data.display()))?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!(
+                "another Rushes process is using {}; stop it, or name another folder with --data",
+                data.display()
+            )
+        }
+        locked => locked.map(|()| lock).with_context(|| format!("cannot lock {}", data.display())),
+    }
+}
+
+/// Starts what the drive asks for, in the order asked.
+async fn run_tasks(
+    parts: Arc<Parts>,
+    mut tasks: mpsc::UnboundedReceiver<Task>,
+    notices: mpsc::Sender<Notice>,
+) {
+    while let Some(task) = tasks.recv().await {
+        match task {
+            Task::List(folder) => parts.following.list(folder),
+            Task::Unwatch(folder) => parts.following.unwatch(folder),
+            Task::Publish { source, size } => publish::start(&parts, source, size),
+            Task::Committed { file, content } => {
+                archive::note_committed(&parts, file, content);
+                parts.scopes.note_commit();
+            }
+            Task::DropSnapshot(id) => {
+                parts.publisher.cancel(id);
+                archive::release(&parts, id);
+            }
+            Task::Notify(notice) => {
+                tracing::info!("{} {}", notice.path, notice.text);
+                let _ = notices.try_send(notice);
+            }
+            Task::Invalidate(_) | Task::DropDraft(_) | Task::Answer { .. } => {
+                unreachable!("`Local` does these at once")
+            }
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! This machine's saves that rest on an office receipt, until the store has all their blocks.
+//!
+//! Their holders upload them. The author keeps its staged bytes until the store's own word, tells
+//! the hub, and uploads whatever the holders stop making progress on.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rushes_drive::{SnapshotId, Source};
+use rushes_format::{BlockId, FileRef, Receipt, VerifiedBlock, codec};
+use rushes_ledger::FileId;
+use rushes_staging::{BlockSink, BlockSource};
+use rushes_store::{StoreClient, Walked};
+use rushes_wire::Priority;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::blocks::Fetcher;
+use crate::Parts;
+use crate::journal::{Journal, Table, Write};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Asking makes the store walk the whole tree, so a slow walk is repeated seldom.
+const REST_PER_CHECK_TIME: u32 = 20;
+
+/// With nothing arriving for this long at a store that is in reach, the holders are taken for gone.
+const HOLDERS_PATIENCE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Archive(watch::Sender<BTreeMap<BlockId, Unarchived>>);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Unarchived {
+    snapshots: BTreeSet<SnapshotId>,
+    /// Set once the hub has it.
+    file: Option<FileId>,
+}
+
+impl Archive {
+    pub fn load(journal: &Journal) -> anyhow::Result<Self> {
+        let rows = journal.rows(Table::Unarchived)?;
+        let rows = rows.iter().map(|(_, value)| codec::decode(value));
+        Ok(Self(watch::Sender::new(rows.collect::<Result<_, _>>()?)))
+    }
+
+    /// The snapshots that must outlive their place in the queue.
+    pub fn snapshots(&self) -> BTreeSet<SnapshotId> {
+        self.0.borrow().values().flat_map(|save| &save.snapshots).copied().collect()
+    }
+
+    pub fn committed(&self) -> Vec<(BlockId, FileId)> {
+        self.0.borrow().iter().filter_map(|(root, save)| Some((*root, save.file?))).collect()
+    }
+
+    pub async fn wait_for(&self, roots: &[BlockId]) {
+        drop(
+            self.0
+                .subscribe()
+                .wait_for(|saves| !roots.iter().any(|root| saves.contains_key(root)))
+                .await,
+        );
+    }
+
+    fn change(
+        &self,
+        journal: &Journal,
+        root: BlockId,
+        change: impl FnOnce(&mut Option<Unarchived>),
+    ) {
+        self.0.send_modify(|saves| {
+            let mut save = saves.remove(&root);
+            change(&mut save);
+            let value = save.as_ref().map(|save| codec::encode(&(root, save)));
+            journal.append([Write::Row { table: Table::Unarchived, key: root.0.into(), value }]);
+            saves.extend(save.map(|save| (root, save)));
+        });
+    }
+}
+
+/// Comes before the drive hears of the receipt, so this row is on disk before the save is sent.
+pub(super) fn note_published(parts: &Parts, source: Source, file: FileRef, receipt: &Receipt) {
+    if let Receipt::Office { .. } = receipt {
+        parts.archive.change(&parts.local.journal, file.root, |save| {
+            let save = save.get_or_insert_default();
+            if let Source::Snapshot(id) = source {
+                save.snapshots.insert(id);
+            }
+        });
+    }
+}
+
+pub(crate) fn note_committed(parts: &Parts, file: FileId, content: FileRef) {
+    if parts.archive.0.borrow().contains_key(&content.root) {
+        parts.archive.change(&parts.local.journal, content.root, |save| {
+            save.iter_mut().for_each(|save| save.file = Some(file));
+        });
+    }
+}
+
+/// The drive has finished with the snapshot.
+pub(crate) fn release(parts: &Parts, id: SnapshotId) {
+    if !parts.archive.0.borrow().values().any(|save| save.snapshots.contains(&id)) {
+        parts.local.staged.drop_snapshot(id);
+    }
+}
+
+pub(crate) async fn run(parts: Arc<Parts>) {
+    let mut saves = parts.archive.0.subscribe();
+    let (mut last_missing, mut last_progress) = (HashMap::new(), Instant::now());
+    loop {
+        if saves.borrow().is_empty() {
+            drop(saves.wait_for(|saves| !saves.is_empty()).await);
+            last_progress = Instant::now();
+        }
+        let (started, mut missing) = (Instant::now(), HashMap::new());
+        let roots: Vec<_> = saves.borrow().keys().copied().collect();
+        for root in roots {
+            match parts.swarm.store().receipt(root).await {
+                Ok(Walked::Whole(receipt)) => finish(&parts, root, receipt).await,
+                Ok(Walked::Missing(ids)) => drop(missing.insert(root, ids)),
+                Err(_) => last_progress = Instant::now(),
+            }
+        }
+        let rest =
+            CHECK_INTERVAL.max(started.elapsed() * REST_PER_CHECK_TIME).min(HOLDERS_PATIENCE);
+        if last_missing.iter().any(|(root, ids)| missing.get(root) != Some(ids)) {
+            last_progress = Instant::now();
+        } else if last_progress.elapsed() > HOLDERS_PATIENCE {
+            for (root, ids) in &missing {
+                if let Err(error) = upload(&parts, *root, ids).await {
+                    tracing::warn!(%error, "cannot archive a committed save");
+                }
+            }
+        }
+        last_missing = missing;
+        sleep(rest).await;
+    }
+}
+
+async fn finish(parts: &Parts, root: BlockId, receipt: Receipt) {
+    // The hub marks a root unarchived when it commits, so telling it sooner would be undone.
+    let is_queued = |save: &Unarchived| {
+        parts.local.peek(|drive| drive.snapshots().any(|id| save.snapshots.contains(&id)))
+    };
+    let save = parts.archive.0.borrow().get(&root).cloned().unwrap_or_default();
+    if is_queued(&save) || parts.hub.archived(vec![(root, receipt)]).await.is_err() {
+        return;
+    }
+    let mut is_unchanged = false;
+    parts.archive.change(&parts.local.journal, root, |now| {
+        is_unchanged = now.take_if(|now| now.snapshots == save.snapshots).is_some();
+    });
+    if is_unchanged {
+        save.snapshots.into_iter().for_each(|id| parts.local.staged.drop_snapshot(id));
+    }
+}
+
+/// From the office if it still has them, and otherwise sealed again from the staged bytes.
+async fn upload(parts: &Parts, root: BlockId, missing: &[BlockId]) -> io::Result<()> {
+    let (fetcher, mut store) = (Fetcher(&parts.swarm), StoreSink(parts.swarm.store()));
+    for &id in missing {
+        match fetcher.fetch(id).await {
+            Ok(block) => store.add(block).await?,
+            Err(error) => {
+                let staged = parts
+                    .archive
+                    .0
+                    .borrow()
+                    .get(&root)
+                    .and_then(|save| save.snapshots.first().copied());
+                let snapshot = parts.local.staged.snapshot(staged.ok_or(error)?)?;
+                snapshot.forget_sealed();
+                return snapshot
+                    .seal(&parts.publisher.sealer, &fetcher, &mut store)
+                    .await
+                    .map(drop);
+            }
+        }
+    }
+    Ok(())
+}
+
+struct StoreSink<'a>(&'a StoreClient);
+
+impl BlockSink for StoreSink<'_> {
+    async fn add(&mut self, block: VerifiedBlock) -> io::Result<()> {
+        self.0.put(&block, Priority::Repair).await.map_err(io::Error::other)
+    }
+}

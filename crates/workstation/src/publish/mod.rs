@@ -1,0 +1,211 @@
+//! Seals saves and gets receipts for them. A crash loses only the effort: the drive asks again.
+//!
+//! Each save has its own task. Tasks share lanes by size, so a small one never waits behind a
+//! large one, and memory is bounded however long the queue.
+
+pub(crate) mod archive;
+mod blocks;
+pub(crate) mod early;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rushes_drive::{SnapshotId, Source};
+use rushes_format::{FileRef, Receipt, Sealer};
+use rushes_staging::Snapshot;
+use rushes_store::Reach;
+use rushes_swarm::{Publication, PublishError};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Parts;
+use blocks::{Fetcher, Sink};
+
+const SMALL_BYTES: u64 = 256 << 10;
+const SMALL_AT_ONCE: usize = 96;
+/// Frames. Each takes one place for each MiB that it can have in flight.
+const MEDIUM_BYTES: u64 = 64 << 20;
+const MEDIUM_PLACES: usize = 32;
+const MAX_PLACES_EACH: u64 = 16;
+const LARGE_AT_ONCE: usize = 2;
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// A block that the store lacks is in this office or nowhere, so it comes quickly or not at all.
+const MISSING_BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The publication that a draft's blocks are going into. Whoever seals for that draft holds the
+/// lock, so blocks that its memo calls sealed are never still on their way in another one.
+pub(crate) type SharedPublication = Arc<tokio::sync::Mutex<Option<Publication>>>;
+
+pub(crate) struct Publisher {
+    sealer: Sealer,
+    small: Semaphore,
+    medium: Semaphore,
+    large: Semaphore,
+    jobs: Mutex<HashMap<Job, AbortOnDropHandle<()>>>,
+    sent_bytes: AtomicU64,
+    problem: Mutex<Option<String>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Job {
+    Snapshot(SnapshotId),
+    Blocks(FileRef),
+}
+
+impl Publisher {
+    pub fn new(sealer: Sealer) -> Self {
+        Self {
+            sealer,
+            small: Semaphore::new(SMALL_AT_ONCE),
+            medium: Semaphore::new(MEDIUM_PLACES),
+            large: Semaphore::new(LARGE_AT_ONCE),
+            jobs: Mutex::default(),
+            sent_bytes: 0.into(),
+            problem: Mutex::default(),
+        }
+    }
+
+    /// Since this process started.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Relaxed)
+    }
+
+    /// Why the latest attempt failed, unless one has succeeded since.
+    pub fn problem(&self) -> Option<String> {
+        self.problem.lock().clone()
+    }
+
+    pub fn cancel(&self, snapshot: SnapshotId) {
+        self.jobs.lock().remove(&Job::Snapshot(snapshot));
+    }
+
+    pub fn cancel_all(&self) {
+        self.jobs.lock().clear();
+    }
+
+    async fn enter_lane(&self, bytes: u64) -> SemaphorePermit<'_> {
+        let (lane, places) = match bytes {
+            ..=SMALL_BYTES => (&self.small, 1),
+            bytes if bytes <= MEDIUM_BYTES => {
+                (&self.medium, bytes.div_ceil(1 << 20).min(MAX_PLACES_EACH))
+            }
+            _ => (&self.large, 1),
+        };
+        lane.acquire_many(places as u32).await.expect("lanes are never closed")
+    }
+
+    fn note_problem(&self, problem: String) {
+        if self.problem.lock().replace(problem.clone()).as_ref() != Some(&problem) {
+            tracing::warn!("cannot upload a save yet: {problem}");
+        }
+    }
+}
+
+pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
+    let job = match source {
+        Source::Snapshot(id) => Job::Snapshot(id),
+        Source::Blocks(file) => Job::Blocks(file),
+    };
+    let owner = parts.clone();
+    let work = async move {
+        let (file, receipt) = publish(&owner, source, size).await;
+        archive::note_published(&owner, source, file, &receipt);
+        // The drive may ask for the same content again at once, so the job must be gone by then.
+        let this_task = owner.publisher.jobs.lock().remove(&job);
+        if this_task.is_some() {
+            owner.local.with_drive(|drive, now| drive.handle_published(now, source, file, receipt));
+        }
+    };
+    parts
+        .publisher
+        .jobs
+        .lock()
+        .entry(job)
+        .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(work)));
+}
+
+/// Tries until it succeeds: the save is in the queue until then, whatever goes wrong.
+async fn publish(parts: &Parts, source: Source, size: u64) -> (FileRef, Receipt) {
+    let mut delay = FIRST_RETRY_DELAY;
+    let mut reach = parts.swarm.store().reach();
+    loop {
+        // Only a large save has another way, and sealing a long queue over and over costs a core.
+        if !parts.swarm.may_commit_lan_first(size) && *reach.borrow() == Reach::Unreachable {
+            parts.publisher.note_problem(rushes_store::StoreError::Unreachable.to_string());
+            drop(reach.wait_for(|reach| *reach == Reach::Reachable).await);
+        }
+        // Boxed, so that a save which is only waiting takes little memory.
+        match Box::pin(attempt(parts, source, size)).await {
+            Ok(published) => {
+                parts.publisher.problem.lock().take();
+                return published;
+            }
+            Err(error) => parts.publisher.note_problem(error.to_string()),
+        }
+        if *reach.borrow_and_update() == Reach::Reachable {
+            sleep(delay).await;
+        } else {
+            let _ = timeout(delay, reach.changed()).await;
+        }
+        delay = MAX_RETRY_DELAY.min(2 * delay);
+    }
+}
+
+async fn attempt(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRef, Receipt)> {
+    let staged = &parts.local.staged;
+    let load = || match source {
+        Source::Snapshot(id) => staged.snapshot(id),
+        Source::Blocks(file) => Ok(Snapshot::stored(file)),
+    };
+    let shared = match source {
+        Source::Snapshot(id) => staged.publication_of(id),
+        Source::Blocks(_) => SharedPublication::default(),
+    };
+    let mut shared = shared.lock().await;
+    // A small edit of a huge file is small work.
+    let work_bytes = if size <= SMALL_BYTES { size } else { load()?.bytes_to_seal().min(size) };
+    let _lane = parts.publisher.enter_lane(work_bytes).await;
+
+    let snapshot = load()?;
+    let publication = shared.take().unwrap_or_else(|| parts.swarm.publication(work_bytes));
+    let published = seal_and_finish(parts, &snapshot, publication).await;
+    if published.is_err() {
+        snapshot.forget_sealed();
+    }
+    published
+}
+
+async fn seal_and_finish(
+    parts: &Parts,
+    snapshot: &Snapshot,
+    publication: Publication,
+) -> io::Result<(FileRef, Receipt)> {
+    let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
+    let file = snapshot
+        .seal(&publisher.sealer, &fetcher, &mut Sink { publication: &publication, publisher })
+        .await?;
+    let mut resent = Vec::new();
+    loop {
+        // Blocks of an unarchived base are missing, and so are those of a publication cut short.
+        let missing = match publication.finish(file.root).await {
+            Ok(receipt) => return Ok((file, receipt)),
+            Err(PublishError::Missing(missing)) if missing != resent => missing,
+            Err(error) => return Err(io::Error::other(error)),
+        };
+        for &id in &missing {
+            let fetched =
+                timeout(MISSING_BLOCK_TIMEOUT, rushes_staging::BlockSource::fetch(&fetcher, id))
+                    .await?;
+            publication.add(fetched?).await.map_err(io::Error::other)?;
+        }
+        resent = missing;
+    }
+}

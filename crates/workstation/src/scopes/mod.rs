@@ -1,0 +1,287 @@
+//! Files and folder trees that are kept current: on this machine for a pin or a reservation, and
+//! in its office for a warm order.
+//!
+//! Each scope has a task that reviews it whenever the feed says that something in it changed.
+//! Pins are in the journal; reservations and warm orders are the hub's, and are asked for again.
+
+mod automatic;
+mod orders;
+mod review;
+mod walk;
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rushes_cache::PinOwner;
+use rushes_format::codec;
+use rushes_ledger::{DrivePath, FileId, News, ReservationId, Update};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Parts;
+use crate::control::Progress;
+use crate::control::reports::Kept;
+use crate::journal::{Table, Write};
+pub(crate) use automatic::Automatic;
+pub(crate) use orders::load as load_warm_orders;
+pub(crate) use walk::walk;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Owner {
+    Pin(FileId),
+    Reservation(ReservationId),
+    Warm(FileId),
+}
+
+pub(crate) struct Scopes {
+    followed: Mutex<BTreeMap<Owner, Followed>>,
+    /// Makes changes to the cache's pins one at a time, each after a look at who still wants them.
+    pinning: Mutex<()>,
+    orders: orders::Orders,
+    pub automatic: Automatic,
+}
+
+struct Followed {
+    path: DrivePath,
+    /// The folders in the scope, in which any change matters.
+    folders: HashSet<FileId>,
+    /// The scope itself and the folders above it, whose own moves matter.
+    chain: HashSet<FileId>,
+    /// It may hold a save that has no blocks yet.
+    awaits_commit: bool,
+    standing: watch::Sender<Standing>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// How a scope stands. Reviews are counted, so that a command can wait for one that began after it.
+#[derive(Clone, Default)]
+pub(crate) struct Standing {
+    requested: u64,
+    pub reviewed: u64,
+    /// A person asked, so the next review takes nothing on trust.
+    is_thorough: bool,
+    pub progress: Progress,
+    pub result: Option<Result<Kept, String>>,
+    does_not_fit: bool,
+}
+
+impl Standing {
+    pub fn is_current(&self) -> bool {
+        self.reviewed == self.requested
+    }
+}
+
+impl Owner {
+    fn of_pins(self) -> Option<PinOwner> {
+        match self {
+            Self::Pin(file) => Some(file.as_u128()),
+            Self::Reservation(id) => Some(!u128::from(id.0)),
+            Self::Warm(_) => None,
+        }
+    }
+}
+
+impl Followed {
+    fn request_review(&self) {
+        self.standing.send_modify(|standing| standing.requested += 1);
+    }
+
+    fn is_touched_by(&self, update: &Update) -> bool {
+        self.folders.contains(&update.folder()) || self.chain.contains(&update.file())
+    }
+}
+
+impl Scopes {
+    pub fn new(auto_warm: bool) -> Self {
+        let (orders, automatic) = (orders::Orders::default(), Automatic::new(auto_warm));
+        Self { followed: Mutex::default(), pinning: Mutex::default(), orders, automatic }
+    }
+
+    pub fn all(&self) -> Vec<(Owner, DrivePath, Standing)> {
+        let followed = self.followed.lock();
+        followed
+            .iter()
+            .map(|(owner, f)| (*owner, f.path.clone(), f.standing.borrow().clone()))
+            .collect()
+    }
+
+    pub fn contains(&self, owner: Owner) -> bool {
+        self.followed.lock().contains_key(&owner)
+    }
+
+    pub fn does_not_fit(&self, owner: Owner) -> bool {
+        self.followed.lock().get(&owner).is_some_and(|f| f.standing.borrow().does_not_fit)
+    }
+
+    /// Asks for a thorough review, and returns its number.
+    pub fn review(&self, owner: Owner) -> Option<(watch::Receiver<Standing>, u64)> {
+        let followed = self.followed.lock();
+        let standing = &followed.get(&owner)?.standing;
+        standing.send_modify(|s| (s.requested, s.is_thorough) = (s.requested + 1, true));
+        let review = standing.borrow().requested;
+        Some((standing.subscribe(), review))
+    }
+
+    pub fn review_all(&self) {
+        self.followed.lock().values().for_each(Followed::request_review);
+    }
+
+    pub fn note_commit(&self) {
+        self.followed
+            .lock()
+            .values()
+            .filter(|f| f.awaits_commit)
+            .for_each(Followed::request_review);
+    }
+
+    /// Whether [`handle_news`] has any use for it.
+    pub fn wants(&self, news: &News) -> bool {
+        match news {
+            News::File(update) => {
+                self.automatic.wants(update)
+                    || self.followed.lock().values().any(|f| f.is_touched_by(update))
+            }
+            News::Reserved(_) | News::ReservationEnded(_) | News::Warm(_) | News::Unwarm { .. } => {
+                true
+            }
+            _ => false,
+        }
+    }
+
+    pub fn stop(&self) {
+        self.followed.lock().clear();
+    }
+
+    fn edit(&self, owner: Owner, edit: impl FnOnce(&mut Followed)) {
+        self.followed.lock().get_mut(&owner).map(edit);
+    }
+}
+
+/// Takes up the pins and reservations of the last run, and drops the cache's pins of any others.
+pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
+    for (_, value) in parts.local.journal.rows(Table::Pins)? {
+        let (file, path): (FileId, DrivePath) = codec::decode(&value)?;
+        follow(parts, Owner::Pin(file), file, &path);
+    }
+    follow_reservations(parts);
+    let wanted: HashSet<_> =
+        parts.scopes.followed.lock().keys().filter_map(|owner| owner.of_pins()).collect();
+    for owner in
+        parts.swarm.cache().pin_owners().into_iter().filter(|owner| !wanted.contains(owner))
+    {
+        parts.swarm.cache().set_pins(owner, Vec::new())?;
+    }
+    parts.spawn(orders::run(parts.clone()));
+    parts.spawn(automatic::run(parts.clone()));
+    Ok(())
+}
+
+/// Call it once the drive has heard the news.
+pub(crate) fn handle_news(parts: &Arc<Parts>, news: News) {
+    match news {
+        News::File(update) => {
+            parts
+                .scopes
+                .followed
+                .lock()
+                .values()
+                .filter(|f| f.is_touched_by(&update))
+                .for_each(Followed::request_review);
+            parts.scopes.automatic.handle(&update, parts.member.id);
+        }
+        News::Reserved(_) | News::ReservationEnded(_) => follow_reservations(parts),
+        News::Warm(order) => {
+            orders::change(parts, &order.office.clone(), order.scope, Some(*order))
+        }
+        News::Unwarm { office, scope } => orders::change(parts, &office, scope, None),
+        _ => {}
+    }
+}
+
+pub(crate) async fn pin(parts: &Arc<Parts>, file: FileId, path: &DrivePath) {
+    let mark = record_pin(parts, file, Some(path));
+    follow(parts, Owner::Pin(file), file, path);
+    parts.local.journal.durable(mark).await;
+}
+
+pub(crate) async fn unpin(parts: &Arc<Parts>, file: FileId) {
+    let unpinned = forget(parts, Owner::Pin(file));
+    parts.local.journal.durable(record_pin(parts, file, None)).await;
+    let _ = unpinned.await;
+}
+
+fn record_pin(parts: &Parts, file: FileId, path: Option<&DrivePath>) -> u64 {
+    let value = path.map(|path| codec::encode(&(file, path)));
+    parts.local.journal.append([Write::Row { table: Table::Pins, key: file.0.into(), value }])
+}
+
+/// Pins the scope of each reservation that this machine holds, and of no other.
+pub(crate) fn follow_reservations(parts: &Arc<Parts>) {
+    let held = parts.local.peek(|drive| {
+        let mine = drive.reservations().filter(|r| r.holder.machine == parts.member.id);
+        mine.map(|r| (Owner::Reservation(r.id), r.scope, r.path.clone())).collect()
+    });
+    follow_only(parts, |owner| matches!(owner, Owner::Reservation(_)), held);
+}
+
+fn follow_only(
+    parts: &Arc<Parts>,
+    is_of_kind: fn(Owner) -> bool,
+    wanted: Vec<(Owner, FileId, DrivePath)>,
+) {
+    let followed: Vec<_> =
+        parts.scopes.followed.lock().keys().copied().filter(|o| is_of_kind(*o)).collect();
+    for owner in
+        followed.into_iter().filter(|owner| !wanted.iter().any(|(wanted, ..)| wanted == owner))
+    {
+        forget(parts, owner);
+    }
+    wanted.iter().for_each(|(owner, scope, path)| follow(parts, *owner, *scope, path));
+}
+
+fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath) {
+    parts.scopes.followed.lock().entry(owner).or_insert_with(|| {
+        let standing = watch::Sender::new(Standing { requested: 1, ..Standing::default() });
+        let task = tokio::spawn(review::run(parts.clone(), owner, scope, standing.clone()));
+        let (folders, chain) = (HashSet::new(), HashSet::from([scope]));
+        Followed {
+            path: path.clone(),
+            folders,
+            chain,
+            awaits_commit: true,
+            standing,
+            _task: AbortOnDropHandle::new(task),
+        }
+    });
+}
+
+fn forget(parts: &Arc<Parts>, owner: Owner) -> tokio::task::JoinHandle<()> {
+    let forgotten = parts.scopes.followed.lock().remove(&owner);
+    if let Some(followed) = forgotten {
+        let_go_of_folders(parts, followed.folders.into_iter().chain(followed.chain));
+    }
+    let parts = parts.clone();
+    tokio::task::spawn_blocking(move || {
+        let _one_at_a_time = parts.scopes.pinning.lock();
+        if let Some(pins) = owner.of_pins().filter(|_| !parts.scopes.contains(owner))
+            && let Err(error) = parts.swarm.cache().set_pins(pins, Vec::new())
+        {
+            tracing::warn!(%error, "cannot drop a pin");
+        }
+    })
+}
+
+/// Lets the drive forget those of `folders` that no scope needs.
+fn let_go_of_folders(parts: &Parts, folders: impl Iterator<Item = FileId>) {
+    let unneeded: Vec<_> = {
+        let followed = parts.scopes.followed.lock();
+        let is_needed = |folder: &FileId| {
+            followed.values().any(|f| f.folders.contains(folder) || f.chain.contains(folder))
+        };
+        folders.filter(|folder| !is_needed(folder)).collect()
+    };
+    parts.local.with_drive(|drive, _| {
+        unneeded.into_iter().for_each(|folder| drive.keep_folder(folder, false))
+    });
+}

@@ -1,0 +1,309 @@
+//! Bringing one scope up to date: list it, find its blocks, and pin or warm those that are new.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rushes_cache::{CacheError, Class, PinOwner};
+use rushes_drive::Stat;
+use rushes_format::cut::DATA_BLOCK_BYTES;
+use rushes_format::{BlockId, FileRef};
+use rushes_hub_api::HubError;
+use rushes_ledger::{DrivePath, FileId, Query, Refusal};
+use rushes_wire::Priority;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::{Owner, Standing, let_go_of_folders, record_pin, walk};
+use crate::control::Progress;
+use crate::control::reports::Kept;
+use crate::{Parts, ask};
+
+const INDEXES_AT_ONCE: usize = 32;
+const PINNED_BLOCKS_AT_ONCE: usize = 24;
+/// Progress is shown after each of these, and two run at once so that the uplink never idles.
+const WARMED_BLOCKS_AT_ONCE: usize = 128;
+
+/// A folder that is being rendered into changes many times a second.
+const MIN_REST: Duration = Duration::from_millis(200);
+const REST_PER_LISTING_TIME: u32 = 10;
+const RETRY_DELAY: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+struct DoesNotFit {
+    room_bytes: u64,
+}
+
+impl std::fmt::Display for DoesNotFit {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let room = ByteSize(self.room_bytes);
+        write!(
+            f,
+            "it is larger than this machine's cache of {room}; keep a part of it, or mount with a larger --cache"
+        )
+    }
+}
+
+struct Reviewer {
+    parts: Arc<Parts>,
+    owner: Owner,
+    scope: FileId,
+    standing: watch::Sender<Standing>,
+    /// The files that the last review left in place, with their blocks if they are pinned.
+    done: HashMap<FileRef, Vec<BlockId>>,
+    listing_time: Duration,
+}
+
+pub(super) async fn run(
+    parts: Arc<Parts>,
+    owner: Owner,
+    scope: FileId,
+    standing: watch::Sender<Standing>,
+) {
+    let mut changes = standing.subscribe();
+    let mut reviewer = Reviewer {
+        parts,
+        owner,
+        scope,
+        standing,
+        done: HashMap::new(),
+        listing_time: Duration::ZERO,
+    };
+    loop {
+        let (mut review, mut is_thorough) = (0, false);
+        reviewer.standing.send_modify(|s| {
+            (review, is_thorough) = (s.requested, std::mem::take(&mut s.is_thorough))
+        });
+        if is_thorough {
+            reviewer.done.clear();
+        }
+        let result = reviewer.review().await;
+        let does_not_fit = result.as_ref().is_err_and(|error| {
+            error.is::<DoesNotFit>()
+                || matches!(error.downcast_ref(), Some(CacheError::Full { .. }))
+        });
+        let patience = if result.is_err() && !does_not_fit { RETRY_DELAY } else { Duration::MAX };
+        let result = Some(result.map_err(|error| format!("{error:#}")));
+        reviewer.standing.send_modify(|s| {
+            (s.reviewed, s.result, s.does_not_fit) = (review, result, does_not_fit)
+        });
+
+        let rest = MIN_REST.max(reviewer.listing_time * REST_PER_LISTING_TIME).min(RETRY_DELAY);
+        drop(timeout(rest, changes.wait_for(|standing| standing.is_thorough)).await);
+        drop(timeout(patience, changes.wait_for(|standing| !standing.is_current())).await);
+    }
+}
+
+impl Reviewer {
+    async fn review(&mut self) -> anyhow::Result<Kept> {
+        self.report("listing it", 0, 0);
+        let started = Instant::now();
+        let files = self.list().await?;
+        self.listing_time = started.elapsed();
+        let kept =
+            Kept { files: files.len() as u64, bytes: files.iter().map(|file| file.size).sum() };
+
+        let current: HashSet<_> = files.iter().copied().collect();
+        let had = self.done.len();
+        self.done.retain(|file, _| current.contains(file));
+        let new: Vec<_> = files.into_iter().filter(|file| !self.done.contains_key(file)).collect();
+        match self.owner.of_pins() {
+            Some(_) if new.is_empty() && had == self.done.len() && had > 0 => {}
+            Some(pins) => self.pin(pins, new).await?,
+            None => self.warm(new).await?,
+        }
+        Ok(kept)
+    }
+
+    /// Also keeps the scope's folders, and those that lead to it, in the drive's view.
+    async fn list(&self) -> anyhow::Result<Vec<FileRef>> {
+        let (parts, owner) = (&*self.parts, self.owner);
+        let Some(path) = self.current_path().await? else { return Ok(Vec::new()) };
+        let (top, chain) = self.locate(&path).await?;
+        parts.scopes.edit(owner, |followed| {
+            followed.chain.extend(&chain);
+            followed.awaits_commit = true;
+        });
+        let entered = Mutex::new(HashSet::new());
+        let entering = |folder| {
+            entered.lock().insert(folder);
+            parts.scopes.edit(owner, |followed| _ = followed.folders.insert(folder));
+            parts.local.with_drive(|drive, _| drive.keep_folder(folder, true));
+        };
+        let contents = walk(parts, top, entering).await?;
+
+        let mut before = Vec::new();
+        parts.scopes.edit(owner, |followed| {
+            before.extend(std::mem::replace(&mut followed.folders, entered.into_inner()));
+            before.extend(std::mem::replace(&mut followed.chain, chain));
+            followed.awaits_commit = contents.staged_files > 0;
+        });
+        let_go_of_folders(parts, before.into_iter());
+        Ok(contents.files)
+    }
+
+    /// A scope follows its file through renames. `None` while it is in the trash.
+    async fn current_path(&self) -> anyhow::Result<Option<DrivePath>> {
+        let mut path = DrivePath::default();
+        self.parts.scopes.edit(self.owner, |followed| path = followed.path.clone());
+        let is_still_there = |(_, chain): (Stat, HashSet<FileId>)| chain.contains(&self.scope);
+        if self.locate(&path).await.is_ok_and(is_still_there) {
+            return Ok(Some(path));
+        }
+        match ask::file(&self.parts, Query::File(self.scope)).await {
+            Ok(located) if located.deleted.is_none() => path = located.path,
+            Ok(_) | Err(HubError::Refused(Refusal::NotFound)) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        }
+        self.parts.scopes.edit(self.owner, |followed| {
+            followed.path = path.clone();
+            if let Owner::Pin(file) = self.owner {
+                record_pin(&self.parts, file, Some(&path));
+            }
+        });
+        Ok(Some(path))
+    }
+
+    /// What is at `path`, and the ids of it and of everything above it.
+    async fn locate(&self, path: &DrivePath) -> anyhow::Result<(Stat, HashSet<FileId>)> {
+        let located = self.parts.local.patiently(|drive, now| {
+            let top = drive.locate(now, path)?;
+            let mut chain: HashSet<_> = drive.file_id(top.node).into_iter().collect();
+            for depth in 0..path.0.len() {
+                let node = drive.locate(now, &DrivePath(path.0[..depth].to_vec()))?.node;
+                if let Some(folder) = drive.file_id(node) {
+                    drive.keep_folder(folder, true);
+                    chain.insert(folder);
+                }
+            }
+            Ok((top, chain))
+        });
+        Ok(located.await?)
+    }
+
+    fn blocks_of(
+        &self,
+        files: Vec<FileRef>,
+        priority: Priority,
+    ) -> impl futures::Stream<Item = anyhow::Result<(FileRef, Vec<BlockId>)>> + use<> {
+        let readers = self.parts.readers.clone();
+        let find = move |file| {
+            let readers = readers.clone();
+            async move { Ok((file, readers.blocks(file, priority).await?)) }
+        };
+        stream::iter(files).map(find).buffered(INDEXES_AT_ONCE)
+    }
+
+    async fn pin(&mut self, pins: PinOwner, new: Vec<FileRef>) -> anyhow::Result<()> {
+        let (parts, owner) = (self.parts.clone(), self.owner);
+        let room_bytes = parts.swarm.cache().capacity_bytes();
+        let mut total_bytes: u64 =
+            self.done.iter().map(|(file, blocks)| stored_bytes(file, blocks)).sum();
+        let (mut found, mut finding) =
+            (Vec::new(), std::pin::pin!(self.blocks_of(new, Priority::ReadAhead)));
+        while let Some((file, blocks)) = finding.try_next().await? {
+            total_bytes += stored_bytes(&file, &blocks);
+            if total_bytes > room_bytes {
+                return Err(anyhow::Error::msg(DoesNotFit { room_bytes }));
+            }
+            found.push((file, blocks));
+        }
+
+        let all = self
+            .done
+            .values()
+            .chain(found.iter().map(|(_, blocks)| blocks))
+            .flatten()
+            .copied()
+            .collect();
+        let pinner = parts.clone();
+        let set_pins = move || {
+            let _one_at_a_time = pinner.scopes.pinning.lock();
+            pinner.scopes.contains(owner).then(|| pinner.swarm.cache().set_pins(pins, all))
+        };
+        spawn_blocking(set_pins).await?.context("it was unpinned")??;
+
+        let mut absent = weighted_blocks(&found);
+        absent.retain(|(id, _)| !parts.swarm.cache().contains(*id));
+        let total_bytes = absent.iter().map(|(_, bytes)| bytes).sum();
+        let bring = |(id, bytes)| {
+            let swarm = parts.swarm.clone();
+            async move {
+                let block = swarm.fetch(id, Priority::ReadAhead).await?;
+                spawn_blocking(move || swarm.cache().put(&block, Class::Read)).await??;
+                Ok(bytes)
+            }
+        };
+        let bringing = stream::iter(absent).map(bring).buffer_unordered(PINNED_BLOCKS_AT_ONCE);
+        self.show("bringing it to this machine", total_bytes, bringing).await?;
+        self.done.extend(found);
+        Ok(())
+    }
+
+    async fn warm(&mut self, new: Vec<FileRef>) -> anyhow::Result<()> {
+        self.report("finding its blocks", 0, 0);
+        let found: Vec<_> = self.blocks_of(new, Priority::Warming).try_collect().await?;
+        let blocks = weighted_blocks(&found);
+        let total_bytes = blocks.iter().map(|(_, bytes)| bytes).sum();
+        let batches: Vec<(Vec<_>, Vec<u64>)> = blocks
+            .chunks(WARMED_BLOCKS_AT_ONCE)
+            .map(|batch| batch.iter().copied().unzip())
+            .collect();
+        let parts = &self.parts;
+        let warm = |(ids, bytes): (Vec<_>, Vec<u64>)| async move {
+            parts.swarm.warm(&ids, false).await?;
+            let bytes = bytes.iter().sum();
+            parts.scopes.automatic.count_warmed(bytes);
+            Ok(bytes)
+        };
+        self.show(
+            "bringing it to this office",
+            total_bytes,
+            stream::iter(batches).map(warm).buffered(2),
+        )
+        .await?;
+        self.done.extend(found.into_iter().map(|(file, _)| (file, Vec::new())));
+        Ok(())
+    }
+
+    /// Runs `work`, each item of which is a number of bytes done.
+    async fn show(
+        &self,
+        doing: &str,
+        total_bytes: u64,
+        work: impl futures::Stream<Item = anyhow::Result<u64>>,
+    ) -> anyhow::Result<()> {
+        let (mut work, mut done_bytes) = (std::pin::pin!(work), 0);
+        self.report(doing, 0, total_bytes);
+        while let Some(bytes) = work.try_next().await? {
+            done_bytes += bytes;
+            self.report(doing, done_bytes, total_bytes);
+        }
+        Ok(())
+    }
+
+    fn report(&self, doing: &str, done_bytes: u64, total_bytes: u64) {
+        self.standing.send_modify(|s| {
+            s.progress = Progress { doing: doing.into(), done_bytes, total_bytes }
+        });
+    }
+}
+
+/// Before compression, and leaving out holes.
+fn stored_bytes(file: &FileRef, blocks: &[BlockId]) -> u64 {
+    file.size.min(blocks.len() as u64 * DATA_BLOCK_BYTES)
+}
+
+/// Each block with an equal share of its file's size, which is near enough for progress.
+fn weighted_blocks(files: &[(FileRef, Vec<BlockId>)]) -> Vec<(BlockId, u64)> {
+    let weighted = files.iter().flat_map(|(file, blocks)| {
+        let share = stored_bytes(file, blocks).div_ceil(blocks.len() as u64);
+        blocks.iter().map(move |id| (*id, share))
+    });
+    weighted.collect()
+}
