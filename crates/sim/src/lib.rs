@@ -1,1 +1,49 @@
-//! The `sim` part of Rushes.
+//! A deterministic simulator: the shipped rules, on a fake clock, network and disk, under faults.
+//!
+//! A seed decides everything, so a seed and a commit replay a failure exactly. Each promise has one
+//! checker, which sees only what users and the hub's log show, and shares no logic with the rules.
+
+mod bugs;
+mod checkers;
+mod command;
+mod editing;
+mod executor;
+mod report;
+
+pub use bugs::Bug;
+pub use command::{Arguments, run};
+pub use report::{Promise, Report, Violation};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Programs on several workstations save, rename, delete and reserve through one hub.
+    Editing,
+}
+
+/// One run.
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    pub scenario: Scenario,
+    pub seed: u64,
+    pub bug: Option<Bug>,
+    /// Print everything that happens.
+    pub is_tracing: bool,
+}
+
+impl Trial {
+    pub fn new(scenario: Scenario, seed: u64) -> Self {
+        Self { scenario, seed, bug: None, is_tracing: false }
+    }
+
+    /// On a thread named after the seed, so that a panic in the rules says how to replay it.
+    pub fn run(self) -> Report {
+        let thread = std::thread::Builder::new().name(format!("seed {}", self.seed));
+        let run = move || match self.scenario {
+            Scenario::Editing => editing::run(self),
+        };
+        thread.spawn(run).expect("a thread can be started").join().unwrap_or_else(|_| {
+            let violation = Violation { promise: Promise::Progress, detail: "it panicked".into() };
+            Report { violation: Some(violation), ..Report::default() }
+        })
+    }
+}

@@ -1,0 +1,34 @@
+//! Bugs that can be planted, to show that each checker can fail.
+//!
+//! Each lives in the simulator's own wiring. The shipped rules have no switch for any of them.
+
+use crate::{Promise, Scenario};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Bug {
+    /// `close` returns before the journal is synced.
+    AcknowledgeBeforeSync,
+    /// The hub takes every save to be based on the current version.
+    LastWriterWins,
+    /// A workstation does not note what a program has read.
+    ForgetReads,
+    /// A workstation shows news from the hub before it has recorded it.
+    ShowBeforeSync,
+    /// The hub ignores the reservation number that a commit carries.
+    NoFencing,
+}
+
+impl Bug {
+    pub fn scenario(self) -> Scenario {
+        Scenario::Editing
+    }
+
+    pub fn breaks(self) -> Promise {
+        match self {
+            Self::AcknowledgeBeforeSync => Promise::NeverDropped,
+            Self::LastWriterWins | Self::ForgetReads => Promise::OneOrder,
+            Self::ShowBeforeSync => Promise::WholeReads,
+            Self::NoFencing => Promise::ExclusiveReservations,
+        }
+    }
+}

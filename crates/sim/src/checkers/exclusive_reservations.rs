@@ -1,0 +1,144 @@
+//! exclusive-reservations: scopes never overlap, nobody else commits in one, none ends early, and
+//! what arrives after the end is a conflict.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushes_format::MachineId;
+use rushes_ledger::{
+    Applied, Change, FileId, News, OpId, Outcome, Reply, Reservation, ReservationId, SaveKind,
+    Submission, Time, Update, Verdict, VersionKind,
+};
+
+use super::require;
+use crate::editing::HubFile;
+use crate::editing::record::Record;
+
+/// Its own account of the tree and of who holds what, kept from the hub's verdicts and feed.
+#[derive(Clone, Default)]
+pub struct Scopes {
+    /// Each file's last folder, and its version.
+    files: BTreeMap<FileId, (FileId, u64)>,
+    active: BTreeMap<ReservationId, Reservation>,
+    ended: BTreeMap<ReservationId, Time>,
+    decided: BTreeSet<OpId>,
+}
+
+impl Scopes {
+    pub fn observe(
+        &mut self,
+        machine: MachineId,
+        sent: &[Submission],
+        applied: &Applied,
+    ) -> Result<(), String> {
+        let expired = self.active.extract_if(.., |_, it| it.until <= applied.time);
+        self.ended.extend(expired.map(|(id, it)| (id, it.until)));
+        if let [Reply::Outcomes(outcomes)] = &applied.replies[..] {
+            for (submission, outcome) in sent.iter().zip(outcomes) {
+                if let Outcome::Decided { verdict, .. } = outcome {
+                    self.observe_verdict(machine, submission, verdict, applied.time)?;
+                }
+            }
+        }
+        for event in &applied.events {
+            match &event.news {
+                News::File(update) => self.observe_update(machine, update)?,
+                News::ReservationEnded(it) => {
+                    require!(!self.active.contains_key(&it.id), "{:?} ended early", it.id);
+                }
+                _ => {}
+            }
+        }
+        for one in self.active.values() {
+            let other = self.over(one.scope).find(|other| other.id != one.id);
+            require!(other.is_none(), "{one} overlaps {other:?}");
+        }
+        Ok(())
+    }
+
+    fn observe_verdict(
+        &mut self,
+        machine: MachineId,
+        sent: &Submission,
+        verdict: &Verdict,
+        now: Time,
+    ) -> Result<(), String> {
+        let operation = &sent.operation;
+        if !self.decided.insert(operation.id) {
+            return Ok(());
+        }
+        match (&operation.change, verdict) {
+            (_, Verdict::Reserved(granted)) => {
+                _ = self.active.insert(granted.id, (**granted).clone())
+            }
+            (Change::Release { reservation }, _) if self.is_held_by(machine, *reservation) => {
+                self.active.remove(reservation);
+                self.ended.insert(*reservation, now);
+            }
+            (Change::Save(save), Verdict::Committed { .. }) if save.kind == SaveKind::Ordinary => {
+                require!(
+                    operation.reservation.is_none_or(|id| self.is_held_by(machine, id)),
+                    "{:?} committed after its reservation had ended",
+                    operation.id
+                )
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn observe_update(&mut self, machine: MachineId, update: &Update) -> Result<(), String> {
+        let file = update.file();
+        let is_change = match update {
+            Update::Present(entry) => {
+                let state = (entry.parent, entry.version);
+                self.files.insert(file, state) != Some(state)
+            }
+            Update::Absent { .. } => true,
+        };
+        let other = self.over(file).find(|it| it.holder.machine != machine);
+        require!(
+            !is_change || other.is_none(),
+            "workstation {} changed {file:?} inside {other:?}",
+            machine.0
+        );
+        Ok(())
+    }
+
+    fn is_held_by(&self, machine: MachineId, id: ReservationId) -> bool {
+        self.active.get(&id).is_some_and(|it| it.holder.machine == machine)
+    }
+
+    /// The active reservations that cover `file`.
+    fn over(&self, file: FileId) -> impl Iterator<Item = &Reservation> {
+        let above = |id: &FileId| self.files.get(id).map(|(parent, _)| *parent);
+        let lineage: Vec<_> =
+            std::iter::successors(Some(file), above).take(self.files.len() + 1).collect();
+        self.active.values().filter(move |it| lineage.contains(&it.scope))
+    }
+
+    /// From the program's side: a file opened under a reservation takes no version after its end.
+    pub fn check_late_saves(&self, record: &Record, files: &[HubFile]) -> Result<(), String> {
+        if record.has_time_warp {
+            return Ok(());
+        }
+        for intention in &record.intentions {
+            let Some(end) = intention.reservation.and_then(|id| self.ended.get(&id)) else {
+                continue;
+            };
+            let mut items: Vec<_> = files.iter().flat_map(|file| &file.history).collect();
+            items.retain(|(_, bytes)| *bytes == intention.content);
+            // A new file has no other content to show, so its first version stands beside its side.
+            let first = items.iter().map(|(version, _)| version).min_by_key(|it| it.committed);
+            let late = first
+                .filter(|it| it.kind == VersionKind::Saved && it.number > 1 && it.committed > *end);
+            require!(
+                late.is_none()
+                    || intention.content.as_ref().is_some_and(|it| record.is_mingled(it)),
+                "{:?} was opened under {:?}, and committed after its end",
+                intention.content,
+                intention.reservation
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,16 @@
+//! One checker for each promise. Each returns what went wrong, in words.
+
+pub mod exclusive_reservations;
+pub mod never_dropped;
+pub mod one_order;
+pub mod whole_reads;
+
+/// Returns the message as the error unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)*) => {
+        if !$condition {
+            return Err(format!($($message)*));
+        }
+    };
+}
+use require;

@@ -1,0 +1,102 @@
+//! one-order: a file has one order of versions, and nothing replaces content that its author never
+//! saw. Nor may a conflict be raised where there was none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushes_ledger::{Applied, Change, Entry, FileId, News, OpId, Submission, Update, VersionKind};
+
+use super::require;
+use crate::editing::HubFile;
+use crate::editing::record::{Bytes, Record};
+
+/// Follows the hub's log.
+#[derive(Clone, Default)]
+pub struct Order {
+    latest: BTreeMap<FileId, Entry>,
+    numbers: BTreeMap<(FileId, OpId), u64>,
+}
+
+impl Order {
+    pub fn observe(&mut self, sent: &[Submission], applied: &Applied) -> Result<(), String> {
+        let has_resolve =
+            sent.iter().any(|it| matches!(it.operation.change, Change::Resolve { .. }));
+        for event in &applied.events {
+            let News::File(Update::Present(new)) = &event.news else { continue };
+            self.numbers.entry((new.id, new.made_by)).or_insert(new.version);
+            let Some(old) = self.latest.insert(new.id, (**new).clone()) else { continue };
+            require!(
+                old.version <= new.version,
+                "{:?} went back to version {}",
+                new.id,
+                new.version
+            );
+            let is_frozen =
+                old.content == new.content && old.place() == new.place() && new.is_conflicted();
+            require!(
+                !old.is_conflicted() || is_frozen || has_resolve,
+                "{:?} changed while its conflict was open",
+                new.id
+            );
+        }
+        Ok(())
+    }
+
+    /// The version number that `op` first gave to `file`.
+    pub fn number(&self, file: FileId, op: OpId) -> Option<u64> {
+        self.numbers.get(&(file, op)).copied()
+    }
+}
+
+pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
+    let items = || files.iter().flat_map(|file| &file.history);
+    let sides = items().filter(|(version, _)| matches!(version.kind, VersionKind::Side(_)));
+    let sides: BTreeSet<_> = sides.filter_map(|(_, bytes)| bytes.as_ref()).collect();
+    for file in files.iter().filter(|file| file.content.is_some()) {
+        check_bases(record, file, &sides)?;
+        let mut saves =
+            file.history.iter().filter(|(version, _)| version.kind == VersionKind::Saved);
+        let mut made = BTreeSet::new();
+        require!(saves.all(|(it, _)| made.insert(it.op)), "{} has one save twice", file.path);
+        require!(
+            file.sides == 0 || !file.path.starts_with("/private") || record.has_time_warp,
+            "{} has a conflict, and only one program ever touched it",
+            file.path
+        );
+    }
+    Ok(())
+}
+
+/// Each version that replaced content must come from a program whose base was that content.
+fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Result<(), String> {
+    let states: Vec<_> =
+        file.history.iter().filter(|(version, _)| version.kind.took_effect()).collect();
+    for [(_, replaced), (version, content)] in states.array_windows() {
+        let Some(replaced) = replaced else { continue };
+        let is_explained = match version.kind {
+            // Backups and temporary files come and go with the saves that make them.
+            _ if file.path.ends_with(['1', '~', '@']) => true,
+            _ if [Some(replaced), content.as_ref()]
+                .into_iter()
+                .flatten()
+                .any(|it| record.is_mingled(it)) =>
+            {
+                true
+            }
+            VersionKind::Deleted if sides.contains(replaced) => true,
+            VersionKind::Saved | VersionKind::Deleted => record.intentions.iter().any(|it| {
+                it.machine == version.author.machine
+                    && it.content == *content
+                    && it.base.as_ref().is_none_or(|base| base == replaced)
+            }),
+            _ => true,
+        };
+        require!(
+            is_explained,
+            "{} ({:?}): {content:?} by {:?} silently replaced {replaced:?}",
+            file.path,
+            file.id,
+            version.op
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! What goes wrong. Each seed turns on its own few kinds, so that rare ones are not drowned out.
+
+use std::rc::Rc;
+
+use super::World;
+use super::workstation::Machine;
+use crate::executor::{Executor, trace};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+/// Chances: of each message, sync or save, or else of each second or so.
+#[derive(Debug)]
+pub struct Faults {
+    pub message_lost: f64,
+    pub message_repeated: f64,
+    pub message_late: f64,
+    pub crash_at_sync: f64,
+    pub slow_sync: f64,
+    pub program_killed: f64,
+    crash: f64,
+    cut: f64,
+    clock_jump: f64,
+    old_disk: f64,
+    hub_outage: f64,
+    hub_restored: f64,
+}
+
+impl Faults {
+    pub fn draw(dice: &Executor) -> Self {
+        let sometimes = |share, most: f64| match dice.chance(share) {
+            true => most * dice.between(1..11) as f64 / 10.0,
+            false => 0.0,
+        };
+        Self {
+            message_lost: sometimes(0.5, 0.2),
+            message_repeated: sometimes(0.5, 0.2),
+            message_late: sometimes(0.5, 0.2),
+            crash_at_sync: sometimes(0.4, 0.03),
+            slow_sync: sometimes(0.3, 0.2),
+            program_killed: sometimes(0.4, 0.2),
+            crash: sometimes(0.4, 0.3),
+            cut: sometimes(0.7, 0.5),
+            clock_jump: sometimes(0.3, 0.3),
+            old_disk: sometimes(0.1, 0.2),
+            hub_outage: sometimes(0.3, 0.2),
+            hub_restored: sometimes(0.1, 0.2),
+        }
+    }
+}
+
+pub async fn trouble(machine: Rc<Machine>) {
+    let world = &*machine.world;
+    let (faults, id) = (&world.faults, machine.id.0);
+    let mut backup = None;
+    while !world.is_calm.get() {
+        world.pause_ms(1..2_000).await;
+        if world.fault(faults.crash) {
+            machine.crash();
+        }
+        if machine.is_cut.get() && world.chance(0.3) || world.fault(faults.cut) {
+            machine.is_cut.set(!machine.is_cut.get());
+            trace!(world, "{id} cut: {}", machine.is_cut.get());
+            world.count("cuts and heals");
+        }
+        if world.fault(faults.clock_jump) {
+            machine.clock_error_ms.set(world.between(0..2 * DAY_MS) as i64 - DAY_MS as i64);
+            world.count("clock jumps");
+        }
+        if world.fault(faults.old_disk) {
+            match backup.take() {
+                Some(disk) => machine.put_back(disk),
+                None => backup = Some(machine.back_up()),
+            }
+        }
+    }
+    machine.is_cut.set(false);
+}
+
+pub async fn trouble_the_hub(world: Rc<World>) {
+    let mut backup = None;
+    while !world.is_calm.get() {
+        world.pause_ms(1..2_000).await;
+        if world.fault(world.faults.hub_outage) {
+            trace!(world, "hub down");
+            world.count("hub outages");
+            world.hub.borrow_mut().is_down = true;
+            world.pause_ms(10..5_000).await;
+            world.hub.borrow_mut().is_down = false;
+        }
+        if world.fault(world.faults.hub_restored) {
+            let Some(earlier) = backup.take() else {
+                trace!(world, "hub backed up");
+                backup = Some(world.hub.borrow().clone());
+                continue;
+            };
+            trace!(world, "hub restored");
+            world.count("hubs restored from a backup");
+            world.hub.borrow_mut().restore(earlier);
+            let mut record = world.record.borrow_mut();
+            record.has_time_warp = true;
+            record.seen.forget_all();
+        }
+    }
+}

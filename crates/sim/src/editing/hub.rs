@@ -1,0 +1,219 @@
+//! The hub: the shipped rules over a log, with a replica that lags behind it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use rushes_format::{MachineId, Role};
+use rushes_ledger::*;
+
+use super::record::{Contents, Record};
+use super::{HubFile, World};
+use crate::checkers::exclusive_reservations::Scopes;
+use crate::checkers::one_order::Order;
+use crate::executor::trace;
+use crate::{Bug, Promise};
+
+const HUB: MachineId = MachineId(100);
+/// The true time at which every run starts.
+pub const EPOCH: Time = Time(1_800_000_000_000);
+
+pub struct LogEntry {
+    commands: Vec<Command>,
+    pub applied: Applied,
+}
+
+#[derive(Clone, Default)]
+pub struct Hub {
+    tables: MemoryTables,
+    lagging: MemoryTables,
+    /// Entry `n` is at `log[n - 1]`.
+    pub log: Vec<Rc<LogEntry>>,
+    pub is_down: bool,
+    /// Rises when it is restored from a backup, which breaks every connection.
+    pub era: u64,
+    pub order: Order,
+    scopes: Scopes,
+}
+
+impl Hub {
+    /// A studio with the projects `mixed`, `steady` and `private`, and a folder in the last for each
+    /// workstation.
+    pub fn found(machines: &[MachineId]) -> Self {
+        let applicant = |id: MachineId| Applicant {
+            id,
+            name: format!("w{}", id.0),
+            address: None,
+            public_key: ByteBuf::from(id.0.to_be_bytes()),
+        };
+        let invitation = Invitation {
+            id: InvitationId([0; 32]),
+            role: Role::Workstation,
+            office: None,
+            user: None,
+            all_projects: true,
+            admin: false,
+            uses_left: u32::MAX,
+            expires: Time(u64::MAX),
+            replace: None,
+        };
+        let joins = machines.iter();
+        let joins =
+            joins.map(|&id| Command::Join { invitation: invitation.id, applicant: applicant(id) });
+        let projects = ["private", "mixed", "steady"].map(|name| (FileId::ROOT, name.to_owned()));
+        let own = machines.iter().map(|id| (FileId::new(1, 0), id.0.to_string()));
+        let folders = (0..).zip(projects.into_iter().chain(own)).map(|(number, (folder, name))| {
+            let place = Place { folder, name: Name::new(name).expect("it is a plain word") };
+            let attributes = Attributes::default();
+            let change = Change::MakeFolder { folder: FileId::new(1, number), place, attributes };
+            Operation { id: (1, number).into(), reservation: None, change }.into()
+        });
+
+        let action = Action::Invite(invitation.clone());
+        let mut commands =
+            vec![Command::Found(applicant(HUB)), Command::Manage { actor: HUB.into(), action }];
+        commands.extend(joins);
+        commands.push(Command::Submit { actor: HUB.into(), submissions: folders.collect() });
+        let mut hub = Self::default();
+        let entry = hub.append(Duration::ZERO, commands);
+        hub.scopes.observe(HUB, &[], &entry.applied).expect("nothing is reserved yet");
+        hub
+    }
+
+    pub fn restore(&mut self, backup: Self) {
+        *self = Self { era: self.era + 1, ..backup };
+    }
+
+    pub fn position(&self) -> Position {
+        self.log.last().expect("the studio is founded").applied.position
+    }
+
+    fn append(&mut self, now: Duration, commands: Vec<Command>) -> Rc<LogEntry> {
+        let applied = apply(&mut self.tables, self.log.len() as u64 + 1, EPOCH + now, &commands);
+        let entry = Rc::new(LogEntry { commands, applied });
+        self.log.push(entry.clone());
+        entry
+    }
+
+    pub fn ask(&self, machine: MachineId, question: &Query) -> Result<Answer, Refusal> {
+        query(&self.tables, &machine.into(), question)
+    }
+
+    /// From a replica that has applied as little as it may.
+    pub fn ask_lagging(
+        &mut self,
+        machine: MachineId,
+        question: &Query,
+        at_least: u64,
+    ) -> (Position, Result<Answer, Refusal>) {
+        for entry in
+            self.log.iter().take(at_least as usize).skip(position(&self.lagging).index as usize)
+        {
+            let Applied { position, time, .. } = entry.applied;
+            let again = apply(&mut self.lagging, position.index, time, &entry.commands);
+            assert_eq!(again, entry.applied, "replicas must agree");
+        }
+        (position(&self.lagging), query(&self.lagging, &machine.into(), question))
+    }
+
+    pub fn files(&self, contents: &Contents) -> Vec<HubFile> {
+        let (under, from) = (FileId::ROOT, Cursor::default);
+        let walks = [Query::Tree { under, from: from() }, Query::Trash { under, from: from() }];
+        let found = walks.iter().flat_map(|walk| match self.ask(HUB, walk) {
+            Ok(Answer::Files(Page { items, next: None })) => items,
+            other => panic!("a run's files fit one page: {other:?}"),
+        });
+        let describe = |Located { entry, path, deleted }| {
+            let history = self.ask(HUB, &Query::History { file: entry.id, from: from() });
+            let Ok(Answer::History(history)) = history else { panic!("{path} has no history") };
+            let open = |version: &Version| contents.open(version.content.as_ref()?);
+            HubFile {
+                id: entry.id,
+                path: path.to_string(),
+                is_live: deleted.is_none(),
+                content: contents.open(&entry.content),
+                sides: entry.sides.len(),
+                history: history.items.iter().map(|it| (it.clone(), open(it))).collect(),
+            }
+        };
+        found.map(describe).collect()
+    }
+
+    pub fn check_late_saves(&self, record: &Record, files: &[HubFile]) -> Result<(), String> {
+        self.scopes.check_late_saves(record, files)
+    }
+
+    fn plant(&self, bug: Option<Bug>, operation: &mut Operation) {
+        match (bug, &mut operation.change) {
+            (Some(Bug::NoFencing), _) => operation.reservation = None,
+            (Some(Bug::LastWriterWins), Change::Save(save)) => {
+                if let Ok(Answer::File(found)) = self.ask(HUB, &Query::File(save.file)) {
+                    save.base = Some(found.entry.made_by);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Applies one workstation's batch, and shows the result to the checkers.
+pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Position, Vec<Outcome>) {
+    let mut hub = world.hub.borrow_mut();
+    let mut submissions = sent.to_vec();
+    submissions.iter_mut().for_each(|it| hub.plant(world.bug, &mut it.operation));
+    let entry =
+        hub.append(world.now(), vec![Command::Submit { actor: machine.into(), submissions }]);
+    let [Reply::Outcomes(outcomes)] = &entry.applied.replies[..] else {
+        panic!("the hub turned down a whole batch: {:?}", entry.applied.replies)
+    };
+    for (Submission { operation, .. }, outcome) in sent.iter().zip(outcomes) {
+        let verdict = match outcome {
+            Outcome::Decided { verdict, .. } => Ok(verdict),
+            Outcome::Held(hold) => Err(hold),
+        };
+        world.count(match verdict {
+            Ok(Verdict::Conflict { .. }) => "verdicts: conflict",
+            Ok(Verdict::Kept { .. }) => "verdicts: unfinished",
+            Ok(Verdict::Reserved(_)) => "verdicts: reserved",
+            Ok(Verdict::Refused(_)) => "verdicts: refused",
+            Ok(_) => "verdicts: committed",
+            Err(_) => "verdicts: held",
+        });
+        let (index, what) = (entry.applied.position.index, describe(world, operation));
+        trace!(world, "hub {index} from {}: {what} => {verdict:?}", machine.0);
+    }
+    world.check(Promise::OneOrder, hub.order.observe(sent, &entry.applied));
+    world.check(Promise::ExclusiveReservations, hub.scopes.observe(machine, sent, &entry.applied));
+    (entry.applied.position, outcomes.clone())
+}
+
+fn describe(
+    world: &World,
+    Operation { id, reservation, change }: &Operation,
+) -> impl std::fmt::Display {
+    std::fmt::from_fn(move |f| {
+        match change {
+            Change::Save(save) => {
+                let Save { file, base, place: Place { folder, name }, kind, .. } = &**save;
+                let bytes = world.contents.borrow().open(&save.content).unwrap_or_default();
+                write!(f, "{id:?} {kind:?} {bytes:?} to {file:?} ({folder:?}/{name}) on {base:?}")?;
+            }
+            _ => write!(f, "{id:?} {change:?}")?,
+        }
+        reservation.map_or(Ok(()), |id| write!(f, " under {id:?}"))
+    })
+}
+
+/// An idle leader advances log time when a reservation is due to end.
+pub async fn keep_time(world: Rc<World>) {
+    loop {
+        world.pause_ms(100..500).await;
+        let mut hub = world.hub.borrow_mut();
+        let is_due = next_deadline(&hub.tables).is_some_and(|due| due <= EPOCH + world.now());
+        if is_due && !hub.is_down {
+            let entry = hub.append(world.now(), Vec::new());
+            trace!(world, "hub {}: a reservation ends", entry.applied.position.index);
+            let verdict = hub.scopes.observe(HUB, &[], &entry.applied);
+            world.check(Promise::ExclusiveReservations, verdict);
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! A workstation's traffic with the hub and the store: lost, repeated, late and out of order.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use rushes_drive::Source;
+use rushes_format::Receipt;
+use rushes_ledger::{Answer, Cursor, FileId, News, Query, Submission};
+
+use super::workstation::Run;
+use super::{World, hub};
+use crate::executor::trace;
+
+#[derive(Default)]
+pub struct Link {
+    /// The era of the hub whose feed this machine follows, while it is online.
+    era: Cell<Option<u64>>,
+    /// Rises with every fresh feed. A listing belongs to the feed that watches its folder.
+    session: Cell<u64>,
+    /// The last log index that the feed has delivered.
+    cursor: Cell<u64>,
+    watched: RefCell<BTreeSet<FileId>>,
+    is_sending: Cell<bool>,
+}
+
+impl Link {
+    pub fn unwatch(&self, folder: FileId) {
+        self.watched.borrow_mut().remove(&folder);
+    }
+}
+
+async fn travel(world: &World) {
+    world.pause_ms(if world.fault(world.faults.message_late) { 20..4_000 } else { 0..20 }).await;
+}
+
+impl Run {
+    fn reaches_hub(&self) -> bool {
+        !self.machine.is_cut.get() && !self.world.hub.borrow().is_down
+    }
+
+    fn is_connected(&self) -> bool {
+        self.reaches_hub() && self.link.era.get() == Some(self.world.hub.borrow().era)
+    }
+
+    /// Whether a message that is in the air now arrives.
+    fn delivers(&self) -> bool {
+        self.is_connected() && !self.world.fault(self.world.faults.message_lost)
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.is_connected() && self.link.cursor.get() == self.world.hub.borrow().position().index
+    }
+
+    pub async fn stay_connected(self: Rc<Self>) {
+        let (world, id) = (&self.world, self.machine.id.0);
+        let mut last_era = None;
+        loop {
+            if !self.reaches_hub() {
+                world.pause_ms(0..1_500).await;
+                trace!(world, "{id} is offline");
+                self.with_drive(|drive, now| drive.handle_offline(now));
+                world.wait_until(|| self.reaches_hub()).await;
+            }
+            let era = Some(world.hub.borrow().era);
+            self.connect(last_era == era && world.chance(0.5));
+            last_era = era;
+            while self.is_connected() && !world.fault(world.faults.message_lost / 20.0) {
+                self.deliver_news();
+                travel(world).await;
+                world.wait_until(|| !self.has_caught_up()).await;
+            }
+            self.link.era.set(None);
+            self.with_drive(|drive, now| drive.handle_offline(now));
+            world.pause_ms(0..50).await;
+        }
+    }
+
+    fn connect(self: &Rc<Self>, resumes: bool) {
+        let (hub, id, link) = (self.world.hub.borrow(), self.machine.id, &self.link);
+        trace!(self.world, "{} is online, resuming: {resumes}", id.0);
+        link.era.set(Some(hub.era));
+        if resumes {
+            return self.with_drive(|drive, now| drive.handle_online(now, true));
+        }
+        link.session.set(link.session.get() + 1);
+        link.cursor.set(hub.position().index);
+        link.watched.take();
+        self.with_drive(|drive, now| {
+            if hub.ask(id, &Query::Knows(drive.position())) == Ok(Answer::Knows(false)) {
+                trace!(self.world, "{} finds that the hub has lost history", id.0);
+                drive.handle_history_lost(now);
+            }
+            drive.handle_online(now, false);
+            let reservations = Query::Reservations { from: Cursor::default() };
+            for question in
+                [Query::Rights, reservations, Query::Notices { after: drive.last_notice() }]
+            {
+                match hub.ask(id, &question) {
+                    Ok(Answer::Rights(user)) => drive.handle_rights(user),
+                    Ok(Answer::Reservations(all)) => {
+                        drive.handle_reservations(now, hub.position(), all.items)
+                    }
+                    Ok(Answer::Notices(all)) => {
+                        all.into_iter().for_each(|it| drive.handle_notice(it))
+                    }
+                    other => panic!("{question:?} got {other:?}"),
+                }
+            }
+        });
+    }
+
+    /// Some of what the feed owes, in order.
+    fn deliver_news(self: &Rc<Self>) {
+        let (hub, link) = (self.world.hub.borrow(), &self.link);
+        let Ok(Answer::Rights(user)) = hub.ask(self.machine.id, &Query::Rights) else { return };
+        let owed = hub.log.iter().skip(link.cursor.get() as usize);
+        for entry in owed.take(self.world.between(1..20) as usize) {
+            let position = entry.applied.position;
+            link.cursor.set(position.index);
+            let is_watched = |news: &&News| match news {
+                News::File(update) => link.watched.borrow().contains(&update.folder()),
+                _ => true,
+            };
+            let admitted = entry.applied.events.iter().filter(|event| user.admits(&event.audience));
+            let news: Vec<_> =
+                admitted.map(|event| &event.news).filter(is_watched).cloned().collect();
+            if !news.is_empty() {
+                trace!(self.world, "{} hears of {}", self.machine.id.0, position.index);
+                self.with_drive(|drive, now| drive.handle_news(now, position, news));
+            }
+        }
+    }
+
+    /// In pages of a few entries, each from its own position, as a large folder's would come.
+    pub async fn list(self: Rc<Self>, folder: FileId) {
+        let (world, link, id) = (&self.world, &self.link, self.machine.id);
+        let session = link.session.get();
+        link.watched.borrow_mut().insert(folder);
+        let mut last_key = None;
+        let refusal = loop {
+            let at_least = self.drive.borrow().position().index.max(link.cursor.get());
+            travel(world).await;
+            if !self.is_connected() || link.session.get() != session {
+                break None;
+            }
+            let question = Query::List { folder, from: Cursor::default() };
+            let (position, answer) = world.hub.borrow_mut().ask_lagging(id, &question, at_least);
+            travel(world).await;
+            if !self.delivers() || link.session.get() != session {
+                break None;
+            }
+            let Ok(Answer::List(mut page)) = answer else { break answer.err() };
+            page.items.retain(|entry| Some(entry.name.key()) > last_key);
+            let length = world.between(2..12) as usize;
+            let is_last = page.items.len() <= length;
+            page.items.truncate(length);
+            last_key = page.items.last().map(|entry| entry.name.key());
+            trace!(world, "{} lists {folder:?} at {}, to the end: {is_last}", id.0, position.index);
+            self.with_drive(|drive, now| {
+                drive.handle_page(now, folder, position, page.items, is_last)
+            });
+            if is_last {
+                return;
+            }
+        };
+        trace!(world, "{} fails to list {folder:?}: {refusal:?}", id.0);
+        self.with_drive(|drive, now| drive.handle_listing_failed(now, folder, refusal));
+    }
+
+    pub async fn publish(self: Rc<Self>, source: Source) {
+        let world = &self.world;
+        travel(world).await;
+        world.wait_until(|| !self.machine.is_cut.get()).await;
+        let file = match source {
+            Source::Blocks(file) => file,
+            Source::Snapshot(id) => {
+                let Some(bytes) = self.machine.disk.borrow().snapshots.get(&id).cloned() else {
+                    return;
+                };
+                world.contents.borrow_mut().seal(&bytes)
+            }
+        };
+        let receipt = Receipt::Store { epoch: 0, proof: [0; 32] };
+        self.with_drive(|drive, now| drive.handle_published(now, source, file, receipt));
+    }
+
+    pub fn send_soon(self: &Rc<Self>) {
+        if !self.link.is_sending.replace(true) {
+            self.spawn(|run| async move {
+                run.world.pause_ms(0..3).await;
+                run.link.is_sending.set(false);
+                let batch = run.with_drive(|drive, now| drive.poll_batch(now));
+                if !batch.is_empty() {
+                    run.all_synced().await;
+                    run.send(batch).await;
+                }
+            });
+        }
+    }
+
+    async fn send(self: Rc<Self>, batch: Vec<Submission>) {
+        let world = &self.world;
+        let ids: Vec<_> = batch.iter().map(|it| it.operation.id).collect();
+        let (reply, era) = (Rc::new(RefCell::new(None)), self.link.era.get());
+        let copies = match self.delivers() {
+            true => 1 + usize::from(world.fault(world.faults.message_repeated)),
+            false => 0,
+        };
+        // A message outlives its sender, and may arrive after the sender has given up on it.
+        for _ in 0..copies {
+            let (machine, batch, reply) = (self.machine.clone(), batch.clone(), reply.clone());
+            world.spawn(&world.life, async move {
+                let world = &*machine.world;
+                travel(world).await;
+                let is_up = !world.hub.borrow().is_down && era == Some(world.hub.borrow().era);
+                if is_up {
+                    let answer = hub::submit(world, machine.id, &batch);
+                    reply.borrow_mut().get_or_insert(answer);
+                }
+            });
+        }
+        let patience = world.now() + std::time::Duration::from_secs(2);
+        world.wait_until(|| reply.borrow().is_some() || world.now() > patience).await;
+        travel(world).await;
+        let reply = reply.take().filter(|_| self.delivers() && self.link.era.get() == era);
+        trace!(world, "{} gets a reply to {ids:?}: {}", self.machine.id.0, reply.is_some());
+        self.with_drive(|drive, now| match reply {
+            Some((position, outcomes)) => {
+                drive.handle_outcomes(now, position, ids.into_iter().zip(outcomes))
+            }
+            None => drive.handle_unanswered(now, ids),
+        });
+    }
+}

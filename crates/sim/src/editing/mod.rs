@@ -1,0 +1,141 @@
+//! The editing scenario: the shipped ledger and drive, with programs that save as real ones do.
+//!
+//! Simulated here: the hub's log (as one sequence with outages, not Raft), the network, the store,
+//! and each workstation's disk, runtime and mount.
+
+mod artist;
+mod faults;
+mod hub;
+mod link;
+mod mount;
+pub mod record;
+mod saving;
+mod solo;
+mod workstation;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rushes_format::MachineId;
+use rushes_ledger::FileId;
+
+use self::faults::Faults;
+use self::hub::Hub;
+use self::mount::Process;
+use self::record::{Bytes, Contents, Record};
+use self::workstation::Machine;
+use crate::checkers::{never_dropped, one_order, whole_reads};
+use crate::executor::{Executor, Life, trace};
+use crate::{Bug, Promise, Report, Trial};
+
+/// Longer than any reservation, lease or retry here.
+const SETTLING_TIME: Duration = Duration::from_secs(120);
+
+pub struct World {
+    executor: Executor,
+    bug: Option<Bug>,
+    faults: Faults,
+    /// Set for the end of the run: no new fault starts, and programs finish.
+    is_calm: Cell<bool>,
+    hub: RefCell<Hub>,
+    contents: RefCell<Contents>,
+    record: RefCell<Record>,
+    last_number: Cell<u32>,
+    /// For tasks that belong to no workstation.
+    life: Life,
+}
+
+impl Deref for World {
+    type Target = Executor;
+
+    fn deref(&self) -> &Executor {
+        &self.executor
+    }
+}
+
+impl World {
+    fn next_number(&self) -> u32 {
+        self.last_number.set(self.last_number.get() + 1);
+        self.last_number.get()
+    }
+
+    /// Like [`Executor::chance`], until the run turns calm.
+    fn fault(&self, probability: f64) -> bool {
+        !self.is_calm.get() && self.chance(probability)
+    }
+}
+
+pub fn run(trial: Trial) -> Report {
+    let executor = Executor::new(trial.seed, trial.is_tracing);
+    let faults = Faults::draw(&executor);
+    let machines: Vec<_> = (1..=executor.between(2..5)).map(MachineId).collect();
+    trace!(executor, "{} workstations, {faults:?}", machines.len());
+    let world = Rc::new(World {
+        executor,
+        bug: trial.bug,
+        faults,
+        is_calm: Cell::new(false),
+        hub: RefCell::new(Hub::found(&machines)),
+        contents: RefCell::default(),
+        record: RefCell::default(),
+        last_number: Cell::new(0),
+        life: Life::default(),
+    });
+    let machines = machines.into_iter().map(|id| Machine::new(&world, id)).collect();
+    world.run(story(world.clone(), machines))
+}
+
+async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
+    world.spawn(&world.life, hub::keep_time(world.clone()));
+    world.spawn(&world.life, faults::trouble_the_hub(world.clone()));
+    for machine in &machines {
+        machine.start();
+        world.spawn(&world.life, faults::trouble(machine.clone()));
+    }
+    world.pause_ms(3_000..25_000).await;
+
+    trace!(world, "calm");
+    world.is_calm.set(true);
+    let deadline = world.now() + SETTLING_TIME;
+    let is_settled = || machines.iter().all(|machine| machine.is_settled());
+    // Twice over, because the last commit and a lost history both take a moment to be heard of.
+    for _ in 0..2 {
+        world.wait_until(|| is_settled() || world.now() > deadline).await;
+        world.pause_ms(1_000..1_001).await;
+    }
+    if let Some(stuck) = machines.iter().find(|machine| !machine.is_settled()) {
+        return world.fail(Promise::Progress, stuck.describe_queue());
+    }
+
+    let files = world.hub.borrow().files(&world.contents.borrow());
+    for machine in &machines {
+        let shown = Process::new(machine.running().expect("it has settled"), "find").tree().await;
+        world.check(Promise::WholeReads, whole_reads::check_view(machine.id, &shown, &files));
+    }
+    let record = world.record.borrow();
+    world.check(Promise::NeverDropped, never_dropped::check(&record, &files));
+    world.check(Promise::OneOrder, one_order::check(&record, &files));
+    world.check(Promise::WholeReads, whole_reads::check_versions(&record, &files));
+    world.check(
+        Promise::ExclusiveReservations,
+        world.hub.borrow().check_late_saves(&record, &files),
+    );
+}
+
+/// Every path that a workstation shows, with a file's content.
+pub type Tree = BTreeMap<String, Option<Bytes>>;
+
+/// A file or folder on the hub at the end of a run.
+pub struct HubFile {
+    pub id: FileId,
+    pub path: String,
+    pub is_live: bool,
+    /// `None` for a folder.
+    pub content: Option<Bytes>,
+    pub sides: usize,
+    /// With each item's content; `None` for a deletion.
+    pub history: Vec<(rushes_ledger::Version, Option<Bytes>)>,
+}

@@ -1,0 +1,329 @@
+//! One process's system calls, made on the drive as the mount makes them.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rushes_drive::{
+    Caller, Content, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Stat, Stop,
+};
+use rushes_ledger::{Change, DrivePath, Name, NameKey, Outcome, ReservationId};
+
+use super::record::{Bytes, Intention};
+use super::workstation::Run;
+use super::{Tree, World};
+use crate::executor::trace;
+use crate::{Bug, Promise};
+
+const REQUEST_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A name in a folder that a program has found.
+#[derive(Clone)]
+pub struct Spot {
+    pub folder: NodeId,
+    pub name: Name,
+    pub path: String,
+}
+
+impl Spot {
+    pub fn beside(&self, suffix: &str) -> Self {
+        let name = name(&format!("{}{suffix}", self.name));
+        Self { folder: self.folder, name, path: format!("{}{suffix}", self.path) }
+    }
+}
+
+pub struct File {
+    pub opened: Opened,
+    /// The process's own machine held this over the file when it was opened.
+    pub reservation: Option<ReservationId>,
+    /// Another process had the draft open too.
+    pub is_shared: bool,
+}
+
+pub fn name(text: &str) -> Name {
+    Name::new(text).expect("programs use plain names")
+}
+
+pub struct Process {
+    pub run: Rc<Run>,
+    pub world: Rc<World>,
+    caller: Caller,
+    /// What it last read or saved at each name: the base of its next save there.
+    pub known: BTreeMap<(NodeId, NameKey), Bytes>,
+}
+
+impl Process {
+    pub fn new(run: Rc<Run>, program: &str) -> Self {
+        let process = ProcessId { pid: run.world.next_number(), started: 0 };
+        let caller = Caller { uid: 1000, process, ancestors: Vec::new(), program: program.into() };
+        Self { world: run.world.clone(), run, caller, known: BTreeMap::new() }
+    }
+
+    pub fn label(&self) -> String {
+        format!("{}.{}", self.run.machine.id.0, self.caller.process.pid)
+    }
+
+    async fn call<T>(
+        &self,
+        mut call: impl FnMut(&mut Drive, Now) -> Result<T, Stop>,
+    ) -> Result<T, Errno> {
+        let result = loop {
+            match self.run.with_drive(&mut call) {
+                Ok(value) => break Ok(value),
+                Err(Stop::Refused(refusal)) => break Err(refusal.errno),
+                Err(Stop::Need(need)) => {
+                    self.world.pause_ms(0..1).await;
+                    self.world
+                        .wait_until(|| self.run.drive.borrow().is_met(self.run.now(), need))
+                        .await;
+                }
+            }
+        };
+        if self.world.bug != Some(Bug::ShowBeforeSync) {
+            self.run.view_synced().await;
+        }
+        result
+    }
+
+    /// A call that returns only once it is on the disk.
+    async fn change(
+        &self,
+        what: std::fmt::Arguments<'_>,
+        mut call: impl FnMut(&mut Drive, Now) -> Result<(), Stop>,
+    ) -> Result<(), Errno> {
+        self.call(|drive, now| {
+            let result = call(drive, now);
+            trace!(self.world, "{} {what}: {result:?}", self.label());
+            result
+        })
+        .await?;
+        self.durable().await;
+        Ok(())
+    }
+
+    async fn durable(&self) {
+        if self.world.bug != Some(Bug::AcknowledgeBeforeSync) {
+            self.run.all_synced().await;
+        }
+    }
+
+    pub async fn spot(&self, path: &str) -> Result<Spot, Errno> {
+        let mut names: Vec<_> = path.split('/').skip(1).map(name).collect();
+        let (name, mut folder) = (names.pop().expect("a path has a name"), NodeId::ROOT);
+        for step in &names {
+            let found = self.call(|drive, now| drive.lookup(now, folder, step)).await?;
+            folder = found.is_folder().then_some(found.node).ok_or(Errno::NotFolder)?;
+        }
+        Ok(Spot { folder, name, path: path.into() })
+    }
+
+    pub async fn stat(&self, at: &Spot) -> Result<Stat, Errno> {
+        self.call(|drive, now| drive.lookup(now, at.folder, &at.name)).await
+    }
+
+    pub async fn list(&self, folder: NodeId) -> Result<Vec<Stat>, Errno> {
+        let listed = self.call(|drive, now| drive.list(now, folder, None, usize::MAX)).await?;
+        Ok(listed.into_iter().map(|it| it.stat).collect())
+    }
+
+    /// `None` for a folder.
+    fn bytes(&self, content: &Content) -> Option<Bytes> {
+        match content {
+            Content::Folder => None,
+            Content::Empty | Content::Symlink(_) => Some(Bytes::new()),
+            Content::Blocks(file) => {
+                self.world.contents.borrow().open(&rushes_ledger::Content::Blocks(*file))
+            }
+            Content::Staged { snapshot, .. } => {
+                let bytes = self.run.machine.disk.borrow().snapshots.get(snapshot).cloned();
+                if bytes.is_none() {
+                    self.world
+                        .fail(Promise::WholeReads, format!("{snapshot:?} is shown, and gone"));
+                }
+                bytes
+            }
+        }
+    }
+
+    /// Fails with `Busy` for a new file that somebody is still writing.
+    pub async fn read(&mut self, at: &Spot) -> Result<Bytes, Errno> {
+        let key = (at.folder, at.name.key());
+        let found = self
+            .call(|drive, now| {
+                let stat = drive.lookup(now, at.folder, &at.name)?;
+                let Some(saved) = &stat.saved else { return Ok(Err(Errno::Busy)) };
+                let Some(bytes) = self.bytes(&saved.content) else {
+                    return Ok(Err(Errno::IsFolder));
+                };
+                if self.world.bug != Some(Bug::ForgetReads) {
+                    drive.open_read(&self.caller, stat.node, saved.version);
+                }
+                let is_committed = matches!(saved.content, Content::Blocks(_));
+                let number = drive.file_id(stat.node).filter(|_| is_committed).and_then(|file| {
+                    Some((file, self.world.hub.borrow().order.number(file, saved.version)?))
+                });
+                let floor = self.world.record.borrow().seen.floor(self.run.machine.id, number);
+                Ok(Ok((bytes, number, floor)))
+            })
+            .await
+            .flatten();
+        trace!(self.world, "{} reads {}: {found:?}", self.label(), at.path);
+        let (bytes, number, floor) = found.inspect_err(|_| _ = self.known.remove(&key))?;
+        self.world.count("reads");
+        let verdict =
+            self.world.record.borrow_mut().seen.observe(self.run.machine.id, number, floor);
+        self.world.check(Promise::WholeReads, verdict);
+        self.known.insert(key, bytes.clone());
+        Ok(bytes)
+    }
+
+    /// Opens the file to write, creating it if there is none.
+    pub async fn open(&self, at: &Spot, flags: OpenFlags) -> Result<File, Errno> {
+        self.call(|drive, now| {
+            let opened = match drive.lookup(now, at.folder, &at.name) {
+                Ok(stat) => drive.open_write(now, &self.caller, stat.node, flags),
+                Err(Stop::Refused(refusal)) if refusal.errno == Errno::NotFound => {
+                    drive.create(now, &self.caller, at.folder, &at.name, 0o644)
+                }
+                Err(stop) => Err(stop),
+            };
+            trace!(self.world, "{} opens {} with {flags:?}: {opened:?}", self.label(), at.path);
+            let opened = opened?;
+            let start = opened.starts_as.as_ref().and_then(|content| self.bytes(content));
+            let mut disk = self.run.machine.disk.borrow_mut();
+            let draft = disk.drafts.entry(opened.draft).or_default();
+            let mut writers = self.run.writers.borrow_mut();
+            let writers = writers.entry(opened.draft).or_default();
+            *writers += 1;
+            if *writers > 1 {
+                self.world.record.borrow_mut().mingled.extend(draft.iter());
+            }
+            if let Some(start) = start.or(flags.truncate.then(Bytes::new)) {
+                *draft = start;
+            }
+            let is_own = |holder| holder == self.run.machine.id;
+            let held = drive.reservations().find(|it| {
+                is_own(it.holder.machine) && [at.folder, opened.node].contains(&it.scope.into())
+            });
+            Ok(File { reservation: held.map(|it| it.id), is_shared: *writers > 1, opened })
+        })
+        .await
+    }
+
+    /// Returns all that the draft holds afterwards.
+    pub fn write(&self, file: &File, mark: u32) -> Bytes {
+        let Opened { draft, handle, .. } = file.opened;
+        let mut disk = self.run.machine.disk.borrow_mut();
+        let bytes = disk.drafts.entry(draft).or_default();
+        bytes.push(mark);
+        let bytes = bytes.clone();
+        drop(disk);
+        if file.is_shared || self.run.writers.borrow()[&draft] > 1 {
+            self.world.record.borrow_mut().mingled.insert(mark);
+        }
+        trace!(self.world, "{} writes {bytes:?}", self.label());
+        self.run.with_drive(|drive, now| drive.wrote(now, handle, Some(self.caller.process)));
+        bytes
+    }
+
+    pub async fn fsync(&self, file: &File) {
+        trace!(self.world, "{} syncs", self.label());
+        self.run.snapshot(self.run.with_drive(|drive, now| drive.sync(now, file.opened.handle)));
+        self.durable().await;
+    }
+
+    /// The release follows on its own, as the kernel's does.
+    pub async fn close(&self, file: File, killed: bool) {
+        trace!(self.world, "{} closes, killed: {killed}", self.label());
+        let (Opened { handle, draft, .. }, process) = (file.opened, self.caller.process);
+        self.run.snapshot(
+            self.run.with_drive(|drive, now| drive.flush(now, handle, Flush { process, killed })),
+        );
+        self.durable().await;
+        self.run.spawn(|run| async move {
+            run.world.pause_ms(0..3).await;
+            run.writers.borrow_mut().entry(draft).and_modify(|count| *count -= 1);
+            run.snapshot(run.with_drive(|drive, now| drive.release(now, handle)));
+        });
+    }
+
+    /// Notes that what is shown at a name may go, and returns it.
+    fn give_up(&self, drive: &mut Drive, now: Now, at: &Spot) -> Result<Option<Bytes>, Stop> {
+        let shown = drive.lookup(now, at.folder, &at.name)?.content().and_then(|it| self.bytes(it));
+        if shown.is_some() {
+            self.intend(None, shown.clone(), None);
+        }
+        Ok(shown)
+    }
+
+    pub fn intend(
+        &self,
+        content: Option<Bytes>,
+        base: Option<Bytes>,
+        reservation: Option<ReservationId>,
+    ) {
+        let intention = Intention { machine: self.run.machine.id, content, base, reservation };
+        self.world.record.borrow_mut().intentions.push(intention);
+    }
+
+    pub async fn unlink(&self, at: &Spot) -> Result<(), Errno> {
+        self.change(format_args!("unlinks {}", at.path), |drive, now| {
+            self.give_up(drive, now, at)?;
+            drive.unlink(now, at.folder, &at.name)
+        })
+        .await
+    }
+
+    pub async fn rename(&self, from: &Spot, to: &Spot) -> Result<(), Errno> {
+        self.change(format_args!("renames {} to {}", from.path, to.path), |drive, now| {
+            self.give_up(drive, now, from)?;
+            drive.rename(now, &self.caller, (from.folder, &from.name), (to.folder, &to.name), true)
+        })
+        .await
+    }
+
+    /// A rename that is no part of this process's own save: whatever moves may replace anything.
+    pub async fn relocate(&mut self, from: &Spot, to: &Spot) -> Result<(), Errno> {
+        self.known.retain(|key, _| [from, to].iter().all(|at| *key != (at.folder, at.name.key())));
+        self.change(format_args!("moves {} to {}", from.path, to.path), |drive, now| {
+            if let Some(moving) = self.give_up(drive, now, from)? {
+                self.intend(Some(moving), None, None);
+            }
+            drive.rename(now, &self.caller, (from.folder, &from.name), (to.folder, &to.name), true)
+        })
+        .await
+    }
+
+    pub async fn make_folder(&self, at: &Spot) -> Result<(), Errno> {
+        let make =
+            |drive: &mut Drive, now| drive.make_folder(now, at.folder, &at.name, 0o755).map(drop);
+        self.change(format_args!("makes {}", at.path), make).await
+    }
+
+    pub async fn remove_folder(&self, at: &Spot) -> Result<(), Errno> {
+        let remove = |drive: &mut Drive, now| drive.remove_folder(now, at.folder, &at.name);
+        self.change(format_args!("removes {}", at.path), remove).await
+    }
+
+    /// As a `rushes` command would. `None` if no answer came.
+    pub async fn request(&self, change: Change) -> Option<Outcome> {
+        let id = self.call(|drive, now| drive.request(now, change.clone())).await.ok()?;
+        let deadline = self.world.now() + REQUEST_PATIENCE;
+        let is_over = || self.run.answers.borrow().contains_key(&id) || self.world.now() > deadline;
+        self.world.wait_until(is_over).await;
+        self.run.answers.borrow_mut().remove(&id)
+    }
+
+    /// Everything that the mount shows.
+    pub async fn tree(&self) -> Tree {
+        let (mut tree, mut folders) = (Tree::new(), vec![(NodeId::ROOT, DrivePath::default())]);
+        while let Some((folder, path)) = folders.pop() {
+            for stat in self.list(folder).await.unwrap_or_default() {
+                let path = DrivePath([&path.0[..], std::slice::from_ref(&stat.name)].concat());
+                tree.insert(path.to_string(), stat.content().and_then(|it| self.bytes(it)));
+                folders.extend(stat.is_folder().then_some((stat.node, path)));
+            }
+        }
+        tree
+    }
+}

@@ -1,0 +1,74 @@
+//! What the programs did and were told. The checkers hold the hub's final state against it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushes_format::{BlockId, BlockKey, FileRef, MachineId};
+use rushes_ledger::{Content, ReservationId};
+
+use crate::checkers::whole_reads::Seen;
+
+/// A file's content. Each save writes a mark of its own twice, so half a save can be recognised.
+pub type Bytes = Vec<u32>;
+
+/// Stands in for sealing: equal contents get equal references.
+#[derive(Default)]
+pub struct Contents {
+    references: BTreeMap<Bytes, FileRef>,
+    sealed: BTreeMap<BlockId, Bytes>,
+}
+
+impl Contents {
+    pub fn seal(&mut self, bytes: &Bytes) -> FileRef {
+        let mut root = BlockId([0; 32]);
+        root.0[..8].copy_from_slice(&(self.references.len() as u64).to_be_bytes());
+        let new = FileRef { root, key: BlockKey([0; 32]), size: bytes.len() as u64 };
+        let file = *self.references.entry(bytes.clone()).or_insert(new);
+        self.sealed.insert(file.root, bytes.clone());
+        file
+    }
+
+    /// `None` for a folder.
+    pub fn open(&self, content: &Content) -> Option<Bytes> {
+        match content {
+            Content::Folder => None,
+            Content::Blocks(file) => Some(self.sealed[&file.root].clone()),
+            Content::Empty | Content::Symlink(_) => Some(Bytes::new()),
+        }
+    }
+}
+
+/// A program put `content` at a name, or removed what was there.
+#[derive(Debug)]
+pub struct Intention {
+    pub machine: MachineId,
+    /// `None` for a removal.
+    pub content: Option<Bytes>,
+    /// The only content that this may replace without a conflict, where the rules fix one.
+    pub base: Option<Bytes>,
+    /// The machine's own reservation over the file when the program opened it.
+    pub reservation: Option<ReservationId>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    pub intentions: Vec<Intention>,
+    /// Contents whose save has returned, with the machine that owes them to the hub.
+    pub acknowledged: BTreeMap<Bytes, MachineId>,
+    /// What a program had written when it was half way through replacing a file.
+    pub halves: BTreeSet<Bytes>,
+    /// Marks written while two programs had one draft open, where either may undo the other.
+    pub mingled: BTreeSet<u32>,
+    /// Paths whose save broke off between removing the old file and making the new one.
+    pub left_empty: BTreeSet<String>,
+    /// What each path that only one program touches may hold now. `None` is no file.
+    pub private: BTreeMap<String, Vec<Option<Bytes>>>,
+    /// A disk or the hub has been put back, so one machine can truly conflict with itself.
+    pub has_time_warp: bool,
+    pub seen: Seen,
+}
+
+impl Record {
+    pub fn is_mingled(&self, bytes: &Bytes) -> bool {
+        bytes.iter().any(|mark| self.mingled.contains(mark))
+    }
+}

@@ -1,0 +1,135 @@
+//! The ways in which real programs save.
+
+use std::time::Duration;
+
+use rushes_drive::{Errno, OpenFlags};
+
+use super::mount::{Process, Spot};
+use super::record::Bytes;
+
+/// A name that is refilled within this time was never missing for anyone else.
+const PROMPT_REFILL: Duration = Duration::from_millis(1_500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Style {
+    Append,
+    Truncate,
+    /// Write a file with this suffix and rename it over, as rsync does.
+    RenameOver(&'static str),
+    /// Rename the file away, create it, and remove the backup.
+    Vim,
+    /// Write a temporary file, rename the old one to a backup that stays, and rename onto it.
+    Blender,
+    /// Unlink and create, as tar does.
+    Recreate,
+}
+
+impl Style {
+    /// The drive knows `.tmp` for a temporary name, and `.part` looks like any other.
+    pub const ALL: [Self; 7] = [
+        Self::Append,
+        Self::Truncate,
+        Self::RenameOver(".tmp"),
+        Self::RenameOver(".part"),
+        Self::Vim,
+        Self::Blender,
+        Self::Recreate,
+    ];
+
+    pub fn vacates_the_name(self) -> bool {
+        matches!(self, Self::Vim | Self::Blender | Self::Recreate)
+    }
+}
+
+pub enum Ending {
+    Saved(Bytes),
+    Killed,
+}
+
+impl Process {
+    pub async fn save(&mut self, at: &Spot, style: Style, mark: u32) -> Result<Ending, Errno> {
+        let key = (at.folder, at.name.key());
+        let base = self.known.remove(&key);
+        let started = self.world.now();
+        let is_first_to_vacate = style.vacates_the_name()
+            && self.world.record.borrow_mut().left_empty.insert(at.path.clone());
+        let ending = self.save_in_style(at, style, mark, base).await?;
+        if let Ending::Saved(bytes) = &ending {
+            self.world.count("saves acknowledged");
+            self.known.insert(key, bytes.clone());
+            let mut record = self.world.record.borrow_mut();
+            record.acknowledged.insert(bytes.clone(), self.run.machine.id);
+            if is_first_to_vacate && self.world.now() - started < PROMPT_REFILL {
+                record.left_empty.remove(&at.path);
+            }
+        }
+        if style == Style::Vim && matches!(ending, Ending::Saved(_)) {
+            _ = self.unlink(&at.beside("~")).await;
+        }
+        Ok(ending)
+    }
+
+    async fn save_in_style(
+        &mut self,
+        at: &Spot,
+        style: Style,
+        mark: u32,
+        base: Option<Bytes>,
+    ) -> Result<Ending, Errno> {
+        let absent_is_fine = |result| match result {
+            Err(Errno::NotFound) => Ok(()),
+            other => other,
+        };
+        let temporary = match style {
+            Style::RenameOver(suffix) => Some(at.beside(&format!(".{mark}{suffix}"))),
+            Style::Blender => Some(at.beside("@")),
+            _ => None,
+        };
+        match style {
+            Style::Vim => absent_is_fine(self.rename(at, &at.beside("~")).await)?,
+            Style::Recreate => absent_is_fine(self.unlink(at).await)?,
+            _ => {}
+        }
+        let is_append = style == Style::Append;
+        let ending = self.fill(temporary.as_ref().unwrap_or(at), is_append, mark, base).await?;
+        if let (Some(temporary), Ending::Saved(_)) = (&temporary, &ending) {
+            if style == Style::Blender {
+                absent_is_fine(self.rename(at, &at.beside("1")).await)?;
+            }
+            self.rename(temporary, at).await?;
+        }
+        Ok(ending)
+    }
+
+    async fn fill(
+        &self,
+        at: &Spot,
+        append: bool,
+        mark: u32,
+        base: Option<Bytes>,
+    ) -> Result<Ending, Errno> {
+        let world = &self.world;
+        let file = self.open(at, OpenFlags { append, truncate: !append }).await?;
+        world.pause_ms(0..2).await;
+        let half = self.write(&file, mark);
+        // An append is based on the version that it extends, whatever the program once read.
+        let base = if append { Some(half[..half.len() - 1].to_vec()) } else { base };
+        self.intend(Some(half.clone()), base.clone(), None);
+        if !append {
+            world.record.borrow_mut().halves.insert(half);
+        }
+        world.pause_ms(if world.chance(0.05) { 0..3_000 } else { 0..5 }).await;
+        if world.fault(world.faults.program_killed) {
+            world.count("programs killed");
+            self.close(file, true).await;
+            return Ok(Ending::Killed);
+        }
+        let whole = self.write(&file, mark);
+        self.intend(Some(whole.clone()), base, file.reservation);
+        if world.chance(0.3) {
+            self.fsync(&file).await;
+        }
+        self.close(file, false).await;
+        Ok(Ending::Saved(whole))
+    }
+}
