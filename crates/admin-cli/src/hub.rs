@@ -1,10 +1,15 @@
 //! `rushes hub`.
 
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
 use anyhow::Result;
+use rushes_console::{Console, Settings, TlsFiles};
+use rushes_hub_api::{Enrolment, SignInKey};
 use rushes_format::Role;
 use rushes_hub::service::Hub;
 
-use crate::node::{DataFolder, stop_signal};
+use crate::node::{DataFolder, allow_many_connections, stop_signal};
 use crate::recovery::RecoveryCommand;
 
 #[derive(clap::Subcommand)]
@@ -19,6 +24,15 @@ pub enum HubCommand {
 pub struct Run {
     #[command(flatten)]
     data: DataFolder,
+    /// Serve the web console here. Any address but a loopback one needs a certificate
+    #[arg(long, value_name = "IP:PORT")]
+    console: Option<SocketAddr>,
+    /// The console's HTTPS certificate chain, in PEM
+    #[arg(long, value_name = "FILE", requires_all = ["console", "console_key"])]
+    console_certificate: Option<PathBuf>,
+    /// That certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "console_certificate")]
+    console_key: Option<PathBuf>,
 }
 
 impl HubCommand {
@@ -33,14 +47,28 @@ impl HubCommand {
 impl Run {
     async fn run(self) -> Result<()> {
         let stop = stop_signal()?;
+        allow_many_connections()?;
         let enrolment = self.data.load(Role::Hub)?;
         let hub = Hub::start(enrolment.clone()).await?;
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the replica is running");
+        let _console = self.start_console(&enrolment, &hub).await?;
         tokio::select! {
             () = stop => {}
             error = hub.replica.failed() => return Err(error),
         }
         hub.shutdown().await;
         Ok(())
+    }
+
+    async fn start_console(&self, enrolment: &Enrolment, hub: &Hub) -> Result<Option<Console>> {
+        let Some((listen, authority)) = self.console.zip(enrolment.secrets.authority.as_ref()) else {
+            return Ok(None);
+        };
+        let files = self.console_certificate.clone().zip(self.console_key.clone());
+        let tls = files.map(|(certificate, key)| TlsFiles { certificate, key });
+        let key = SignInKey::of(authority);
+        let console = Console::start(Settings { listen, tls }, hub.client.clone(), key).await?;
+        tracing::info!("the console is at {}; `rushes admin sign-in` gives a code", console.url());
+        Ok(Some(console))
     }
 }

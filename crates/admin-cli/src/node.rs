@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rushes_format::Role;
 use rushes_hub_api::{Enrolment, default_data_folder};
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,6 +23,12 @@ impl DataFolder {
     pub fn load(&self, role: Role) -> Result<Enrolment> {
         Ok(Enrolment::load_as(role, self.data.as_deref())?)
     }
+}
+
+/// Every machine of the studio connects, and the usual soft limit is 1,024 descriptors.
+pub fn allow_many_connections() -> Result<()> {
+    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?)
 }
 
 /// Starts listening for SIGTERM and SIGINT at once; the future returns at the first.

@@ -13,7 +13,7 @@ use rushes_ledger::Action;
 use rushes_store::{Backend, Bucket, S3Settings};
 use rushes_wire::Server;
 
-use crate::node::{DataFolder, stop_signal};
+use crate::node::{DataFolder, allow_many_connections, stop_signal};
 
 const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
 const CLAIM_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -49,6 +49,7 @@ pub struct Run {
 impl StoreCommand {
     pub async fn run(self) -> Result<()> {
         let Self::Run(run) = self;
+        allow_many_connections()?;
         tokio::select! {
             () = stop_signal()? => Ok(()),
             result = run.serve() => result,

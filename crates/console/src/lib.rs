@@ -1,1 +1,150 @@
-//! The `console` part of Rushes.
+//! The web console: pages rendered on the server, with no script.
+//!
+//! It is a client of the hub like any other, and asks with the signed-in person's rights, so the
+//! hub's rules alone decide what a page shows. Its sessions and plots are in memory: a restart
+//! signs everyone out and empties the plots.
+
+mod actions;
+mod error;
+mod pages;
+mod sessions;
+mod traffic;
+mod view;
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::http::{HeaderValue, header};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum_server::tls_rustls::RustlsConfig;
+use rushes_hub_api::{HubClient, SignInKey};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::sessions::Sessions;
+use self::traffic::Traffic;
+
+/// Room for the form that names every side of the largest conflict.
+const MAX_FORM_BYTES: usize = 128 << 10;
+const REQUEST_HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Settings {
+    pub listen: SocketAddr,
+    /// Required unless `listen` is a loopback address.
+    pub tls: Option<TlsFiles>,
+}
+
+/// In PEM.
+pub struct TlsFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// Stops listening when dropped.
+pub struct Console {
+    url: String,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct Site {
+    /// With every right. Pages use [`sessions::Visitor::hub`] instead.
+    hub: HubClient,
+    sessions: Sessions,
+    traffic: Traffic,
+}
+
+type Shared = Arc<Site>;
+
+impl Console {
+    /// `hub` must be a hub replica's own client.
+    pub async fn start(settings: Settings, hub: HubClient, key: SignInKey) -> Result<Self> {
+        let Settings { listen, tls } = settings;
+        ensure!(
+            tls.is_some() || listen.ip().is_loopback(),
+            "a console on {listen} would send sign-ins and file names over the network in the \
+             clear; give --console-certificate and --console-key, or listen on 127.0.0.1"
+        );
+        let tls = match tls {
+            Some(TlsFiles { certificate, key }) => {
+                let loaded = RustlsConfig::from_pem_file(&certificate, &key).await;
+                Some(loaded.with_context(|| format!("cannot use {certificate:?} and {key:?}"))?)
+            }
+            None => None,
+        };
+        let listener =
+            TcpListener::bind(listen).with_context(|| format!("cannot serve the console on {listen}"))?;
+        listener.set_nonblocking(true)?;
+        let url = format!("{}://{}", if tls.is_some() { "https" } else { "http" }, listener.local_addr()?);
+
+        let sessions = Sessions::new(key, tls.is_some());
+        let site = Arc::new(Site { hub, sessions, traffic: Traffic::default() });
+        let service = routes(site.clone()).into_make_service();
+        let mut server = axum_server::from_tcp(listener)?;
+        let timer = hyper_util::rt::TokioTimer::new();
+        server.http_builder().http1().timer(timer).header_read_timeout(REQUEST_HEADER_TIMEOUT);
+        let serving = async move {
+            match tls {
+                Some(tls) => {
+                    let acceptor = axum_server::tls_rustls::RustlsAcceptor::new(tls);
+                    server.acceptor(acceptor).serve(service).await
+                }
+                None => server.serve(service).await,
+            }
+        };
+        let task = tokio::spawn(async move {
+            tokio::select! {
+                () = site.traffic.keep_sampling(&site.hub) => {}
+                result = serving => tracing::error!(?result, "the console has stopped"),
+            }
+        });
+        Ok(Self { url, _task: AbortOnDropHandle::new(task) })
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+}
+
+/// Every handler but signing in and the style sheet takes a [`sessions::Visitor`].
+fn routes(site: Shared) -> Router {
+    let style = ([(header::CONTENT_TYPE, "text/css")], include_str!("view/style.css"));
+    Router::new()
+        .route("/style.css", get(style))
+        .route("/sign-in", get(pages::sign_in::show).post(pages::sign_in::submit))
+        .route("/sign-out", post(pages::sign_in::sign_out))
+        .route("/", get(pages::overview::show))
+        .route("/machines", get(pages::machines::show))
+        .route("/files", get(pages::files::show_root))
+        .route("/files/{id}", get(pages::files::show))
+        .route("/files/{id}/resolve", post(actions::resolve))
+        .route("/files/{id}/break", post(actions::break_reservation))
+        .route("/files/{id}/warm", post(actions::warm))
+        .route("/files/{id}/unwarm", post(actions::unwarm))
+        .route("/conflicts", get(pages::lists::conflicts))
+        .route("/reservations", get(pages::lists::reservations))
+        .route("/warming", get(pages::lists::warming))
+        .route("/audit", get(pages::lists::audit))
+        .layer(DefaultBodyLimit::max(MAX_FORM_BYTES))
+        .layer(axum::middleware::map_response(add_safety_headers))
+        .with_state(site)
+}
+
+/// With no script allowed at all, a slip in escaping could still run nothing.
+async fn add_safety_headers(mut response: Response) -> Response {
+    let policy = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; \
+                  frame-ancestors 'none'; base-uri 'none'";
+    for (name, value) in [
+        (header::CONTENT_SECURITY_POLICY, policy),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, "no-store"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}

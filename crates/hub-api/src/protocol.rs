@@ -122,6 +122,13 @@ pub struct Roster {
     pub revoked: Vec<MachineId>,
 }
 
+impl Roster {
+    /// In the same order on every machine.
+    pub fn store_addresses(&self) -> Vec<String> {
+        self.stores.iter().map(|store| store.address.clone()).collect()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contact {
     pub id: MachineId,

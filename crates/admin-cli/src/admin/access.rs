@@ -1,6 +1,7 @@
 //! People, and their access to projects.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
@@ -88,6 +89,32 @@ impl SetUser {
         let set = session.hub.manage(Action::SetUser { user: user.clone(), admin, all_projects }).await;
         set.with_context(|| format!("cannot change the rights of {user:?}"))?;
         println!("Changed the rights of {user}.");
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SignIn {
+    /// From a hub's folder: sign in as this person, not as the hub itself
+    #[arg(long)]
+    user: Option<String>,
+    /// How long the code can wait to be used
+    #[arg(long = "for", value_name = "TIME", default_value = "10m")]
+    #[arg(value_parser = humantime::parse_duration)]
+    term: Duration,
+    /// Print a link to the console at this address, such as https://hub.example.com:7780
+    #[arg(long)]
+    url: Option<String>,
+}
+
+impl SignIn {
+    pub async fn run(self, session: &Session) -> Result<()> {
+        let hub = self.user.map_or_else(|| session.hub.clone(), |user| session.hub.acting_as(&user));
+        let code = hub.sign_in_code(self.term).await.context("cannot make a sign-in code")?;
+        match self.url {
+            Some(url) => println!("{}/sign-in?code={code}", url.trim().trim_end_matches('/')),
+            None => println!("{code}"),
+        }
         Ok(())
     }
 }

@@ -52,6 +52,8 @@ enum Task {
     User(access::SetUser),
     /// Set someone's access to a project
     Grant(access::Grant),
+    /// Print a code that signs one browser in to the console, with your rights
+    SignIn(access::SignIn),
     /// List the active reservations
     Reservations,
     /// End someone's reservation. Saves still to come under it become conflicts
@@ -83,6 +85,7 @@ impl Admin {
             Task::Users => access::list(&session.await?, output).await,
             Task::User(user) => user.run(&session.await?).await,
             Task::Grant(grant) => grant.run(&session.await?).await,
+            Task::SignIn(sign_in) => sign_in.run(&session.await?).await,
             Task::Reservations => reservations::list(&session.await?, output).await,
             Task::Break { path } => reservations::end(&session.await?, &path).await,
             Task::Audit(audit) => audit.run(&session.await?, output).await,

@@ -45,8 +45,7 @@ struct Verifier<'a> {
 }
 
 pub async fn run(session: &Session, path: &DrivePath, output: Output) -> Result<()> {
-    let stores = session.hub.roster().borrow().stores.iter().map(|s| s.address.clone()).collect();
-    let (_stores, addresses) = watch::channel::<Vec<String>>(stores);
+    let (_stores, addresses) = watch::channel(session.hub.roster().borrow().store_addresses());
     ensure!(!addresses.borrow().is_empty(), "the studio has no store; see `rushes invite --role`");
     let store = StoreClient::start(session.enrolment.identity()?, addresses);
     let progress = ProgressBar::new_spinner();

@@ -4,6 +4,7 @@
 //! hands the rest to the ledger through the replica. What it keeps (subscriptions, who is
 //! attached, their reports) is in memory, and clients bring it back after a crash.
 
+mod archiving;
 mod credentials;
 mod directory;
 mod fanout;
@@ -91,9 +92,9 @@ impl Service {
     }
 
     /// Keeps the directory and the feeds in step with the replica.
-    async fn run(self: Arc<Self>) {
-        tokio::join!(self.relay_changes(), self.directory.keep_beacon_lit(&self.replica));
-    }
+    async fn run(self: Arc<Self>, identity: Identity) {
+ tokio::join!(self.relay_changes(), self.directory.keep_beacon_lit(&self.replica), self.notice_archived(&identity));
+}
 
     async fn relay_changes(&self) {
         let mut changes = self.replica.subscribe();

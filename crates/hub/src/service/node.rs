@@ -120,7 +120,7 @@ impl Hub {
                 async move { replica.handle(peer, call, responder).await }
             });
         Ok(Self {
-            _service: AbortOnDropHandle::new(tokio::spawn(service.run())),
+            _service: AbortOnDropHandle::new(tokio::spawn(service.run(identity.clone()))),
             _backups: AbortOnDropHandle::new(tokio::spawn(backups.clone().run())),
             backups,
             listener: server.start(),

@@ -130,7 +130,7 @@ impl Service {
         })
     }
 
-    async fn archived(&self, roots: Vec<(BlockId, Receipt)>) -> Reply {
+    pub(super) async fn archived(&self, roots: Vec<(BlockId, Receipt)>) -> Reply {
         if !roots.iter().all(|(root, receipt)| self.receipts.confirms(*root, receipt)) {
             return Err(Refusal::Invalid("a receipt is not the store's".into()).into());
         }

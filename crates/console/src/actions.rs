@@ -1,0 +1,136 @@
+//! The forms that change something. Each names exactly what its page showed, so a page that has
+//! gone out of date is refused by the hub instead of acting on something newer.
+
+use axum::Form;
+use axum::extract::Path;
+use axum::response::Redirect;
+use rushes_ledger::{
+    Action, Change, Entry, FileId, Keep, KeptSide, OpId, Operation, Outcome, Position, Refusal,
+    ReservationId, Verdict,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::error::PageResult;
+use crate::pages::files::{locate, parse_id};
+use crate::sessions::Visitor;
+use crate::view::parts::file_url;
+
+/// A conflict as a page showed it.
+#[derive(Serialize, Deserialize)]
+pub struct Seen {
+    current: OpId,
+    sides: Vec<OpId>,
+}
+
+impl Seen {
+    pub fn field(entry: &Entry) -> String {
+        let sides = entry.sides.iter().map(|side| side.op).collect();
+        serde_json::to_string(&Self { current: entry.made_by, sides }).expect("plain data")
+    }
+}
+
+#[derive(Deserialize)]
+pub struct ResolveForm {
+    token: String,
+    seen: String,
+    /// `current`, `both`, or a side's place in `seen`.
+    keep: String,
+}
+
+pub async fn resolve(
+    visitor: Visitor,
+    Path(id): Path<String>,
+    Form(form): Form<ResolveForm>,
+) -> PageResult<Redirect> {
+    visitor.check_form(&form.token)?;
+    let file = parse_id(&id)?;
+    let malformed = || Refusal::Invalid("the form is malformed; open its page again".into());
+    let seen: Seen = serde_json::from_str(&form.seen).map_err(|_| malformed())?;
+    let keep = match form.keep.as_str() {
+        "current" => Keep::Current,
+        "both" => Keep::Both(sides_as_files(&locate(&visitor, file).await?.entry, &seen)),
+        place => {
+            let side = place.parse().ok().and_then(|place: usize| seen.sides.get(place));
+            Keep::Side(*side.ok_or_else(malformed)?)
+        }
+    };
+    let operation = Operation {
+        id: OpId { incarnation: rand::random(), sequence: 0 },
+        reservation: None,
+        change: Change::Resolve { file, current: seen.current, seen: seen.sides, keep },
+    };
+    let mut outcomes = visitor.hub.submit(vec![operation.into()], Position::default()).await?.value;
+    match outcomes.pop() {
+        Some(Outcome::Decided { verdict: Verdict::Refused(refusal), .. }) => Err(refusal.into()),
+        Some(Outcome::Held(hold)) => Err(refusal_for(hold).into()),
+        _ => Ok(Redirect::to(&file_url(file))),
+    }
+}
+
+/// The console has no queue, so what a workstation would hold is simply not done.
+fn refusal_for(hold: rushes_ledger::Hold) -> Refusal {
+    match hold {
+        rushes_ledger::Hold::Reserved(reservation) => Refusal::Reserved(reservation),
+        rushes_ledger::Hold::Forbidden => Refusal::Forbidden,
+        other => Refusal::Invalid(other.to_string()),
+    }
+}
+
+fn sides_as_files(entry: &Entry, seen: &Seen) -> Vec<KeptSide> {
+    let sides = entry.sides.iter().filter(|side| side.content.is_some() && seen.sides.contains(&side.op));
+    let keep = |side: &rushes_ledger::Side| KeptSide {
+        side: side.op,
+        file: FileId(rand::random()),
+        name: entry.name.with_note(&side.author.user),
+    };
+    sides.map(keep).collect()
+}
+
+#[derive(Deserialize)]
+pub struct BreakForm {
+    token: String,
+    reservation: u64,
+}
+
+pub async fn break_reservation(
+    visitor: Visitor,
+    Path(id): Path<String>,
+    Form(form): Form<BreakForm>,
+) -> PageResult<Redirect> {
+    let action = |_| Action::BreakReservation(ReservationId(form.reservation));
+    manage(&visitor, &form.token, &id, action).await
+}
+
+#[derive(Deserialize)]
+pub struct WarmForm {
+    token: String,
+    office: String,
+}
+
+pub async fn warm(
+    visitor: Visitor,
+    Path(id): Path<String>,
+    Form(WarmForm { token, office }): Form<WarmForm>,
+) -> PageResult<Redirect> {
+    manage(&visitor, &token, &id, |scope| Action::Warm { office: Some(office), scope, at: None }).await
+}
+
+pub async fn unwarm(
+    visitor: Visitor,
+    Path(id): Path<String>,
+    Form(WarmForm { token, office }): Form<WarmForm>,
+) -> PageResult<Redirect> {
+    manage(&visitor, &token, &id, |scope| Action::Unwarm { office: Some(office), scope }).await
+}
+
+async fn manage(
+    visitor: &Visitor,
+    token: &str,
+    id: &str,
+    action: impl FnOnce(FileId) -> Action,
+) -> PageResult<Redirect> {
+    visitor.check_form(token)?;
+    let file = parse_id(id)?;
+    visitor.hub.manage(action(file)).await?;
+    Ok(Redirect::to(&file_url(file)))
+}

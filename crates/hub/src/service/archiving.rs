@@ -1,0 +1,59 @@
+//! Noticing that a version has reached the store. Its author usually says so first, but it may
+//! have been switched off while its office finished the upload.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use rushes_ledger::{self as ledger, Answer, Cursor, Query};
+use rushes_store::{StoreClient, StoreError, Walked};
+use rushes_wire::Identity;
+use tokio::sync::watch;
+
+use super::Service;
+
+/// One page of unarchived versions is checked this often.
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const WALKS_AT_ONCE: usize = 4;
+
+impl Service {
+    pub(super) async fn notice_archived(&self, identity: &Identity) {
+        let mut from = Cursor::default();
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            if self.replica.is_leader() {
+                match self.check_page(identity, from.clone()).await {
+                    Ok(next) => from = next.unwrap_or_default(),
+                    Err(error) => tracing::debug!(%error, "cannot check what has been archived"),
+                }
+            }
+        }
+    }
+
+    async fn check_page(&self, identity: &Identity, from: Cursor) -> Result<Option<Cursor>> {
+        let (asker, query) = (identity.id().into(), Query::Unarchived { from });
+        let view = self.replica.view()?;
+        let answer = self.read(&view, move |view| ledger::query(view, &asker, &query)).await??;
+        drop(view);
+        let Answer::Unarchived(page) = answer else { unreachable!("answered with {answer:?}") };
+        if page.items.is_empty() {
+            return Ok(page.next);
+        }
+
+        let roster = self.directory.beacon().borrow().roster_for("");
+        let (_addresses, addresses) = watch::channel(roster.store_addresses());
+        let store = &StoreClient::start(identity.clone(), addresses);
+        let walks = stream::iter(page.items).map(|version| async move {
+            Ok::<_, StoreError>(match store.receipt(version.root).await? {
+                Walked::Whole(receipt) => Some((version.root, receipt)),
+                Walked::Missing(_) => None,
+            })
+        });
+        let walked: Vec<_> = walks.buffer_unordered(WALKS_AT_ONCE).try_collect().await?;
+        let whole: Vec<_> = walked.into_iter().flatten().collect();
+        for batch in whole.chunks(ledger::limits::MAX_LISTED_IDS) {
+            self.archived(batch.to_vec()).await?;
+        }
+        Ok(page.next)
+    }
+}

@@ -1,0 +1,5 @@
+//! The hub's service, through its real client.
+
+mod feed;
+mod members;
+mod rig;

@@ -1,0 +1,119 @@
+//! What the service checks before the ledger sees a command: receipts, keys and certificates.
+
+use std::time::{Duration, SystemTime};
+
+use rushes_format::{BlockId, BlockKey, FileRef, ReceiptKey, Role};
+use rushes_hub_api::join::{Application, JoinError, JoinProtocol};
+use rushes_hub_api::{Enrolment, HubClient, HubError, InvitationSecret, Token};
+use rushes_ledger::*;
+use rushes_wire::{Authority, Connection, MachineKey, Priority};
+
+use crate::rig::*;
+
+const BAD_INVITATION: HubError = HubError::Refused(Refusal::BadInvitation);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_stores_receipt_for_that_content_commits_a_save() {
+    let rig = Rig::start(1).await;
+    let (enrolment, client) = rig.workstation("ana", true).await;
+    assert!(enrolment.secrets.receipts.is_none() && enrolment.secrets.authority.is_none());
+    let key = rig.enrolments[0].secrets.receipts.as_ref().unwrap();
+    let file = FileRef { root: BlockId([1; 32]), key: BlockKey([2; 32]), size: 3 };
+    let save = creation(FileId::ROOT, "f", Content::Blocks(file));
+
+    for forged in [ReceiptKey([0; 32]).issue(file.root, 0), key.issue(BlockId([9; 32]), 0)] {
+        let attempt = Submission { receipt: Some(forged.clone()), ..save.clone() };
+        let outcomes = client.submit(vec![attempt], Position::default()).await.unwrap().value;
+        assert_eq!(outcomes, [Outcome::Held(Hold::NoReceipt)]);
+        assert!(client.archived(vec![(file.root, forged)]).await.is_err());
+    }
+    commit(&client, vec![Submission { receipt: Some(key.issue(file.root, 0)), ..save }]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_guessed_secret_is_refused_without_touching_the_log() {
+    let rig = Rig::start(1).await;
+    let token = rig.invite(Role::Workstation, |_| {}).await;
+    let guess = Token { secret: InvitationSecret::generate(), ..token };
+    let before = rig.admin.catch_up().await.unwrap();
+    for attempt in 0..10 {
+        let refused = rig.join(&guess, &format!("guess-{attempt}")).await;
+        assert!(matches!(refused, Err(JoinError::Hub(BAD_INVITATION))));
+    }
+    // The log's own clock may have ticked meanwhile.
+    assert!(rig.admin.catch_up().await.unwrap().index < before.index + 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_used_invitation_answers_only_the_holder_of_the_key_that_used_it() {
+    let rig = Rig::start(1).await;
+    let token = rig.invite(Role::Workstation, |_| {}).await;
+    let joined = rig.join(&token, "ana").await.unwrap();
+    let hub = Connection::<JoinProtocol>::connect_as_applicant(&token.hubs[0], token.authority);
+    let hub = hub.await.unwrap();
+    let application = |key| Application::new(token.secret, "ana".into(), "a:1".into(), key).unwrap();
+    let apply = async |application| {
+        hub.ask(application, Default::default(), Priority::Waiting).await.unwrap().head
+    };
+
+    let repeat = apply(application(&joined.credentials.key)).await.unwrap();
+    assert_eq!(repeat.member.id, joined.member.id);
+    let other_key = MachineKey::generate().unwrap();
+    let mut borrowed = application(&other_key);
+    assert_eq!(apply(borrowed.clone()).await.unwrap_err(), BAD_INVITATION);
+    borrowed.key = joined.credentials.key.public().unwrap();
+    assert_eq!(apply(borrowed).await.unwrap_err(), BAD_INVITATION);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_workstation_cannot_act_or_sign_in_as_someone_else() {
+    let rig = Rig::start(1).await;
+    rig.workstation("ana", true).await;
+    let (_, client) = rig.workstation("ben", false).await;
+    let forbidden = HubError::Refused(Refusal::Forbidden);
+    assert_eq!(client.acting_as("ana").totals().await.unwrap_err(), forbidden);
+    assert_eq!(client.acting_as("ana").sign_in_code(PATIENCE).await.unwrap_err(), forbidden);
+    assert_eq!(client.machines().await.unwrap_err(), forbidden);
+    let revoke_hub = Action::Revoke(rig.enrolments[0].member.id);
+    assert_eq!(client.manage(revoke_hub).await.unwrap_err(), forbidden);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_renews_an_ageing_certificate_and_announces_a_new_address() {
+    let rig = Rig::start(1).await;
+    let token = rig.invite(Role::Store, |_| {}).await;
+    let mut enrolment = rig.join(&token, "store-1").await.unwrap();
+    let authority = rig.enrolments[0].secrets.authority.as_ref().unwrap();
+    let (peer, key) = (enrolment.identity().unwrap().peer().clone(), enrolment.credentials.key.public());
+    let soon = SystemTime::now() + Duration::from_secs(3600);
+    enrolment.credentials.certificate = authority.sign(&peer, &key.unwrap(), soon).unwrap();
+    enrolment.advertise = Some("moved.invalid:7701".into());
+    enrolment.save().unwrap();
+
+    let _node = HubClient::for_node(&enrolment, &enrolment.identity().unwrap());
+    let stored_expiry = || Enrolment::load(&enrolment.folder).unwrap().credentials.certificate.expires();
+    let renewed = async {
+        while stored_expiry().unwrap() < SystemTime::now() + Authority::CERTIFICATE_LIFE / 2 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    patiently(renewed).await;
+    let mut rosters = rig.admin.roster();
+    let announced = rosters.wait_for(|roster| roster.store_addresses() == ["moved.invalid:7701"]);
+    patiently(announced).await.unwrap();
+    let restarted = HubClient::for_command(&Enrolment::load(&enrolment.folder).unwrap()).unwrap();
+    restarted.wait_for_hub(PATIENCE).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoking_the_leader_leaves_a_working_hub_without_it() {
+    let rig = Rig::start(3).await;
+    let token = rig.invite(Role::Workstation, |new| new.admin = true).await;
+    let admin = HubClient::for_command(&rig.join(&token, "ana").await.unwrap()).unwrap();
+    let leader = &rig.enrolments[rig.leader()].member;
+    admin.manage(Action::Revoke(leader.id)).await.unwrap();
+
+    make_project(&admin, "film").await;
+    let voters = admin.status().await.unwrap().voters;
+    assert!(voters.len() == 2 && !voters.contains(&leader.name), "{voters:?}");
+}
