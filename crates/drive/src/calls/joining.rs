@@ -125,6 +125,18 @@ impl Drive {
         Some(self.target(caller, place, Base { file: op.file, version: version? }))
     }
 
+    /// A program whose save fails puts the old file back, and then nothing has happened.
+    pub(super) fn undo_rename(&mut self, now: Now, file: FileId, place: &Place) -> bool {
+        let own = self.joinable(now, place).filter(|turn| self.queue.ops[turn].file == file);
+        let Some(op) = own.and_then(|turn| self.queue.remove(turn)) else { return false };
+        if let Some(memory) = op.progress.vacated {
+            self.bases.put_back(&Slot::of(place), *memory);
+        }
+        self.touch(place.folder, now.wall_ns);
+        self.move_drafts(file, file, place, None);
+        true
+    }
+
     /// What a program took for `file` under a new name becomes a new file with the old content.
     fn leave_backup(&mut self, now: Now, file: FileId, old: Current, place: Place) {
         let backup = self.new_file_id();

@@ -113,11 +113,6 @@ impl Drive {
         if let Some(turns) = self.unsent_creation(file).filter(|it| self.is_disposable(now, it)) {
             turns.into_iter().for_each(|turn| drop(self.queue.remove(turn)));
             self.drafts.orphan(file);
-        } else if let Some((turn, op)) = self.queue.last_of(file)
-            && op.progress.never_sent
-            && op.is_kind(SaveKind::Backup)
-        {
-            self.queue.remove(turn);
         }
         match self.version_of(file) {
             Some(version) => {

@@ -106,6 +106,9 @@ impl Drive {
         to: Place,
         occupant: Option<FileId>,
     ) {
+        if occupant.is_none() && self.undo_rename(now, file, &to) {
+            return self.touch(from.folder, now.wall_ns);
+        }
         let moving = self.lift(now, file, from, &to);
         let mut target = match occupant {
             Some(occupant) => self.displace(now, caller, occupant, &to),

@@ -250,7 +250,8 @@ impl Process {
     /// Notes that what is shown at a name may go, and returns it.
     fn give_up(&self, drive: &mut Drive, now: Now, at: &Spot) -> Result<Option<Bytes>, Stop> {
         let shown = drive.lookup(now, at.folder, &at.name)?.content().and_then(|it| self.bytes(it));
-        if shown.is_some() {
+        if let Some(bytes) = &shown {
+            self.world.record.borrow_mut().vacated.insert(at.path.clone(), bytes.clone());
             self.intend(None, shown.clone(), None);
         }
         Ok(shown)

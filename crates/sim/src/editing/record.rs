@@ -60,6 +60,8 @@ pub struct Record {
     pub mingled: BTreeSet<u32>,
     /// Paths whose save broke off between removing the old file and making the new one.
     pub left_empty: BTreeSet<String>,
+    /// What was last removed or renamed away from each path.
+    pub vacated: BTreeMap<String, Bytes>,
     /// What each path that only one program touches may hold now. `None` is no file.
     pub private: BTreeMap<String, Vec<Option<Bytes>>>,
     /// A disk or the hub has been put back, so one machine can truly conflict with itself.

@@ -113,7 +113,8 @@ impl Process {
         world.pause_ms(0..2).await;
         let half = self.write(&file, mark);
         // An append is based on the version that it extends, whatever the program once read.
-        let base = if append { Some(half[..half.len() - 1].to_vec()) } else { base };
+        let extended = Some(half[..half.len() - 1].to_vec()).filter(|it| append && !it.is_empty());
+        let base = extended.or(base.filter(|_| !append));
         self.intend(Some(half.clone()), base.clone(), None);
         if !append {
             world.record.borrow_mut().halves.insert(half);

@@ -60,6 +60,9 @@ impl Process {
         let mut possible = vec![before, stage(2)];
         possible.extend([stage(0), stage(1)].into_iter().filter(|_| keeps_halves));
         possible.extend(style.vacates_the_name().then_some(None));
+        // Refilling a name that was just emptied is a save, so if it fails the old content is back.
+        let vacated = self.world.record.borrow().vacated.get(&at.path).cloned();
+        possible.extend(vacated.filter(|_| keeps_halves).map(Some));
         self.expect(at, possible);
         match self.save(at, style, mark).await? {
             Ending::Saved(bytes) => self.expect(at, vec![Some(bytes)]),
