@@ -22,6 +22,13 @@ crate() {
     command -v "$1" >/dev/null || cargo install --locked --root "$tools" "$1"
 }
 
+# Makes a Python with the packages of scripts/rivals, and puts it first on PATH.
+python_environment() {
+    [ -x "$tools/python/bin/pip" ] || python3 -m venv "$tools/python"
+    "$tools/python/bin/pip" install -q --disable-pip-version-check -r scripts/rivals/requirements.txt
+    export PATH=$tools/python/bin:$PATH
+}
+
 # conda_package PACKAGE PROGRAM
 conda_package() {
     command -v "$2" >/dev/null && return

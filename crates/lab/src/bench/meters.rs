@@ -7,10 +7,15 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::net::sockopt;
+use socket2::{Domain, Socket, Type};
 
 use crate::units::{KIB, MIB, show_size};
 use crate::{Lab, Node};
 
+/// The kernel's usual 4 MiB would hold one stream to a third of 1 Gbit/s at 80 ms, and a slow floor
+/// flatters what is measured against it. The nodes get no such help.
+const SOCKET_BUFFER_BYTES: usize = 64 << 20;
 const SILENCE: Option<Duration> = Some(Duration::from_secs(30));
 
 /// One plain TCP stream from the store's machine into an office.
@@ -27,8 +32,13 @@ pub fn floor(lab: &Lab, receiver: &Node, size_bytes: u64) -> Result<Floor> {
     let listener = lab.inside(&store.name, || Ok(TcpListener::bind((*store.address.ip(), 0))?))?;
     let address = listener.local_addr()?;
     let before = lab.traffic(office)?;
-    let (began, mut incoming) =
-        lab.inside(&receiver.name, || Ok((Instant::now(), TcpStream::connect(address)?)))?;
+    let incoming =
+        lab.inside(&receiver.name, || Ok(Socket::new(Domain::IPV4, Type::STREAM, None)?))?;
+    sockopt::set_socket_recv_buffer_size_force(&incoming, SOCKET_BUFFER_BYTES)?;
+    sockopt::set_socket_send_buffer_size_force(&listener, SOCKET_BUFFER_BYTES)?;
+    let began = Instant::now();
+    incoming.connect(&address.into())?;
+    let mut incoming = TcpStream::from(incoming);
     incoming.set_read_timeout(SILENCE)?;
     let sender = thread::spawn(move || {
         let (mut outgoing, _) = listener.accept()?;

@@ -192,6 +192,7 @@ impl Round<'_> {
             "mean_seconds",
             viewings.iter().map(|viewing| viewing.seconds).sum::<f64>() / viewings.len() as f64,
         );
+        report.add("uplink_bytes", uplink_bytes);
         report.add("uplink_over_one_copy", uplink_bytes as f64 / self.floor.uplink_bytes as f64);
         report.add("busiest_upload_over_size", uploads.max().unwrap_or(0) as f64 / size);
         report.add("slowest_first_byte_seconds", worst(|viewing| viewing.first_byte_seconds));
