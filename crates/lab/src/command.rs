@@ -42,6 +42,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Break a studio at random under load, and check that it kept every promise
     Chaos(Box<chaos::Arguments>),
+    /// Run the drive's rules in a simulator with seeded faults, and check each promise
+    Sim(rushes_sim::Arguments),
     /// Measure the drive in a lab made for the purpose
     Bench(Box<bench::Arguments>),
     /// Write seeded footage into any folder
@@ -95,6 +97,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Heal(nodes) => nodes.apply(Lab::heal),
         Command::Demo(arguments) => demo::run(arguments),
         Command::Chaos(arguments) => chaos::run(*arguments),
+        Command::Sim(arguments) => rushes_sim::run(arguments),
         Command::Bench(arguments) => bench::run(*arguments),
         Command::Write(arguments) => load::commands::write(arguments),
         Command::Read(arguments) => load::commands::read(arguments),

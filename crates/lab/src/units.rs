@@ -4,18 +4,12 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
+pub use rushes_terminal::typed::{duration as parse_duration, size as parse_size};
 use serde::{Deserialize, Serialize};
 
 pub const KIB: u64 = 1 << 10;
 pub const MIB: u64 = 1 << 20;
 pub const GIB: u64 = 1 << 30;
-
-/// Parses `2GiB`, `100kb` or a bare number of bytes.
-pub fn parse_size(text: &str) -> Result<u64, String> {
-    let size: bytesize::ByteSize =
-        text.trim().parse().map_err(|_| format!("{text:?} is not a size, such as 2GiB"))?;
-    Ok(size.as_u64())
-}
 
 pub fn show_size(bytes: u64) -> String {
     bytesize::ByteSize(bytes).to_string()
@@ -46,17 +40,7 @@ impl FromStr for Rate {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Rate, String> {
-        let invalid = || format!("{text:?} is not a link rate, such as 250mbit or 1gbit");
-        let lower = text.trim().to_ascii_lowercase();
-        let unit_at = lower.find(|c: char| c.is_ascii_alphabetic()).ok_or_else(invalid)?;
-        let (number, unit) = lower.split_at(unit_at);
-        let scale = match unit.trim_end_matches("/s") {
-            "kbit" | "kbps" => 1e3,
-            "mbit" | "mbps" => 1e6,
-            "gbit" | "gbps" | "gbe" => 1e9,
-            _ => return Err(invalid()),
-        };
-        let bits_per_second = (number.trim().parse::<f64>().map_err(|_| invalid())? * scale) as u64;
+        let bits_per_second = rushes_terminal::typed::bits_per_second(text)?;
         if !(Self::SLOWEST.bits_per_second..=Self::FASTEST.bits_per_second)
             .contains(&bits_per_second)
         {

@@ -9,7 +9,7 @@ use super::footage::{ELSEWHERE, Footage, ROOM, catch_up};
 use super::meters::{self, MachineLoad};
 use super::{Report, Settings};
 use crate::load::{Sequence, Viewer};
-use crate::units::{KIB, MIB, Rate, parse_size};
+use crate::units::{KIB, MIB, Rate, parse_duration, parse_size};
 use crate::{Lab, Links, Spec, TemporaryLab};
 
 const FPS: u32 = 24;
@@ -36,7 +36,7 @@ pub struct Arguments {
     uplink: Rate,
     #[arg(long, default_value = "10gbit", value_name = "RATE")]
     lan: Rate,
-    #[arg(long, default_value = "20ms", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "20ms", value_parser = parse_duration, value_name = "TIME")]
     rtt: Duration,
     #[command(flatten)]
     settings: Settings,

@@ -21,7 +21,7 @@ use self::episode::Episode;
 use self::record::{Kind, Record, What};
 use crate::bench::{Report, Settings};
 use crate::studio::{OfficeSize, check_memory};
-use crate::units::{MIB, parse_size};
+use crate::units::{MIB, parse_duration, parse_size};
 use crate::{Lab, Links, Role, Spec, TemporaryLab};
 
 /// Small enough that eviction is constant.
@@ -37,10 +37,10 @@ pub struct Arguments {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// How long to go on starting episodes
-    #[arg(long = "for", default_value = "2m", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long = "for", default_value = "2m", value_parser = parse_duration, value_name = "TIME")]
     duration: Duration,
     /// How long each spell of faults lasts, before the studio is healed and checked
-    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "20s", value_parser = parse_duration, value_name = "TIME")]
     episode: Duration,
     #[arg(long, value_delimiter = ',', default_value = "soho=6,leith=2", value_name = "NAME=N")]
     offices: Vec<OfficeSize>,

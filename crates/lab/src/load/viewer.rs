@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::sequence::{Frame, Sequence};
-use crate::units::{KIB, MIB, parse_size};
+use crate::units::{KIB, MIB, parse_duration, parse_size};
 
 /// What a decoder reads before it asks for the picture.
 const HEADER_BYTES: u64 = 4 * KIB;
@@ -32,7 +32,7 @@ pub struct Viewer {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub fps: Option<u32>,
     /// With --fps: how long before it is shown each frame is asked for
-    #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "500ms", value_parser = parse_duration)]
     pub buffer: Duration,
 }
 

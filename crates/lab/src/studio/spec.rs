@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::addresses::{MAX_MACHINES_PER_SITE, MAX_OFFICES};
-use crate::units::{GIB, Rate, parse_size};
+use crate::units::{GIB, Rate, parse_duration, parse_size};
 
 const MAX_HUBS: usize = 7;
 const MAX_OFFICE_NAME_BYTES: usize = 24;
@@ -68,7 +68,7 @@ pub struct Links {
     #[arg(long, value_name = "RATE")]
     pub lan: Option<Rate>,
     /// Add this round trip to each uplink
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     pub rtt: Option<Duration>,
     /// Use network namespaces even if nothing is shaped, to count each machine's bytes
     #[arg(long)]

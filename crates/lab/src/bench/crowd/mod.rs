@@ -14,7 +14,7 @@ use self::round::Round;
 use super::footage::{ELSEWHERE, ROOM};
 use super::{Report, Settings, meters};
 use crate::studio::check_memory;
-use crate::units::{MIB, Rate, parse_size};
+use crate::units::{MIB, Rate, parse_duration, parse_size};
 use crate::{Lab, Links, Spec, TemporaryLab};
 
 /// What a workstation's disk holds besides its cache.
@@ -48,7 +48,7 @@ pub struct Arguments {
     #[arg(long, default_value = "10gbit", value_name = "RATE")]
     lan: Rate,
     /// Add this round trip to each uplink
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     rtt: Option<Duration>,
     /// Each workstation's cache [default: a quarter more than the sequence]
     #[arg(long = "cache", value_parser = parse_size, value_name = "SIZE")]
