@@ -144,7 +144,8 @@ impl Drive {
             first.is_local()
                 || self.settings.is_temporary(&from.name)
                 || (turns.len() == 1
-                    && (first.is_kind(SaveKind::Backup)
+                    && ((first.is_kind(SaveKind::Backup)
+                        && !self.is_scratch_for(&to.name, &from.name))
                         || self.is_scratch_for(&from.name, &to.name)))
         });
         let is_withdrawn = current.is_none() || turns.is_some();

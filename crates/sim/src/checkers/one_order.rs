@@ -21,7 +21,14 @@ impl Order {
         let has_resolve =
             sent.iter().any(|it| matches!(it.operation.change, Change::Resolve { .. }));
         for event in &applied.events {
-            let News::File(Update::Present(new)) = &event.news else { continue };
+            let new = match &event.news {
+                News::File(Update::Present(new)) => new,
+                News::File(Update::Absent { file, .. }) if has_resolve => {
+                    self.latest.remove(file);
+                    continue;
+                }
+                _ => continue,
+            };
             self.numbers.entry((new.id, new.made_by)).or_insert(new.version);
             let Some(old) = self.latest.insert(new.id, (**new).clone()) else { continue };
             require!(

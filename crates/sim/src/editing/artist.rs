@@ -116,7 +116,9 @@ impl Process {
             .reservations()
             .find(|it| it.holder.machine == machine)
             .map(|it| it.id);
-        self.request(Change::Release { reservation: own.ok_or(Errno::NotFound)? }).await;
+        let reservation = own.ok_or(Errno::NotFound)?;
+        self.run.released.borrow_mut().insert(reservation);
+        self.request(Change::Release { reservation }).await;
         Ok(())
     }
 

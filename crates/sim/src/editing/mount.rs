@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rushes_drive::{
-    Caller, Content, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Stat, Stop,
+    Caller, Content, DraftId, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Stat,
+    Stop,
 };
 use rushes_ledger::{Change, DrivePath, Name, NameKey, Outcome, ReservationId};
 
@@ -36,8 +37,14 @@ pub struct File {
     pub opened: Opened,
     /// The process's own machine held this over the file when it was opened.
     pub reservation: Option<ReservationId>,
-    /// Another process had the draft open too.
-    pub is_shared: bool,
+}
+
+/// From the open until `close` is called.
+pub struct OpenFile {
+    node: NodeId,
+    draft: DraftId,
+    /// Another program here has opened, replaced or removed it meanwhile.
+    is_disturbed: bool,
 }
 
 pub fn name(text: &str) -> Name {
@@ -190,14 +197,11 @@ impl Process {
             trace!(self.world, "{} opens {} with {flags:?}: {opened:?}", self.label(), at.path);
             let opened = opened?;
             let start = opened.starts_as.as_ref().and_then(|content| self.bytes(content));
+            let is_disturbed = self.disturb(|other| other.draft == opened.draft);
+            let file = OpenFile { node: opened.node, draft: opened.draft, is_disturbed };
+            self.run.open_files.borrow_mut().insert(opened.handle, file);
             let mut disk = self.run.machine.disk.borrow_mut();
             let draft = disk.drafts.entry(opened.draft).or_default();
-            let mut writers = self.run.writers.borrow_mut();
-            let writers = writers.entry(opened.draft).or_default();
-            *writers += 1;
-            if *writers > 1 {
-                self.world.record.borrow_mut().mingled.extend(draft.iter());
-            }
             if let Some(start) = start.or(flags.truncate.then(Bytes::new)) {
                 *draft = start;
             }
@@ -205,7 +209,8 @@ impl Process {
             let held = drive.reservations().find(|it| {
                 is_own(it.holder.machine) && [at.folder, opened.node].contains(&it.scope.into())
             });
-            Ok(File { reservation: held.map(|it| it.id), is_shared: *writers > 1, opened })
+            let held = held.filter(|it| !self.run.released.borrow().contains(&it.id));
+            Ok(File { reservation: held.map(|it| it.id), opened })
         })
         .await
     }
@@ -218,7 +223,7 @@ impl Process {
         bytes.push(mark);
         let bytes = bytes.clone();
         drop(disk);
-        if file.is_shared || self.run.writers.borrow()[&draft] > 1 {
+        if self.run.open_files.borrow()[&handle].is_disturbed {
             self.world.record.borrow_mut().mingled.insert(mark);
         }
         trace!(self.world, "{} writes {bytes:?}", self.label());
@@ -235,16 +240,47 @@ impl Process {
     /// The release follows on its own, as the kernel's does.
     pub async fn close(&self, file: File, killed: bool) {
         trace!(self.world, "{} closes, killed: {killed}", self.label());
-        let (Opened { handle, draft, .. }, process) = (file.opened, self.caller.process);
+        let (handle, process) = (file.opened.handle, self.caller.process);
+        self.run.open_files.borrow_mut().remove(&handle);
         self.run.snapshot(
             self.run.with_drive(|drive, now| drive.flush(now, handle, Flush { process, killed })),
         );
         self.durable().await;
         self.run.spawn(|run| async move {
             run.world.pause_ms(0..3).await;
-            run.writers.borrow_mut().entry(draft).and_modify(|count| *count -= 1);
             run.snapshot(run.with_drive(|drive, now| drive.release(now, handle)));
         });
+    }
+
+    /// Marks the open files that pass the test as disturbed, and says whether there were any.
+    fn disturb(&self, test: impl Fn(&OpenFile) -> bool) -> bool {
+        let (mut files, disk) = (self.run.open_files.borrow_mut(), self.run.machine.disk.borrow());
+        let disturbed = files.values_mut().filter(|file| test(file)).map(|file| {
+            file.is_disturbed = true;
+            let marks = disk.drafts.get(&file.draft).and_then(|bytes| bytes.last());
+            self.world.record.borrow_mut().mingled.extend(marks);
+        });
+        disturbed.count() > 0
+    }
+
+    /// A call that takes the name from whatever file has it.
+    fn displacing(
+        &self,
+        drive: &mut Drive,
+        now: Now,
+        at: &Spot,
+        call: impl FnOnce(&mut Drive) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        let displaced = drive.lookup(now, at.folder, &at.name).ok().map(|stat| stat.node);
+        call(drive)?;
+        self.disturb(|file| Some(file.node) == displaced);
+        Ok(())
+    }
+
+    fn rename_now(&self, drive: &mut Drive, now: Now, from: &Spot, to: &Spot) -> Result<(), Stop> {
+        self.displacing(drive, now, to, |drive| {
+            drive.rename(now, &self.caller, (from.folder, &from.name), (to.folder, &to.name), true)
+        })
     }
 
     /// Notes that what is shown at a name may go, and returns it.
@@ -270,7 +306,7 @@ impl Process {
     pub async fn unlink(&self, at: &Spot) -> Result<(), Errno> {
         self.change(format_args!("unlinks {}", at.path), |drive, now| {
             self.give_up(drive, now, at)?;
-            drive.unlink(now, at.folder, &at.name)
+            self.displacing(drive, now, at, |drive| drive.unlink(now, at.folder, &at.name))
         })
         .await
     }
@@ -278,7 +314,7 @@ impl Process {
     pub async fn rename(&self, from: &Spot, to: &Spot) -> Result<(), Errno> {
         self.change(format_args!("renames {} to {}", from.path, to.path), |drive, now| {
             self.give_up(drive, now, from)?;
-            drive.rename(now, &self.caller, (from.folder, &from.name), (to.folder, &to.name), true)
+            self.rename_now(drive, now, from, to)
         })
         .await
     }
@@ -290,7 +326,7 @@ impl Process {
             if let Some(moving) = self.give_up(drive, now, from)? {
                 self.intend(Some(moving), None, None);
             }
-            drive.rename(now, &self.caller, (from.folder, &from.name), (to.folder, &to.name), true)
+            self.rename_now(drive, now, from, to)
         })
         .await
     }

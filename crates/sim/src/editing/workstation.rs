@@ -9,13 +9,14 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use rushes_drive::{
-    Content, DraftId, Drive, Now, Settings, SnapshotId, SnapshotTicket, Task, Writes,
+    Content, DraftId, Drive, HandleId, Now, Settings, SnapshotId, SnapshotTicket, Task, Writes,
 };
 use rushes_format::MachineId;
-use rushes_ledger::{FileId, OpId, Outcome};
+use rushes_ledger::{FileId, OpId, Outcome, ReservationId};
 
 use super::hub::EPOCH;
 use super::link::Link;
+use super::mount::OpenFile;
 use super::record::Bytes;
 use super::{World, artist, solo};
 use crate::executor::{Life, trace};
@@ -76,7 +77,8 @@ impl Machine {
             timer: Cell::new(None),
             link: Link::default(),
             answers: RefCell::default(),
-            writers: RefCell::default(),
+            open_files: RefCell::default(),
+            released: RefCell::default(),
             programs: Cell::new(0),
         });
         self.run.replace(Rc::downgrade(&run));
@@ -159,8 +161,9 @@ pub struct Run {
     timer: Cell<Option<Duration>>,
     pub link: Link,
     pub answers: RefCell<BTreeMap<OpId, Outcome>>,
-    /// How many programs have each draft open.
-    pub writers: RefCell<BTreeMap<DraftId, u32>>,
+    pub open_files: RefCell<BTreeMap<HandleId, OpenFile>>,
+    /// Reservations that a program has asked to give back.
+    pub released: RefCell<BTreeSet<ReservationId>>,
     programs: Cell<u32>,
 }
 
