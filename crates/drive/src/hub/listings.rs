@@ -81,6 +81,10 @@ impl Drive {
             let asked = Asked { at_least: self.standing.position.index, begun_at: None };
             self.listings.asked.insert(folder, asked);
             self.tasks.push_back(Task::List(folder));
+            // The feed can overtake the first page, and its news needs somewhere to go.
+            if !self.mirror.listings.contains_key(&folder) {
+                self.mirror.listings.insert(folder, Listing::default());
+            }
         }
     }
 
@@ -112,9 +116,6 @@ impl Drive {
         }
         let begun_at = *asked.begun_at.get_or_insert(position.index);
         self.reach(position);
-        if !self.mirror.listings.contains_key(&folder) {
-            self.mirror.listings.insert(folder, Listing::default());
-        }
         let was_shown = self.mirror.listings[&folder].complete;
         if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
             listing.listed_at = begun_at;
