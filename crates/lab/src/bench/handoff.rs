@@ -1,12 +1,141 @@
-//! `bench handoff`: how soon a colleague can read a fresh render.
+//! `bench handoff`: how soon a colleague can read a fresh render, store-first against LAN-first.
 
-use anyhow::{Result, bail};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use super::Report;
+use anyhow::{Context, Result};
+
+use super::footage::{AUTHOR as REMOTE, ELSEWHERE, ROOM};
+use super::{Report, Settings, meters};
+use crate::load::{Sequence, Viewer};
+use crate::studio::check_memory;
+use crate::units::{MIB, Rate, parse_size};
+use crate::{Lab, Links, Spec, TemporaryLab};
+
+const HANDOFF: &str = "colleague_has_read_it_seconds";
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    /// The size of the render
+    #[arg(long = "size", default_value = "2GiB", value_parser = parse_size, value_name = "SIZE")]
+    size_bytes: u64,
+    /// How many numbered frames to cut it into; 1 makes one movie file
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..100_000))]
+    frames: u64,
+    /// Workstations in the author's office
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(4..))]
+    machines: u16,
+    /// How many times to measure each way, alternately
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    rounds: u16,
+    #[arg(long, default_value = "1gbit", value_name = "RATE")]
+    uplink: Rate,
+    #[arg(long, default_value = "10gbit", value_name = "RATE")]
+    lan: Rate,
+    /// Add this round trip to each uplink
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    rtt: Option<Duration>,
+    /// Keep the office's disks in memory, when one disk cannot stand in for all of theirs
+    #[arg(long)]
+    tmpfs: bool,
+    #[command(flatten)]
+    settings: Settings,
+}
 
-pub fn run(_arguments: Arguments, _seed: u64) -> Result<Report> {
-    bail!("this benchmark is not written yet")
+pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
+    let mut rounds = [Vec::new(), Vec::new()];
+    for round in 0..u64::from(arguments.rounds) {
+        for (lan_first, reports) in ["off", "on"].into_iter().zip(&mut rounds) {
+            eprintln!("LAN-first {lan_first}, round {} of {}", round + 1, arguments.rounds);
+            let Arguments { size_bytes, frames, .. } = arguments;
+            let render = Sequence { seed: seed.wrapping_add(round), size_bytes, frames };
+            let lab = start_lab(&arguments, lan_first)?;
+            reports.push(arguments.settings.finish(&lab, measure(&lab, render))?);
+        }
+    }
+    let mut report = Report::default();
+    report.add("size_bytes", arguments.size_bytes);
+    report.add("machines", arguments.machines);
+    report.add("disks_in_memory", arguments.tmpfs);
+    let mut handoffs = Vec::new();
+    for (name, rounds) in ["store_first", "lan_first"].into_iter().zip(rounds) {
+        let mut section = Report::default();
+        section.add_rounds(rounds);
+        handoffs.push(section.get(HANDOFF).and_then(|seconds| seconds.as_f64()).context(HANDOFF)?);
+        report.add_section(name, section);
+    }
+    report.add("times_sooner", handoffs[0] / handoffs[1]);
+    Ok(report)
+}
+
+fn start_lab(arguments: &Arguments, lan_first: &str) -> Result<TemporaryLab> {
+    let Arguments { size_bytes, uplink, lan, rtt, .. } = *arguments;
+    let mut spec = arguments.settings.apply(Spec {
+        cache_bytes: size_bytes.saturating_mul(3) / 2,
+        links: Links { uplink: Some(uplink), lan: Some(lan), rtt, namespaces: true },
+        ..Spec::new(&[(ROOM, arguments.machines.into()), (ELSEWHERE, 1)])
+    });
+    spec.mount_arguments.push(format!("--lan-first={lan_first}"));
+    // The author's staged bytes, five copies in its office, the store's and the remote reader's.
+    meters::check_disk(size_bytes.saturating_mul(if arguments.tmpfs { 2 } else { 8 }))?;
+    TemporaryLab::up_after(&spec, |lab| {
+        if arguments.tmpfs {
+            check_memory(6, size_bytes)?;
+            let disk_bytes = 3 * size_bytes + 128 * MIB;
+            lab.workstations(ROOM)?
+                .iter()
+                .try_for_each(|node| lab.limit_disk(&node.name, disk_bytes))?;
+        }
+        Ok(())
+    })
+}
+
+/// Every time counts from the first byte written.
+fn measure(lab: &Lab, render: Sequence) -> Result<Report> {
+    let room = lab.workstations(ROOM)?;
+    let folder = |name: &str| lab.mount(name).map(|mount| mount.join("render"));
+    let sent_on_lan =
+        || room.iter().map(|node| Ok(lab.traffic(&node.name)?.tx_bytes)).sum::<Result<u64>>();
+    let (author, colleague) = (&room[0].name, &room[1].name);
+    let (written_to, uplink_before, lan_before) =
+        (folder(author)?, lab.traffic(ROOM)?, sent_on_lan()?);
+    let author_before = lab.traffic(author)?;
+    let (load, began) = (meters::MachineLoad::now()?, Instant::now());
+    let seconds = || began.elapsed().as_secs_f64();
+    let read_on = |name: &str| {
+        lab.artist("sync", &lab.mount(name)?, &[])?;
+        let opened = seconds();
+        Ok::<_, anyhow::Error>((opened, Viewer::default().view(&render, &folder(name)?)?))
+    };
+
+    let mut report = Report::default();
+    render.write(&written_to)?;
+    report.add("closed_seconds", seconds());
+    lab.artist("sync", &written_to, &[])?;
+    report.add("committed_seconds", seconds());
+    report.add("author_may_shut_down", &lab.report("status", &written_to)?["safe_to_shut_down"]);
+    thread::scope(|scope| {
+        let remote = scope.spawn(|| read_on(REMOTE));
+        let (opened, viewing) = read_on(colleague)?;
+        report.add(HANDOFF, opened + viewing.seconds);
+        report.add("machine_busy_fraction", load.busy_fraction_since()?);
+        lab.artist("sync", &written_to, &["--archived"])?;
+        report.add("archived_seconds", seconds());
+        let (opened, viewing) =
+            remote.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        report.add("other_office_first_byte_seconds", opened + viewing.first_byte_seconds);
+        report.add("other_office_has_read_it_seconds", opened + viewing.seconds);
+        anyhow::Ok(())
+    })?;
+
+    let over_size = |bytes: u64| bytes as f64 / render.size_bytes as f64;
+    let uplink = lab.traffic(ROOM)? - uplink_before;
+    report.add("uplink_out_over_size", over_size(uplink.tx_bytes));
+    report.add("uplink_in_over_size", over_size(uplink.rx_bytes));
+    report.add(
+        "lan_over_size",
+        over_size((sent_on_lan()? - lan_before).saturating_sub(uplink.tx_bytes)),
+    );
+    report.add("author_sent_over_size", over_size((lab.traffic(author)? - author_before).tx_bytes));
+    Ok(report)
 }

@@ -3,6 +3,7 @@
 
 mod churn;
 mod crowd;
+pub mod disks;
 pub(crate) mod footage;
 mod handoff;
 mod hub;

@@ -1,1 +1,163 @@
 //! Three copies of the working set, and repair.
+
+use std::fs;
+
+use rushes_lab::bench::disks;
+use rushes_lab::load::{Sequence, Viewer};
+
+use crate::support::*;
+
+/// Nodes report their metrics, so that a test can count what crossed the uplink.
+pub fn counting_spec(offices: &[(&str, usize)]) -> Spec {
+    Spec { node_metrics: true, ..Studio::spec(offices) }
+}
+
+/// What the store has sent to every office since it started.
+fn pulled_bytes(studio: &Studio) -> u64 {
+    studio.metric("store-1", "rushes_store_sent_bytes_total").unwrap() as u64
+}
+
+#[track_caller]
+pub fn save(author: &Workstation, sequence: Sequence) {
+    sequence.write(&author.path("shot")).unwrap();
+    author.sync();
+}
+
+#[track_caller]
+pub fn play(reader: &Workstation, sequence: Sequence) {
+    Viewer::default().view(&sequence, &reader.path("shot")).unwrap();
+}
+
+#[track_caller]
+pub fn wait_for_archive(workstation: &Workstation) {
+    wait_until("the shot is archived", || {
+        workstation.json(&["copies", "shot"])["archived"] == true
+    });
+}
+
+/// Waits until running machines keep every block of the shot three times, by their own disks.
+#[track_caller]
+fn wait_for_three_copies(studio: &Studio, asker: &Workstation) {
+    let blocks = asker.json(&["copies", "shot"])["blocks"].as_u64().unwrap() as usize;
+    wait_until("every block is kept three times", || {
+        let running = studio.state().unwrap().nodes.into_iter().filter(|node| {
+            node.is_running() && !node.paused && !node.cut && node.office.as_deref() == Some("soho")
+        });
+        disks::keepers(&running.collect::<Vec<_>>()).values().filter(|on| on.len() >= 3).count()
+            == blocks
+    });
+    assert!(asker.json(&["copies", "shot"])["min_copies"].as_u64() >= Some(3));
+}
+
+#[test]
+fn r5_a_cut_off_office_loses_two_machines_twice_and_still_reads_everything() {
+    let studio = Studio::with_offices(&[("soho", 8)]);
+    let (author, survivor) = (studio.workstation("soho-1"), studio.workstation("soho-8"));
+    let shot = Sequence::of_frames(1, 64 * MIB, 3 * MIB);
+    save(&author, shot);
+    survivor.sync();
+    names_in(survivor.path("shot"));
+    wait_for_three_copies(&studio, &survivor);
+
+    studio.cut(&["soho"]).unwrap();
+    survivor.wait_for_status("online", false);
+    studio.wipe(&["soho-1", "soho-2"]).unwrap();
+    wait_for_three_copies(&studio, &survivor);
+    studio.pause(&["soho-3"]).unwrap();
+    studio.cut(&["soho-4"]).unwrap();
+    wait_for_three_copies(&studio, &survivor);
+    studio.kill(&["soho-5", "soho-6"]).unwrap();
+    play(&survivor, shot);
+}
+
+#[test]
+fn what_one_machine_reads_gets_three_copies_from_one_pull() {
+    let studio = Studio::up(&counting_spec(&[("soho", 6), ("leith", 1)]));
+    let (reader, shot) = (studio.workstation("soho-1"), Sequence::movie(2, 48 * MIB));
+    save(&studio.workstation("leith-1"), shot);
+    reader.sync();
+    assert_eq!(reader.json(&["copies", "shot"])["min_copies"], 0);
+    play(&reader, shot);
+    wait_for_three_copies(&studio, &reader);
+    assert!(pulled_bytes(&studio) < shot.size_bytes + MIB);
+}
+
+#[test]
+fn r8_the_author_and_a_neighbour_are_destroyed_as_a_store_first_save_commits() {
+    let mut spec = Studio::spec(&[("soho", 4), ("leith", 1)]);
+    spec.mount_arguments.push("--lan-first=off".into());
+    let (studio, shot) = (Studio::up(&spec), Sequence::movie(3, 32 * MIB));
+    save(&studio.workstation("soho-1"), shot);
+    studio.wipe(&["soho-1", "soho-2"]).unwrap();
+    for reader in ["leith-1", "soho-3"].map(|name| studio.workstation(name)) {
+        reader.sync();
+        play(&reader, shot);
+        assert_eq!(reader.json(&["copies", "shot"])["archived"], true);
+    }
+}
+
+#[test]
+fn r9_what_a_few_machines_warmed_is_found_when_the_room_starts() {
+    let studio = Studio::up(&counting_spec(&[("soho", 20), ("leith", 1)]));
+    let latecomers: Vec<String> = (5..=20).map(|number| format!("soho-{number}")).collect();
+    studio.stop(&latecomers).unwrap();
+    let (warmer, shot) = (studio.workstation("soho-1"), Sequence::of_frames(4, 64 * MIB, 4 * MIB));
+    save(&studio.workstation("leith-1"), shot);
+    warmer.sync();
+    warmer.rushes(&["warm", "shot"]);
+    assert!(warmer.json(&["copies", "shot"])["min_copies"].as_u64() >= Some(3));
+    let after_warming = pulled_bytes(&studio);
+    assert!(after_warming < shot.size_bytes + MIB);
+
+    studio.start(&latecomers).unwrap();
+    studio.wait_for_offices().unwrap();
+    for reader in latecomers.iter().step_by(5).map(|name| studio.workstation(name)) {
+        reader.sync();
+        play(&reader, shot);
+    }
+    assert_eq!(pulled_bytes(&studio), after_warming);
+}
+
+#[test]
+fn r9_latecomers_pull_nothing_though_every_cache_is_smaller_than_the_sequence() {
+    let spec = Spec { cache_bytes: 48 * MIB, ..counting_spec(&[("soho", 6), ("leith", 1)]) };
+    let (studio, shot) = (Studio::up(&spec), Sequence::of_frames(5, 128 * MIB, 8 * MIB));
+    save(&studio.workstation("leith-1"), shot);
+    for reader in ["soho-1", "soho-2", "soho-3", "soho-4"].map(|name| studio.workstation(name)) {
+        reader.sync();
+        play(&reader, shot);
+        assert!(pulled_bytes(&studio) < shot.size_bytes + MIB, "after {}", reader.name);
+    }
+}
+
+#[test]
+fn a_laptop_of_weight_0_keeps_nothing_for_others_and_a_peer_with_no_mount_does() {
+    let mut spec = Studio::spec(&[("soho", 3)]);
+    spec.peers.push("soho=1".parse().unwrap());
+    let studio = Studio::up_after(&spec, |lab| lab.set_arguments("soho-1", &["--weight", "0"]));
+    let (laptop, shot) = (studio.workstation("soho-1"), Sequence::movie(6, 24 * MIB));
+    save(&laptop, shot);
+    wait_for_archive(&laptop);
+    wait_for_three_copies(&studio, &laptop);
+    wait_until("the laptop has let go", || {
+        disks::kept_blocks(&studio.node("soho-1").unwrap()).is_empty()
+    });
+}
+
+#[test]
+fn the_scrub_replaces_a_rotten_copy_that_nobody_reads() {
+    let studio = Studio::with_offices(&[("soho", 3)]);
+    let author = studio.workstation("soho-1");
+    save(&author, Sequence::movie(7, 100 * KIB));
+    wait_for_three_copies(&studio, &author);
+
+    // A restart empties the machine's memory, and begins a pass.
+    studio.kill(&["soho-2", "store-1"]).unwrap();
+    let only_copy = || disks::copies(&studio.node("soho-2").unwrap()).pop().map(|copy| copy.path);
+    let sound = fs::read(only_copy().unwrap()).unwrap();
+    fs::write(only_copy().unwrap(), vec![0; sound.len()]).unwrap();
+    studio.start(&["soho-2"]).unwrap();
+    wait_until("the copy is sound", || {
+        only_copy().and_then(|path| fs::read(path).ok()).as_ref() == Some(&sound)
+    });
+}

@@ -38,6 +38,9 @@ const ARCHIVING: Priority = Priority::Repair;
 /// A reader in another office is waiting.
 const WANTED: Priority = Priority::Streaming;
 
+/// Under an upload limit, a small save does not queue behind a large one.
+const SMALL_BLOCK_BYTES: usize = 160 << 10;
+
 #[derive(Default)]
 pub(super) struct Archive {
     has_protected: Notify,
@@ -61,9 +64,15 @@ impl Swarm {
         block: &VerifiedBlock,
         priority: Priority,
     ) -> Result<(), StoreError> {
-        self.0.upkeep.upload_pace.admit(block.bytes().len()).await;
+        let (pace, bytes) = (&self.0.upkeep.upload_pace, block.bytes().len());
+        if bytes <= SMALL_BLOCK_BYTES {
+            pace.admit(bytes, Priority::Waiting).await;
+        } else if pace.is_limited() && !self.0.store.missing(&[block.id()]).await?.is_empty() {
+            // A block that the store has is offered but not sent, so it costs none of the limit.
+            pace.admit(bytes, priority).await;
+        }
         self.0.store.put(block, priority).await?;
-        self.0.upkeep.uploaded_bytes.fetch_add(block.bytes().len() as u64, Relaxed);
+        self.0.upkeep.uploaded_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(())
     }
 

@@ -109,7 +109,7 @@ impl Swarm {
         };
         let bytes = block.bytes().len();
         if !standing.protected {
-            upkeep.background_pace.admit(bytes).await;
+            upkeep.background_pace.admit(bytes, priority).await;
         }
         let kept = self.on_disk(move |cache| match standing {
             Standing { protected: true, class } => cache.protect(&block, class),

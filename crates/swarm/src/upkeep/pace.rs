@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rushes_wire::Priority;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -10,17 +11,28 @@ const BURST: Duration = Duration::from_millis(50);
 
 pub(super) struct Pace {
     bytes_per_second: Option<u64>,
+    /// One waiter of each priority goes on to the lock below, so none is behind another's backlog.
+    queues: [Mutex<()>; Priority::ALL.len()],
     /// Waiters queue on the lock, so one that gives up has reserved nothing.
     paid_until: Mutex<Instant>,
 }
 
 impl Pace {
     pub fn new(bytes_per_second: Option<u64>) -> Self {
-        Self { bytes_per_second, paid_until: Mutex::new(Instant::now()) }
+        Self {
+            bytes_per_second,
+            queues: Default::default(),
+            paid_until: Mutex::new(Instant::now()),
+        }
     }
 
-    pub async fn admit(&self, bytes: usize) {
+    pub fn is_limited(&self) -> bool {
+        self.bytes_per_second.is_some()
+    }
+
+    pub async fn admit(&self, bytes: usize, priority: Priority) {
         let Some(rate) = self.bytes_per_second else { return };
+        let _first_in_queue = self.queues[priority as usize].lock().await;
         let mut paid_until = self.paid_until.lock().await;
         sleep_until(*paid_until).await;
         let cost = Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
@@ -36,7 +48,7 @@ mod tests {
     async fn a_hundred_thousand_small_blocks_pass_at_the_limit() {
         let (pace, started) = (Pace::new(Some(10_000_000)), Instant::now());
         for _ in 0..100_000 {
-            pace.admit(1000).await;
+            pace.admit(1000, Priority::Save).await;
         }
         assert_eq!(started.elapsed().as_secs_f64().round(), 10.0);
     }

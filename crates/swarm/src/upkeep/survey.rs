@@ -105,7 +105,7 @@ impl Swarm {
                 .fetch(id, Priority::Warming)
                 .await
                 .map_err(|error| WarmError::Unobtainable(error.cause))?;
-            upkeep.background_pace.admit(block.bytes().len()).await;
+            upkeep.background_pace.admit(block.bytes().len(), Priority::Warming).await;
             let kept = self.on_disk(move |cache| cache.put(&block, Class::Last)).await;
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
             // The announcer would say the same, but too late for the filling below.

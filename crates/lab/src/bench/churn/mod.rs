@@ -1,0 +1,200 @@
+//! `bench churn`: reads, saves and repair while machines keep leaving.
+//!
+//! A few machines of each office read and save throughout, and never leave; they are keepers and
+//! holders like any other. `lab chaos` is what harms a machine in the middle of its own work.
+
+mod repairs;
+mod work;
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use self::repairs::Repairs;
+use self::work::{Crew, WORKING_MACHINES};
+use super::{Report, Settings, meters};
+use crate::units::{MIB, Rate, parse_size};
+use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
+
+const OFFICES: [&str; 3] = ["soho", "leith", "digbeth"];
+const IDLE_TIME: Duration = Duration::from_secs(15);
+const ABSENCE_SECONDS: std::ops::Range<f64> = 15.0..45.0;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Workstations, shared between three offices
+    #[arg(long, default_value_t = 1000)]
+    machines: usize,
+    /// The percentage of them that leave each minute
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..=50))]
+    percent: u32,
+    /// How long machines keep leaving
+    #[arg(long = "for", default_value = "10m", value_parser = humantime::parse_duration, value_name = "TIME")]
+    duration: Duration,
+    /// The footage that each office holds and plays
+    #[arg(long = "working-set", default_value = "1GiB", value_parser = parse_size, value_name = "SIZE")]
+    working_set_bytes: u64,
+    /// Each workstation's cache
+    #[arg(long = "cache", default_value = "256MiB", value_parser = parse_size, value_name = "SIZE")]
+    cache_bytes: u64,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+#[derive(Clone, Copy)]
+enum Departure {
+    Killed,
+    Wiped,
+    Frozen,
+    CutOff,
+}
+
+pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
+    let least = OFFICES.len() * (WORKING_MACHINES + 4);
+    ensure!(arguments.machines >= least, "--machines must be {least} or more");
+    let share =
+        |(index, name)| (name, (arguments.machines + OFFICES.len() - 1 - index) / OFFICES.len());
+    let offices: Vec<_> = OFFICES.into_iter().enumerate().map(share).collect();
+    let spec = arguments.settings.apply(Spec {
+        cache_bytes: arguments.cache_bytes,
+        links: Links { uplink: Some(Rate::mbit(1000)), ..Links::default() },
+        ..Spec::new(&offices)
+    });
+    // Three copies, the store's, and those that repair makes while machines are away.
+    let office_bytes = arguments
+        .working_set_bytes
+        .saturating_mul(5)
+        .saturating_add(work::saved_bytes(arguments.duration) * 8);
+    meters::check_disk(
+        office_bytes
+            .saturating_mul(OFFICES.len() as u64)
+            .saturating_add(arguments.machines as u64 * MIB),
+    )?;
+    eprintln!("starting {} workstations", arguments.machines);
+    let lab = TemporaryLab::up(&spec)?;
+    arguments.settings.finish(&lab, measure(&lab, &arguments, seed))
+}
+
+fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
+    let offices: Vec<Vec<Node>> =
+        OFFICES.iter().map(|office| lab.workstations(office)).collect::<Result<_>>()?;
+    let bystanders: Vec<(usize, Node)> = (offices.iter().enumerate())
+        .flat_map(|(office, nodes)| {
+            nodes[WORKING_MACHINES..].iter().map(move |node| (office, node.clone()))
+        })
+        .collect();
+    let mut report = Report::default();
+    report.add("machines", arguments.machines);
+    report.add("working_set_bytes", arguments.working_set_bytes);
+
+    eprintln!("saving each office's working set");
+    let crew = Crew::prepare(lab, &offices, arguments.working_set_bytes, seed)?;
+    let repairs: Vec<Repairs> = offices.iter().cloned().map(Repairs::new).collect();
+    parallel::at_once(&repairs, Repairs::wait_for_three_copies)?;
+    report.add_section("idle", measure_idle(&bystanders)?);
+
+    eprintln!("machines are leaving for {}", humantime::format_duration(arguments.duration));
+    let pulled =
+        || OFFICES.iter().map(|office| Ok(lab.traffic(office)?.rx_bytes)).sum::<Result<u64>>();
+    let (load, pulled_before, is_over) =
+        (meters::MachineLoad::now()?, pulled()?, AtomicBool::new(false));
+    let departures = thread::scope(|scope| {
+        repairs.iter().for_each(|repairs| _ = scope.spawn(|| repairs.watch(&is_over)));
+        crew.start(scope, &is_over);
+        let departures = keep_leaving(lab, arguments, bystanders, &repairs, seed);
+        is_over.store(true, Ordering::Relaxed);
+        departures
+    })?;
+    report.add("departures", departures);
+    report.add("machine_busy_fraction", load.busy_fraction_since()?);
+    report.add("uplink_in_bytes", pulled()? - pulled_before);
+    report.add_section("repair", repairs::report(repairs));
+    crew.finish(&mut report)?;
+    Ok(report)
+}
+
+fn measure_idle(machines: &[(usize, Node)]) -> Result<Report> {
+    let each = |meter: fn(&Node) -> Result<f64>| {
+        machines.iter().map(|(_, node)| meter(node)).collect::<Result<Vec<_>>>()
+    };
+    let (before, began) = (each(meters::cpu_seconds)?, Instant::now());
+    thread::sleep(IDLE_TIME);
+    let percent =
+        |(after, before): (f64, f64)| 100.0 * (after - before) / began.elapsed().as_secs_f64();
+    let cpu: Vec<f64> = each(meters::cpu_seconds)?.into_iter().zip(before).map(percent).collect();
+    let mean = |values: &[f64]| values.iter().sum::<f64>() / values.len() as f64;
+    let mut report = Report::default();
+    report.add("cpu_percent_mean", mean(&cpu));
+    report.add("cpu_percent_max", cpu.iter().copied().fold(0.0, f64::max));
+    report.add("memory_mib_mean", mean(&each(meters::memory_mib)?));
+    Ok(report)
+}
+
+/// Returns how many left, once they are all back. The gaps between departures are exponential, as
+/// they are when machines fail independently.
+fn keep_leaving(
+    lab: &Lab,
+    arguments: &Arguments,
+    machines: Vec<(usize, Node)>,
+    repairs: &[Repairs],
+    seed: u64,
+) -> Result<usize> {
+    let mean_gap_seconds = 60.0 * 100.0 / f64::from(arguments.percent) / arguments.machines as f64;
+    let (mut random, present, began) =
+        (StdRng::seed_from_u64(seed), Mutex::new(machines), Instant::now());
+    let present = || present.lock().expect("no holder panics");
+    thread::scope(|scope| {
+        let (mut absences, mut at) = (Vec::new(), Duration::ZERO);
+        while at < arguments.duration {
+            thread::sleep(at.saturating_sub(began.elapsed()));
+            at += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() * mean_gap_seconds);
+            let how = [Departure::Killed, Departure::Wiped, Departure::Frozen, Departure::CutOff]
+                [random.random_range(0..4)];
+            let absence = Duration::from_secs_f64(random.random_range(ABSENCE_SECONDS));
+            let mut machines = present();
+            ensure!(!machines.is_empty(), "every machine is away: lower --percent");
+            let chosen = random.random_range(0..machines.len());
+            let (office, node) = machines.swap_remove(chosen);
+            absences.push(scope.spawn(move || {
+                leave_and_return(lab, &node, how, absence, &repairs[office])?;
+                present().push((office, node));
+                anyhow::Ok(())
+            }));
+        }
+        let count = absences.len();
+        absences.into_iter().try_for_each(|absence| {
+            absence.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })?;
+        Ok(count)
+    })
+}
+
+fn leave_and_return(
+    lab: &Lab,
+    node: &Node,
+    how: Departure,
+    absence: Duration,
+    repairs: &Repairs,
+) -> Result<()> {
+    let name = &[&node.name];
+    repairs.handle_departure(node);
+    match how {
+        Departure::Killed => lab.kill(name),
+        Departure::Wiped => lab.wipe(name),
+        Departure::Frozen => lab.pause(name),
+        Departure::CutOff => lab.cut(name),
+    }?;
+    thread::sleep(absence);
+    match how {
+        Departure::Killed | Departure::Wiped => lab.start(name),
+        Departure::Frozen => lab.resume(name),
+        Departure::CutOff => lab.heal(name),
+    }?;
+    repairs.handle_return(node);
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! Times one office's repairs from outside, by listing its machines' disks.
+//!
+//! Only copies kept for the office count, not those that a reader happens to have. The clock starts
+//! just before the fault and stops at the end of the listing that sees the third copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+
+use crate::bench::{Report, Samples, disks};
+use crate::{Node, parallel};
+
+const COPIES: usize = 3;
+const LISTING_INTERVAL: Duration = Duration::from_millis(150);
+const FILLING_PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Repairs {
+    machines: Vec<Node>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    away: BTreeSet<String>,
+    /// By block.
+    open: BTreeMap<String, Loss>,
+    times: Vec<Duration>,
+    overtaken: usize,
+    lost_every_copy: usize,
+}
+
+struct Loss {
+    since: Instant,
+    /// A loss that leaves three copies needs no repair, and is not a sample.
+    was_short: bool,
+    had_none: bool,
+}
+
+impl Repairs {
+    pub fn new(machines: Vec<Node>) -> Self {
+        Self { machines, state: Mutex::default() }
+    }
+
+    pub fn wait_for_three_copies(&self) -> Result<()> {
+        parallel::retry(FILLING_PATIENCE, || {
+            let short =
+                disks::keepers(&self.machines).values().filter(|on| on.len() < COPIES).count();
+            ensure!(short == 0, "{short} blocks of the working set never got three copies");
+            Ok(())
+        })
+    }
+
+    pub fn handle_departure(&self, node: &Node) {
+        let (blocks, since) = (disks::kept_blocks(node), Instant::now());
+        let mut state = self.state();
+        state.away.insert(node.name.clone());
+        for id in blocks {
+            let loss =
+                state.open.entry(id).or_insert(Loss { since, was_short: false, had_none: false });
+            state.overtaken += usize::from(loss.since != since);
+        }
+    }
+
+    pub fn handle_return(&self, node: &Node) {
+        self.state().away.remove(&node.name);
+    }
+
+    pub fn watch(&self, is_over: &AtomicBool) {
+        while !is_over.load(Ordering::Relaxed) {
+            thread::sleep(LISTING_INTERVAL);
+            if self.state().open.is_empty() {
+                continue;
+            }
+            let keepers = disks::keepers(&self.machines);
+            let State { away, open, times, lost_every_copy, .. } = &mut *self.state();
+            open.retain(|id, loss| {
+                let count = keepers
+                    .get(id)
+                    .into_iter()
+                    .flatten()
+                    .filter(|name| !away.contains(*name))
+                    .count();
+                *lost_every_copy += usize::from(count == 0 && !loss.had_none);
+                loss.had_none |= count == 0;
+                loss.was_short |= count < COPIES;
+                times.extend((count >= COPIES && loss.was_short).then(|| loss.since.elapsed()));
+                count < COPIES
+            });
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+}
+
+pub fn report(offices: Vec<Repairs>) -> Report {
+    let states: Vec<_> = offices.iter().map(Repairs::state).collect();
+    let total = |count: fn(&State) -> usize| states.iter().map(|state| count(state)).sum::<usize>();
+    let mut times = Samples::default();
+    states.iter().flat_map(|state| &state.times).for_each(|&time| times.push(time));
+    let mut report = Report::default();
+    report.add("blocks", times.count());
+    report.add_latencies("back_to_three_copies", &times);
+    report.add(
+        "overtaken_percent",
+        100.0 * total(|state| state.overtaken) as f64 / times.count().max(1) as f64,
+    );
+    report.add("lost_every_copy", total(|state| state.lost_every_copy));
+    report.add("never_repaired", total(|state| state.open.len()));
+    report
+}
