@@ -61,6 +61,12 @@ impl Drive {
     /// Call it for every lock that the machine's own table would grant. On `Locked`, a waiter tries
     /// again at `Invalidation::Unlocked`, and twice a second, since a lapse is not announced.
     pub fn lock(&mut self, now: Now, node: NodeId, seen: Seen, mode: LockMode) -> Result<(), Stop> {
+        if let Some(&asked) = self.locks.nodes.get(&node)
+            && let Some(refusal) = self.locks.files.get_mut(&asked).and_then(|it| it.refusal.take())
+        {
+            self.forget_idle_lock(asked);
+            return Err(refusal);
+        }
         let file = self.nodes.file(node).filter(|file| self.position_of(*file).is_some());
         let Some(file) = file else { return Ok(()) };
         let version = match seen {
@@ -87,14 +93,10 @@ impl Drive {
         file: FileId,
         mode: LockMode,
     ) -> Result<(), Stop> {
-        let lock = self.locks.files.get_mut(&file);
-        let (held, asking, refusal) =
-            lock.map_or((None, None, None), |it| (it.held, it.asking, it.refusal.take()));
+        let lock = self.locks.files.get(&file);
+        let (held, asking) = lock.map_or((None, None), |lock| (lock.held, lock.asking));
         if held >= Some(mode) {
             return Ok(());
-        } else if let Some(refusal) = refusal {
-            self.forget_idle_lock(file);
-            return Err(refusal);
         } else if let Some(asking) = asking {
             return Err(match self.awaits_decision(asking) {
                 true => Need::Decision(asking).into(),
@@ -241,6 +243,7 @@ impl Drive {
         };
         if self.locks.files.get(&file).is_some_and(is_idle) {
             self.locks.files.remove(&file);
+            self.locks.nodes.retain(|_, locked| *locked != file);
         }
     }
 }

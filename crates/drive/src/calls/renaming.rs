@@ -114,7 +114,8 @@ impl Drive {
             Some(occupant) => self.displace(now, caller, occupant, &to),
             None => self.rejoin(now, caller, &to),
         };
-        if target.is_none() && occupant.is_none() && moving.is_withdrawn {
+        let is_save = moving.is_withdrawn || self.is_scratch_for(&moving.from.name, &to.name);
+        if target.is_none() && occupant.is_none() && is_save {
             target = self.vanished(caller, &to);
         }
         self.touch(moving.from.folder, now.wall_ns);
@@ -122,6 +123,7 @@ impl Drive {
         match target {
             Some(target) => self.save_onto(now, caller, moving, target, to),
             None if moving.is_withdrawn => self.create_at(now, caller, moving, to),
+            None if self.settings.is_local(&to.name) => self.take_private(now, caller, moving, to),
             None => {
                 let (from, version) = (moving.from, moving.current.map(|it| it.saved.version));
                 let rename = Action::Rename { from: from.clone(), to: to.clone(), version };
@@ -185,6 +187,21 @@ impl Drive {
         self.note_renamed_save(caller, &place, base, &saved.content);
         let save = Save { base: None, place, content: saved.content, attributes, kind };
         self.queue_save(now, file, saved.version, save, ended_reservation);
+    }
+
+    /// To everyone else, a file that is renamed to a local name has been deleted.
+    fn take_private(&mut self, now: Now, caller: &Caller, mut moving: Moving, place: Place) {
+        let (shared, private) = (moving.file, self.new_file_id());
+        let version = moving.current.as_ref().map(|current| current.saved.version);
+        let op = self.new_op(now, shared, Action::Delete { from: moving.from.clone(), version });
+        self.vacate(now, op, &moving.from, false);
+        self.nodes.bind(self.nodes.node(shared), private);
+        // The shared save's id may still be in the queue.
+        let version = self.new_op_id();
+        self.move_drafts(shared, private, &place, Some(version));
+        moving.file = private;
+        moving.current.iter_mut().for_each(|current| current.saved.version = version);
+        self.create_at(now, caller, moving, place);
     }
 
     fn save_onto(&mut self, now: Now, caller: &Caller, moving: Moving, target: Target, to: Place) {

@@ -1,0 +1,118 @@
+use std::time::Duration;
+
+use crate::support::*;
+
+fn lock(station: &mut Station, opened: &Opened, mode: LockMode) -> Result<(), Errno> {
+    station.call(|drive, now| drive.lock(now, opened.node, Seen::Draft(opened.draft), mode))
+}
+
+fn unlock(station: &mut Station, opened: &Opened) {
+    station.fsync(opened);
+    station.drive.unlock(station.now(), opened.node);
+    station.run();
+}
+
+fn open(station: &mut Station, file: &str) -> Opened {
+    station.open(&process(), file, OpenFlags::default()).unwrap()
+}
+
+#[test]
+fn l8_the_hub_gives_a_lock_file_to_one_workstation() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.is_lagging = true;
+    a.write(&process(), "p/bin.lck", "ann");
+    assert_eq!(b.open_empty(&process(), "p/bin.lck"), Err(Errno::Exists));
+    assert_eq!(b.peek("p/bin.lck"), "ann");
+    assert!(hub.conflicts().is_empty());
+}
+
+#[test]
+fn l8_a_lock_files_removal_follows_the_saves_in_its_folder() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/bin.lck", "ann");
+    a.stall_uploads_from = 0;
+    let editor = process();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "v2");
+    a.flush(&editor, &opened, false);
+    a.unlink("p/bin.lck").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("p"), ["bin.lck", "f"]);
+    a.stall_uploads_from = u64::MAX;
+    a.run();
+    b.run();
+    assert_eq!((b.names("p"), b.peek("p/f")), (vec!["f".into()], "v2".into()));
+    b.write(&process(), "p/bin.lck", "bob");
+    assert!(hub.conflicts().is_empty());
+}
+
+#[test]
+fn l8_gits_lock_file_becomes_a_save_of_its_target() {
+    for online in [true, false] {
+        let (hub, mut a, _b) = pair_with_file();
+        if !online {
+            a.disconnect();
+        }
+        for content in ["v2", "v3"] {
+            let git = process();
+            a.write(&git, "p/f.lock", content);
+            a.rename(&git, "p/f.lock", "p/f").unwrap();
+        }
+        a.connect();
+        a.sync();
+        assert_eq!(hub.history("p/f"), ["v1", "v2", "v3"]);
+        assert_eq!(a.names("p"), ["f"]);
+    }
+}
+
+#[test]
+fn l9_a_lock_passes_on_after_its_saves_and_not_to_an_old_version() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (anns, bobs) = (open(&mut a, "p/f"), open(&mut b, "p/f"));
+    assert_eq!(lock(&mut a, &anns, LockMode::Shared), Ok(()));
+    assert_eq!(lock(&mut b, &bobs, LockMode::Shared), Ok(()));
+    assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Err(Errno::Locked));
+    unlock(&mut b, &bobs);
+    assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Ok(()));
+    a.put(&anns, "v2");
+    a.stall_uploads_from = 0;
+    unlock(&mut a, &anns);
+    (0..20).for_each(|_| a.sync());
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Locked));
+    a.stall_uploads_from = u64::MAX;
+    b.is_lagging = true;
+    a.run();
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Stale));
+    let reopened = open(&mut b, "p/f");
+    assert_eq!(lock(&mut b, &reopened, LockMode::Exclusive), Ok(()));
+    b.put(&reopened, "v3");
+    unlock(&mut b, &reopened);
+    assert_eq!(hub.history("p/f"), ["v1", "v2", "v3"]);
+}
+
+#[test]
+fn l9_a_dead_machines_lock_lapses_and_offline_locks_are_local() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (anns, bobs) = (open(&mut a, "p/f"), open(&mut b, "p/f"));
+    lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+    b.disconnect();
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
+    unlock(&mut b, &bobs);
+    b.connect();
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Locked));
+    hub.pass(Duration::from_secs(30));
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
+    a.run();
+    assert!(a.was_told("no longer locked"));
+}
+
+#[test]
+fn l9_a_file_created_in_order_to_be_locked_is_locked_on_the_hub() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (anns, bobs) = (open(&mut a, "p/guard"), open(&mut b, "p/guard"));
+    assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Ok(()));
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Stale));
+    b.release(&bobs);
+    sync(&mut a, &mut b);
+    assert!(hub.conflicts().is_empty());
+}

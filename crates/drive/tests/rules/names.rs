@@ -1,0 +1,78 @@
+use crate::support::*;
+
+#[test]
+fn n1_composition_does_not_tell_files_apart() {
+    let (hub, mut a, _b) = pair();
+    a.write(&process(), "p/Caf\u{e9}", "v1");
+    for style in [Style::Truncate, Style::Rsync, Style::Tar] {
+        a.save(&process(), "p/Cafe\u{301}", "again", style).unwrap();
+    }
+    assert_eq!(a.names("p"), ["Caf\u{e9}"]);
+    assert_eq!(hub.history("p/Caf\u{e9}").len(), 4);
+}
+
+#[test]
+fn n2_a_name_in_another_case_is_taken_but_can_be_renamed_to() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/g", "other");
+    assert_eq!(a.open_empty(&process(), "p/F"), Err(Errno::Exists));
+    assert_eq!(a.mkdir("p/F").err(), Some(Errno::Exists));
+    assert_eq!(a.rename(&process(), "p/g", "p/F"), Err(Errno::Exists));
+    assert_eq!(a.unlink("p/F"), Err(Errno::NotFound));
+    a.rename(&process(), "p/f", "p/F").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!([a.names("p"), b.names("p")], [["F", "g"], ["F", "g"]]);
+}
+
+#[test]
+fn n4_local_files_survive_a_restart_and_leave_only_when_renamed() {
+    let (hub, mut a, mut b) = pair();
+    for style in Style::ALL {
+        a.save(&process(), "p/.DS_Store", "ann", style).unwrap();
+        b.write(&process(), "p/.DS_Store", "bob");
+    }
+    a.restart();
+    sync(&mut a, &mut b);
+    assert_eq!([a.peek("p/.DS_Store"), b.peek("p/.DS_Store")], ["ann", "bob"]);
+    assert!(hub.find("p/.DS_Store").is_none() && a.status().queued == 0);
+    assert_eq!(b.disk.snapshots.len(), 1);
+    a.rename(&process(), "p/.DS_Store", "p/shared").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/shared"), "ann");
+}
+
+#[test]
+fn n5_two_people_can_repoint_a_symlink_in_turn() {
+    let (hub, mut a, mut b) = pair();
+    a.symlink("p/latest", "v1").unwrap();
+    sync(&mut a, &mut b);
+    b.unlink("p/latest").unwrap();
+    b.symlink("p/latest", "v2").unwrap();
+    sync(&mut b, &mut a);
+    a.symlink("p/CuXy12zQ", "v3").unwrap();
+    a.rename(&process(), "p/CuXy12zQ", "p/latest").unwrap();
+    a.sync();
+    assert_eq!(hub.history("p/latest"), ["v1", "v2", "v3"]);
+}
+
+#[test]
+fn folders_follow_posix() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    for folder in ["p/a", "p/a/b", "p/empty"] {
+        a.mkdir(folder).unwrap();
+    }
+    for (from, to, errno) in [
+        ("p/a", "p/a/b/c", Errno::Invalid),
+        ("p/empty", "p/a", Errno::NotEmpty),
+        ("p/a", "p/f", Errno::NotFolder),
+        ("p/f", "p/a", Errno::IsFolder),
+    ] {
+        assert_eq!(a.rename(&process(), from, to), Err(errno));
+    }
+    assert_eq!((a.rmdir("p/a"), a.unlink("p/a")), (Err(Errno::NotEmpty), Err(Errno::IsFolder)));
+    a.rename(&process(), "p/a", "p/empty").unwrap();
+    a.rename(&process(), "p/empty/b", "p/b").unwrap();
+    a.rename(&process(), "p/empty", "p/b/a").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!((b.names("p"), b.names("p/b")), (vec!["b".into(), "f".into()], vec!["a".into()]));
+}

@@ -1,0 +1,93 @@
+use crate::support::*;
+
+#[test]
+fn r3_what_has_been_shown_is_on_disk_and_older_news_is_ignored() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (old_position, old) = (hub.position(), hub.entry("p/f"));
+    a.write(&process(), "p/f", "v2");
+    b.run();
+    b.disconnect();
+    b.restart();
+    assert_eq!(b.peek("p/f"), "v2");
+
+    let now = b.now();
+    b.drive.handle_online(now, false);
+    let news = rushes_ledger::News::File(rushes_ledger::Update::Present(Box::new(old.clone())));
+    b.drive.handle_news(now, old_position, [news]);
+    b.drive.handle_page(now, old.parent, old_position, vec![old], true);
+    b.disconnect();
+    assert_eq!(b.peek("p/f"), "v2");
+}
+
+#[test]
+fn r3_a_lagging_feed_does_not_undo_what_a_reply_showed() {
+    let (_hub, mut a, _b) = pair_with_file();
+    a.is_lagging = true;
+    a.write(&process(), "p/f", "v2");
+    a.write(&process(), "p/f", "v3");
+    a.write(&process(), "p/gone", "x");
+    a.unlink("p/gone").unwrap();
+    a.sync();
+    a.invalidations.clear();
+    a.is_lagging = false;
+    a.run();
+    assert_eq!(a.invalidations, []);
+    assert_eq!((a.names("p"), a.peek("p/f")), (vec!["f".into()], "v3".into()));
+}
+
+#[test]
+fn r4_offline_an_unvisited_folder_is_an_error_and_the_rest_works() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    a.mkdir("p/unvisited").unwrap();
+    sync(&mut a, &mut b);
+    b.disconnect();
+    b.restart();
+    assert_eq!(b.list("p/unvisited"), Err(Errno::Offline));
+    assert_eq!(b.rmdir("p/unvisited"), Err(Errno::Offline));
+    b.mkdir("p/new").unwrap();
+    b.write(&process(), "p/new/f", "x");
+    b.restart();
+    assert_eq!((b.names("p/new"), b.peek("p/f")), (vec!["f".into()], "v1".into()));
+}
+
+#[test]
+fn after_an_absence_changes_are_found_and_the_kernel_is_told() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    b.disconnect();
+    a.unlink("p/f").unwrap();
+    a.write(&process(), "p/g", "new");
+    a.sync();
+    b.connect();
+    b.run();
+    let folder = b.stat("p").unwrap().node;
+    for name in ["f", "g"] {
+        assert!(
+            b.invalidations
+                .contains(&Invalidation::Name { folder, name: Name::new(name).unwrap() })
+        );
+    }
+    assert_eq!(b.names("p"), ["g"]);
+}
+
+#[test]
+fn a_hub_that_lost_history_is_sent_it_again() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.0.borrow().log.clone();
+    b.mkdir("p/bobs").unwrap();
+    sync(&mut b, &mut a);
+    a.write(&process(), "p/f", "v2");
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    a.write(&process(), "p/bobs/new", "ann");
+    sync(&mut a, &mut b);
+    hub.0.borrow_mut().log = backup;
+    (0..100).for_each(|_| hub.pass(std::time::Duration::ZERO));
+    a.restart();
+    a.sync();
+    a.sync();
+    assert!(a.was_told("lost part of its history"));
+    b.connect();
+    sync(&mut b, &mut a);
+    assert_eq!(hub.history("p/g"), ["v1", "v2"]);
+    assert_eq!([a.names("p"), b.names("p")], [["bobs", "g"], ["bobs", "g"]]);
+    assert_eq!(b.peek("p/bobs/new"), "ann");
+}

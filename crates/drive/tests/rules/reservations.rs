@@ -1,0 +1,132 @@
+use std::time::Duration;
+
+use rushes_ledger::{Action, ReservationId};
+
+use crate::support::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn reserve(hub: &Hub, station: &mut Station, scope: &str) -> ReservationId {
+    match station.request(Change::Reserve { scope: hub.entry(scope).id, term: HOUR }) {
+        Verdict::Reserved(reservation) => reservation.id,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn l2_l4_others_are_refused_in_and_above_a_scope() {
+    let (hub, mut a, mut b) = pair_with_file();
+    for folder in ["p/up", "p/up/scope", "p/up/scope/d", "p/bobs"] {
+        a.mkdir(folder).unwrap();
+    }
+    a.write(&process(), "p/up/scope/f", "v1");
+    reserve(&hub, &mut a, "p/up/scope");
+    reserve(&hub, &mut b, "p/bobs");
+    a.run();
+    for style in Style::ALL {
+        assert_eq!(b.save(&process(), "p/up/scope/f", "x", style), Err(Errno::Busy));
+    }
+    assert_eq!(b.mkdir("p/up/scope/e").err(), Some(Errno::Busy));
+    assert_eq!(b.rmdir("p/up/scope/d"), Err(Errno::Busy));
+    for (from, to) in [("p/up", "p/down"), ("p/f", "p/up/scope/g"), ("p/up/scope/f", "p/g")] {
+        assert_eq!(b.rename(&process(), from, to), Err(Errno::Busy));
+    }
+    assert_eq!(a.rename(&process(), "p/up/scope", "p/bobs/scope"), Err(Errno::Busy));
+    assert!(b.was_told("reserved by ann"));
+    b.write(&process(), "p/up/beside", "x");
+}
+
+#[test]
+fn l3_an_offline_save_is_held_and_then_judged_by_its_base() {
+    for (ann_saves, expected) in
+        [(false, &["v1", "bob", "bob 2"][..]), (true, &["v1", "ann", "side:bob", "side:bob 2"])]
+    {
+        let (hub, mut a, mut b) = pair_with_file();
+        b.disconnect();
+        b.write(&process(), "p/f", "bob");
+        b.write(&process(), "p/f", "bob 2");
+        b.write(&process(), "p/other", "bob");
+        let reservation = reserve(&hub, &mut a, "p/f");
+        b.connect();
+        b.sync();
+        assert_eq!((b.status().queued, b.status().held), (2, 2));
+        assert!(b.drive.progress(FileId::ROOT, u64::MAX).unwrap_err().contains("reserved by ann"));
+        assert_eq!(b.peek("p/f"), "bob 2");
+        if ann_saves {
+            a.write(&process(), "p/f", "ann");
+        }
+        a.request(Change::Release { reservation });
+        b.run();
+        assert_eq!(hub.history("p/f"), expected);
+    }
+}
+
+#[test]
+fn l5_a_save_that_outlives_its_reservation_is_a_conflict() {
+    for style in Style::ALL {
+        let (hub, mut a, _b) = pair_with_file();
+        reserve(&hub, &mut a, "p");
+        a.disconnect();
+        a.restart();
+        hub.pass(HOUR - Duration::from_secs(60));
+        a.save(&process(), "p/f", "late", style).unwrap();
+        assert!(a.was_told("reserved only until"));
+        hub.pass(HOUR);
+        a.connect();
+        a.sync();
+        assert_eq!(hub.history("p/f"), ["v1", "side:late"], "{style:?}");
+    }
+}
+
+#[test]
+fn l5_only_files_opened_before_the_end_was_known_conflict() {
+    let (hub, mut a, _b) = pair_with_file();
+    a.write(&process(), "p/g", "v1");
+    let reservation = reserve(&hub, &mut a, "p");
+    let editor = process();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    hub.manage(Action::BreakReservation(reservation));
+    a.run();
+    a.put(&opened, "late");
+    a.close(&editor, &opened);
+    a.write(&process(), "p/g", "v2");
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+}
+
+#[test]
+fn l6_a_release_waits_for_the_scopes_saves_and_spares_open_files() {
+    let (hub, mut a, _b) = pair_with_file();
+    let reservation = reserve(&hub, &mut a, "p");
+    let editor = process();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.stall_uploads_from = 0;
+    a.write(&process(), "p/slow", "render");
+    a.call(|drive, now| drive.request(now, Change::Release { reservation })).unwrap();
+    a.sync();
+    assert_eq!(a.drive.reservations().count(), 1);
+    a.stall_uploads_from = u64::MAX;
+    a.sync();
+    assert_eq!(a.drive.reservations().count(), 0);
+    a.put(&opened, "v2");
+    a.close(&editor, &opened);
+    a.sync();
+    assert!(hub.conflicts().is_empty() && hub.find("p/slow").is_some());
+}
+
+#[test]
+fn a_viewer_is_refused_at_open() {
+    let (hub, _a, mut b) = pair_with_file();
+    let (user, project) = (String::from("bob"), hub.entry("p").id);
+    hub.manage(Action::Grant {
+        user: user.clone(),
+        project,
+        access: Some(rushes_ledger::Access::Viewer),
+    });
+    hub.manage(Action::SetUser { user, admin: None, all_projects: Some(false) });
+    b.run();
+    assert_eq!(b.peek("p/f"), "v1");
+    for file in ["p/f", "p/new", "top"] {
+        assert_eq!(b.open_empty(&process(), file), Err(Errno::Forbidden));
+    }
+    assert_eq!(b.mkdir("q").err(), Some(Errno::Forbidden));
+}

@@ -1,0 +1,286 @@
+use rushes_ledger::AttributePatch;
+
+use crate::support::*;
+
+#[test]
+fn s1_every_style_makes_one_version_and_leaves_nothing_behind() {
+    for style in Style::ALL {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        for content in ["v2", "v3", "v4"] {
+            a.save(&editor, "p/f", content, style).unwrap();
+            assert_eq!(a.peek("p/f"), content);
+            b.run();
+            assert_eq!(b.peek("p/f"), content, "{style:?} did not send its save at once");
+        }
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/f"), ["v1", "v2", "v3", "v4"], "{style:?}");
+        if style == Style::Blender {
+            assert_eq!(hub.history("p/f1").last().unwrap(), "v3");
+        } else {
+            assert_eq!(b.names("p"), ["f"], "{style:?}");
+        }
+        assert_eq!(a.names("p"), b.names("p"));
+        assert!(hub.find("p/f~").is_none() && hub.find("p/f@").is_none());
+        assert!(a.disk.snapshots.is_empty() && a.disk.drafts.is_empty());
+    }
+}
+
+#[test]
+fn s1_a_node_follows_the_rename_that_a_save_is_made_of() {
+    let (_hub, mut a, _b) = pair_with_file();
+    let editor = process();
+    a.write(&editor, "p/f@", "v2");
+    let (old, new) = (a.stat("p/f").unwrap().node, a.stat("p/f@").unwrap().node);
+    a.rename(&editor, "p/f", "p/f1").unwrap();
+    a.rename(&editor, "p/f@", "p/f").unwrap();
+    a.sync();
+    assert_eq!((a.stat("p/f1").unwrap().node, a.stat("p/f").unwrap().node), (old, new));
+    assert_eq!(a.call(|drive, now| drive.stat(now, old)).unwrap().name.to_string(), "f1");
+}
+
+#[test]
+fn s1_swapping_two_files_loses_neither() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/g", "other");
+    a.sync();
+    for (from, to) in [("p/f", "p/x"), ("p/g", "p/f"), ("p/x", "p/g")] {
+        a.rename(&process(), from, to).unwrap();
+        a.run();
+    }
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("p"), ["f", "g"]);
+    assert_eq!([b.peek("p/f"), b.peek("p/g")], ["other", "v1"]);
+    assert!(hub.conflicts().is_empty());
+}
+
+#[test]
+fn s2_a_close_that_returned_survives_a_crash_before_the_release() {
+    let (hub, mut a, _b) = pair_with_file();
+    let editor = process();
+    for file in ["p/f", "p/new"] {
+        let opened = a.open_empty(&editor, file).unwrap();
+        a.put(&opened, "v2");
+        a.flush(&editor, &opened, false);
+    }
+    a.restart();
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "v2"]);
+    assert_eq!(hub.history("p/new"), ["v2"]);
+}
+
+#[test]
+fn s3_flushes_that_are_not_the_end_make_no_version() {
+    let (hub, mut a, _b) = pair_with_file();
+    let bash = shell();
+    let opened = a.open_empty(&bash, "p/f").unwrap();
+    a.flush(&bash, &opened, false);
+    a.put(&opened, "half");
+    a.flush(&process(), &opened, false);
+    a.sync();
+    assert_eq!(a.peek("p/f"), "v1");
+    a.put(&opened, "whole");
+    a.flush(&bash, &opened, false);
+    a.put(&opened, "whole, and a mapped page");
+    a.release(&opened);
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "whole, and a mapped page"]);
+}
+
+#[test]
+fn s3_a_late_release_does_not_merge_two_saves_or_hide_one() {
+    let (hub, mut a, _b) = pair_with_file();
+    let (first, second) = (process(), process());
+    let late = a.open_empty(&first, "p/f").unwrap();
+    a.put(&late, "v2");
+    a.flush(&first, &late, false);
+    assert_eq!(a.peek("p/f"), "v2");
+    let emptied = a.open_empty(&second, "p/f").unwrap();
+    a.release(&late);
+    a.flush(&second, &emptied, false);
+    assert!(matches!(a.drive.locate(a.now(), &path("p/f")), Err(Stop::Need(Need::Release { .. }))));
+    a.release(&emptied);
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "v2", ""]);
+}
+
+#[test]
+fn s4_a_replacement_cut_short_is_kept_as_unfinished() {
+    for (style, crash) in
+        [Style::Truncate, Style::Vim, Style::Tar].map(|it| [(it, false), (it, true)]).concat()
+    {
+        let (hub, mut a, _b) = pair_with_file();
+        let editor = process();
+        match style {
+            Style::Vim => a.rename(&editor, "p/f", "p/f~").unwrap(),
+            Style::Tar => a.unlink("p/f").unwrap(),
+            _ => {}
+        }
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "ha");
+        a.sync();
+        if crash {
+            a.restart()
+        } else {
+            a.kill(&editor, &opened)
+        }
+        a.sync();
+        assert_eq!(a.peek("p/f"), "v1");
+        assert!(a.was_told("unfinished"));
+        a.write(&process(), "p/f", "v2");
+        assert_eq!(hub.history("p/f"), ["v1", "unfinished:ha", "v2"], "{style:?} {crash}");
+    }
+}
+
+#[test]
+fn s4_a_killed_command_spoils_its_shells_redirection_but_a_killed_worker_spoils_nothing() {
+    for (opener, expected) in [(shell(), "unfinished:v2"), (process(), "v2")] {
+        let (hub, mut a, _b) = pair_with_file();
+        let opened = a.open_empty(&opener, "p/f").unwrap();
+        a.put(&opened, "v2");
+        a.flush(&process(), &opened, true);
+        a.close(&opener, &opened);
+        a.sync();
+        assert_eq!(hub.history("p/f"), ["v1", expected]);
+    }
+}
+
+#[test]
+fn s5_a_killed_writer_that_replaced_nothing_is_saved() {
+    let (hub, mut a, _b) = pair_with_file();
+    for file in ["p/f", "p/new"] {
+        let editor = process();
+        let opened = a.open(&editor, file, OpenFlags::default()).unwrap();
+        a.put(&opened, "v1 and more");
+        a.kill(&editor, &opened);
+        a.sync();
+        assert_eq!(hub.history(file).last().unwrap(), "v1 and more");
+    }
+}
+
+#[test]
+fn s6_a_lost_reply_makes_no_conflict() {
+    for style in Style::ALL {
+        let (hub, mut a, _b) = pair_with_file();
+        let editor = process();
+        a.lose_next_reply = true;
+        a.save(&editor, "p/f", "v2", style).unwrap();
+        a.save(&editor, "p/f", "v3", style).unwrap();
+        a.sync();
+        assert_eq!(hub.history("p/f"), ["v1", "v2", "v3"], "{style:?}");
+    }
+}
+
+#[test]
+fn s7_an_old_disk_repeats_its_saves_harmlessly() {
+    let (hub, mut a, _b) = pair_with_file();
+    a.disconnect();
+    a.write(&process(), "p/f", "v2");
+    let old = a.disk.clone();
+    a.connect();
+    a.write(&process(), "p/f", "v3");
+    a.disk = old;
+    a.start();
+    a.sync();
+    assert_eq!(a.read(&process(), "p/f"), "v3");
+    a.write(&process(), "p/f", "v4");
+    assert_eq!(hub.history("p/f"), ["v1", "v2", "v3", "v4"]);
+}
+
+#[test]
+fn s9_a_small_save_does_not_wait_for_a_large_one() {
+    let (hub, mut a, _b) = pair();
+    a.stall_uploads_from = 10;
+    a.mkdir("p/d").unwrap();
+    a.write(&process(), "p/d/large", "a very large render");
+    a.set("p/d", AttributePatch { mode: Some(0o700), ..Default::default() }).unwrap();
+    a.write(&process(), "p/d/small", "note");
+    assert!(hub.find("p/d/small").is_some() && hub.find("p/d/large").is_none());
+    assert_eq!(a.status().changes[0].state, QueuedState::Uploading);
+}
+
+#[test]
+fn s12_attributes_ride_with_an_unsent_save_and_outlast_its_commit() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let rsync = process();
+    a.write(&rsync, "p/.f.Xy12zQ", "v2");
+    let xattrs = [(b"user.a".to_vec().into(), Some(b"1".to_vec().into()))].into();
+    a.set("p/.f.Xy12zQ", AttributePatch { mode: Some(0o600), modified_ns: Some(7), xattrs })
+        .unwrap();
+    a.rename(&rsync, "p/.f.Xy12zQ", "p/f").unwrap();
+    let queued = a.stat("p/f").unwrap();
+    assert_eq!(a.status().queued, 1);
+    a.invalidations.clear();
+    sync(&mut a, &mut b);
+    let committed = a.stat("p/f").unwrap();
+    assert_eq!(
+        (&queued.attributes, queued.changed_ns),
+        (&committed.attributes, committed.changed_ns)
+    );
+    assert_eq!(a.invalidations, []);
+    assert_eq!(b.stat("p/f").unwrap().attributes, queued.attributes);
+    assert_eq!((queued.attributes.mode, queued.attributes.modified_ns), (0o600, 7));
+    assert_eq!(hub.history("p/f"), ["v1", "v2"]);
+}
+
+#[test]
+fn r2_writers_share_a_draft_while_its_base_is_the_newest() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let writer = process();
+    let first = a.open_empty(&writer, "p/f").unwrap();
+    a.put(&first, "draft");
+    assert_eq!([a.read(&writer, "p/f"), a.peek("p/f")], ["draft", "v1"]);
+    assert_eq!(a.open(&process(), "p/f", OpenFlags::default()).unwrap().draft, first.draft);
+    b.write(&process(), "p/f", "v2");
+    a.run();
+    assert_ne!(a.open(&process(), "p/f", OpenFlags::default()).unwrap().draft, first.draft);
+
+    let new = a.open_empty(&writer, "p/new").unwrap();
+    a.put(&new, "growing");
+    sync(&mut a, &mut b);
+    assert_eq!(a.peek("p/new"), "growing");
+    assert_eq!(b.names("p"), ["f"]);
+}
+
+#[test]
+fn a_file_renamed_over_its_target_before_it_is_closed_is_one_save() {
+    let (hub, mut a, _b) = pair_with_file();
+    let editor = process();
+    let opened = a.open_empty(&editor, "p/scratch").unwrap();
+    a.put(&opened, "v");
+    a.rename(&editor, "p/scratch", "p/f").unwrap();
+    a.put(&opened, "v2");
+    a.close(&editor, &opened);
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "v2"]);
+    assert!(hub.find("p/scratch").is_none());
+}
+
+#[test]
+fn writes_to_an_unlinked_file_go_to_history_and_bring_nothing_back() {
+    let (hub, mut a, _b) = pair_with_file();
+    let writer = process();
+    for file in ["p/f", "p/anonymous"] {
+        let opened = a.open(&writer, file, OpenFlags::default()).unwrap();
+        a.unlink(file).unwrap();
+        a.put(&opened, "late");
+        a.close(&writer, &opened);
+    }
+    a.sync();
+    assert!(a.names("p").is_empty() && hub.find("p/anonymous").is_none());
+    assert_eq!(hub.history("p/f"), ["v1", "deleted", "unfinished:late"]);
+}
+
+#[test]
+fn a_rotated_log_keeps_its_writer() {
+    let (hub, mut a, _b) = pair_with_file();
+    let daemon = process();
+    let opened = a.open(&daemon, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    a.rename(&process(), "p/f", "p/f.1").unwrap();
+    a.write(&process(), "p/f", "fresh");
+    a.put(&opened, "v1, last line");
+    a.close(&daemon, &opened);
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "fresh"]);
+    assert_eq!(hub.history("p/f.1"), ["v1", "v1, last line"]);
+}

@@ -1,0 +1,48 @@
+//! Sizes at which anything quadratic would take hours.
+
+use rushes_ledger::AttributePatch;
+
+use crate::support::*;
+
+#[test]
+fn a_hundred_thousand_operations_queue_offline_and_drain() {
+    const ROUNDS: usize = 25_000;
+    let (hub, mut a, mut b) = pair_with_file();
+    a.disconnect();
+    let editor = process();
+    for round in 0..ROUNDS {
+        a.write(&editor, &format!("p/shot.{round:05}.exr"), "frame");
+        a.save(&editor, "p/f", "again", Style::ALL[round % 3]).unwrap();
+        a.set("p/f", AttributePatch { modified_ns: Some(1), ..Default::default() }).unwrap();
+        a.mkdir(&format!("p/{round}")).unwrap();
+        a.rmdir(&format!("p/{round}")).unwrap();
+    }
+    assert_eq!(a.status().queued, 4 * ROUNDS as u64);
+    a.restart();
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!(a.status().queued, 0);
+    assert_eq!(b.names("p").len(), ROUNDS + 1);
+    assert_eq!(hub.entry("p/f").version, ROUNDS as u64 + 1);
+}
+
+#[test]
+fn the_view_forgets_the_folders_used_longest_ago() {
+    let (hub, mut a, mut b) = pair();
+    for folder in 0..20 {
+        a.mkdir(&format!("p/{folder}")).unwrap();
+        (0..10).for_each(|file| a.write(&process(), &format!("p/{folder}/{file}"), "x"));
+    }
+    b.settings.max_view_entries = 100;
+    b.restart();
+    b.drive.keep_folder(hub.entry("p/0").id, true);
+    for folder in 0..20 {
+        hub.pass(std::time::Duration::from_secs(1));
+        assert_eq!(b.names(&format!("p/{folder}")).len(), 10);
+    }
+    b.run();
+    assert!(b.disk.rows.len() < 120, "{} rows", b.disk.rows.len());
+    b.disconnect();
+    assert!(b.list("p/0").is_ok() && b.list("p/19").is_ok());
+    assert_eq!(b.list("p/1"), Err(Errno::Offline));
+}

@@ -1,0 +1,138 @@
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rushes_format::{BlockId, BlockKey, FileRef, MachineId, Role};
+use rushes_ledger::*;
+
+use super::path;
+
+const HUB: MachineId = MachineId(100);
+
+#[derive(Clone, Default)]
+pub struct Log {
+    pub tables: MemoryTables,
+    pub feed: Vec<(Position, Vec<Event>)>,
+}
+
+#[derive(Default)]
+pub struct Shared {
+    pub log: Log,
+    pub elapsed: Duration,
+    pub store: BTreeMap<BlockId, String>,
+    pub starts: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct Hub(pub Rc<RefCell<Shared>>);
+
+impl Hub {
+    pub fn new() -> Self {
+        let hub = Self::default();
+        let applicant = |id: MachineId, name: &str| Applicant {
+            id,
+            name: name.into(),
+            address: None,
+            public_key: id.0.to_le_bytes().to_vec().into(),
+        };
+        hub.run(Command::Found(applicant(HUB, "hub-1")));
+        let invitation = Invitation {
+            id: InvitationId([0; 32]),
+            role: Role::Workstation,
+            office: Some("soho".into()),
+            user: None,
+            all_projects: true,
+            admin: false,
+            uses_left: 2,
+            expires: Time(u64::MAX),
+            replace: None,
+        };
+        hub.manage(Action::Invite(invitation.clone()));
+        for (id, name) in [(1, "ann"), (2, "bob")] {
+            let applicant = applicant(MachineId(id), name);
+            hub.run(Command::Join { invitation: invitation.id, applicant });
+        }
+        hub
+    }
+
+    pub fn time(&self) -> Time {
+        Time(1_800_000_000_000) + self.0.borrow().elapsed
+    }
+
+    pub fn pass(&self, time: Duration) {
+        self.0.borrow_mut().elapsed += time;
+        self.apply(&[]);
+    }
+
+    pub fn run(&self, command: Command) -> Reply {
+        self.apply(&[command]).remove(0)
+    }
+
+    fn apply(&self, commands: &[Command]) -> Vec<Reply> {
+        let (index, now) = (self.position().index + 1, self.time());
+        let log = &mut self.0.borrow_mut().log;
+        let applied = apply(&mut log.tables, index, now, commands);
+        log.feed.push((applied.position, applied.events));
+        applied.replies
+    }
+
+    pub fn manage(&self, action: Action) {
+        assert_eq!(self.run(Command::Manage { actor: HUB.into(), action }), Reply::Done);
+    }
+
+    pub fn position(&self) -> Position {
+        position(&self.0.borrow().log.tables)
+    }
+
+    pub fn query(&self, machine: MachineId, question: Query) -> Result<Answer, Refusal> {
+        query(&self.0.borrow().log.tables, &machine.into(), &question)
+    }
+
+    pub fn seal(&self, text: &str) -> FileRef {
+        let root = BlockId(blake3::hash(text.as_bytes()).into());
+        self.0.borrow_mut().store.insert(root, text.into());
+        FileRef { root, key: BlockKey([0; 32]), size: text.len() as u64 }
+    }
+
+    pub fn text(&self, content: &Content) -> String {
+        match content {
+            Content::Blocks(file) => self.0.borrow().store[&file.root].clone(),
+            Content::Symlink(target) => String::from_utf8_lossy(target).into(),
+            _ => String::new(),
+        }
+    }
+
+    /// The file at a path, or else the last one deleted there.
+    pub fn find(&self, text: &str) -> Option<Located> {
+        match self.query(HUB, Query::Lookup(path(text))) {
+            Ok(Answer::File(located)) => Some(*located),
+            _ => None,
+        }
+    }
+
+    pub fn entry(&self, text: &str) -> Entry {
+        self.find(text).unwrap_or_else(|| panic!("the hub has never had {text}")).entry
+    }
+
+    /// Each item's content, after `side:`, `unfinished:` or `deleted` if it is one of those.
+    pub fn history(&self, text: &str) -> Vec<String> {
+        let question = Query::History { file: self.entry(text).id, from: Cursor::default() };
+        let Ok(Answer::History(page)) = self.query(HUB, question) else { panic!("no history") };
+        let describe = |version: &Version| {
+            let text = version.content.as_ref().map_or("deleted".into(), |it| self.text(it));
+            match version.kind {
+                VersionKind::Side(_) => format!("side:{text}"),
+                VersionKind::Unfinished => format!("unfinished:{text}"),
+                _ => text,
+            }
+        };
+        page.items.iter().map(describe).collect()
+    }
+
+    pub fn conflicts(&self) -> Vec<String> {
+        let question = Query::Conflicts { under: FileId::ROOT, from: Cursor::default() };
+        let Ok(Answer::Files(page)) = self.query(HUB, question) else { panic!("no conflicts") };
+        page.items.iter().map(|located| located.path.to_string()).collect()
+    }
+}

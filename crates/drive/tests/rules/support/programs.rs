@@ -1,0 +1,220 @@
+//! The mount's half: system calls by path, and the ways in which programs save.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use rushes_drive::*;
+use rushes_ledger::{AttributePatch, Name};
+
+use super::{Station, path};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Style {
+    InPlace,
+    Truncate,
+    Rsync,
+    /// As `Rsync`, under a name that is on no list, and slowly enough for it to be committed.
+    SlowRename,
+    Vim,
+    Blender,
+    Tar,
+}
+
+impl Style {
+    pub const ALL: [Self; 7] = [
+        Self::InPlace,
+        Self::Truncate,
+        Self::Rsync,
+        Self::SlowRename,
+        Self::Vim,
+        Self::Blender,
+        Self::Tar,
+    ];
+}
+
+/// A new process of the workstation's user.
+pub fn process() -> Caller {
+    static LAST_PID: AtomicU32 = AtomicU32::new(0);
+    let pid = LAST_PID.fetch_add(1, Ordering::Relaxed) + 1;
+    let process = ProcessId { pid, started: pid.into() };
+    Caller { uid: 1000, process, ancestors: Vec::new(), program: "editor".into() }
+}
+
+pub fn shell() -> Caller {
+    Caller { program: "bash".into(), ..process() }
+}
+
+impl Station {
+    pub fn stat(&mut self, text: &str) -> Result<Stat, Errno> {
+        self.call(|drive, now| drive.locate(now, &path(text)))
+    }
+
+    fn split(&mut self, text: &str) -> Result<(NodeId, Name), Errno> {
+        let (folder, name) = text.rsplit_once('/').unwrap_or(("", text));
+        Ok((self.stat(folder)?.node, Name::new(name).unwrap()))
+    }
+
+    pub fn list(&mut self, text: &str) -> Result<Vec<String>, Errno> {
+        let folder = self.stat(text)?.node;
+        let listed = self.call(|drive, now| drive.list(now, folder, None, usize::MAX))?;
+        Ok(listed.iter().map(|it| it.stat.name.to_string()).collect())
+    }
+
+    pub fn names(&mut self, text: &str) -> Vec<String> {
+        self.list(text).unwrap()
+    }
+
+    /// What each side file in a folder holds.
+    pub fn sides(&mut self, folder: &str) -> Vec<String> {
+        let sides = self.names(folder).into_iter().filter(|name| name.contains("(conflict, "));
+        sides.map(|name| self.read(&process(), &format!("{folder}/{name}"))).collect()
+    }
+
+    pub fn read(&mut self, caller: &Caller, text: &str) -> String {
+        let stat = self.stat(text).unwrap_or_else(|errno| panic!("{text}: {errno:?}"));
+        if let Some(draft) = stat.draft.filter(|it| self.drive.sees_draft(caller.process, *it)) {
+            return self.disk.drafts[&draft].clone();
+        }
+        let saved = stat.saved.unwrap();
+        self.drive.open_read(caller, stat.node, saved.version);
+        self.text(&saved.content)
+    }
+
+    /// Reads without leaving a trace in the bases.
+    pub fn peek(&mut self, text: &str) -> String {
+        self.read(&Caller { program: "tumblerd".into(), ..process() }, text)
+    }
+
+    /// `open` with `O_CREAT`.
+    pub fn open(&mut self, caller: &Caller, text: &str, flags: OpenFlags) -> Result<Opened, Errno> {
+        let (folder, name) = self.split(text)?;
+        let opened = match self.stat(text) {
+            Ok(stat) => self.call(|drive, now| drive.open_write(now, caller, stat.node, flags)),
+            Err(_) => self.call(|drive, now| drive.create(now, caller, folder, &name, 0o644)),
+        }?;
+        if let Some(content) = &opened.starts_as {
+            self.disk.drafts.insert(opened.draft, self.text(content));
+        } else if flags.truncate {
+            self.disk.drafts.insert(opened.draft, String::new());
+        }
+        Ok(opened)
+    }
+
+    pub fn open_empty(&mut self, caller: &Caller, text: &str) -> Result<Opened, Errno> {
+        self.open(caller, text, OpenFlags { truncate: true, append: false })
+    }
+
+    /// Makes `content` the draft's whole content.
+    pub fn put(&mut self, opened: &Opened, content: &str) {
+        self.disk.drafts.insert(opened.draft, content.into());
+        self.drive.wrote(self.now(), opened.handle, None);
+    }
+
+    pub fn flush(&mut self, caller: &Caller, opened: &Opened, killed: bool) {
+        let flush = Flush { process: caller.process, killed };
+        let ticket = self.drive.flush(self.now(), opened.handle, flush);
+        self.snapshot(ticket);
+    }
+
+    pub fn fsync(&mut self, opened: &Opened) {
+        let ticket = self.drive.sync(self.now(), opened.handle);
+        self.snapshot(ticket);
+    }
+
+    pub fn release(&mut self, opened: &Opened) {
+        let ticket = self.drive.release(self.now(), opened.handle);
+        self.snapshot(ticket);
+    }
+
+    pub fn close(&mut self, caller: &Caller, opened: &Opened) {
+        self.flush(caller, opened, false);
+        self.release(opened);
+    }
+
+    pub fn kill(&mut self, caller: &Caller, opened: &Opened) {
+        self.flush(caller, opened, true);
+        self.release(opened);
+    }
+
+    pub fn write(&mut self, caller: &Caller, text: &str, content: &str) {
+        self.save(caller, text, content, Style::Truncate).unwrap();
+    }
+
+    /// The workstation runs between the steps, as it would.
+    pub fn save(
+        &mut self,
+        caller: &Caller,
+        text: &str,
+        content: &str,
+        style: Style,
+    ) -> Result<(), Errno> {
+        let (folder, name) = text.rsplit_once('/').unwrap_or(("", text));
+        let beside = |pattern: &str| format!("{folder}/{}", pattern.replace('%', name));
+        let target = match style {
+            Style::Rsync => beside(".%.Xy12zQ"),
+            Style::SlowRename => beside(&format!("%-{}", caller.process.pid)),
+            Style::Blender => beside("%@"),
+            _ => text.into(),
+        };
+        let exists = self.stat(text).is_ok();
+        match style {
+            Style::Vim if exists => self.rename(caller, text, &beside("%~"))?,
+            Style::Tar if exists => self.unlink(text)?,
+            _ => {}
+        }
+        self.run();
+        let flags = OpenFlags { truncate: style != Style::InPlace, append: false };
+        let opened = self.open(caller, &target, flags)?;
+        self.put(&opened, content);
+        if style == Style::Vim {
+            self.fsync(&opened);
+        }
+        self.close(caller, &opened);
+        self.run();
+        match style {
+            Style::Vim if exists => self.unlink(&beside("%~"))?,
+            Style::Blender if exists => {
+                if self.stat(&beside("%1")).is_ok() {
+                    self.unlink(&beside("%1"))?;
+                }
+                self.rename(caller, text, &beside("%1"))?;
+                self.run();
+            }
+            _ => {}
+        }
+        if target != text {
+            self.rename(caller, &target, text)?;
+        }
+        self.run();
+        Ok(())
+    }
+
+    pub fn rename(&mut self, caller: &Caller, from: &str, to: &str) -> Result<(), Errno> {
+        let (from, to) = (self.split(from)?, self.split(to)?);
+        self.call(|drive, now| drive.rename(now, caller, (from.0, &from.1), (to.0, &to.1), true))
+    }
+
+    pub fn unlink(&mut self, text: &str) -> Result<(), Errno> {
+        let (folder, name) = self.split(text)?;
+        self.call(|drive, now| drive.unlink(now, folder, &name))
+    }
+
+    pub fn mkdir(&mut self, text: &str) -> Result<Stat, Errno> {
+        let (folder, name) = self.split(text)?;
+        self.call(|drive, now| drive.make_folder(now, folder, &name, 0o755))
+    }
+
+    pub fn rmdir(&mut self, text: &str) -> Result<(), Errno> {
+        let (folder, name) = self.split(text)?;
+        self.call(|drive, now| drive.remove_folder(now, folder, &name))
+    }
+
+    pub fn symlink(&mut self, text: &str, target: &str) -> Result<Stat, Errno> {
+        let (folder, name) = self.split(text)?;
+        self.call(|drive, now| drive.symlink(now, &process(), folder, &name, target.as_bytes()))
+    }
+
+    pub fn set(&mut self, text: &str, patch: AttributePatch) -> Result<(), Errno> {
+        let node = self.stat(text)?.node;
+        self.call(|drive, now| drive.set_attributes(now, node, None, &patch))
+    }
+}

@@ -1,0 +1,304 @@
+//! The runtime's half: staging, the journal, and the link to the hub.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rushes_drive::*;
+use rushes_format::{MachineId, Receipt};
+use rushes_ledger::{
+    self as ledger, Answer, Change, Command, Cursor, DrivePath, FileId, Name, News, OpId, Outcome,
+    Query, Reply, Verdict,
+};
+
+use super::Hub;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub drafts: BTreeMap<DraftId, String>,
+    pub snapshots: BTreeMap<SnapshotId, String>,
+    last_snapshot: u64,
+}
+
+pub struct Station {
+    pub drive: Drive,
+    pub disk: Disk,
+    pub settings: Settings,
+    pub invalidations: Vec<Invalidation>,
+    /// Contents this large or larger are not published.
+    pub stall_uploads_from: u64,
+    pub lose_next_reply: bool,
+    /// The feed's news is not delivered.
+    pub is_lagging: bool,
+    pub(super) hub: Hub,
+    machine: MachineId,
+    online: bool,
+    watched: BTreeSet<FileId>,
+    feed_read: usize,
+    uploads: Vec<(Source, u64)>,
+    answers: BTreeMap<OpId, Outcome>,
+}
+
+pub fn path(text: &str) -> DrivePath {
+    DrivePath(
+        text.split('/').filter(|it| !it.is_empty()).map(|it| Name::new(it).unwrap()).collect(),
+    )
+}
+
+impl Station {
+    pub fn new(hub: &Hub, machine: u64) -> Self {
+        let machine = MachineId(machine);
+        let mut station = Self {
+            drive: Drive::recover(Settings::default(), machine, 0, []).unwrap(),
+            disk: Disk::default(),
+            settings: Settings::default(),
+            invalidations: Vec::new(),
+            stall_uploads_from: u64::MAX,
+            lose_next_reply: false,
+            is_lagging: false,
+            hub: hub.clone(),
+            machine,
+            online: true,
+            watched: BTreeSet::new(),
+            feed_read: 0,
+            uploads: Vec::new(),
+            answers: BTreeMap::new(),
+        };
+        station.start();
+        station
+    }
+
+    pub fn now(&self) -> Now {
+        Now { wall_ns: self.hub.time().0 as i64 * 1_000_000, steady: self.hub.0.borrow().elapsed }
+    }
+
+    /// Crashes with everything so far on the disk, and starts again.
+    pub fn restart(&mut self) {
+        self.record();
+        self.start();
+    }
+
+    /// Starts from whatever `disk` holds.
+    pub fn start(&mut self) {
+        self.hub.0.borrow_mut().starts += 1;
+        let (incarnation, rows) = (self.hub.0.borrow().starts, self.disk.rows.clone());
+        self.drive =
+            Drive::recover(self.settings.clone(), self.machine, incarnation, rows).unwrap();
+        self.uploads.clear();
+        for ticket in self.drive.recover_drafts(self.now()) {
+            self.snapshot(Some(ticket));
+        }
+        self.disk.drafts.clear();
+        let live: BTreeSet<_> = self.drive.snapshots().collect();
+        self.disk.snapshots.retain(|snapshot, _| live.contains(snapshot));
+        if self.online { self.connect() } else { self.disconnect() }
+    }
+
+    pub fn disconnect(&mut self) {
+        self.online = false;
+        self.drive.handle_offline(self.now());
+    }
+
+    pub fn connect(&mut self) {
+        let now = self.now();
+        self.online = true;
+        if self.ask(Query::Knows(self.drive.position())) != Answer::Knows(true) {
+            self.drive.handle_history_lost(now);
+        }
+        self.watched.clear();
+        self.feed_read = self.hub.0.borrow().log.feed.len();
+        self.drive.handle_online(now, false);
+        if let Answer::Rights(user) = self.ask(Query::Rights) {
+            self.drive.handle_rights(user);
+        }
+        if let Answer::Reservations(page) =
+            self.ask(Query::Reservations { from: Cursor::default() })
+        {
+            self.drive.handle_reservations(now, self.hub.position(), page.items);
+        }
+        if let Answer::Notices(all) = self.ask(Query::Notices { after: self.drive.last_notice() }) {
+            all.into_iter().for_each(|notice| self.drive.handle_notice(notice));
+        }
+    }
+
+    fn ask(&self, question: Query) -> Answer {
+        self.hub.query(self.machine, question).unwrap()
+    }
+
+    pub fn snapshot(&mut self, ticket: Option<SnapshotTicket>) {
+        let Some(ticket) = ticket else { return };
+        let content = self.disk.drafts.get(&ticket.draft).cloned().map(|text| {
+            self.disk.last_snapshot += 1;
+            let (snapshot, size) = (SnapshotId(self.disk.last_snapshot), text.len() as u64);
+            self.disk.snapshots.insert(snapshot, text);
+            Content::Staged { snapshot, size }
+        });
+        self.drive.handle_snapshot(self.now(), ticket, content);
+    }
+
+    pub fn text(&self, content: &Content) -> String {
+        match content {
+            Content::Staged { snapshot, .. } => self.disk.snapshots[snapshot].clone(),
+            Content::Blocks(file) => self.hub.text(&ledger::Content::Blocks(*file)),
+            Content::Symlink(target) => String::from_utf8_lossy(target).into(),
+            Content::Empty | Content::Folder => String::new(),
+        }
+    }
+
+    pub fn record(&mut self) {
+        for (key, value) in self.drive.take_writes().rows {
+            match value {
+                Some(value) => self.disk.rows.insert(key, value),
+                None => self.disk.rows.remove(&key),
+            };
+        }
+    }
+
+    /// Does all that can be done without time passing.
+    pub fn run(&mut self) {
+        loop {
+            self.drive.handle_timer(self.now());
+            self.record();
+            let mut is_busy = false;
+            while let Some(task) = self.drive.poll_task() {
+                self.perform(task);
+                is_busy = true;
+            }
+            if self.online {
+                is_busy |= self.publish() | self.submit() | self.follow();
+            }
+            if !is_busy {
+                return self.record();
+            }
+        }
+    }
+
+    /// Waits out every delay.
+    pub fn sync(&mut self) {
+        self.run();
+        self.hub.pass(Duration::from_secs(3));
+        self.run();
+    }
+
+    fn perform(&mut self, task: Task) {
+        match task {
+            Task::List(folder) if self.online => self.list_on_hub(folder),
+            Task::Unwatch(folder) => drop(self.watched.remove(&folder)),
+            Task::Publish { source, size } => self.uploads.push((source, size)),
+            Task::DropSnapshot(snapshot) => {
+                self.uploads.retain(|(source, _)| *source != Source::Snapshot(snapshot));
+                self.disk.snapshots.remove(&snapshot);
+            }
+            Task::DropDraft(draft) => drop(self.disk.drafts.remove(&draft)),
+            Task::Invalidate(invalidation) => self.invalidations.push(invalidation),
+            Task::Answer { request, outcome } => drop(self.answers.insert(request, outcome)),
+            Task::List(_) | Task::Notify(_) | Task::Committed { .. } => {}
+        }
+    }
+
+    fn list_on_hub(&mut self, folder: FileId) {
+        let (now, mut next) = (self.now(), Some(Cursor::default()));
+        self.watched.insert(folder);
+        while let Some(from) = next.take() {
+            match self.hub.query(self.machine, Query::List { folder, from }) {
+                Ok(Answer::List(page)) => {
+                    next = page.next;
+                    self.drive.handle_page(
+                        now,
+                        folder,
+                        self.hub.position(),
+                        page.items,
+                        next.is_none(),
+                    );
+                }
+                other => self.drive.handle_listing_failed(now, folder, other.err()),
+            }
+        }
+    }
+
+    fn publish(&mut self) -> bool {
+        let limit = self.stall_uploads_from;
+        let ready: Vec<_> = self.uploads.extract_if(.., |(_, size)| *size < limit).collect();
+        for (source, _) in &ready {
+            let file = match source {
+                Source::Snapshot(snapshot) => self.hub.seal(&self.disk.snapshots[snapshot]),
+                Source::Blocks(file) => *file,
+            };
+            let receipt = Receipt::Store { epoch: 0, proof: [0; 32] };
+            self.drive.handle_published(self.now(), *source, file, receipt);
+        }
+        !ready.is_empty()
+    }
+
+    fn submit(&mut self) -> bool {
+        let (now, had_batch) = (self.now(), self.drive.has_batch());
+        let submissions = self.drive.poll_batch(now);
+        let ids: Vec<_> = submissions.iter().map(|it| it.operation.id).collect();
+        if !ids.is_empty() {
+            let reply = self.hub.run(Command::Submit { actor: self.machine.into(), submissions });
+            let Reply::Outcomes(outcomes) = reply else { panic!("{reply:?}") };
+            if std::mem::take(&mut self.lose_next_reply) {
+                self.drive.handle_unanswered(now, ids);
+            } else {
+                self.drive.handle_outcomes(now, self.hub.position(), ids.into_iter().zip(outcomes));
+            }
+        }
+        had_batch
+    }
+
+    fn follow(&mut self) -> bool {
+        if self.is_lagging {
+            return false;
+        }
+        let Answer::Rights(user) = self.ask(Query::Rights) else { unreachable!() };
+        let steps = self.hub.0.borrow().log.feed[self.feed_read..].to_vec();
+        self.feed_read += steps.len();
+        for (position, events) in &steps {
+            let news = events.iter().filter(|event| user.admits(&event.audience));
+            let news = news.map(|event| event.news.clone()).filter(|news| match news {
+                News::File(update) => self.watched.contains(&update.folder()),
+                _ => true,
+            });
+            self.drive.handle_news(self.now(), *position, news);
+        }
+        !steps.is_empty()
+    }
+
+    /// Makes a call as the mount does: again, whenever it has needed something.
+    pub fn call<T>(
+        &mut self,
+        mut call: impl FnMut(&mut Drive, Now) -> Result<T, Stop>,
+    ) -> Result<T, Errno> {
+        for _ in 0..100 {
+            let now = self.now();
+            match call(&mut self.drive, now) {
+                Ok(value) => return Ok(value),
+                Err(Stop::Refused(refusal)) => return Err(refusal.errno),
+                Err(Stop::Need(need)) => {
+                    self.run();
+                    if !self.drive.is_met(now, need) {
+                        self.hub.pass(Duration::from_millis(50));
+                    }
+                }
+            }
+        }
+        panic!("the call never stopped waiting")
+    }
+
+    pub fn request(&mut self, change: Change) -> Verdict {
+        let id = self.call(|drive, now| drive.request(now, change.clone())).unwrap();
+        self.sync();
+        match self.answers.remove(&id) {
+            Some(Outcome::Decided { verdict, .. }) => verdict,
+            other => panic!("{change:?} got {other:?}"),
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        self.drive.status(FileId::ROOT)
+    }
+
+    pub fn was_told(&self, words: &str) -> bool {
+        self.status().notices.iter().any(|notice| notice.text.contains(words))
+    }
+}
