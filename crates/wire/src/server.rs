@@ -91,6 +91,22 @@ impl Server {
         self
     }
 
+    /// Like [`Server::serve`], on another runtime, where `P` never queues behind other protocols.
+    pub fn serve_on<P: Protocol, F: Future<Output = ()> + Send + 'static>(
+        self,
+        runtime: tokio::runtime::Handle,
+        handler: impl Fn(Arc<Peer>, Message<P::Request>, Responder<P>) -> F + Send + Sync + 'static,
+    ) -> Self {
+        let mut server = self.serve(handler);
+        let service = server.services.remove(P::NAME.as_bytes()).expect("added above");
+        let moved: Service = Box::new(move |stream, peer| {
+            let session = runtime.spawn(service(stream, peer));
+            Box::pin(async { session.await.unwrap_or_else(|error| Error::Lost(error.to_string())) })
+        });
+        server.services.insert(P::NAME.as_bytes(), moved);
+        server
+    }
+
     /// Answers `P` for anybody who can reach the port, with or without a certificate.
     pub fn serve_applicants<P: Protocol, F: Future<Output = ()> + Send + 'static>(
         mut self,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use openraft::raft::{SnapshotResponse, VoteRequest};
-use rushes_wire::{Message, Peer, Priority, Responder};
+use rushes_wire::{Message, Peer, Priority, Responder, Server};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -23,24 +23,31 @@ pub struct IncomingSnapshot {
 }
 
 impl Replica {
-    /// Serve this from the start: a waiting replica's answers are what lets the others resume.
-    pub async fn handle(
-        &self,
-        peer: Arc<Peer>,
-        message: Message<Call>,
-        responder: Responder<ReplicaProtocol>,
-    ) {
-        let response = tokio::select! {
-            response = answer(&self.shared, &peer, message) => response,
-            () = responder.cancelled() => return,
-        };
-        let response = response.map_err(|error| format!("{error:#}"));
-        responder.finish(
-            Answer { clock_ms: wall_clock_ms(), response },
-            Bytes::new(),
-            Priority::Waiting,
-        );
+    /// Do this at the start: a waiting replica's answers are what lets the others resume.
+    pub fn add_to(&self, server: Server) -> Server {
+        let shared = self.shared.clone();
+        server.serve_on(self.runtime.handle().clone(), move |peer, message, responder| {
+            handle(shared.clone(), peer, message, responder)
+        })
     }
+}
+
+async fn handle(
+    shared: Arc<Shared>,
+    peer: Arc<Peer>,
+    message: Message<Call>,
+    responder: Responder<ReplicaProtocol>,
+) {
+    let response = tokio::select! {
+        response = answer(&shared, &peer, message) => response,
+        () = responder.cancelled() => return,
+    };
+    let response = response.map_err(|error| format!("{error:#}"));
+    responder.finish(
+        Answer { clock_ms: wall_clock_ms(), response },
+        Bytes::new(),
+        Priority::Waiting,
+    );
 }
 
 async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Result<Response> {
@@ -57,6 +64,8 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
     }
     let raft = || shared.raft.get().context("it is waiting after a start");
     Ok(match request {
+        // A replica that is waiting does not count as up.
+        Request::Ping => raft().map(|_| Response::Done)?,
         Request::Testify => Response::Witness(admission::testify(shared).await?),
         Request::Append(append) => raft()?.append_entries(append).await?.into(),
         Request::Vote(request) => Response::Vote(raft()?.vote(checked(shared, request)?).await?),

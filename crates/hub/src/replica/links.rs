@@ -9,13 +9,16 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::Role;
 use rushes_wire::{Connection, Expect, Identity, Priority};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::clock::Clocks;
 use super::log_store::LogStore;
 use super::protocol::{Call, ReplicaProtocol, Request, Response};
 use super::types::ReplicaId;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for a handshake that queues behind those of a whole studio.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection that was silent this long when a call timed out is made anew. After a partition,
 /// TCP's own backing off would keep it dead for much longer than the partition lasted.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
@@ -26,6 +29,7 @@ pub struct Links {
     identity: Identity,
     own_address: String,
     log: LogStore,
+    runtime: Handle,
     slots: Mutex<BTreeMap<String, Slot>>,
     pub clocks: Clocks,
 }
@@ -38,8 +42,15 @@ pub struct Target {
 }
 
 impl Links {
-    pub fn new(identity: Identity, own_address: String, log: LogStore) -> Self {
-        Self { identity, own_address, log, slots: Mutex::default(), clocks: Clocks::default() }
+    pub fn new(identity: Identity, own_address: String, log: LogStore, runtime: Handle) -> Self {
+        Self {
+            identity,
+            own_address,
+            log,
+            runtime,
+            slots: Mutex::default(),
+            clocks: Clocks::default(),
+        }
     }
 
     /// Returns who answered, and what.
@@ -51,7 +62,7 @@ impl Links {
         limit: Duration,
     ) -> Result<(ReplicaId, Response)> {
         let address = &target.address;
-        let connection = tokio::time::timeout(CONNECT_TIMEOUT, self.connection(address))
+        let connection = tokio::time::timeout(limit.min(CONNECT_TIMEOUT), self.connection(address))
             .await
             .with_context(|| format!("cannot reach {address}"))??;
         let id = connection.peer().id.0;
@@ -84,8 +95,11 @@ impl Links {
         if let Some(open) = slot.as_ref().filter(|connection| !connection.is_closed()) {
             return Ok(open.clone());
         }
-        let connection =
-            Connection::connect(address, &self.identity, Expect::Role(Role::Hub)).await?;
+        let (address, identity) = (address.to_owned(), self.identity.clone());
+        let connecting =
+            async move { Connection::connect(&*address, &identity, Expect::Role(Role::Hub)).await };
+        // A connection's task stays on the runtime that made it, and the caller may be on another.
+        let connection = AbortOnDropHandle::new(self.runtime.spawn(connecting)).await??;
         Ok(slot.insert(connection).clone())
     }
 }

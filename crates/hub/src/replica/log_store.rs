@@ -10,6 +10,7 @@ use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -25,6 +26,7 @@ use super::types::{Entry, LogId, ReplicaId, Types, Vote, entry_bytes, io_error, 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
 
+const SLOW_SYNC: Duration = Duration::from_millis(500);
 const PAGE_CACHE_BYTES: usize = 16 << 20;
 /// Flushed entries stay in memory up to this size, for followers and the state machine to read.
 const RECENT_BYTES: usize = 16 << 20;
@@ -227,7 +229,7 @@ impl Shared {
     }
 
     fn commit(&self, writes: Vec<Write>, first_kept: &mut u64) -> Result<()> {
-        let started = std::time::Instant::now();
+        let started = Instant::now();
         let transaction = self.database.begin_write()?;
         let mut entries = transaction.open_table(ENTRIES)?;
         let mut last_flushed = None;
@@ -255,6 +257,12 @@ impl Shared {
         drop(entries);
         transaction.commit()?;
         metrics::histogram!("rushes_hub_log_sync_seconds").record(started.elapsed());
+        if started.elapsed() >= SLOW_SYNC {
+            tracing::warn!(
+                "syncing the log took {:.1?}; commits wait for this disk",
+                started.elapsed()
+            );
+        }
         if let Some(index) = last_flushed {
             self.tail.lock().forget_flushed(index);
         }

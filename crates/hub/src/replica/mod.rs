@@ -17,6 +17,7 @@ mod proposer;
 mod protocol;
 mod recovery;
 pub mod restart_rule;
+mod runtime;
 mod state;
 mod status;
 #[cfg(test)]
@@ -32,15 +33,16 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use rushes_ledger::{Command, Position, Reply};
 use rushes_wire::Identity;
 use tokio::sync::{SetOnce, broadcast, mpsc, watch};
+use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use membership::RemoveError;
-pub use protocol::ReplicaProtocol;
 pub use state::{Applied, History, View};
 pub use status::{ReplicaStatus, Status};
 pub use types::Seat;
@@ -48,6 +50,7 @@ pub use types::Seat;
 use links::{Links, Target};
 use log_store::LogStore;
 use protocol::{Floor, Request, Response};
+use runtime::OwnRuntime;
 use state::State;
 use types::{Raft, ReplicaId, on_disk};
 
@@ -84,6 +87,7 @@ pub struct Export {
 #[derive(Clone)]
 pub struct Replica {
     shared: Arc<Shared>,
+    runtime: Arc<OwnRuntime>,
 }
 
 struct Shared {
@@ -119,10 +123,16 @@ impl Replica {
         let Options { dir, identity, seat, hubs } = options;
         let (id, files_dir) = (identity.id(), dir.clone());
         let (log, state) = on_disk(move || recovery::open_files(&files_dir, id)).await?;
+        let runtime = Arc::new(OwnRuntime::start()?);
         let (proposals, waiting) = mpsc::channel(proposer::MAX_WAITING_PROPOSALS);
         let shared = Arc::new(Shared {
             id: id.0,
-            links: Links::new(identity, seat.address.clone(), log.clone()),
+            links: Links::new(
+                identity,
+                seat.address.clone(),
+                log.clone(),
+                runtime.handle().clone(),
+            ),
             seat,
             dir,
             log,
@@ -146,11 +156,12 @@ impl Replica {
             upkeep::tick(shared.clone()).boxed(),
             upkeep::reconcile_membership(shared.clone()).boxed(),
             upkeep::purge_log(shared.clone(), kept_log_bytes).boxed(),
+            upkeep::keep_links_open(shared.clone()).boxed(),
             upkeep::watch_raft(shared.clone()).boxed(),
         ];
-        let background = tokio::spawn(supervise(shared.clone(), tasks.into_iter().collect()));
+        let background = runtime.handle().spawn(supervise(shared.clone(), tasks.into()));
         *shared.background.lock() = Some(AbortOnDropHandle::new(background));
-        Ok(Self { shared })
+        Ok(Self { shared, runtime })
     }
 
     /// Concurrent calls share a log entry and its sync.
@@ -251,7 +262,8 @@ impl Replica {
 }
 
 /// The first task to fail stops them all.
-async fn supervise(shared: Arc<Shared>, mut tasks: tokio::task::JoinSet<Result<()>>) {
+async fn supervise(shared: Arc<Shared>, tasks: Vec<BoxFuture<'static, Result<()>>>) {
+    let mut tasks: JoinSet<_> = tasks.into_iter().collect();
     while let Some(ended) = tasks.join_next().await {
         if let Err(error) = ended.map_err(anyhow::Error::from).flatten() {
             shared.set_starting(Some(format!("this replica to be repaired: {error:#}")));

@@ -70,7 +70,7 @@ impl Client {
 
     async fn send_snapshot(&self, vote: Vote, file: StateFile) -> Result<SnapshotResponse<Types>> {
         // Spares reading gigabytes for a replica that is down, at every retry.
-        self.call(Request::Testify, Bytes::new(), CONTROL_TIMEOUT, Some).await?;
+        self.call(Request::Ping, Bytes::new(), CONTROL_TIMEOUT, Some).await?;
 
         let transfer = rand::random();
         let mut chunks = state::export(file);

@@ -58,6 +58,7 @@ pub enum Request {
         vote: Vote,
     },
     ReadIndex,
+    Ping,
     Testify,
     /// Asks the leader for a floor, and to be made a learner if the caller is no member yet.
     Admit(Seat),

@@ -149,13 +149,8 @@ impl Hub {
             Replica::open_keeping(options, KEPT_LOG_BYTES).await.ok()
         })
         .await;
-        let served = replica.clone();
         let address: SocketAddr = node.seat.address.parse().unwrap();
-        let server =
-            Server::bind(address, &identity).unwrap().serve(move |peer, message, responder| {
-                let replica = served.clone();
-                async move { replica.handle(peer, message, responder).await }
-            });
+        let server = replica.add_to(Server::bind(address, &identity).unwrap());
         node.running = Some((replica, server.start()));
     }
 

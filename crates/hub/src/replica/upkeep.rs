@@ -4,12 +4,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use bytes::Bytes;
 use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use rushes_format::MachineId;
 
+use super::links::Target;
+use super::protocol::Request;
 use super::types::on_disk;
 use super::{Shared, membership, proposer};
 
 const LEADER_INTERVAL: Duration = Duration::from_millis(100);
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that was sent a snapshot needs the log from there on, or it would need another.
 const LOG_HOLD: Duration = Duration::from_secs(60);
@@ -25,6 +32,22 @@ pub async fn tick(shared: Arc<Shared>) -> Result<()> {
         {
             let _retried_if_still_due = proposer::propose(&shared, &[]).await;
         }
+    }
+}
+
+/// Followers otherwise meet only at an election, when their handshakes would queue behind those of
+/// every workstation that has just lost its leader.
+pub async fn keep_links_open(shared: Arc<Shared>) -> Result<()> {
+    loop {
+        let membership = shared.membership();
+        let pings =
+            membership.nodes().filter(|(id, _)| **id != shared.id).map(async |(&id, seat)| {
+                let target = Target { id: Some(id), address: seat.address.clone() };
+                shared.links.call(&target, Request::Ping, Bytes::new(), PING_TIMEOUT).await
+            });
+        let pings: Vec<_> = pings.collect();
+        drop(futures::future::join_all(pings).await);
+        tokio::time::sleep(PING_INTERVAL).await;
     }
 }
 
@@ -65,12 +88,24 @@ pub async fn purge_log(shared: Arc<Shared>, kept_log_bytes: u64) -> Result<()> {
     }
 }
 
-/// Returns only when Raft has stopped, as it does when a disk fails.
+/// Reports changes of leader. Returns only when Raft has stopped, as it does when a disk fails.
 pub async fn watch_raft(shared: Arc<Shared>) -> Result<()> {
-    let raft = shared.raft.wait().await;
-    let _stopped = raft.wait(None).metrics(|now| now.running_state.is_err(), "a failure").await;
-    let cause = shared.with_metrics(|now| now.running_state.clone().err()).flatten();
-    Err(cause.map_or_else(|| anyhow!("Raft stopped"), Into::into))
+    let mut changes = shared.raft.wait().await.server_metrics();
+    let mut last_leader = None;
+    loop {
+        let leader = changes.borrow_watched().current_leader;
+        metrics::gauge!("rushes_hub_is_leader").set(u8::from(leader == Some(shared.id)));
+        if let Some(id) = leader.filter(|_| leader != last_leader) {
+            metrics::counter!("rushes_hub_leader_changes_total").increment(1);
+            let name = shared.membership().get_node(&id).map(|seat| seat.name.clone());
+            tracing::info!("{} leads the hub", name.unwrap_or_else(|| MachineId(id).to_string()));
+        }
+        last_leader = leader;
+        if changes.changed().await.is_err() {
+            let cause = shared.with_metrics(|now| now.running_state.clone().err()).flatten();
+            return Err(cause.map_or_else(|| anyhow!("Raft stopped"), Into::into));
+        }
+    }
 }
 
 impl Shared {

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Service;
 use super::credentials::peer_of;
 use crate::backup::Backups;
-use crate::replica::{Options, Replica, ReplicaProtocol, Seat};
+use crate::replica::{Options, Replica, Seat};
 
 /// A running replica.
 pub struct Hub {
@@ -113,12 +113,7 @@ impl Hub {
         let service = Service::new(replica.clone(), &identity, &enrolment.secrets)?;
         let backups = Backups::new(replica.clone(), identity.clone(), enrolment.secrets.clone());
         let server = backups.add_to(server);
-        let answering = replica.clone();
-        let server =
-            service.add_to(server).serve::<ReplicaProtocol, _>(move |peer, call, responder| {
-                let replica = answering.clone();
-                async move { replica.handle(peer, call, responder).await }
-            });
+        let server = replica.add_to(service.add_to(server));
         Ok(Self {
             _service: AbortOnDropHandle::new(tokio::spawn(service.run(identity.clone()))),
             _backups: AbortOnDropHandle::new(tokio::spawn(backups.clone().run())),
