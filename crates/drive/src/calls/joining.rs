@@ -118,9 +118,9 @@ impl Drive {
             self.bases.put_back(&Slot::of(place), *memory);
         }
         if let Action::Rename { to, .. } = op.action {
-            self.leave_backup(now, op.file, old, to);
+            self.leave_backup(now, op.file, old, &place.name, to);
         } else if let Some(backup) = op.moved_onto {
-            self.turn_into_backup(backup);
+            self.turn_into_backup(backup, &place.name);
         }
         Some(self.target(caller, place, Base { file: op.file, version: version? }))
     }
@@ -138,9 +138,11 @@ impl Drive {
     }
 
     /// What a program took for `file` under a new name becomes a new file with the old content.
-    fn leave_backup(&mut self, now: Now, file: FileId, old: Current, place: Place) {
+    fn leave_backup(&mut self, now: Now, file: FileId, old: Current, from: &Name, place: Place) {
         let backup = self.new_file_id();
-        let kind = (!self.settings.is_local(&place.name)).then_some(SaveKind::Backup);
+        let is_backup = self.is_backup_name(&place.name, from);
+        let kind = if is_backup { SaveKind::Backup } else { SaveKind::Ordinary };
+        let kind = (!self.settings.is_local(&place.name)).then_some(kind);
         let (content, attributes) = (old.saved.content, old.attributes);
         let save = Save { base: None, place: place.clone(), content, attributes, kind };
         let mut op = self.new_op(now, backup, Action::Save(save));
@@ -155,8 +157,10 @@ impl Drive {
     }
 
     /// The save that a rename onto `file` made turns out to be the first half of another save.
-    fn turn_into_backup(&mut self, file: FileId) {
-        let last = self.queue.last_of(file);
+    fn turn_into_backup(&mut self, file: FileId, of: &Name) {
+        let name = self.position_of(file).map(|(_, name)| name);
+        let is_backup = name.is_some_and(|name| self.is_backup_name(name, of));
+        let last = self.queue.last_of(file).filter(|_| is_backup);
         let Some((turn, _)) = last.filter(|(_, op)| op.progress.never_sent) else { return };
         self.queue.rewrite(turn, |op| {
             if let (Action::Save(save), Some(replaced)) = (&mut op.action, op.progress.replaced) {
@@ -190,6 +194,12 @@ impl Drive {
         let (long, short) = (from.as_bytes(), to.as_bytes());
         self.settings.is_temporary(from)
             || (long.len() > short.len() && long.windows(short.len()).any(|part| part == short))
+    }
+
+    /// A backup may be dropped if it collides, so a name that a person chose must not pass for one.
+    fn is_backup_name(&self, name: &Name, of: &Name) -> bool {
+        let stem = |name: &Name| name.as_bytes().split(|&byte| byte == b'.').next().map(Vec::from);
+        self.is_scratch_for(name, of) || stem(name) == stem(of)
     }
 
     /// The turns of a file's saves, if they are all that it consists of and none has left.

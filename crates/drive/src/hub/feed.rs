@@ -38,6 +38,7 @@ impl Drive {
         self.record_standing();
         self.remember_folder_places();
         self.mirror.forget_indexes();
+        self.nodes.forget_merges();
         self.reservations.forget_indexes();
         let count = self.queue.requeue_recent();
         let text = format!(

@@ -54,6 +54,11 @@ impl Nodes {
         self.merged.insert(self.node(from), into);
     }
 
+    /// The hub has lost history, and may merge differently this time.
+    pub fn forget_merges(&mut self) {
+        self.merged.clear();
+    }
+
     pub fn merged_into(&self, file: FileId) -> FileId {
         self.merged.get(&self.node(file)).copied().unwrap_or(file)
     }

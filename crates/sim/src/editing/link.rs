@@ -16,7 +16,7 @@ use crate::executor::trace;
 pub struct Link {
     /// The era of the hub whose feed this machine follows, while it is online.
     era: Cell<Option<u64>>,
-    /// Rises with every fresh feed. A listing belongs to the feed that watches its folder.
+    /// Rises with every connection. A listing ends with the connection that it was asked on.
     session: Cell<u64>,
     /// The last log index that the feed has delivered.
     cursor: Cell<u64>,
@@ -80,10 +80,10 @@ impl Run {
         let (hub, id, link) = (self.world.hub.borrow(), self.machine.id, &self.link);
         trace!(self.world, "{} is online, resuming: {resumes}", id.0);
         link.era.set(Some(hub.era));
+        link.session.set(link.session.get() + 1);
         if resumes {
             return self.with_drive(|drive, now| drive.handle_online(now, true));
         }
-        link.session.set(link.session.get() + 1);
         link.cursor.set(hub.position().index);
         link.watched.take();
         self.with_drive(|drive, now| {

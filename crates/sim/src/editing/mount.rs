@@ -35,6 +35,8 @@ impl Spot {
 
 pub struct File {
     pub opened: Opened,
+    /// What the name held when it was opened.
+    pub present: Option<Bytes>,
     /// The process's own machine held this over the file when it was opened.
     pub reservation: Option<ReservationId>,
 }
@@ -43,7 +45,7 @@ pub struct File {
 pub struct OpenFile {
     node: NodeId,
     draft: DraftId,
-    /// Another program here has opened, replaced or removed it meanwhile.
+    /// Another program here has opened, moved, replaced or removed it meanwhile.
     is_disturbed: bool,
 }
 
@@ -187,8 +189,12 @@ impl Process {
     /// Opens the file to write, creating it if there is none.
     pub async fn open(&self, at: &Spot, flags: OpenFlags) -> Result<File, Errno> {
         self.call(|drive, now| {
+            let mut present = None;
             let opened = match drive.lookup(now, at.folder, &at.name) {
-                Ok(stat) => drive.open_write(now, &self.caller, stat.node, flags),
+                Ok(stat) => {
+                    present = stat.content().and_then(|it| self.bytes(it));
+                    drive.open_write(now, &self.caller, stat.node, flags)
+                }
                 Err(Stop::Refused(refusal)) if refusal.errno == Errno::NotFound => {
                     drive.create(now, &self.caller, at.folder, &at.name, 0o644)
                 }
@@ -206,11 +212,13 @@ impl Process {
                 *draft = start;
             }
             let is_own = |holder| holder == self.run.machine.id;
-            let held = drive.reservations().find(|it| {
+            let held = drive.reservations().filter(|it| {
                 is_own(it.holder.machine) && [at.folder, opened.node].contains(&it.scope.into())
             });
-            let held = held.filter(|it| !self.run.released.borrow().contains(&it.id));
-            Ok(File { reservation: held.map(|it| it.id), opened })
+            let held = held
+                .max_by_key(|it| it.id)
+                .filter(|it| !self.run.released.borrow().contains(&it.id));
+            Ok(File { present, reservation: held.map(|it| it.id), opened })
         })
         .await
     }
@@ -278,9 +286,10 @@ impl Process {
     }
 
     fn rename_now(&self, drive: &mut Drive, now: Now, from: &Spot, to: &Spot) -> Result<(), Stop> {
-        self.displacing(drive, now, to, |drive| {
+        let rename = |drive: &mut Drive| {
             drive.rename(now, &self.caller, (from.folder, &from.name), (to.folder, &to.name), true)
-        })
+        };
+        self.displacing(drive, now, from, |drive| self.displacing(drive, now, to, rename))
     }
 
     /// Notes that what is shown at a name may go, and returns it.

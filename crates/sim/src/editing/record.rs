@@ -56,7 +56,7 @@ pub struct Record {
     pub acknowledged: BTreeMap<Bytes, MachineId>,
     /// What a program had written when it was half way through replacing a file.
     pub halves: BTreeSet<Bytes>,
-    /// Marks in a file that another local program wrote to, replaced or removed while it was open.
+    /// Marks in a file that another local program wrote to, moved or removed while it was open.
     /// A local disk would not keep those either.
     pub mingled: BTreeSet<u32>,
     /// Paths whose save broke off between removing the old file and making the new one.

@@ -56,8 +56,8 @@ impl Process {
         let ending = self.save_in_style(at, style, mark, base).await?;
         if let Ending::Saved(bytes) = &ending {
             self.world.count("saves acknowledged");
-            self.known.insert(key, bytes.clone());
             let mut record = self.world.record.borrow_mut();
+            self.known.extend((!record.is_mingled(bytes)).then(|| (key, bytes.clone())));
             record.acknowledged.insert(bytes.clone(), self.run.machine.id);
             if is_first_to_vacate && self.world.now() - started < PROMPT_REFILL {
                 record.left_empty.remove(&at.path);
@@ -115,7 +115,14 @@ impl Process {
         // An append is based on the version that it extends, whatever the program once read.
         let extended = Some(half[..half.len() - 1].to_vec()).filter(|it| append && !it.is_empty());
         let base = extended.or(base.filter(|_| !append));
-        self.intend(Some(half.clone()), base.clone(), None);
+        // A leftover temporary file is overwritten as it is: the base is that of the final name.
+        let leftover = file.present.clone().filter(|_| at.path.ends_with('@'));
+        let intend = |content: &Bytes, reservation| {
+            for base in leftover.iter().map(Some).chain([base.as_ref()]) {
+                self.intend(Some(content.clone()), base.cloned(), reservation);
+            }
+        };
+        intend(&half, None);
         if !append {
             world.record.borrow_mut().halves.insert(half);
         }
@@ -126,7 +133,7 @@ impl Process {
             return Ok(Ending::Killed);
         }
         let whole = self.write(&file, mark);
-        self.intend(Some(whole.clone()), base, file.reservation);
+        intend(&whole, file.reservation);
         if world.chance(0.3) {
             self.fsync(&file).await;
         }
