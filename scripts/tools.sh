@@ -17,9 +17,9 @@ debian_packages() {
     DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "${missing[@]}"
 }
 
-# crate NAME: a program from crates.io that has its crate's name.
+# crate NAME [VERSION]: a program from crates.io that has its crate's name.
 crate() {
-    command -v "$1" >/dev/null || cargo install --locked --root "$tools" "$1"
+    command -v "$1" >/dev/null || cargo install --locked --root "$tools" "$1${2:+@$2}"
 }
 
 # Makes a Python with the packages of scripts/rivals, and puts it first on PATH.

@@ -148,10 +148,6 @@ impl Inodes {
         self.update(number, |inode| inode.handles -= 1);
     }
 
-    pub fn is_open(&self, number: INodeNo) -> bool {
-        self.by_number.get(&number).is_some_and(|inode| inode.handles > 0)
-    }
-
     /// Whether a writer may turn the inode into its draft without anyone else noticing.
     pub fn is_free_for_writer(&self, number: INodeNo) -> bool {
         self.by_number.get(&number).is_some_and(|inode| {
@@ -233,8 +229,10 @@ impl Inodes {
         self.cached_names.remove(&folder).unwrap_or_default()
     }
 
+    /// Prefers an inode that is open, so that readers of one version share a page cache.
     fn find(&self, node: NodeId, suits: impl Fn(&Inode) -> bool) -> Option<INodeNo> {
-        self.of_node(node).iter().copied().find(|number| suits(&self.by_number[number]))
+        let suitable = self.of_node(node).iter().filter(|number| suits(&self.by_number[number]));
+        suitable.min_by_key(|number| self.by_number[number].handles == 0).copied()
     }
 
     fn count_lookup(

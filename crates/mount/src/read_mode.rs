@@ -24,6 +24,10 @@ const SMALL_READS_IN_A_HABIT: u32 = 256;
 const HABIT_TIME: Duration = Duration::from_secs(600);
 const MAX_HABITS: usize = 256;
 
+/// Samba opens a file by reopening a descriptor, so it cannot be led to another inode to write.
+/// It never maps a file either. If it reads straight, its writers can share its readers' inode.
+const SAMBA: &str = "smbd";
+
 #[derive(Default)]
 pub(crate) struct ReadModes {
     /// Set if the kernel can map a file that is read straight, as Linux can from 6.6.
@@ -38,16 +42,23 @@ pub(crate) struct DirectReads {
     small_in_a_row: AtomicU32,
 }
 
+impl DirectReads {
+    /// Whether the handle keeps its version's bytes even if its inode becomes a draft's.
+    pub fn outlasts_its_inode(&self) -> bool {
+        self.program == SAMBA
+    }
+}
+
 impl ReadModes {
     /// `None` means through the cache.
     pub fn choose(&self, program: &str, file_bytes: u64) -> Option<DirectReads> {
-        let is_direct = file_bytes > MAX_ALWAYS_CACHED_BYTES
-            && self.can_bypass_cache.get().is_some()
-            && self
-                .small_readers
-                .lock()
-                .get(program)
-                .is_none_or(|seen| seen.elapsed() > HABIT_TIME);
+        let has_small_reads = || {
+            self.small_readers.lock().get(program).is_some_and(|seen| seen.elapsed() < HABIT_TIME)
+        };
+        let is_direct = program == SAMBA
+            || (file_bytes > MAX_ALWAYS_CACHED_BYTES
+                && self.can_bypass_cache.get().is_some()
+                && !has_small_reads());
         is_direct.then(|| DirectReads { program: program.into(), small_in_a_row: 0.into() })
     }
 

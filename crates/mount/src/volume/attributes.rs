@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, SetAttr, TimeOrNow, XattrFlags};
 use rushes_drive::{Content, NodeId, Stat};
 use rushes_ledger::{AttributePatch, Attributes};
+use rushes_workstation::control::SOCKET_XATTR;
 use serde_bytes::ByteBuf;
 
 use super::{Locked, Volume};
@@ -20,9 +21,6 @@ use crate::process::Sender;
 
 /// Programs size their first read by `st_blksize`, and a file's root block holds this much.
 const PREFERRED_IO_BYTES: u32 = 64 << 10;
-
-/// Answered on every file, and never listed: it leads a command to this workstation.
-const SOCKET_XATTR: &str = "user.rushes.socket";
 
 /// The other namespaces grant privileges, which must not travel between machines.
 const XATTR_NAMESPACE: &[u8] = b"user.";
@@ -175,6 +173,7 @@ impl Volume {
     }
 
     pub async fn xattr(&self, number: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
+        // Every file has it, unlisted: it leads a command to this workstation.
         if name == SOCKET_XATTR {
             return Ok(self.workstation.control_socket().as_os_str().as_bytes().into());
         }

@@ -163,13 +163,16 @@ impl Volume {
     }
 
     pub async fn unlink(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {
-        self.change(|locked| {
+        let node = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
+            let node = locked.drive.lookup(locked.now, folder, &name)?.node;
             locked.drive.unlink(locked.now, folder, &name)?;
             locked.inodes.uncache_name(folder, &name);
-            Ok(())
-        })
-        .await
+            Ok(node)
+        });
+        // The kernel lowers the link count of only the inode that the name led to.
+        self.drop_attributes(node.await?, None);
+        Ok(())
     }
 
     pub async fn remove_folder(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {

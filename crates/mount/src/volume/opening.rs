@@ -14,6 +14,7 @@ use crate::body::{Body, BodyReader, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno, found};
 use crate::inodes::{Attempt, Intent, Shows};
 use crate::process::Sender;
+use crate::read_mode::DirectReads;
 
 /// The kernel's mark on the open that `execve` makes.
 const OPEN_TO_EXECUTE: i32 = 0x20;
@@ -108,7 +109,7 @@ impl Volume {
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
         if self.inodes.lock().attempt(sender.thread, number) == Attempt::Reopened {
-            self.await_releases(|| !self.inodes.lock().is_open(number)).await;
+            self.await_releases(|| self.can_be_reopened(number)).await;
         }
         let handle = self
             .ask(|locked| {
@@ -124,12 +125,11 @@ impl Volume {
                 let is_current = Shows::last_save(&stat) == Some(shows);
                 let suits = match locked.drive.check_write(locked.now, node)? {
                     Some(draft) => shows == Shows::Draft(draft),
-                    None => {
-                        locked.inodes.is_free_for_writer(number)
-                            && (is_current
-                                || locked.inodes.attempt(sender.thread, number)
-                                    == Attempt::Directed)
-                    }
+                    None => match locked.inodes.attempt(sender.thread, number) {
+                        Attempt::First => is_current && locked.inodes.is_free_for_writer(number),
+                        Attempt::Directed => locked.inodes.is_free_for_writer(number),
+                        Attempt::Reopened => self.can_be_reopened(number),
+                    },
                 };
                 if !suits {
                     return Err(refuse(locked).into());
@@ -262,6 +262,13 @@ impl Volume {
         let draft = self.drafts.lock().entry(id).or_insert_with(new).clone();
         let threads = vec![(sender.thread, caller.process)].into();
         Ok(Writer { id: opened.handle, draft, threads, has_read: false.into() })
+    }
+
+    /// Whether no open handle would be harmed if a writer took the inode over.
+    fn can_be_reopened(&self, number: INodeNo) -> bool {
+        let handles = self.handles.read();
+        let mut here = handles.values().filter(|handle| handle.inode == number);
+        here.all(|handle| handle.direct_reads.get().is_some_and(DirectReads::outlasts_its_inode))
     }
 
     /// Turns an inode that nobody has open into a new draft's.

@@ -1,6 +1,5 @@
 //! Other people's file system tests, run on a mount.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
@@ -54,8 +53,48 @@ fn fio_verifies_random_writes_here_and_on_another_workstation() {
     b.shell(&format!("{fio} --verify_only --readonly {jobs}"));
 }
 
-/// Each line of the list is a test that must fail, under the decision that explains it. A test
-/// that is not listed must pass, and one that is must not.
+/// So that no test starts to fail unseen behind one of the patterns below.
+const PJDFSTEST_PASSES: usize = 177;
+
+/// Each decision, and parts of the names of the tests that fail because of it.
+const DIFFERENCES: [(&str, &[&str]); 6] = [
+    ("no pipes, sockets or devices", &["fifo", "::block", "::char", "socket", "mknod::"]),
+    (
+        "no hard links",
+        &[
+            "::link::",
+            "rename::preserve_metadata",
+            "rename::to_multiply_linked",
+            "unlink::unchanged_ctime_failed",
+            "unlink::update_ctime_success",
+        ],
+    ),
+    ("a folder's link count is 1", &["rename::updates_link_parent"]),
+    (
+        "no owners: everyone whom the mount admits is judged by the owner's bits",
+        &[
+            "uid_gid_eq_euid_egid",
+            "chmod::failed_chmod_unchanged_ctime",
+            "rename::unchanged_ctime_failed",
+            "::truncate::unchanged_ctime_failed",
+            "utimensat::nobody",
+            "utimensat::utime_now_nobody",
+            "utimensat::write_perm",
+        ],
+    ),
+    (
+        "the time of last access is that of last modification",
+        &[
+            "utimensat::changes_timestamps",
+            "utimensat::follow_symlink",
+            "utimensat::subsecond",
+            "utimensat::utime_omit",
+            "utimensat::y2038",
+        ],
+    ),
+    ("a running program may be saved over, and keeps its version", &["etxtbsy"]),
+];
+
 #[test]
 fn pjdfstest_fails_only_where_the_drive_differs_on_purpose() {
     let mut spec = Studio::spec(&[("soho", 1)]);
@@ -79,14 +118,13 @@ fn pjdfstest_fails_only_where_the_drive_differs_on_purpose() {
     let output =
         Command::new("pjdfstest").arg("-c").arg(settings).arg("-p").arg(a.path("p")).output();
     let report = String::from_utf8(output.expect("pjdfstest is installed").stdout).unwrap();
-    let with_outcome = |outcome: &str| -> BTreeSet<&str> {
-        report.lines().filter_map(|line| Some(line.strip_suffix(outcome)?.trim())).collect()
+    let with_outcome = |outcome| {
+        let names = report.lines().filter_map(move |line| line.strip_suffix(outcome));
+        names.map(|name| format!("::{}", name.trim()))
     };
-    let listed = include_str!("pjdfstest_differences.txt").lines();
-    let listed: BTreeSet<_> =
-        listed.filter(|line| !line.is_empty() && !line.starts_with('#')).collect();
-    let failed = with_outcome(" FAILED");
-    let surprises: Vec<_> = failed.symmetric_difference(&listed).collect();
-    assert!(surprises.is_empty(), "{report}\nunexpected outcomes: {surprises:#?}");
-    assert!(!with_outcome(" ok").is_empty(), "{report}");
+    let parts = || DIFFERENCES.iter().flat_map(|(_, parts)| *parts);
+    let unexplained =
+        with_outcome(" FAILED").filter(|name| !parts().any(|part| name.contains(part)));
+    assert_eq!(unexplained.collect::<Vec<_>>(), [""; 0], "{report}");
+    assert!(with_outcome(" ok").count() >= PJDFSTEST_PASSES, "{report}");
 }

@@ -31,7 +31,7 @@ fn colleague(studio: &Studio, a: &Workstation, b: &Workstation, edit: &str) -> S
     let (a, b) = (a.mount.display(), b.mount.display());
     fs::write(&script, format!("set -e; cd {b}; {edit}; {RUSHES} sync {b}; {RUSHES} sync {a}"))
         .unwrap();
-    format!("sh {}", script.display())
+    format!("bash {}", script.display())
 }
 
 fn blender(file: &str, python: &str) -> String {
@@ -71,7 +71,8 @@ fn vim_edit(line: &str, meanwhile: &str) -> String {
     // Vim treats /tmp specially, and that is where the tests' mounts are.
     let settings = "set backupskip= backupcopy=auto";
     let edit = format!("call system('{meanwhile}') | call append('$', '{line}')");
-    format!("vim -N -u NONE -i NONE -es -c '{settings}' -c \"{edit}\" -c 'w!' -c q p/notes")
+    // It asks before writing over a file that has changed, and people say yes.
+    format!("vim -N -u NONE -i NONE -es -c '{settings}' -c \"{edit}\" -c 'w!' -c q p/notes <<< y")
 }
 
 #[test]
