@@ -1,6 +1,7 @@
 //! `rushes lab demo`: the main job, shown live on a small studio that then stays up to explore.
 
-use std::io::IsTerminal;
+use std::io::{self, IsTerminal};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
 
 const FRAME_BYTES: u64 = 8 * MIB;
 const UPLINK: Rate = Rate::mbit(1_000);
+const CONSOLE_HUB: &str = "hub-1";
 const PROJECT: &str = "feature";
 const STORE_SENT_BYTES: &str = "rushes_store_sent_bytes_total";
 
@@ -49,7 +51,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
     println!(
         "Starting a studio: 3 hub replicas, a store, 1 workstation in {ELSEWHERE}, and {machines} in {ROOM} behind {link}."
     );
-    let lab = TemporaryLab::up(&spec)?;
+    let doorway = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let console = doorway.local_addr()?;
+    // In a namespace the hub has a loopback of its own, and is reached through ours.
+    let doorway = Some(doorway).filter(|_| shaped);
+    let lab = TemporaryLab::up_after(&spec, |lab| {
+        lab.set_arguments(CONSOLE_HUB, &["--console", &console.to_string()])
+    })?;
+    if let Some(doorway) = doorway {
+        let lab = Lab::clone(&lab);
+        thread::spawn(move || {
+            doorway.incoming().flatten().for_each(|browser| _ = relay(&lab, browser, console))
+        });
+    }
+    let url = format!("http://{console}");
+    let link = lab.administer(&["admin", "sign-in", "--url", &url])?;
+    println!("The console is at {link}");
     lab.keeping_logs_on_error(show(&lab, &arguments))?;
     if !arguments.exit {
         invite_to_explore(&lab)?;
@@ -103,7 +120,7 @@ fn show(lab: &Lab, arguments: &Arguments) -> Result<()> {
         });
         reading.join().map_err(|_| anyhow!("a reader panicked"))?
     })?;
-    if std::io::stderr().is_terminal() {
+    if io::stderr().is_terminal() {
         eprintln!();
     }
 
@@ -125,6 +142,16 @@ fn show(lab: &Lab, arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
+fn relay(lab: &Lab, browser: TcpStream, console: SocketAddr) -> Result<()> {
+    let hub = lab.inside(CONSOLE_HUB, || Ok(TcpStream::connect(console)?))?;
+    for (mut from, mut to) in [(browser.try_clone()?, hub.try_clone()?), (hub, browser)] {
+        thread::spawn(move || {
+            io::copy(&mut from, &mut to).map(drop).and(to.shutdown(Shutdown::Write))
+        });
+    }
+    Ok(())
+}
+
 fn uplink_bytes(lab: &Lab) -> Result<u64> {
     match lab.node("store-1")?.metrics {
         Some(_) => Ok(lab.metric("store-1", STORE_SENT_BYTES)? as u64),
@@ -140,6 +167,6 @@ fn invite_to_explore(lab: &Lab) -> Result<()> {
     println!("  echo hello > {}/{PROJECT}/note.txt", here.display());
     println!("  cat {}/{PROJECT}/note.txt", there.display());
     println!("  {rushes} status {}", here.display());
-    println!("  {rushes} lab kill --dir {dir} hub-1");
+    println!("  {rushes} lab kill --dir {dir} hub-2");
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use serde::Serialize;
 
-use super::record::{Digest, Event, Kind, Record, Version, What};
+use super::record::{Digest, Event, Histories, Kind, Record, Version, What};
 use crate::load::SaveStyle;
 
 #[derive(Debug, Serialize)]
@@ -32,6 +32,16 @@ pub fn check(record: &Record) -> Vec<Violation> {
     .into_iter()
     .flat_map(|(promise, found)| found.into_iter().map(move |detail| Violation { promise, detail }))
     .collect()
+}
+
+/// A project that nobody has touched since its episode still holds what it held then.
+pub fn unchanged(then: &Histories, now: &Histories) -> Vec<Violation> {
+    let changed = then.iter().filter(|&(file, history)| now.get(file) != Some(history));
+    let describe = |(file, history)| Violation {
+        promise: "two-losses",
+        detail: format!("the history of an old {file} was {history:?}, and is {:?}", now.get(file)),
+    };
+    changed.map(describe).collect()
 }
 
 struct Save<'a> {

@@ -14,13 +14,15 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::Deserialize;
 
 use super::artist::Artist;
-use super::record::{Digest, Kind, Record, Recorder, Version, What, digest};
+use super::record::{Digest, Histories, Kind, Record, Recorder, Version, What, digest};
 use super::saboteur::{self, Fault};
 use crate::load::{Content, SaveStyle};
 use crate::parallel::{self, retry};
 use crate::{Lab, Role};
 
 pub const SHARED_FILES: usize = 24;
+/// Large saves in each episode.
+pub const RENDERS: usize = 2;
 const FOLDERS: [&str; 4] = ["reel", "reel-old", "titles", "renders"];
 /// Once every fault is undone, the studio has this long to finish what it was doing.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(120);
@@ -44,7 +46,7 @@ pub struct Episode<'a> {
     pub render_bytes: u64,
     pub desks: Vec<Desk>,
     pub recorder: Recorder,
-    /// The large save, once it has been made.
+    /// The latest large save.
     pub render: Mutex<Option<String>>,
     pub over: AtomicBool,
 }
@@ -102,14 +104,15 @@ impl<'a> Episode<'a> {
     }
 
     fn work_under(&self, faults: &[Fault], random: &mut StdRng) -> Result<()> {
-        let renderer = random.random_range(0..self.desks.len());
+        let renderers: [usize; RENDERS] =
+            std::array::from_fn(|_| random.random_range(0..self.desks.len()));
         let artists =
             self.desks.iter().map(|desk| Artist::new(self, desk, StdRng::from_rng(random)));
         let artists: Vec<Artist> = artists.collect::<Result<_>>()?;
         thread::scope(|scope| {
             let workers = artists.into_iter().enumerate();
             let workers: Vec<_> = workers
-                .map(|(index, artist)| scope.spawn(move || artist.work(index == renderer)))
+                .map(|(index, artist)| scope.spawn(move || artist.work(renderers.contains(&index))))
                 .collect();
             let struck = saboteur::strike(self, faults);
             thread::sleep(self.length.saturating_sub(Duration::from_secs_f64(self.recorder.now())));
@@ -167,9 +170,10 @@ impl<'a> Episode<'a> {
         Ok(())
     }
 
-    fn read_result(&self, random: &mut StdRng) -> Result<Record> {
-        let project =
-            self.project_on(&self.desks.choose(random).context("no workstations")?.name)?;
+    /// Reads every version of every file in a project, on a workstation chosen at random.
+    pub fn histories(&self, name: &str, random: &mut StdRng) -> Result<Histories> {
+        let reader = self.desks.choose(random).context("chaos needs workstations")?;
+        let project = self.lab.mount(&reader.name)?.join(name);
         let histories = parallel::each(&self.files_in(&project)?, |file| {
             let items: Vec<HistoryItem> =
                 serde_json::from_value(self.lab.report("history", &project.join(file))?)?;
@@ -180,6 +184,11 @@ impl<'a> Episode<'a> {
             };
             Ok((file.clone(), items.into_iter().map(version).collect()))
         })?;
+        Ok(Histories::from_iter(histories))
+    }
+
+    fn read_result(&self, random: &mut StdRng) -> Result<Record> {
+        let histories = self.histories(&self.project, random)?;
         let final_reads = parallel::each(&self.desks, |desk| {
             let project = self.project_on(&desk.name)?;
             let files = (0..SHARED_FILES).map(shared_file);
@@ -188,7 +197,7 @@ impl<'a> Episode<'a> {
         })?;
         Ok(Record {
             events: self.recorder.events(),
-            histories: BTreeMap::from_iter(histories),
+            histories,
             final_reads: BTreeMap::from_iter(final_reads),
         })
     }
@@ -204,7 +213,7 @@ impl<'a> Episode<'a> {
                 paths.push(entry?.path());
             }
         }
-        let marker = format!("{}/", self.project);
+        let marker = format!("/{}/", project.file_name().unwrap_or_default().display());
         let names =
             paths.iter().filter_map(|path| Some(path.to_str()?.rsplit_once(&marker)?.1.to_owned()));
         let mut names: Vec<String> = names.filter(|name| !name.contains("(conflict")).collect();

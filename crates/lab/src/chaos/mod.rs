@@ -15,17 +15,18 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rand::seq::IndexedRandom;
 use rand::{SeedableRng, rngs::StdRng};
 
-use self::episode::Episode;
-use self::record::{Kind, Record, What};
+use self::episode::{Episode, RENDERS};
+use self::record::{Histories, Kind, Record, What};
 use crate::bench::{Report, Settings};
 use crate::studio::{OfficeSize, check_memory};
 use crate::units::{MIB, parse_duration, parse_size};
 use crate::{Lab, Links, Role, Spec, TemporaryLab};
 
 /// Small enough that eviction is constant.
-const CACHE_RENDERS: u64 = 4;
+const CACHE_RENDERS: u64 = 5;
 const NODE_DISK_BYTES: u64 = 512 * MIB;
 /// A generous bound on what one workstation's small saves add to the store in a second.
 const SAVED_BYTES_PER_SECOND: u64 = MIB / 8;
@@ -46,8 +47,8 @@ pub struct Arguments {
     offices: Vec<OfficeSize>,
     #[arg(long, default_value_t = 3)]
     hubs: usize,
-    /// The size of each episode's one large save
-    #[arg(long = "render", default_value = "72MiB", value_parser = parse_size, value_name = "SIZE")]
+    /// The size of each episode's large saves
+    #[arg(long = "render", default_value = "24MiB", value_parser = parse_size, value_name = "SIZE")]
     render_bytes: u64,
     #[command(flatten)]
     links: Links,
@@ -78,7 +79,7 @@ fn give_disks(lab: &Lab, arguments: &Arguments, spec: &Spec) -> Result<()> {
     let seconds = arguments.duration.saturating_add(arguments.episode).as_secs();
     let workstations = state.with_role(Role::Workstation).count() as u64;
     let bytes_per_second = workstations * SAVED_BYTES_PER_SECOND
-        + arguments.render_bytes / arguments.episode.as_secs();
+        + RENDERS as u64 * arguments.render_bytes / arguments.episode.as_secs();
     let size_of = |role| match role {
         Role::Store => bytes_per_second.saturating_mul(seconds).saturating_add(NODE_DISK_BYTES),
         Role::Hub => NODE_DISK_BYTES,
@@ -96,6 +97,7 @@ fn run_episodes(lab: &Lab, arguments: &Arguments) -> Result<Report> {
     let nodes = lab.state()?.nodes;
     let mut random = StdRng::seed_from_u64(arguments.seed);
     let mut totals: BTreeMap<String, u64> = BTreeMap::new();
+    let mut past: Vec<(String, Histories)> = Vec::new();
     let began = Instant::now();
     for number in 1.. {
         let faults = saboteur::plan(&nodes, arguments.episode, &mut random)?;
@@ -114,7 +116,12 @@ fn run_episodes(lab: &Lab, arguments: &Arguments) -> Result<Report> {
         )?;
         let record = outcome.with_context(|| format!("episode {number}"))?;
 
-        let violations = check::check(&record);
+        let mut violations = check::check(&record);
+        if let Some((project, histories)) = past.choose(&mut random) {
+            let now =
+                episode.histories(project, &mut random).context("rereading an old project")?;
+            violations.extend(check::unchanged(histories, &now));
+        }
         violations.iter().take(VIOLATIONS_SHOWN).for_each(|violation| eprintln!("{violation}"));
         ensure!(
             violations.is_empty(),
@@ -135,6 +142,7 @@ fn run_episodes(lab: &Lab, arguments: &Arguments) -> Result<Report> {
             faults.len(),
             record.events.len()
         );
+        past.push((episode.project, record.histories));
         if began.elapsed() >= arguments.duration {
             break;
         }

@@ -90,11 +90,13 @@ impl Version {
     }
 }
 
+/// Each file's history, oldest first, temporary and trashed files included.
+pub type Histories = BTreeMap<String, Vec<Version>>;
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Record {
     pub events: Vec<Event>,
-    /// Each file's history, oldest first, temporary and trashed files included.
-    pub histories: BTreeMap<String, Vec<Version>>,
+    pub histories: Histories,
     /// What each workstation read from each shared file, once all had caught up.
     pub final_reads: BTreeMap<String, BTreeMap<String, Result<Digest, String>>>,
 }

@@ -192,7 +192,11 @@ impl Fault {
     /// A cache's damage is left for the drive to find. The store's is undone, as from a backup,
     /// since it may have had the only copy.
     fn damage(&self, node: &Node, wait: impl Fn()) -> Result<()> {
-        let folder = if node.role == Role::Store { node.bucket() } else { node.data.join("cache") };
+        let folder = if node.role == Role::Store {
+            node.bucket().join("v1")
+        } else {
+            node.data.join("cache")
+        };
         let mut blocks = Vec::new();
         list_files(&folder.join("blocks"), &mut blocks)
             .with_context(|| format!("listing {folder:?}"))?;

@@ -134,3 +134,11 @@ fn an_unreadable_version_is_caught() {
     let lost = Version { content: Some(Err("EIO".to_owned())), ..version(Kind::Saved, "a", "") };
     assert_eq!(broken_by(|record| history(record).insert(0, lost)), ["two-losses"]);
 }
+
+#[test]
+fn an_old_history_that_changes_is_caught() {
+    let mut later = sound();
+    assert!(unchanged(&sound().histories, &later.histories).is_empty());
+    history(&mut later).pop();
+    assert_eq!(unchanged(&sound().histories, &later.histories).len(), 1);
+}
