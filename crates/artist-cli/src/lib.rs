@@ -2,11 +2,17 @@
 //!
 //! This crate parses and prints. The running workstation does the work, behind its control socket.
 
+mod doctor;
 mod everyday;
+mod export;
+mod import;
+mod manual;
 mod node;
 mod session;
 mod settings;
 mod show;
+
+pub use manual::Documentation;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -16,6 +22,12 @@ pub enum Command {
     Peer(node::Node),
     #[command(flatten)]
     Everyday(everyday::Command),
+    /// Copy an existing tree into the drive, verifying every file. Run it again to resume
+    Import(import::Import),
+    /// Write a stopped workstation's unsent saves out as files, as after it was revoked
+    ExportQueue(export::ExportQueue),
+    /// Check this workstation's set-up, and name what is wrong
+    Doctor(doctor::Doctor),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -23,5 +35,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Mount(mount) => mount.run(),
         Command::Peer(node) => node.run(None),
         Command::Everyday(command) => command.run(),
+        Command::Import(import) => import.run(),
+        Command::ExportQueue(export) => export.run(),
+        Command::Doctor(doctor) => doctor.run(),
     }
 }

@@ -80,9 +80,7 @@ impl Node {
 }
 
 fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Config> {
-    let cache_folder = std::path::absolute(
-        settings.cache_folder.unwrap_or_else(|| enrolment.folder.join("cache")),
-    )?;
+    let cache_folder = settings.cache_folder_or_default(&enrolment.folder)?;
     let is_mounted = !mount.as_os_str().is_empty();
     ensure!(
         !(is_mounted && cache_folder.starts_with(&mount)),

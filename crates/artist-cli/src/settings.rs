@@ -60,6 +60,10 @@ impl Settings {
         data.join(FILE_NAME)
     }
 
+    pub fn cache_folder_or_default(&self, data: &Path) -> io::Result<PathBuf> {
+        std::path::absolute(self.cache_folder.as_ref().unwrap_or(&data.join("cache")))
+    }
+
     /// Fills in from the data folder's file whatever no flag has set.
     pub fn or_file_in(self, data: &Path) -> Result<Self> {
         let path = Self::file_in(data);

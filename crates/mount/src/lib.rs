@@ -45,6 +45,11 @@ pub struct Mount {
 }
 
 impl Mount {
+    /// Says why this process cannot use FUSE, changing nothing.
+    pub fn check_device() -> Result<()> {
+        mount_point::check_device()
+    }
+
     /// Says why `folder` cannot be mounted on, before anything slower is started. It makes the
     /// folder if need be, and removes a mount that a killed process left there.
     pub fn check(folder: &Path) -> Result<()> {

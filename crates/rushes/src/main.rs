@@ -4,7 +4,7 @@ mod observe;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 /// A shared drive for film post-production.
 #[derive(Parser)]
@@ -25,6 +25,8 @@ enum Command {
     /// Run a whole studio on this machine, break it and measure it
     #[command(subcommand)]
     Lab(rushes_lab::Command),
+    #[command(flatten)]
+    Documentation(rushes_artist_cli::Documentation),
 }
 
 fn main() -> ExitCode {
@@ -43,5 +45,6 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Artist(command) => rushes_artist_cli::run(command),
         Command::Admin(command) => rushes_admin_cli::run(command),
         Command::Lab(command) => rushes_lab::run(command),
+        Command::Documentation(command) => command.run(Arguments::command()),
     }
 }

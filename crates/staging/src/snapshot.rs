@@ -1,16 +1,20 @@
 //! One immutable content, its stored record, and its claim on spools.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{FileRef, codec};
 
 use crate::area::Folder;
 use crate::extents::{Extents, ExtentsRecord, Piece, Source};
 use crate::memo::Memo;
 use crate::spool::Spool;
+use crate::stored::{BlockSource, StoredFiles};
 
 /// Cheap to clone, and readable for as long as it is held. The default is an empty file.
 #[derive(Clone, Default)]
@@ -54,6 +58,29 @@ impl Snapshot {
     /// Up to `len` bytes from `offset`; fewer only at the end of the file.
     pub fn read(&self, offset: u64, len: u64) -> io::Result<Vec<Piece>> {
         self.extents.slice(offset, len).read()
+    }
+
+    /// Copies the content into an empty file. Stored bytes that `source` cannot supply are left
+    /// as zeros, and their number is returned.
+    pub async fn write_to(&self, copy: &File, source: &impl BlockSource) -> io::Result<u64> {
+        let (stored, mut missing_bytes) = (StoredFiles::new(source), 0);
+        copy.set_len(self.len())?;
+        for block in (0..self.len()).step_by(DATA_BLOCK_BYTES as usize) {
+            for extent in self.extents.within(block..block + DATA_BLOCK_BYTES) {
+                match extent.read()? {
+                    Piece::Bytes(bytes) => copy.write_all_at(&bytes, extent.start)?,
+                    Piece::Zeros(_) => {}
+                    Piece::Stored { file, offset, len } => {
+                        let mut bytes = vec![0; len as usize];
+                        match stored.read(file, offset, &mut bytes).await {
+                            Ok(()) => copy.write_all_at(&bytes, extent.start)?,
+                            Err(_) => missing_bytes += len,
+                        }
+                    }
+                }
+            }
+        }
+        Ok(missing_bytes)
     }
 
     /// The stored file that this is an exact copy of, if any.

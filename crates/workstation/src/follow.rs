@@ -65,6 +65,7 @@ pub(crate) async fn catch_up(parts: &Parts) -> Result<CaughtUp, HubError> {
     if state.borrow().histories_lost != histories_lost {
         return Ok(CaughtUp::AfterLostHistory);
     }
+    parts.local.tasks_started().await;
     let unlisted = state.borrow().unlisted.clone();
     drop(state.wait_for(|state| state.unlisted.is_disjoint(&unlisted)).await);
     parts.local.journal.durable(parts.local.view_mark()).await;

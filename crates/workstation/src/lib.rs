@@ -8,6 +8,7 @@ mod ask;
 mod commands;
 pub mod control;
 mod desktop;
+mod export;
 mod follow;
 mod handle;
 mod journal;
@@ -24,8 +25,9 @@ use std::path::PathBuf;
 
 use tokio_util::sync::CancellationToken;
 
+pub use export::{ExportedSave, export_queue};
 pub use handle::{Space, Workstation};
-pub use lifecycle::Config;
+pub use lifecycle::{Config, LOCK_FILE};
 pub use local::Invalidations;
 
 /// Everything that the runtime's tasks share.

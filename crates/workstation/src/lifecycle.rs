@@ -16,11 +16,14 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::follow::{self, Following};
-use crate::local::Local;
+use crate::local::{Errand, Local};
 use crate::publish::archive::{self, Archive};
 use crate::publish::{self, Publisher};
 use crate::scopes::{self, Scopes};
 use crate::{Parts, Workstation, control, desktop, network, report, submit};
+
+/// In the data folder. The process that is using the folder holds it locked.
+pub const LOCK_FILE: &str = "lock";
 
 /// At a clean stop, the last small saves get this long to reach the hub. The rest stay queued.
 const LAST_SAVES_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,12 +47,7 @@ impl Workstation {
     pub async fn start(config: Config) -> anyhow::Result<Self> {
         let enrolment = &config.enrolment;
         let data = enrolment.folder.canonicalize()?;
-        let data_lock = lock_data_folder(&data)?;
-        let (local, tasks) = Local::open(&data, enrolment.member.id, config.drive.clone())?;
-        let archive = Archive::load(&local.journal)?;
-        local
-            .finish_recovery(&archive.snapshots())
-            .with_context(|| format!("cannot recover the saves in {}", data.display()))?;
+        let (data_lock, local, tasks, archive) = recover(enrolment, &data, config.drive.clone())?;
 
         let identity = enrolment.identity()?;
         let hub = HubClient::for_node(enrolment, &identity);
@@ -114,11 +112,26 @@ impl Workstation {
     }
 }
 
+/// Takes the data folder over from the last run, however that ended.
+pub(crate) fn recover(
+    enrolment: &Enrolment,
+    data: &Path,
+    settings: rushes_drive::Settings,
+) -> anyhow::Result<(File, Local, mpsc::UnboundedReceiver<Errand>, Archive)> {
+    let data_lock = lock_data_folder(data)?;
+    let (local, errands) = Local::open(data, enrolment.member.id, settings)?;
+    let archive = Archive::load(&local.journal)?;
+    local
+        .finish_recovery(&archive.snapshots())
+        .with_context(|| format!("cannot recover the saves in {}", data.display()))?;
+    Ok((data_lock, local, errands, archive))
+}
+
 /// Makes the folder private, and this process its only user until the file is dropped.
-pub(crate) fn lock_data_folder(data: &Path) -> anyhow::Result<File> {
+fn lock_data_folder(data: &Path) -> anyhow::Result<File> {
     let open = || {
         fs::set_permissions(data, Permissions::from_mode(0o700))?;
-        File::options().write(true).create(true).truncate(false).open(data.join("lock"))
+        File::options().write(true).create(true).truncate(false).open(data.join(LOCK_FILE))
     };
     let lock =
         open().with_context(|| format!("cannot use {}; run this as its owner", data.display()))?;
@@ -136,10 +149,11 @@ pub(crate) fn lock_data_folder(data: &Path) -> anyhow::Result<File> {
 /// Starts what the drive asks for, in the order asked.
 async fn run_tasks(
     parts: Arc<Parts>,
-    mut tasks: mpsc::UnboundedReceiver<Task>,
+    mut tasks: mpsc::UnboundedReceiver<Errand>,
     notices: mpsc::Sender<Notice>,
 ) {
-    while let Some(task) = tasks.recv().await {
+    while let Some(errand) = tasks.recv().await {
+        let Errand::Start(task) = errand else { continue };
         match task {
             Task::List(folder) => parts.following.list(folder),
             Task::Unwatch(folder) => parts.following.unwatch(folder),

@@ -28,6 +28,14 @@ pub struct Invalidations {
     _done: Option<oneshot::Sender<()>>,
 }
 
+pub(crate) enum Errand {
+    Start(Task),
+    /// Dropping it says that every earlier task has been started.
+    Barrier {
+        _passed: oneshot::Sender<()>,
+    },
+}
+
 pub(crate) struct Local {
     drive: Mutex<Drive>,
     pub journal: Arc<Journal>,
@@ -36,7 +44,7 @@ pub(crate) struct Local {
     /// The journal's mark of the last news from the hub.
     view_mark: AtomicU64,
     /// Bounded by the drive: it has at most a few tasks for each queued change or folder.
-    tasks: mpsc::UnboundedSender<Task>,
+    tasks: mpsc::UnboundedSender<Errand>,
     kernel: Mutex<Option<blocking::Sender<Invalidations>>>,
     pub requests: Mutex<HashMap<OpId, oneshot::Sender<Outcome>>>,
     changed: Notify,
@@ -50,7 +58,7 @@ impl Local {
         data: &Path,
         machine: MachineId,
         settings: rushes_drive::Settings,
-    ) -> anyhow::Result<(Self, mpsc::UnboundedReceiver<Task>)> {
+    ) -> anyhow::Result<(Self, mpsc::UnboundedReceiver<Errand>)> {
         let folder = data.join("staging");
         let staging =
             Staging::open(&folder).with_context(|| format!("cannot open {}", folder.display()))?;
@@ -150,7 +158,7 @@ impl Local {
                     self.requests.lock().remove(&request).map(|asker| asker.send(outcome));
                 }
                 // It fails only at shutdown, and the next start asks for the task again.
-                task => drop(self.tasks.send(task)),
+                task => drop(self.tasks.send(Errand::Start(task))),
             }
         }
         if !items.is_empty() {
@@ -235,6 +243,13 @@ impl Local {
         let (sender, receiver) = blocking::channel();
         *self.kernel.lock() = Some(sender);
         receiver
+    }
+
+    /// Returns once the runtime has taken up every task that the drive has given so far.
+    pub async fn tasks_started(&self) {
+        let (_passed, dropped) = oneshot::channel();
+        self.peek(|_| drop(self.tasks.send(Errand::Barrier { _passed })));
+        let _ = dropped.await;
     }
 
     /// Returns once the kernel has forgotten everything that has changed so far.

@@ -1,1 +1,112 @@
 //! Importing an existing tree.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use crate::support::*;
+
+/// Every name's type, mode, link target and, for files, time and checksum.
+fn fingerprint(folder: &Path) -> String {
+    let script = r"find . -mindepth 1 -printf '%y %m %l %p\n' -type f -printf '%T@\n' -exec sha1sum {} \; | sort";
+    succeed(Command::new("bash").args(["-c", script]).current_dir(folder))
+}
+
+fn make(folder: &Path, script: &str) {
+    succeed(Command::new("bash").args(["-ec", script]).current_dir(folder));
+}
+
+#[test]
+fn a_tree_arrives_whole_in_another_office_and_a_second_run_copies_nothing() {
+    let (studio, a, b) = Studio::pair();
+    let source = studio.scratch();
+    fs::write(source.join("clip.mov"), random_bytes(1, 5_000_000)).unwrap();
+    make(
+        &source,
+        r#"mkdir -p shots/010 empty; for n in $(seq 40); do echo $n > shots/010/f.$n.exr; done
+           : > nothing; echo odd > $'-a\n<b> 🎬'; ln -s shots/010 latest; ln -s nowhere broken
+           truncate -s 40M sparse; echo end >> sparse; truncate -s 3M zeros
+           echo note > notes; setfattr -n user.tag -v red notes; chmod 444 notes; touch -d 2001-02-03 notes"#,
+    );
+    let import = ["import", source.to_str().unwrap(), "show/in"];
+    let summary = a.json(&import);
+    assert_eq!((&summary["imported"], &summary["already_there"]), (&48.into(), &0.into()));
+    assert_eq!(a.status()["queued"], 0);
+    b.sync();
+    assert_eq!(fingerprint(&b.path("show/in")), fingerprint(&source));
+    assert_eq!(b.shell("getfattr --only-values -n user.tag show/in/notes"), "red");
+
+    let summary = a.json(&import);
+    assert_eq!((&summary["imported"], &summary["already_there"]), (&0.into(), &48.into()));
+    assert_eq!(b.history("show/in/clip.mov").len(), 1);
+}
+
+#[test]
+fn a_stopped_import_names_no_unverified_file_and_resumes() {
+    let (studio, a, b) = Studio::pair();
+    let source = studio.scratch();
+    for number in 0..6 {
+        fs::write(source.join(format!("f{number}")), random_bytes(number, 400_000)).unwrap();
+    }
+    let (from, to) = (source.to_str().unwrap(), a.path("show"));
+    studio.stop(&["store-1"]).unwrap();
+    let mut import =
+        rushes(&["import", from, to.to_str().unwrap()]).stdout(Stdio::null()).spawn().unwrap();
+    wait_until("every file is copied", || {
+        to.exists() && names_in(&to).len() == 6 && a.status()["open_files"] == 0
+    });
+    import.kill().unwrap();
+    import.wait().unwrap();
+    let hidden = names_in(&to);
+    assert!(hidden.iter().all(|name| name.starts_with(".rushes-import-")), "{hidden:?}");
+
+    // One copy is cut short, and one goes bad in a way that its size and time do not show.
+    let time = fs::metadata(to.join(&hidden[1])).unwrap().modified().unwrap();
+    make(&to, &format!("truncate -s 9 {}; echo bad 1<> {}", hidden[0], hidden[1]));
+    fs::File::open(to.join(&hidden[1])).unwrap().set_modified(time).unwrap();
+    studio.start(&["store-1"]).unwrap();
+    let first = rushes(&["import", from, to.to_str().unwrap()]).output().unwrap();
+    assert!(!first.status.success());
+    assert!(String::from_utf8_lossy(&first.stdout).contains("read back differently"), "{first:?}");
+    assert_eq!(names_in(&to).len(), 5);
+
+    assert_eq!(a.json(&["import", from, "show"])["imported"], 1);
+    b.sync();
+    assert_eq!(fingerprint(&b.path("show")), fingerprint(&source));
+    assert!(b.conflicts().is_empty());
+}
+
+#[test]
+fn what_cannot_be_imported_is_named_and_newer_work_is_not_overwritten() {
+    let (studio, a, b) = Studio::pair();
+    let source = studio.scratch();
+    make(
+        &source,
+        "echo old > cut; echo 1 > Shot.exr; echo 2 > shot.exr; mkfifo pipe; echo fine > fine",
+    );
+    b.write("show/cut", "a colleague's work");
+    b.sync();
+    a.sync();
+
+    let from = source.to_str().unwrap();
+    let output = rushes(&["import", from]).arg(a.path("show")).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success());
+    for expected in
+        ["cut: the drive has a different file", "letter case", "pipe: the drive holds no"]
+    {
+        assert!(report.contains(expected), "{report}");
+    }
+    assert_eq!(
+        (a.text("show/cut"), a.text("show/fine")),
+        ("a colleague's work".into(), "fine\n".into())
+    );
+    assert_eq!(names_in(a.path("show")).len(), 3);
+
+    make(&source, "rm Shot.exr shot.exr pipe");
+    a.rushes(&["import", from, "show", "--overwrite"]);
+    b.sync();
+    assert_eq!((b.text("show/cut"), b.history("show/cut").len()), ("old\n".into(), 2));
+    assert!(a.rushes_fails(&["import", "show", "show/inner"]).contains("inside the source"));
+    assert!(a.rushes_fails(&["import", from, "/"]).contains("not in a Rushes drive"));
+}

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use rushes_drive::{SnapshotId, Source};
 use rushes_format::{FileRef, Receipt, Sealer};
 use rushes_staging::Snapshot;
-use rushes_store::Reach;
-use rushes_swarm::{Publication, PublishError};
+use rushes_store::StoreError;
+use rushes_swarm::Publication;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -36,9 +36,6 @@ const LARGE_AT_ONCE: usize = 2;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
-
-/// A block that the store lacks is in this office or nowhere, so it comes quickly or not at all.
-const MISSING_BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The publication that a draft's blocks are going into. Whoever seals for that draft holds the
 /// lock, so blocks that its memo calls sealed are never still on their way in another one.
@@ -135,13 +132,16 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
 /// Tries until it succeeds: the save is in the queue until then, whatever goes wrong.
 async fn publish(parts: &Parts, source: Source, size: u64) -> (FileRef, Receipt) {
     let mut delay = FIRST_RETRY_DELAY;
-    let mut reach = parts.swarm.store().reach();
     loop {
-        // Only a large save has another way, and sealing a long queue over and over costs a core.
-        if !parts.swarm.may_commit_lan_first(size) && *reach.borrow() == Reach::Unreachable {
-            parts.publisher.note_problem(rushes_store::StoreError::Unreachable.to_string());
-            drop(reach.wait_for(|reach| *reach == Reach::Reachable).await);
+        // Sealing a long queue over and over, with nowhere to send it, would cost a core.
+        while let news = way_changes(parts)
+            && !parts.swarm.may_commit_lan_first(size)
+            && !parts.swarm.store().is_reachable()
+        {
+            parts.publisher.note_problem(StoreError::Unreachable.to_string());
+            news.await;
         }
+        let news = way_changes(parts);
         // Boxed, so that a save which is only waiting takes little memory.
         match Box::pin(attempt(parts, source, size)).await {
             Ok(published) => {
@@ -150,12 +150,22 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> (FileRef, Receipt)
             }
             Err(error) => parts.publisher.note_problem(error.to_string()),
         }
-        if *reach.borrow_and_update() == Reach::Reachable {
-            sleep(delay).await;
-        } else {
-            let _ = timeout(delay, reach.changed()).await;
-        }
+        sleep(FIRST_RETRY_DELAY).await;
+        let _ = timeout(delay, news).await;
         delay = MAX_RETRY_DELAY.min(2 * delay);
+    }
+}
+
+/// Completes when the store's reach or the office's machines differ from what they are now.
+fn way_changes(parts: &Parts) -> impl Future<Output = ()> + use<> {
+    let (mut reach, mut roster) = (parts.swarm.store().reach(), parts.swarm.office().watch());
+    reach.mark_unchanged();
+    roster.mark_unchanged();
+    async move {
+        tokio::select! {
+            _ = reach.changed() => {}
+            Ok(()) = roster.changed() => {}
+        }
     }
 }
 
@@ -176,36 +186,11 @@ async fn attempt(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRe
 
     let snapshot = load()?;
     let publication = shared.take().unwrap_or_else(|| parts.swarm.publication(work_bytes));
-    let published = seal_and_finish(parts, &snapshot, publication).await;
-    if published.is_err() {
-        snapshot.forget_sealed();
-    }
-    published
-}
-
-async fn seal_and_finish(
-    parts: &Parts,
-    snapshot: &Snapshot,
-    publication: Publication,
-) -> io::Result<(FileRef, Receipt)> {
-    let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
-    let file = snapshot
-        .seal(&publisher.sealer, &fetcher, &mut Sink { publication: &publication, publisher })
-        .await?;
-    let mut resent = Vec::new();
-    loop {
-        // Blocks of an unarchived base are missing, and so are those of a publication cut short.
-        let missing = match publication.finish(file.root).await {
-            Ok(receipt) => return Ok((file, receipt)),
-            Err(PublishError::Missing(missing)) if missing != resent => missing,
-            Err(error) => return Err(io::Error::other(error)),
-        };
-        for &id in &missing {
-            let fetched =
-                timeout(MISSING_BLOCK_TIMEOUT, rushes_staging::BlockSource::fetch(&fetcher, id))
-                    .await?;
-            publication.add(fetched?).await.map_err(io::Error::other)?;
-        }
-        resent = missing;
-    }
+    let sealing = async {
+        let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
+        let mut sink = Sink { publication: &publication, publisher };
+        let file = snapshot.seal(&publisher.sealer, &fetcher, &mut sink).await?;
+        Ok((file, publication.finish(file.root).await.map_err(io::Error::other)?))
+    };
+    sealing.await.inspect_err(|_| snapshot.forget_sealed())
 }

@@ -1,0 +1,272 @@
+//! `rushes import`: copies an existing tree into the drive.
+//!
+//! Each file is written under a hidden name, sent to the store, read back and compared, and only
+//! then given its own name. So a name that exists has been verified, and running the import again
+//! resumes it with no record of its own.
+
+mod file;
+
+use std::fs::{self, DirBuilder};
+use std::io::ErrorKind;
+use std::num::NonZero;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, mpsc};
+use std::thread;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytesize::ByteSize;
+use indicatif::ProgressBar;
+use rushes_terminal::{inert, print_json};
+use rushes_workstation::control::reports::count;
+use rushes_workstation::control::{Command, Progress};
+use serde::Serialize;
+use walkdir::{DirEntry, WalkDir};
+
+use crate::session::{self, Session};
+use crate::show;
+use file::{Copied, FileImport};
+
+/// Two batches at most are on this disk and not yet in the store, however large the tree.
+const BATCH_BYTES: u64 = 1 << 30;
+const BATCH_FILES: usize = 2000;
+
+#[derive(clap::Args)]
+pub struct Import {
+    /// The folder whose contents to copy
+    source: PathBuf,
+    /// The folder in the drive to put them in, made if need be
+    destination: PathBuf,
+    /// Files to copy at once
+    #[arg(long, default_value = "8", value_name = "N")]
+    jobs: NonZero<u8>,
+    /// Replace files in the drive that differ from the source. Their versions stay in history
+    #[arg(long)]
+    overwrite: bool,
+    /// Print JSON, for scripts
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    imported: u64,
+    imported_bytes: u64,
+    already_there: u64,
+    problems: Vec<Problem>,
+}
+
+#[derive(Serialize)]
+struct Problem {
+    path: String,
+    reason: String,
+}
+
+struct Importer {
+    source: PathBuf,
+    session: Session,
+    jobs: usize,
+    overwrite: bool,
+    bar: ProgressBar,
+    summary: Mutex<Summary>,
+}
+
+impl Import {
+    pub fn run(self) -> Result<()> {
+        let summary = self.import().map_err(|error| {
+            let (source, destination) = (self.source.display(), self.destination.display());
+            anyhow!(inert(&format!("cannot import {source} into {destination}: {error:#}")))
+        })?;
+        let Summary { imported, imported_bytes, already_there, problems } = &summary;
+        if self.json {
+            print_json(&summary)?;
+        } else {
+            let total = format!(
+                "Imported and verified {} ({}); {already_there} already there",
+                count(*imported, "file"),
+                ByteSize(*imported_bytes)
+            );
+            show::say(
+                problems
+                    .iter()
+                    .map(|p| format!("Not imported: {}: {}", p.path, p.reason))
+                    .chain([total]),
+            )?;
+        }
+        ensure!(
+            problems.is_empty(),
+            "{} not imported; see to them, and run the import again",
+            count(problems.len() as u64, "item")
+        );
+        Ok(())
+    }
+
+    fn import(&self) -> Result<Summary> {
+        let source = self.source.canonicalize().context("the source cannot be read")?;
+        ensure!(source.is_dir(), "the source is not a folder; copy a single file with `cp`");
+        let session = Session::find(&self.destination).context("the destination is unusable")?;
+        ensure!(
+            !session.path.starts_with(&source),
+            "the destination is inside the source; choose another"
+        );
+        fs::create_dir_all(&session.path).context("the destination cannot be made")?;
+
+        let bar = ProgressBar::no_length();
+        session::show(&bar, &Progress { doing: "counting files".into(), ..Progress::default() });
+        let files =
+            WalkDir::new(&source).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+        let total_bytes = files
+            .flat_map(|entry| entry.metadata())
+            .map(|found| found.len())
+            .inspect(|_| bar.tick())
+            .sum();
+        session::show(&bar, &Progress { doing: "importing".into(), done_bytes: 0, total_bytes });
+
+        let (jobs, overwrite) = (self.jobs.get().into(), self.overwrite);
+        let importer =
+            Importer { source, session, jobs, overwrite, bar, summary: Mutex::default() };
+        let result = importer.run();
+        importer.bar.finish_and_clear();
+        result.map(|()| importer.summary.into_inner().expect("no worker panicked"))
+    }
+}
+
+impl Importer {
+    /// One batch is copied while the one before it is sent and verified.
+    fn run(&self) -> Result<()> {
+        let (batches, copied) = mpsc::sync_channel(0);
+        thread::scope(|scope| {
+            scope.spawn(move || self.copy_tree(&batches));
+            copied.into_iter().try_for_each(|batch| self.finish_batch(batch))
+        })?;
+        self.wait_for_store()
+    }
+
+    fn copy_tree(&self, batches: &mpsc::SyncSender<Vec<Copied>>) {
+        let mut entries = WalkDir::new(&self.source).min_depth(1).sort_by_file_name().into_iter();
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        loop {
+            let entry = entries.next();
+            if entry.is_none() || batch.len() == BATCH_FILES || batch_bytes >= BATCH_BYTES {
+                let copied = self.in_parallel(std::mem::take(&mut batch), |file: FileImport| {
+                    let source = file.source.clone();
+                    self.or_problem(&source, file.copy(&self.bar))
+                });
+                batch_bytes = 0;
+                if batches.send(copied).is_err() {
+                    return;
+                }
+            }
+            match entry {
+                None => return,
+                Some(Err(error)) => {
+                    let path = error.path().unwrap_or(&self.source).to_owned();
+                    self.or_problem::<()>(&path, Err(error.into()));
+                }
+                Some(Ok(entry)) => match self.or_problem(entry.path(), self.visit(&entry)) {
+                    Some(Some(file)) => {
+                        batch_bytes += file.len();
+                        batch.push(file);
+                    }
+                    None if entry.file_type().is_dir() => entries.skip_current_dir(),
+                    _ => {}
+                },
+            }
+        }
+    }
+
+    /// Makes a folder or a symlink at once. Returns a file that has still to be copied.
+    fn visit(&self, entry: &DirEntry) -> Result<Option<FileImport>> {
+        let destination = self.session.path.join(entry.path().strip_prefix(&self.source)?);
+        let (source, found) = (entry.path(), entry.metadata()?);
+        let existing = match fs::symlink_metadata(&destination) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            existing => Some(existing?),
+        };
+        if found.is_dir() {
+            match existing {
+                Some(existing) => ensure!(existing.is_dir(), "the drive has a file of that name"),
+                None => DirBuilder::new()
+                    .mode(found.mode() | 0o700)
+                    .create(&destination)
+                    .map_err(file::explained)?,
+            }
+            return Ok(None);
+        }
+        ensure!(
+            found.is_file() || found.is_symlink(),
+            "the drive holds no devices, pipes or sockets"
+        );
+        let is_there = match &existing {
+            None => false,
+            Some(_) if found.is_symlink() => {
+                fs::read_link(&destination).ok() == Some(fs::read_link(source)?)
+            }
+            Some(existing) => file::looks_the_same(&found, existing),
+        };
+        if is_there {
+            self.bar.inc(if found.is_file() { found.len() } else { 0 });
+            self.tally(|summary| summary.already_there += 1);
+            return Ok(None);
+        }
+        if existing.is_some() && !self.overwrite {
+            bail!("the drive has a different file there; keep that, or import with --overwrite");
+        }
+        Ok(Some(FileImport {
+            source: source.into(),
+            destination,
+            found,
+            replaces: existing.is_some(),
+        }))
+    }
+
+    fn finish_batch(&self, batch: Vec<Copied>) -> Result<()> {
+        self.wait_for_store()?;
+        self.in_parallel(batch, |copied: Copied| {
+            let (source, bytes) = (copied.file.source.clone(), copied.file.len());
+            self.or_problem(&source, copied.verify_and_name())?;
+            self.tally(|summary| {
+                summary.imported += 1;
+                summary.imported_bytes += bytes;
+            });
+            Some(())
+        });
+        Ok(())
+    }
+
+    fn wait_for_store(&self) -> Result<()> {
+        let on_progress = |progress: &Progress| self.bar.set_message(inert(&progress.doing));
+        self.session.call_with::<()>(Command::Sync { archived: true }, None, on_progress)?;
+        self.bar.set_message("importing");
+        Ok(())
+    }
+
+    fn in_parallel<T: Send, R: Send>(
+        &self,
+        items: Vec<T>,
+        work: impl Fn(T) -> Option<R> + Sync,
+    ) -> Vec<R> {
+        let items = Mutex::new(items.into_iter());
+        let next = || items.lock().expect("no worker panicked").next();
+        thread::scope(|scope| {
+            let worker =
+                |_| scope.spawn(|| std::iter::from_fn(next).filter_map(&work).collect::<Vec<_>>());
+            let workers: Vec<_> = (0..self.jobs).map(worker).collect();
+            workers
+                .into_iter()
+                .flat_map(|worker| worker.join().expect("no worker panicked"))
+                .collect()
+        })
+    }
+
+    /// One bad file must not stop the rest.
+    fn or_problem<T>(&self, path: &Path, result: Result<T>) -> Option<T> {
+        let problem =
+            |error| Problem { path: path.to_string_lossy().into(), reason: format!("{error:#}") };
+        result.map_err(|error| self.tally(|summary| summary.problems.push(problem(error)))).ok()
+    }
+
+    fn tally(&self, change: impl FnOnce(&mut Summary)) {
+        change(&mut self.summary.lock().expect("no worker panicked"));
+    }
+}

@@ -1,0 +1,117 @@
+//! Writes a stopped workstation's queued saves out as files, with no hub and no network.
+//!
+//! The queue is left as it is, so a machine that can still send its saves later will.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use rushes_cache::Cache;
+use rushes_drive::{Content, Settings};
+use rushes_format::{BlockId, VerifiedBlock};
+use rushes_hub_api::Enrolment;
+use rushes_ledger::{DrivePath, Name};
+use rushes_staging::BlockSource;
+use serde::Serialize;
+
+use crate::lifecycle::recover;
+use crate::local::Local;
+
+#[derive(Serialize)]
+pub struct ExportedSave {
+    /// In the drive.
+    pub path: String,
+    pub file: String,
+    pub problem: Option<String>,
+}
+
+struct CacheOnly(Cache);
+
+impl BlockSource for CacheOnly {
+    async fn fetch(&self, id: BlockId) -> io::Result<VerifiedBlock> {
+        self.0.peek(id).ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+}
+
+/// A path's last save gets its name, and earlier ones a number beside it.
+pub async fn export_queue(
+    enrolment: &Enrolment,
+    settings: Settings,
+    cache_folder: &Path,
+    folder: &Path,
+) -> anyhow::Result<Vec<ExportedSave>> {
+    let (_data_lock, local, ..) = recover(enrolment, &enrolment.folder, settings)?;
+    let exported = write_saves(&local, cache_folder, folder).await;
+    local.close();
+    exported.with_context(|| format!("cannot export into {}", folder.display()))
+}
+
+async fn write_saves(
+    local: &Local,
+    cache_folder: &Path,
+    folder: &Path,
+) -> anyhow::Result<Vec<ExportedSave>> {
+    fs::create_dir_all(folder)?;
+    ensure!(fs::read_dir(folder)?.next().is_none(), "it is not empty; name a new folder");
+    let cache = CacheOnly(Cache::open(cache_folder, u64::MAX / 128)?);
+    let mut saves: Vec<_> =
+        local.peek(|drive| drive.queued_saves()).into_iter().enumerate().collect();
+    // Every folder comes first, so that nothing is ever written through an exported symlink.
+    let mut taken = BTreeSet::new();
+    for (_, save) in &saves {
+        let above = &save.path.0[..save.path.0.len().saturating_sub(1)];
+        fs::create_dir_all(under(folder, above))?;
+        taken.extend((1..=above.len()).map(|depth| above[..depth].to_vec()));
+    }
+
+    let mut exported = Vec::new();
+    while let Some((number, save)) = saves.pop() {
+        let (DrivePath(mut names), Some(content)) = (save.path.clone(), save.content) else {
+            continue;
+        };
+        if !taken.insert(names.clone()) {
+            names
+                .last_mut()
+                .into_iter()
+                .for_each(|name| *name = name.with_note(&format!("earlier save {}", number + 1)));
+        }
+        let file = under(folder, &names);
+        let problem = match write(local, &content, &cache, &file).await {
+            Ok(0) => None,
+            Ok(bytes) => Some(format!(
+                "{bytes} bytes that this save did not change are not on this machine, and read as zeros"
+            )),
+            Err(error) => Some(error.to_string()),
+        };
+        let path = String::from_utf8_lossy(&save.path.to_bytes()).into();
+        exported.push(ExportedSave { path, file: file.to_string_lossy().into(), problem });
+    }
+    exported.reverse();
+    Ok(exported)
+}
+
+/// Returns how many bytes are missing.
+async fn write(
+    local: &Local,
+    content: &Content,
+    cache: &CacheOnly,
+    path: &Path,
+) -> io::Result<u64> {
+    if let Content::Symlink(target) = content {
+        return symlink(OsStr::from_bytes(target), path).map(|()| 0);
+    }
+    let file = File::create_new(path)?;
+    let missing_bytes = local.bytes_of(content)?.write_to(&file, cache).await?;
+    file.sync_all().map(|()| missing_bytes)
+}
+
+fn under(folder: &Path, names: &[Name]) -> PathBuf {
+    let mut path = folder.to_owned();
+    path.extend(names.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
+    path
+}
