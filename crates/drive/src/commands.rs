@@ -96,8 +96,8 @@ impl Drive {
     /// Gets every save under a file or folder moving, and returns a mark for `progress`.
     pub fn hurry(&mut self, now: Now, under: FileId) -> u64 {
         self.send_marks_under(now, under);
-        // What is under it may be waiting for something that is not, so everything is hurried.
-        self.queue.hurry(|_| true);
+        // Only here: a hurried delay can split a slow program's save in two.
+        self.queue.hurry(|op| op.file == under || op.ancestors.contains(&under));
         self.queue.next_turn
     }
 

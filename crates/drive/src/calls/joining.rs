@@ -52,7 +52,7 @@ impl Drive {
         let is_known = self.mirror.entries.contains_key(&file)
             || self.queue.last_of(file).is_some()
             || self.drafts.introducing(file).is_some();
-        (record.has_read && !is_disposable && !is_known).then_some(Target {
+        (record.has_read && !record.is_retired && !is_disposable && !is_known).then_some(Target {
             file,
             present: version,
             base: version,
@@ -75,7 +75,7 @@ impl Drive {
 
     /// Queues an operation that empties `from`.
     pub(super) fn vacate(&mut self, now: Now, mut op: Op, from: &Place, may_be_refilled: bool) {
-        op.progress.vacated = self.bases.take(&Slot::of(from)).map(Box::new);
+        op.progress.vacated = self.bases.retire(&Slot::of(from), None).map(Box::new);
         if matches!(op.action, Action::Delete { .. }) && self.settings.is_lock(&from.name) {
             // Whoever takes the lock next must find the saves that it protected.
             op.drains = Some(from.folder);
@@ -151,7 +151,7 @@ impl Drive {
             delay(&mut op, now);
         }
         self.queue.push(op);
-        self.bases.take(&Slot::of(&place));
+        self.bases.retire(&Slot::of(&place), None);
         self.nodes.bind(self.nodes.node(file), backup);
         self.move_drafts(file, backup, &place, Some(version));
     }

@@ -121,7 +121,7 @@ impl Drive {
                 self.vacate(now, op, place, true);
             }
             None => {
-                self.bases.take(&Slot::of(place));
+                self.bases.retire(&Slot::of(place), None);
                 self.nodes.forget(file);
                 self.touch(place.folder, now.wall_ns);
             }

@@ -83,7 +83,7 @@ impl Drive {
         } else {
             self.check(now, &place, None)?;
             let target = self.vanished(caller, &place);
-            self.bases.take(&Slot::of(&place));
+            self.bases.retire(&Slot::of(&place), Some(caller));
             let file = target.map_or_else(|| self.new_file_id(), |it| it.file);
             let is_contested = self.online && self.reservation_at(file, &place).is_none();
             if self.settings.is_lock(name) && is_contested {

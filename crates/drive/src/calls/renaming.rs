@@ -130,7 +130,7 @@ impl Drive {
                 let op = self.new_op(now, file, rename);
                 let is_scratch = self.is_scratch_for(&from.name, &to.name);
                 self.vacate(now, op, &from, !is_scratch);
-                self.bases.take(&Slot::of(&to));
+                self.bases.retire(&Slot::of(&to), Some(caller));
                 self.move_drafts(file, file, &to, None);
             }
         }
@@ -179,7 +179,7 @@ impl Drive {
 
     fn create_at(&mut self, now: Now, caller: &Caller, moving: Moving, place: Place) {
         let Moving { file, current, ended_reservation, .. } = moving;
-        self.bases.take(&Slot::of(&place));
+        self.bases.retire(&Slot::of(&place), Some(caller));
         self.move_drafts(file, file, &place, None);
         let Some(Current { saved, attributes, .. }) = current else { return };
         let kind = (!self.settings.is_local(&place.name)).then_some(SaveKind::Ordinary);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Slot;
 use super::table::Table;
-use crate::ProcessId;
+use crate::{Caller, ProcessId};
 
 /// Names plus process records. Numbered frames are counted apart from everything else, so that
 /// playing a few sequences does not push out the project file that was opened last week.
@@ -29,6 +29,8 @@ pub(crate) struct ProcessBase {
     pub base: Base,
     /// It has loaded the file, as opposed to only having written it.
     pub has_read: bool,
+    /// That file has since lost the name, by a change made on this workstation.
+    pub is_retired: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +59,7 @@ impl Memory {
                 process,
                 base,
                 has_read: false,
+                is_retired: false,
             })
         })
     }
@@ -69,7 +72,12 @@ impl Memory {
     pub fn set_process(&mut self, process: ProcessId, base: Base, read: bool) {
         let at = self.processes.iter().position(|record| record.process == process);
         let had_read = at.is_some_and(|at| self.processes.remove(at).has_read);
-        self.processes.push(ProcessBase { process, base, has_read: read || had_read });
+        self.processes.push(ProcessBase {
+            process,
+            base,
+            has_read: read || had_read,
+            is_retired: false,
+        });
         if self.processes.len() > MAX_PROCESSES_PER_NAME {
             let oldest = self.processes.remove(0);
             let (_, latest_start) = self.dropped.get_or_insert((oldest.base, 0));
@@ -150,6 +158,20 @@ impl Bases {
         let class = &mut self.classes[class_of(slot)];
         class.by_use.remove(&memory.used);
         class.records -= memory.records();
+        Some(memory)
+    }
+
+    /// The name is being emptied or given to another file. A process that read or saved the old one
+    /// knows nothing of that, and must not overwrite whatever comes next. Returns all that was known.
+    pub fn retire(&mut self, slot: &Slot, by: Option<&Caller>) -> Option<Memory> {
+        let memory = self.take(slot)?;
+        let knows =
+            |process| by.is_some_and(|by| by.process == process || by.ancestors.contains(&process));
+        let unaware = memory.processes.iter().filter(|it| !knows(it.process));
+        let unaware: Vec<_> = unaware.map(|it| ProcessBase { is_retired: true, ..*it }).collect();
+        if !unaware.is_empty() {
+            self.update(slot, |empty| empty.processes = unaware);
+        }
         Some(memory)
     }
 

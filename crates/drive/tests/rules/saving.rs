@@ -284,3 +284,55 @@ fn a_rotated_log_keeps_its_writer() {
     assert_eq!(hub.history("p/f"), ["v1", "fresh"]);
     assert_eq!(hub.history("p/f.1"), ["v1", "v1, last line"]);
 }
+
+#[test]
+fn a_file_that_is_renamed_away_and_back_is_unchanged() {
+    let (hub, mut a, _b) = pair_with_file();
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    a.rename(&process(), "p/g", "p/f").unwrap();
+    assert_eq!(a.peek("p/f"), "v1");
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1"]);
+}
+
+#[test]
+fn a_save_follows_a_queued_backup_that_was_unlinked() {
+    let (hub, mut a, _b) = pair_with_file();
+    a.write(&process(), "p/f1", "old backup");
+    a.sync();
+    a.rename(&process(), "p/f", "p/f1").unwrap();
+    a.write(&process(), "p/f", "v2");
+    a.unlink("p/f1").unwrap();
+    a.write(&process(), "p/f1", "mine");
+    a.sync();
+    assert!(hub.conflicts().is_empty());
+    assert_eq!(a.peek("p/f1"), "mine");
+}
+
+#[test]
+fn a_file_moved_to_a_name_of_its_own_is_no_backup_and_is_never_dropped() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.disconnect();
+    a.rename(&process(), "p/f", "p/keep").unwrap();
+    a.write(&process(), "p/f", "v2");
+    b.write(&process(), "p/keep", "bob");
+    b.sync();
+    a.connect();
+    a.sync();
+    assert_eq!(a.sides("p"), ["v1"]);
+    assert_eq!(hub.conflicts().len(), 1);
+}
+
+#[test]
+fn a_program_does_not_overwrite_the_successor_of_the_file_that_it_loaded() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.unlink("p/f").unwrap();
+    sync(&mut a, &mut b);
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    a.write(&editor, "p/f", "stale");
+    a.sync();
+    assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("bob".into(), 1));
+}

@@ -19,7 +19,7 @@ pub struct Scopes {
     /// Each file's last folder, and its version.
     files: BTreeMap<FileId, (FileId, u64)>,
     active: BTreeMap<ReservationId, Reservation>,
-    ended: BTreeMap<ReservationId, Time>,
+    expired: BTreeMap<ReservationId, Time>,
     decided: BTreeSet<OpId>,
 }
 
@@ -31,11 +31,11 @@ impl Scopes {
         applied: &Applied,
     ) -> Result<(), String> {
         let expired = self.active.extract_if(.., |_, it| it.until <= applied.time);
-        self.ended.extend(expired.map(|(id, it)| (id, it.until)));
+        self.expired.extend(expired.map(|(id, it)| (id, it.until)));
         if let [Reply::Outcomes(outcomes)] = &applied.replies[..] {
             for (submission, outcome) in sent.iter().zip(outcomes) {
                 if let Outcome::Decided { verdict, .. } = outcome {
-                    self.observe_verdict(machine, submission, verdict, applied.time)?;
+                    self.observe_verdict(machine, submission, verdict)?;
                 }
             }
         }
@@ -60,7 +60,6 @@ impl Scopes {
         machine: MachineId,
         sent: &Submission,
         verdict: &Verdict,
-        now: Time,
     ) -> Result<(), String> {
         let operation = &sent.operation;
         if !self.decided.insert(operation.id) {
@@ -72,7 +71,6 @@ impl Scopes {
             }
             (Change::Release { reservation }, _) if self.is_held_by(machine, *reservation) => {
                 self.active.remove(reservation);
-                self.ended.insert(*reservation, now);
             }
             (Change::Save(save), Verdict::Committed { .. }) if save.kind == SaveKind::Ordinary => {
                 require!(
@@ -116,13 +114,13 @@ impl Scopes {
         self.active.values().filter(move |it| lineage.contains(&it.scope))
     }
 
-    /// From the program's side: a file opened under a reservation takes no version after its end.
+    /// From the program's side: a file opened under a reservation takes no version once it expires.
     pub fn check_late_saves(&self, record: &Record, files: &[HubFile]) -> Result<(), String> {
         if record.has_time_warp {
             return Ok(());
         }
         for intention in &record.intentions {
-            let Some(end) = intention.reservation.and_then(|id| self.ended.get(&id)) else {
+            let Some(end) = intention.reservation.and_then(|id| self.expired.get(&id)) else {
                 continue;
             };
             let mut items: Vec<_> = files.iter().flat_map(|file| &file.history).collect();

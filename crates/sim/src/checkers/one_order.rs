@@ -77,8 +77,12 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
 fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Result<(), String> {
     let states: Vec<_> =
         file.history.iter().filter(|(version, _)| version.kind.took_effect()).collect();
+    // A disk that was copied in the middle of a write takes its half for the finished save.
+    let is_same_save = |base: &Bytes, replaced: &Bytes| {
+        base == replaced || record.has_time_warp && replaced[..replaced.len() - 1] == *base
+    };
     for [(_, replaced), (version, content)] in states.array_windows() {
-        let Some(replaced) = replaced else { continue };
+        let Some(replaced) = replaced.as_ref().filter(|it| !it.is_empty()) else { continue };
         let is_explained = match version.kind {
             // Backups and temporary files come and go with the saves that make them.
             _ if file.path.ends_with(['1', '~', '@']) => true,
@@ -93,7 +97,7 @@ fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Res
             VersionKind::Saved | VersionKind::Deleted => record.intentions.iter().any(|it| {
                 it.machine == version.author.machine
                     && it.content == *content
-                    && it.base.as_ref().is_none_or(|base| base == replaced)
+                    && it.base.as_ref().is_none_or(|base| is_same_save(base, replaced))
             }),
             _ => true,
         };

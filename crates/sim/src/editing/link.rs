@@ -89,6 +89,7 @@ impl Run {
         self.with_drive(|drive, now| {
             if hub.ask(id, &Query::Knows(drive.position())) == Ok(Answer::Knows(false)) {
                 trace!(self.world, "{} finds that the hub has lost history", id.0);
+                self.world.record.borrow_mut().seen.forget(id);
                 drive.handle_history_lost(now);
             }
             drive.handle_online(now, false);

@@ -101,10 +101,13 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     world.is_calm.set(true);
     let deadline = world.now() + SETTLING_TIME;
     let is_settled = || machines.iter().all(|machine| machine.is_settled());
-    // Twice over, because the last commit and a lost history both take a moment to be heard of.
-    for _ in 0..2 {
-        world.wait_until(|| is_settled() || world.now() > deadline).await;
-        world.pause_ms(1_000..1_001).await;
+    // The log must stand still for a while, since the last commit takes a moment to be heard of.
+    let mut quiet_at = None;
+    while world.now() < deadline
+        && !(is_settled() && quiet_at == Some(world.hub.borrow().position()))
+    {
+        quiet_at = is_settled().then(|| world.hub.borrow().position());
+        world.pause_ms(500..1_000).await;
     }
     if let Some(stuck) = machines.iter().find(|machine| !machine.is_settled()) {
         return world.fail(Promise::Progress, stuck.describe_queue());

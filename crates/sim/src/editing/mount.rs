@@ -279,9 +279,13 @@ impl Process {
         at: &Spot,
         call: impl FnOnce(&mut Drive) -> Result<(), Stop>,
     ) -> Result<(), Stop> {
-        let displaced = drive.lookup(now, at.folder, &at.name).ok().map(|stat| stat.node);
+        let there = drive.lookup(now, at.folder, &at.name).ok();
+        let there = there.and_then(|stat| drive.file_id(stat.node));
+        let open: Vec<_> = self.run.open_files.borrow().values().map(|file| file.node).collect();
+        let is_there = |node: &NodeId| there.is_some() && drive.file_id(*node) == there;
+        let displaced: Vec<_> = open.into_iter().filter(is_there).collect();
         call(drive)?;
-        self.disturb(|file| Some(file.node) == displaced);
+        self.disturb(|file| displaced.contains(&file.node));
         Ok(())
     }
 

@@ -59,7 +59,10 @@ impl Process {
             let mut record = self.world.record.borrow_mut();
             self.known.extend((!record.is_mingled(bytes)).then(|| (key, bytes.clone())));
             record.acknowledged.insert(bytes.clone(), self.run.machine.id);
-            if is_first_to_vacate && self.world.now() - started < PROMPT_REFILL {
+            if is_first_to_vacate
+                && !record.is_mingled(bytes)
+                && self.world.now() - started < PROMPT_REFILL
+            {
                 record.left_empty.remove(&at.path);
             }
         }
@@ -115,14 +118,11 @@ impl Process {
         // An append is based on the version that it extends, whatever the program once read.
         let extended = Some(half[..half.len() - 1].to_vec()).filter(|it| append && !it.is_empty());
         let base = extended.or(base.filter(|_| !append));
-        // A leftover temporary file is overwritten as it is: the base is that of the final name.
-        let leftover = file.present.clone().filter(|_| at.path.ends_with('@'));
-        let intend = |content: &Bytes, reservation| {
-            for base in leftover.iter().map(Some).chain([base.as_ref()]) {
-                self.intend(Some(content.clone()), base.cloned(), reservation);
-            }
-        };
-        intend(&half, None);
+        // Blender's temporary file has a fixed name, so one program can overwrite another's.
+        if let Some(leftover) = file.present.as_ref().filter(|_| at.path.ends_with('@')) {
+            world.record.borrow_mut().mingled.extend(leftover);
+        }
+        self.intend(Some(half.clone()), base.clone(), None);
         if !append {
             world.record.borrow_mut().halves.insert(half);
         }
@@ -133,7 +133,7 @@ impl Process {
             return Ok(Ending::Killed);
         }
         let whole = self.write(&file, mark);
-        intend(&whole, file.reservation);
+        self.intend(Some(whole.clone()), base, file.reservation);
         if world.chance(0.3) {
             self.fsync(&file).await;
         }
