@@ -17,6 +17,8 @@ pub struct Settings {
     pub shells: Vec<String>,
     /// Programs whose reads do not count as the person's.
     pub previewers: Vec<String>,
+    /// Programs that open a file to read in order to replace it, so that read is not their base.
+    pub copiers: Vec<String>,
     /// Past this many entries, the folders used longest ago are forgotten.
     pub max_view_entries: usize,
 }
@@ -25,7 +27,9 @@ impl Default for Settings {
     fn default() -> Self {
         let list = |words: &str| words.split_whitespace().map(String::from).collect();
         Self {
-            local_names: list(".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx"),
+            local_names: list(
+                ".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx COMMIT_EDITMSG FETCH_HEAD ORIG_HEAD",
+            ),
             lock_names: list("*.lck *.prlock *.lock"),
             temporary_names: list(
                 "*~ *@ *.tmp *.tmp.* *.temp *.temp.* *.part *-journal .#* .tmp* .goutputstream-* \
@@ -36,6 +40,7 @@ impl Default for Settings {
                 "*thumbnail* tumblerd tracker-* localsearch* baloo* nautilus dolphin thunar nemo \
                  kioworker kioslave* gvfsd* updatedb* recollindex clamd clamscan",
             ),
+            copiers: list("rsync"),
             max_view_entries: 1_000_000,
         }
     }
@@ -56,6 +61,10 @@ impl Settings {
 
     pub(crate) fn is_shell(&self, program: &str) -> bool {
         any_matches(&self.shells, program.as_bytes())
+    }
+
+    pub(crate) fn is_copier(&self, program: &str) -> bool {
+        any_matches(&self.copiers, program.as_bytes())
     }
 
     pub(crate) fn is_previewer(&self, program: &str) -> bool {

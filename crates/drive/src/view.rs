@@ -89,7 +89,7 @@ impl Drive {
             Some(Current { saved, attributes, changed_ns: known.changed_ns })
         })?;
         patches.into_iter().rev().for_each(|patch| current.attributes.patch(patch));
-        if let Some((_, last)) = self.queue.last_of(file).filter(|(_, op)| !op.is_request()) {
+        if let Some((_, last)) = self.queue.last_of(file).filter(|(_, op)| op.is_visible()) {
             current.changed_ns = last.queued_ns;
         }
         Some(current)

@@ -227,6 +227,9 @@ impl Drive {
             attributes: Attributes { modified_ns: mark.modified_ns, ..draft.attributes.clone() },
             kind: (!self.is_local_file(file)).then_some(kind),
         };
+        // The file's ctime stays that of the program's last change, unless a restart has lost it.
+        let changed_ns = Some(draft.live.changed_ns).filter(|time| *time != 0);
+        let now = Now { wall_ns: changed_ns.unwrap_or(now.wall_ns), ..now };
         self.queue_save(now, file, mark.saved.version, save, reservation);
     }
 

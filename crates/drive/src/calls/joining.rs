@@ -8,7 +8,7 @@ use std::time::Duration;
 use rushes_ledger::{FileId, Name, OpId, Place, SaveKind};
 
 use crate::state::Slot;
-use crate::state::bases::Base;
+use crate::state::bases::{Base, Origin};
 use crate::state::drafts::Attachment;
 use crate::state::queue::{Action, Op, Save, Turn};
 use crate::view::{Current, same_spelling};
@@ -52,7 +52,8 @@ impl Drive {
         let is_known = self.mirror.entries.contains_key(&file)
             || self.queue.last_of(file).is_some()
             || self.drafts.introducing(file).is_some();
-        (record.has_read && !record.is_retired && !is_disposable && !is_known).then_some(Target {
+        let has_loaded = record.origin == Origin::Reading && !record.is_retired;
+        (has_loaded && !is_disposable && !is_known).then_some(Target {
             file,
             present: version,
             base: version,
@@ -67,7 +68,7 @@ impl Drive {
                 memory.set_user(author.uid, base);
                 memory.advance(&author.ancestors, base);
                 if !settings.is_shell(&author.program) {
-                    memory.set_process(author.process, base, false);
+                    memory.set_process(author.process, base, Origin::Saving);
                 }
             }
         });
@@ -101,9 +102,18 @@ impl Drive {
         let is_joinable = is_waiting
             && from.folder == place.folder
             && same_spelling(&from.name, &place.name)
-            && self.queue.index.files.last(&op.file) == Some(turn)
+            && self.later_turns(op.file, turn).all(|later| self.is_incidental(later))
             && self.current(op.file).is_some();
         is_joinable.then_some(turn)
+    }
+
+    fn later_turns(&self, file: FileId, turn: Turn) -> impl Iterator<Item = Turn> {
+        self.queue.index.files.all(&file).rev().take_while(move |later| *later > turn)
+    }
+
+    /// Samba sets an attribute after every rename, and that must not split a save in two.
+    fn is_incidental(&self, turn: Turn) -> bool {
+        matches!(self.queue.ops[&turn].action, Action::SetAttributes { .. } | Action::Request(_))
     }
 
     /// Takes back the operation that emptied `place`, so that its file is there to be replaced.
@@ -111,6 +121,12 @@ impl Drive {
         let turn = self.joinable(now, place)?;
         let old = self.current(self.queue.ops[&turn].file)?;
         let op = *self.queue.remove(turn)?;
+        // Attributes set since then belong to the backup, and `old` has them.
+        for later in self.later_turns(op.file, turn).collect::<Vec<_>>() {
+            if !self.queue.ops[&later].is_request() {
+                self.queue.remove(later);
+            }
+        }
         let (Action::Rename { version, .. } | Action::Delete { version, .. }) = op.action else {
             return None;
         };

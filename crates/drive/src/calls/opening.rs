@@ -106,7 +106,7 @@ impl Drive {
     /// The open alone does not count, nor does the kernel filling a page in order to write to it.
     pub fn read_through(&mut self, handle: HandleId) {
         let Some(handle) = self.drafts.handles.get_mut(&handle) else { return };
-        handle.outdated_base = None;
+        handle.outdated_base.take_if(|_| !self.settings.is_copier(&handle.opener.program));
         let (opener, draft) = (handle.opener.clone(), &self.drafts.all[&handle.draft]);
         if let Some(version) = draft.live.grown_from
             && !draft.dirty

@@ -3,7 +3,7 @@
 use rushes_ledger::{Attributes, FileId, Name, NameKey, OpId};
 
 use crate::state::Slot;
-use crate::state::bases::Base;
+use crate::state::bases::{Base, Origin};
 use crate::state::drafts::Attachment;
 use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
 use crate::view::same_spelling;
@@ -87,10 +87,14 @@ impl Drive {
         let Some((folder, name)) = self.position_of(base.file) else { return };
         let slot = Slot::new(folder, name);
         let is_shell = self.settings.is_shell(&caller.program);
+        let is_copier = self.settings.is_copier(&caller.program);
         let is_previewer = self.settings.is_previewer(&caller.program);
         self.bases.update(&slot, |memory| {
-            if !is_shell {
-                memory.set_process(caller.process, base, true);
+            if is_copier {
+                let earlier = memory.before_copying(caller).unwrap_or(base);
+                memory.set_process(caller.process, earlier, Origin::Copying);
+            } else if !is_shell {
+                memory.set_process(caller.process, base, Origin::Reading);
             }
             if !is_previewer {
                 memory.set_user(caller.uid, base);

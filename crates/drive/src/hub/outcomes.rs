@@ -131,7 +131,7 @@ impl Drive {
                 return drive.refused(now, *op, &refusal);
             }
             // The file's ctime must not move when its save commits, or tar and git see a change.
-            if let Some(known) = drive.mirror.entries.edit(&op.file) {
+            if let Some(known) = drive.mirror.entries.edit(&op.file).filter(|_| op.is_visible()) {
                 known.changed_ns = op.queued_ns;
             } else if matches!(op.action, Action::Delete { .. })
                 && drive.queue.last_of(op.file).is_none()

@@ -27,10 +27,19 @@ pub(crate) struct Base {
 pub(crate) struct ProcessBase {
     process: ProcessId,
     pub base: Base,
-    /// It has loaded the file, as opposed to only having written it.
-    pub has_read: bool,
+    pub origin: Origin,
     /// That file has since lost the name, by a change made on this workstation.
     pub is_retired: bool,
+}
+
+/// How a process came by its base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Origin {
+    /// It is a copier, and took over what its user had read before it looked at the file.
+    Copying,
+    /// It has only written the file.
+    Saving,
+    Reading,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,7 +67,7 @@ impl Memory {
             (process.started <= latest_start).then_some(ProcessBase {
                 process,
                 base,
-                has_read: false,
+                origin: Origin::Saving,
                 is_retired: false,
             })
         })
@@ -69,20 +78,25 @@ impl Memory {
         self.users.push((uid, base));
     }
 
-    pub fn set_process(&mut self, process: ProcessId, base: Base, read: bool) {
+    pub fn set_process(&mut self, process: ProcessId, base: Base, origin: Origin) {
         let at = self.processes.iter().position(|record| record.process == process);
-        let had_read = at.is_some_and(|at| self.processes.remove(at).has_read);
-        self.processes.push(ProcessBase {
-            process,
-            base,
-            has_read: read || had_read,
-            is_retired: false,
-        });
+        let origin = at.map_or(origin, |at| self.processes.remove(at).origin.max(origin));
+        self.processes.push(ProcessBase { process, base, origin, is_retired: false });
         if self.processes.len() > MAX_PROCESSES_PER_NAME {
             let oldest = self.processes.remove(0);
             let (_, latest_start) = self.dropped.get_or_insert((oldest.base, 0));
             *latest_start = oldest.process.started.max(*latest_start);
         }
+    }
+
+    /// The base from before a copier looked at the file. rsync looks from two processes, a parent
+    /// and its child.
+    pub fn before_copying(&self, copier: &Caller) -> Option<Base> {
+        let earlier = self.processes.iter().rev().find(|record| {
+            record.process == copier.process
+                || (record.origin == Origin::Copying && copier.ancestors.contains(&record.process))
+        });
+        earlier.map(|record| record.base).or_else(|| self.of_user(copier.uid))
     }
 
     /// A child's save counts as its parent's. A parent that never touched the file needs no record.

@@ -53,6 +53,22 @@ fn c2_c3_c4_only_the_saving_process_can_refresh_its_base() {
 }
 
 #[test]
+fn c2_an_attribute_set_on_the_backup_does_not_split_the_save() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let smbd = process();
+    b.write(&process(), "p/f", "bob");
+    a.run();
+    a.write(&smbd, "p/f.tmp", "ann");
+    a.rename(&smbd, "p/f", "p/f~").unwrap();
+    a.set("p/f~", rushes_ledger::AttributePatch { mode: Some(0o600), ..Default::default() }).unwrap();
+    a.rename(&smbd, "p/f.tmp", "p/f").unwrap();
+    assert_eq!(a.stat("p/f~").unwrap().attributes.mode, 0o600);
+    a.unlink("p/f~").unwrap();
+    a.sync();
+    assert_one_conflict(&hub, [&mut a, &mut b], "bob", "ann");
+}
+
+#[test]
 fn c3_a_crowd_of_readers_does_not_make_the_drive_forget_an_editor() {
     let (hub, mut a, mut b) = pair_with_file();
     let editor = process();
@@ -87,6 +103,21 @@ fn c5_the_users_read_outlasts_a_restart_and_a_thumbnailer() {
     assert_eq!(b.peek("p/f"), "ann");
     b.write(&process(), "p/f", "bob");
     assert_one_conflict(&hub, [&mut b, &mut a], "ann", "bob");
+}
+
+#[test]
+fn c5_rsync_looking_at_its_destination_does_not_make_it_the_base() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let rsync = |ancestors| Caller { program: "rsync".into(), ancestors, ..process() };
+    a.read(&rsync(vec![]), "p/f");
+    b.write(&process(), "p/f", "bob");
+    a.run();
+    let generator = rsync(vec![]);
+    let receiver = rsync(vec![generator.process]);
+    a.read(&generator, "p/f");
+    a.read(&receiver, "p/f");
+    a.save(&receiver, "p/f", "ann", Style::Rsync).unwrap();
+    assert_one_conflict(&hub, [&mut a, &mut b], "bob", "ann");
 }
 
 #[test]

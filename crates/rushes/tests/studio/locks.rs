@@ -1,1 +1,170 @@
-//! Lock files, `flock` and `fcntl` locks.
+//! Lock files, `flock` and `fcntl` between workstations.
+
+use std::fs::{self, File};
+use std::io;
+use std::time::Duration;
+
+use nix::fcntl::{FcntlArg, fcntl};
+
+use crate::support::*;
+
+/// A write lock on one byte, owned by the open file, so that one process can play several.
+fn lock_byte(file: &File, offset: i64) -> io::Result<()> {
+    let (l_type, l_whence) = (libc::F_WRLCK as i16, libc::SEEK_SET as i16);
+    let lock = libc::flock { l_type, l_whence, l_start: offset, l_len: 1, l_pid: 0 };
+    Ok(fcntl(file, FcntlArg::F_OFD_SETLK(&lock)).map(drop)?)
+}
+
+fn open(workstation: &Workstation, file: &str) -> File {
+    File::options().read(true).write(true).open(workstation.path(file)).unwrap()
+}
+
+#[test]
+fn l8_exactly_one_of_two_workstations_creates_a_lock_file() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/bin.avb"]);
+    for round in 0..30 {
+        let name = format!("p/{round}.{}", ["lck", "prlock", "lock"][round % 3]);
+        let start = std::sync::Barrier::new(2);
+        let take = |workstation: &Workstation| {
+            start.wait();
+            File::create_new(workstation.path(&name)).map_err(|error| error.kind()).map(drop)
+        };
+        let outcomes = std::thread::scope(|scope| {
+            [&a, &b].map(|it| scope.spawn(|| take(it))).map(|thread| thread.join().unwrap())
+        });
+        assert!(outcomes.contains(&Ok(())), "{name}: {outcomes:?}");
+        assert!(outcomes.contains(&Err(io::ErrorKind::AlreadyExists)), "{name}: {outcomes:?}");
+    }
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn l8_a_lock_file_goes_only_after_the_saves_that_it_protected() {
+    let (studio, a, b) = Studio::pair();
+    share_by_style(&a, &b, "p");
+    let locks = || by_style("p").map(|(style, file)| (style, format!("{file}.lck"), file));
+    locks().for_each(|(_, lock, _)| a.write(lock, "ann"));
+    sync(&a, &b);
+    studio.pause(&["store-1"]).unwrap();
+    for (style, lock, file) in locks() {
+        style.save(&a.path(file), b"ann's cut").unwrap();
+        fs::remove_file(a.path(lock)).unwrap();
+    }
+    // Longer than any removal waits for a save to claim it.
+    std::thread::sleep(Duration::from_secs(3));
+    b.sync();
+    locks()
+        .for_each(|(_, lock, _)| assert_eq!(errno(File::create_new(b.path(lock))), libc::EEXIST));
+    studio.resume(&["store-1"]).unwrap();
+    for (_, lock, file) in locks() {
+        wait_until("B gets the lock", || File::create_new(b.path(&lock)).is_ok());
+        assert_eq!(b.text(file), "ann's cut");
+    }
+}
+
+#[test]
+fn l8_a_counter_guarded_by_a_lock_file_loses_no_increment() {
+    count_together("until (set -C; : > p/n.lock) 2>/dev/null; do :; done; add; rm p/n.lock");
+}
+
+#[test]
+fn l9_a_counter_guarded_by_flock_loses_no_increment() {
+    count_together("(flock 9; add) 9< p/guard");
+}
+
+/// Runs `step`, which must call `add` under a lock, many times on both workstations at once.
+fn count_together(step: &str) {
+    const STEPS: usize = 25;
+    let (_studio, a, b) = Studio::pair();
+    a.shell("mkdir p; echo 0 > p/n; touch p/guard");
+    sync(&a, &b);
+    let script = format!(
+        "add() {{ n=$(cat p/n); echo $((n + 1)) > p/n; }}; for _ in $(seq {STEPS}); do {step}; done"
+    );
+    std::thread::scope(|scope| {
+        [&a, &b].iter().for_each(|it| drop(scope.spawn(|| it.shell(&script))))
+    });
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    assert_eq!(b.text("p/n").trim(), (2 * STEPS).to_string());
+}
+
+#[test]
+fn l9_between_machines_a_lock_covers_the_file_and_within_one_its_bytes() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let (first, second, elsewhere) = (open(&a, "p/f"), open(&a, "p/f"), open(&b, "p/f"));
+    lock_byte(&first, 0).unwrap();
+    assert_eq!(errno(lock_byte(&second, 0)), libc::EAGAIN);
+    lock_byte(&second, 1).unwrap();
+    assert_eq!(errno(lock_byte(&elsewhere, 2)), libc::EAGAIN);
+    drop(first);
+    a.sync();
+    assert_eq!(errno(lock_byte(&elsewhere, 2)), libc::EAGAIN);
+    drop(second);
+    wait_until("B gets the lock", || lock_byte(&elsewhere, 2).is_ok());
+}
+
+#[test]
+fn l9_a_lock_passes_on_after_the_saves_in_its_folder_and_not_to_an_old_handle() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/db", "p/beside"]);
+    let (mut ann, mut bob) = (studio.program(), studio.program());
+    let anns = ann.open(a.path("p/db"), libc::O_RDWR).unwrap();
+    let old = bob.open(b.path("p/db"), libc::O_RDWR).unwrap();
+    ann.try_lock(anns).unwrap();
+    ann.write(anns, "v2").unwrap();
+    ann.sync(anns).unwrap();
+    a.sync();
+    studio.pause(&["store-1"]).unwrap();
+    a.write("p/beside", "v2, and different");
+    ann.unlock(anns).unwrap();
+    b.sync();
+    assert_eq!(errno(bob.try_lock(old)), libc::ESTALE);
+    let new = bob.open(b.path("p/db"), libc::O_RDWR).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(errno(bob.try_lock(new)), libc::EAGAIN);
+    studio.resume(&["store-1"]).unwrap();
+    wait_until("B gets the lock", || bob.try_lock(new).is_ok());
+    assert_eq!(b.text("p/beside"), "v2, and different");
+}
+
+#[test]
+fn l9_a_live_machine_keeps_its_lock_and_a_dead_ones_lapses() {
+    let studio = Studio::with_offices(&[("soho", 3)]);
+    let [live, dead, b] = [1, 2, 3].map(|n| studio.workstation(&format!("soho-{n}")));
+    share(&b, &live, ["p/kept", "p/lapses"]);
+    dead.sync();
+    let _holders = [(&live, "p/kept"), (&dead, "p/lapses")].map(|(workstation, file)| {
+        let mut holder = studio.program();
+        let handle = holder.open(workstation.path(file), libc::O_RDONLY).unwrap();
+        holder.try_lock(handle).unwrap();
+        holder
+    });
+    studio.kill(&[&dead.name]).unwrap();
+    let (kept, lapses) = (open(&b, "p/kept"), open(&b, "p/lapses"));
+    assert_eq!(errno(lock_byte(&lapses, 0)), libc::EAGAIN);
+    wait_until("the lock lapses", || lock_byte(&lapses, 0).is_ok());
+    assert_eq!(errno(lock_byte(&kept, 0)), libc::EAGAIN);
+}
+
+#[test]
+fn l9_offline_locks_are_local_and_the_base_check_catches_the_rest() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    studio.go_offline(&a);
+    for (workstation, who) in [(&b, "bob"), (&a, "ann")] {
+        let mut program = studio.program();
+        let handle = program.open(workstation.path("p/f"), libc::O_RDWR).unwrap();
+        program.try_lock(handle).unwrap();
+        assert!(open(workstation, "p/f").try_lock().is_err());
+        program.write(handle, who).unwrap();
+        program.close(handle).unwrap();
+    }
+    b.sync();
+    studio.go_online(&a);
+    converge(&a, &b);
+    assert_conflict(&[&a, &b], "p/f", "bob", &["ann"]);
+}

@@ -24,6 +24,7 @@ pub(crate) struct Op {
     pub moved_onto: Option<FileId>,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
+    /// When a program made the change, which is also its file's ctime.
     pub queued_ns: i64,
     #[serde(skip)]
     pub progress: Progress,
@@ -92,6 +93,11 @@ impl Op {
 
     pub fn is_request(&self) -> bool {
         matches!(self.action, Action::Request(_))
+    }
+
+    /// Whether programs here can see any effect of it.
+    pub fn is_visible(&self) -> bool {
+        self.edits() || self.placement().is_some()
     }
 
     pub fn is_local(&self) -> bool {

@@ -1,5 +1,6 @@
 //! What every end-to-end test uses. Helpers panic on failure, at the caller's line.
 
+mod files;
 mod mapping;
 mod pairs;
 mod studio;
@@ -16,6 +17,9 @@ pub use rushes_lab::units::{GIB, KIB, MIB, Rate};
 pub use rushes_lab::{Lab, Links, Role, Spec};
 pub use serde_json::{Value, json};
 
+pub use self::files::{
+    assert_conflict, assert_told, by_style, converge, folder_of, share, share_by_style, story,
+};
 pub use self::mapping::Mapping;
 pub use self::pairs::{assert_no_conflicts, sync};
 pub use self::studio::{Studio, Workstation};
