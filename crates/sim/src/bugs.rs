@@ -16,11 +16,17 @@ pub enum Bug {
     ShowBeforeSync,
     /// The hub ignores the reservation number that a commit carries.
     NoFencing,
+    /// A holder vouches for a block that it has not synced.
+    VouchBeforeSync,
+    /// A holder ends its protection because a better-ranked one has the block.
+    LetGoOnPeersWord,
+    /// Keepers' orders are never sent.
+    NoRepair,
 }
 
 impl Bug {
     pub fn scenario(self) -> Scenario {
-        Scenario::Editing
+        if self.breaks() == Promise::TwoLosses { Scenario::Office } else { Scenario::Editing }
     }
 
     pub fn breaks(self) -> Promise {
@@ -28,6 +34,7 @@ impl Bug {
             Self::AcknowledgeBeforeSync => Promise::NeverDropped,
             Self::LastWriterWins | Self::ForgetReads => Promise::OneOrder,
             Self::ShowBeforeSync => Promise::WholeReads,
+            Self::VouchBeforeSync | Self::LetGoOnPeersWord | Self::NoRepair => Promise::TwoLosses,
             Self::NoFencing => Promise::ExclusiveReservations,
         }
     }

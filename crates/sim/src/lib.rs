@@ -8,6 +8,7 @@ mod checkers;
 mod command;
 mod editing;
 mod executor;
+mod office;
 mod report;
 
 pub use bugs::Bug;
@@ -18,6 +19,8 @@ pub use report::{Promise, Report, Violation};
 pub enum Scenario {
     /// Programs on several workstations save, rename, delete and reserve through one hub.
     Editing,
+    /// An office keeps its copies, and commits LAN-first, while its machines are lost.
+    Office,
 }
 
 /// One run.
@@ -40,6 +43,7 @@ impl Trial {
         let thread = std::thread::Builder::new().name(format!("seed {}", self.seed));
         let run = move || match self.scenario {
             Scenario::Editing => editing::run(self),
+            Scenario::Office => office::run(self),
         };
         thread.spawn(run).expect("a thread can be started").join().unwrap_or_else(|_| {
             let violation = Violation { promise: Promise::Progress, detail: "it panicked".into() };

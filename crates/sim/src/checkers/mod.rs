@@ -3,6 +3,7 @@
 pub mod exclusive_reservations;
 pub mod never_dropped;
 pub mod one_order;
+pub mod two_losses;
 pub mod whole_reads;
 
 /// Returns the message as the error unless the condition holds.

@@ -74,7 +74,7 @@ impl Swarm {
         loop {
             tokio::select! {
                 () = upkeep.has_news.notified() => {}
-                Ok(()) = rosters.changed() => upkeep.announcer.lock().handle_roster(rosters.borrow_and_update().clone()),
+                Ok(()) = rosters.changed() => upkeep.announcer.lock().handle_roster(rosters.borrow_and_update().clone(), upkeep.started.elapsed()),
                 () = &mut refresh => {
                     refresh.set(sleep(REFRESH_INTERVAL));
                     upkeep.announcer.lock().handle_refresh();

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rushes_cache::Standing;
 use rushes_format::{BlockId, MachineId};
@@ -14,6 +15,10 @@ use serde::{Deserialize, Serialize};
 
 /// An announcement takes no further slot once it has this many entries.
 const FULL_ANNOUNCEMENT: usize = 4096;
+
+/// For this long after a slot changes hands, its old keeper still answers for losses in it: the
+/// newcomer never heard from a holder that had just died.
+pub(super) const HAND_OVER_TIME: Duration = Duration::from_secs(10);
 
 /// Why a block is announced. When two reasons meet, the later in this list stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,13 +54,21 @@ pub struct Announcer {
     me: MachineId,
     roster: Arc<Roster>,
     untold: BTreeMap<Slot, Untold>,
+    /// Keepers that lately lost a slot to a newcomer, and when.
+    displaced: Vec<(Slot, Member, Duration)>,
     /// One announcement at a time goes to each keeper, so they arrive in order.
     awaited: BTreeSet<MachineId>,
 }
 
 impl Announcer {
     pub fn new(me: MachineId, roster: Arc<Roster>) -> Self {
-        let mut announcer = Self { me, roster, untold: BTreeMap::new(), awaited: BTreeSet::new() };
+        let mut announcer = Self {
+            me,
+            roster,
+            untold: BTreeMap::new(),
+            displaced: Vec::new(),
+            awaited: BTreeSet::new(),
+        };
         announcer.handle_refresh();
         announcer
     }
@@ -70,14 +83,21 @@ impl Announcer {
         Slot::all().for_each(|slot| self.retell(slot, Cause::Routine));
     }
 
-    pub fn handle_roster(&mut self, roster: Arc<Roster>) {
+    pub fn handle_roster(&mut self, roster: Arc<Roster>, now: Duration) {
         let old = std::mem::replace(&mut self.roster, roster.clone());
         if old.member(self.me) != roster.member(self.me) {
             self.handle_refresh();
         }
+        self.displaced.retain(|(_, _, since)| now < *since + HAND_OVER_TIME);
         for slot in Slot::all().filter(|&slot| old.keeper(slot) != roster.keeper(slot)) {
-            let has_gone = old.keeper(slot).is_some_and(|was| roster.member(was.id) != Some(was));
-            self.retell(slot, if has_gone { Cause::Loss } else { Cause::Routine });
+            self.retell(slot, Cause::Routine);
+            let was = old.keeper(slot).filter(|was| was.id != self.me);
+            self.displaced.extend(was.map(|was| (slot, *was, now)));
+        }
+        // A newcomer may take a slot from a keeper that is dead already, but not yet found so.
+        let gone = self.displaced.extract_if(.., |(_, was, _)| roster.member(was.id) != Some(was));
+        for (slot, _, _) in gone.collect::<Vec<_>>() {
+            self.retell(slot, Cause::Loss);
         }
     }
 

@@ -12,7 +12,7 @@ use rushes_format::{BlockId, MachineId};
 use rushes_office::{Member, Roster, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::announcer::{Announcement, Cause};
+use super::announcer::{Announcement, Cause, HAND_OVER_TIME};
 use super::plan::{Goal, OFFICE_COPIES, Order, Situation};
 
 const MAX_ORDERS_AT_ONCE: usize = 24;
@@ -32,10 +32,6 @@ const PLACING_TIME: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// For archived blocks. An unarchived one is retried until it is safe.
 const MAX_RETRIES: u8 = 2;
-
-/// Another machine's slot is remembered this long. It may be about to become ours, or have just
-/// gone to a newcomer that never saw a holder which is about to be found dead.
-const FOREIGN_SLOT_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -80,7 +76,7 @@ pub struct Directory {
     records: BTreeMap<BlockId, Record>,
     /// The generation in which each machine announced its copies.
     generations: BTreeMap<MachineId, u64>,
-    /// Slots that another machine keeps, and when to forget them.
+    /// Slots that have just been ours, or may be about to be, and when to forget them.
     foreign_slots: BTreeMap<Slot, Duration>,
     informed_at: Duration,
     jobs: BTreeMap<BlockId, Job>,
@@ -161,7 +157,7 @@ impl Directory {
             self.set_copy(id, from, standing);
             let slot = Slot::of(id);
             if self.roster.rank(slot, self.me) != Some(0) {
-                self.foreign_slots.insert(slot, now + FOREIGN_SLOT_LIFE);
+                self.foreign_slots.insert(slot, now + HAND_OVER_TIME);
             }
             let (goal, delay) = match cause {
                 Cause::Loss if standing.is_none() => (Goal::Repair, Duration::ZERO),
@@ -267,7 +263,7 @@ impl Directory {
         }
         for slot in Slot::all() {
             match (is_mine(old, slot), is_mine(&self.roster, slot)) {
-                (true, false) => self.foreign_slots.insert(slot, now + FOREIGN_SLOT_LIFE),
+                (true, false) => self.foreign_slots.insert(slot, now + HAND_OVER_TIME),
                 (false, true) => self.foreign_slots.remove(&slot),
                 _ => None,
             };

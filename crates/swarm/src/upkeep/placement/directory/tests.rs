@@ -58,7 +58,7 @@ impl Office {
     fn publish_roster(&mut self) {
         let roster = Arc::new(Roster::new(self.members.clone()));
         for machine in self.machines.values_mut() {
-            machine.announcer.handle_roster(roster.clone());
+            machine.announcer.handle_roster(roster.clone(), self.now);
             machine.directory.handle_roster(roster.clone(), self.now);
         }
     }

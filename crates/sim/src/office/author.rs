@@ -1,0 +1,120 @@
+//! Saves: placing their blocks, collecting a receipt, and committing on it.
+
+use std::rc::Rc;
+
+use rushes_cache::{Class, Standing};
+use rushes_format::{BlockId, Holder, MachineId};
+use rushes_office::Slot;
+use rushes_swarm::placement::{Cause, Order, Outcome, RECEIPT_HOLDERS, Vouchers, class_at};
+
+use super::World;
+use super::machine::{self, Process};
+use crate::executor::trace;
+
+const MAX_ATTEMPTS: usize = 10;
+
+fn new_blocks(world: &World) -> Vec<BlockId> {
+    (0..world.between(1..8)).map(|_| BlockId::of(&world.next_number().to_le_bytes())).collect()
+}
+
+pub fn save_store_first(world: &World, at: usize) -> Vec<BlockId> {
+    let (author, blocks) =
+        (world.machines[at].process().expect("it is running"), new_blocks(world));
+    world.store.borrow_mut().extend(&blocks);
+    blocks.iter().for_each(|&id| author.set_copy(id, Some(Class::Read.into()), Cause::Written));
+    blocks
+}
+
+/// It may inherit blocks from an earlier version, and may be abandoned.
+pub fn begin_save(world: &Rc<World>, at: usize) {
+    if let Some(author) = world.machines[at].process() {
+        world.spawn(&author.life.clone(), save(author));
+    }
+}
+
+async fn save(author: Rc<Process>) {
+    let world = author.world.clone();
+    let new = new_blocks(&world);
+    let base = world.committed.borrow().last().filter(|_| world.chance(0.5)).cloned();
+    let inherited = base.into_iter().flatten().filter(|_| world.chance(0.7));
+    let blocks: Vec<BlockId> = new.iter().copied().chain(inherited).collect();
+    author.lent.borrow_mut().extend(&new);
+    let mut short = new.clone();
+
+    for _ in 0..MAX_ATTEMPTS {
+        for id in short {
+            deliver(&author, id).await;
+        }
+        if world.chance(0.1) {
+            world.count("abandoned drafts");
+            break;
+        }
+        world.wait_until(|| world.hub_is_up.get()).await;
+        let vouchers = collect_vouchers(&author, &blocks).await;
+        short = vouchers.short();
+        if short.is_empty() {
+            world.pause_ms(1..50).await;
+            trace!(world, "{:?} commits {blocks:?} on {:?}", author.id, vouchers.receipt());
+            world.count(if vouchers.receipt().is_some() {
+                "LAN-first commits"
+            } else {
+                "store-first commits"
+            });
+            world.committed.borrow_mut().push(blocks);
+            if world.is_ambushing.replace(false) {
+                world.count("authors destroyed as they commit");
+                machine::destroy(&world, author.at);
+                machine::destroy(&world, world.between(0..world.machines.len() as u64) as usize);
+            }
+            world.check_committed(1);
+            break;
+        }
+        world.count("receipts found short");
+        world.pause_ms(100..1000).await;
+    }
+    author.lent.borrow_mut().retain(|id| !new.contains(id));
+}
+
+async fn deliver(author: &Rc<Process>, id: BlockId) {
+    let roster = author.roster();
+    let others = roster.members().iter().map(|member| member.id);
+    let sources: Vec<MachineId> = [author.id].into_iter().chain(others).collect();
+    let order = |rank| Order {
+        id,
+        standing: Standing { class: class_at(rank), protected: true },
+        sources: sources.clone(),
+    };
+    author.hold(order(roster.rank(Slot::of(id), author.id).unwrap_or(usize::MAX))).await;
+    let mut holder_count = 0;
+    for (rank, member) in
+        roster.ranked(Slot::of(id)).enumerate().filter(|(_, member)| member.id != author.id)
+    {
+        if holder_count < RECEIPT_HOLDERS {
+            holder_count +=
+                usize::from(author.order(member.id, order(rank)).await == Outcome::Held);
+        }
+    }
+    if holder_count < RECEIPT_HOLDERS && author.has(id) && author.reaches_store() {
+        author.world.store.borrow_mut().insert(id);
+    }
+}
+
+async fn collect_vouchers(author: &Rc<Process>, blocks: &[BlockId]) -> Vouchers {
+    let mut vouchers = Vouchers::new(author.id, blocks.iter().copied());
+    let ask = async |machine| {
+        let peer = author.reach(machine).await?;
+        let protected: Vec<BlockId> =
+            blocks.iter().copied().filter(|&id| peer.protects(id)).collect();
+        Some((Holder { machine, disk: peer.disk_id() }, protected))
+    };
+    for member in author.roster().members() {
+        if let Some((holder, protected)) = ask(member.id).await {
+            protected.into_iter().for_each(|id| vouchers.handle_protected(id, holder));
+        }
+    }
+    if author.reaches_store() {
+        let store = author.world.store.borrow();
+        blocks.iter().filter(|id| store.contains(id)).for_each(|&id| vouchers.handle_stored(id));
+    }
+    vouchers
+}
