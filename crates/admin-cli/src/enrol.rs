@@ -10,8 +10,8 @@ use rushes_format::Role;
 use rushes_hub_api::join::{Settings, join};
 use rushes_hub_api::{InvitationSecret, Token, default_port};
 use rushes_ledger::{Action, Invitation, Time};
+use rushes_terminal::DataFolder;
 
-use crate::node::DataFolder;
 use crate::session::Session;
 
 /// More than any token, so that piping in the wrong file fails at once.
@@ -140,7 +140,7 @@ pub struct Invite {
     uses: u32,
     /// How long the token lasts
     #[arg(long = "for", value_name = "TIME", default_value = "24h")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = rushes_terminal::typed::duration)]
     term: Duration,
     /// The machine whose place and name the newcomer takes. It is revoked
     #[arg(long, value_name = "NAME")]
@@ -154,6 +154,10 @@ impl Invite {
             RoleName::Hub => Role::Hub,
             RoleName::Store => Role::Store,
         };
+        ensure!(
+            role != Role::Workstation || self.office.is_some() || self.replace.is_some(),
+            "a workstation needs an office, whose machines share a LAN; add --office NAME"
+        );
         let session = Session::open(self.data.as_deref()).await?;
         let secret = InvitationSecret::generate();
         let invitation = Invitation {

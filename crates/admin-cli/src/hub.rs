@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use rushes_console::{Console, Settings, TlsFiles};
-use rushes_hub_api::{Enrolment, SignInKey};
 use rushes_format::Role;
 use rushes_hub::service::Hub;
+use rushes_hub_api::{Enrolment, SignInKey};
+use rushes_terminal::{DataFolder, stop_signal};
 
-use crate::node::{DataFolder, allow_many_connections, stop_signal};
 use crate::recovery::RecoveryCommand;
 
 #[derive(clap::Subcommand)]
@@ -47,7 +47,6 @@ impl HubCommand {
 impl Run {
     async fn run(self) -> Result<()> {
         let stop = stop_signal()?;
-        allow_many_connections()?;
         let enrolment = self.data.load(Role::Hub)?;
         let hub = Hub::start(enrolment.clone()).await?;
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the replica is running");
@@ -61,7 +60,8 @@ impl Run {
     }
 
     async fn start_console(&self, enrolment: &Enrolment, hub: &Hub) -> Result<Option<Console>> {
-        let Some((listen, authority)) = self.console.zip(enrolment.secrets.authority.as_ref()) else {
+        let Some((listen, authority)) = self.console.zip(enrolment.secrets.authority.as_ref())
+        else {
             return Ok(None);
         };
         let files = self.console_certificate.clone().zip(self.console_key.clone());

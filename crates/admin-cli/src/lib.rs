@@ -3,10 +3,11 @@
 mod admin;
 mod enrol;
 mod hub;
-mod node;
 mod recovery;
 mod session;
 mod store;
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -28,7 +29,12 @@ pub enum Command {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     let mut runtime = match command {
-        Command::Hub(_) | Command::Store(_) => tokio::runtime::Builder::new_multi_thread(),
+        Command::Hub(_) | Command::Store(_) => {
+            // Every machine of the studio connects, and the usual soft limit is 1,024 descriptors.
+            let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+            setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?;
+            tokio::runtime::Builder::new_multi_thread()
+        }
         _ => tokio::runtime::Builder::new_current_thread(),
     };
     let runtime = runtime.enable_all().build()?;

@@ -12,7 +12,7 @@ use rushes_hub::replica::Replica;
 use rushes_hub::service::{replica_folder, seat_of};
 
 use crate::enrol::Addresses;
-use crate::node::DataFolder;
+use rushes_terminal::DataFolder;
 
 const MAX_KEY_FILE_BYTES: u64 = 64 << 10;
 

@@ -47,7 +47,8 @@ impl Session {
 
     /// Those that are not revoked.
     pub async fn members(&self) -> Result<Vec<Member>> {
-        let members = self.hub.query_pages::<Member>(usize::MAX, |from| Query::Members { from }).await?;
+        let members =
+            self.hub.query_pages::<Member>(usize::MAX, |from| Query::Members { from }).await?;
         Ok(members.into_iter().filter(|member| member.revoked.is_none()).collect())
     }
 

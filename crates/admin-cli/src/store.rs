@@ -3,17 +3,16 @@
 use std::env;
 use std::fs::{self, File};
 use std::io::Write;
-use std::time::Duration;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rushes_format::Role;
 use rushes_hub_api::{Enrolment, HubClient, HubError};
 use rushes_ledger::Action;
 use rushes_store::{Backend, Bucket, S3Settings};
+use rushes_terminal::{DataFolder, stop_signal};
 use rushes_wire::Server;
-
-use crate::node::{DataFolder, allow_many_connections, stop_signal};
 
 const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
 const CLAIM_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -49,7 +48,6 @@ pub struct Run {
 impl StoreCommand {
     pub async fn run(self) -> Result<()> {
         let Self::Run(run) = self;
-        allow_many_connections()?;
         tokio::select! {
             () = stop_signal()? => Ok(()),
             result = run.serve() => result,
@@ -61,7 +59,8 @@ impl Run {
     async fn serve(self) -> Result<()> {
         let enrolment = self.data.load(Role::Store)?;
         let identity = enrolment.identity()?;
-        let receipts = enrolment.secrets.receipts.clone().context("the enrolment has no receipt key")?;
+        let receipts =
+            enrolment.secrets.receipts.clone().context("the enrolment has no receipt key")?;
         let bucket = Bucket::open(&self.backend(&enrolment)?).await?;
         let hub = HubClient::for_node(&enrolment, &identity);
 

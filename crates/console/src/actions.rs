@@ -77,7 +77,8 @@ fn refusal_for(hold: rushes_ledger::Hold) -> Refusal {
 }
 
 fn sides_as_files(entry: &Entry, seen: &Seen) -> Vec<KeptSide> {
-    let sides = entry.sides.iter().filter(|side| side.content.is_some() && seen.sides.contains(&side.op));
+    let sides =
+        entry.sides.iter().filter(|side| side.content.is_some() && seen.sides.contains(&side.op));
     let keep = |side: &rushes_ledger::Side| KeptSide {
         side: side.op,
         file: FileId(rand::random()),
@@ -112,7 +113,8 @@ pub async fn warm(
     Path(id): Path<String>,
     Form(WarmForm { token, office }): Form<WarmForm>,
 ) -> PageResult<Redirect> {
-    manage(&visitor, &token, &id, |scope| Action::Warm { office: Some(office), scope, at: None }).await
+    manage(&visitor, &token, &id, |scope| Action::Warm { office: Some(office), scope, at: None })
+        .await
 }
 
 pub async fn unwarm(

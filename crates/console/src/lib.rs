@@ -76,10 +76,14 @@ impl Console {
             }
             None => None,
         };
-        let listener =
-            TcpListener::bind(listen).with_context(|| format!("cannot serve the console on {listen}"))?;
+        let listener = TcpListener::bind(listen)
+            .with_context(|| format!("cannot serve the console on {listen}"))?;
         listener.set_nonblocking(true)?;
-        let url = format!("{}://{}", if tls.is_some() { "https" } else { "http" }, listener.local_addr()?);
+        let url = format!(
+            "{}://{}",
+            if tls.is_some() { "https" } else { "http" },
+            listener.local_addr()?
+        );
 
         let sessions = Sessions::new(key, tls.is_some());
         let site = Arc::new(Site { hub, sessions, traffic: Traffic::default() });

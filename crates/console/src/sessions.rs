@@ -63,12 +63,16 @@ impl Sessions {
         open.retain(|_, session| session.started.elapsed() < SESSION_LIFE);
         let own: Vec<_> = open.iter().filter(|(_, open)| open.pass.user == pass.user).collect();
         if own.len() >= MAX_SESSIONS_PER_USER {
-            let oldest = own.iter().min_by_key(|(_, open)| open.started).map(|(id, _)| (*id).clone());
+            let oldest =
+                own.iter().min_by_key(|(_, open)| open.started).map(|(id, _)| (*id).clone());
             open.retain(|id, _| Some(id) != oldest.as_ref());
         }
 
         let id = random_word();
-        open.insert(id.clone(), Session { pass, started: Instant::now(), form_token: random_word() });
+        open.insert(
+            id.clone(),
+            Session { pass, started: Instant::now(), form_token: random_word() },
+        );
         let cookie = Cookie::build((COOKIE, id)).path("/").http_only(true).same_site(SameSite::Lax);
         Ok(cookie.secure(self.is_https).build())
     }

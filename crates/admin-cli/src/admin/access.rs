@@ -53,7 +53,8 @@ impl Grant {
             Level::Editor => Some(Access::Editor),
             Level::Admin => Some(Access::Admin),
         };
-        let granted = session.hub.manage(Action::Grant { user: user.clone(), project, access }).await;
+        let granted =
+            session.hub.manage(Action::Grant { user: user.clone(), project, access }).await;
         granted.with_context(|| format!("cannot set the access of {user:?} to {path}"))?;
         println!("Access of {user} to {path}: {}.", access.map_or("none", word));
 
@@ -86,7 +87,8 @@ pub struct SetUser {
 impl SetUser {
     pub async fn run(self, session: &Session) -> Result<()> {
         let Self { user, admin, all_projects } = self;
-        let set = session.hub.manage(Action::SetUser { user: user.clone(), admin, all_projects }).await;
+        let set =
+            session.hub.manage(Action::SetUser { user: user.clone(), admin, all_projects }).await;
         set.with_context(|| format!("cannot change the rights of {user:?}"))?;
         println!("Changed the rights of {user}.");
         Ok(())
@@ -100,7 +102,7 @@ pub struct SignIn {
     user: Option<String>,
     /// How long the code can wait to be used
     #[arg(long = "for", value_name = "TIME", default_value = "10m")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = rushes_terminal::typed::duration)]
     term: Duration,
     /// Print a link to the console at this address, such as https://hub.example.com:7780
     #[arg(long)]
@@ -109,7 +111,8 @@ pub struct SignIn {
 
 impl SignIn {
     pub async fn run(self, session: &Session) -> Result<()> {
-        let hub = self.user.map_or_else(|| session.hub.clone(), |user| session.hub.acting_as(&user));
+        let hub =
+            self.user.map_or_else(|| session.hub.clone(), |user| session.hub.acting_as(&user));
         let code = hub.sign_in_code(self.term).await.context("cannot make a sign-in code")?;
         match self.url {
             Some(url) => println!("{}/sign-in?code={code}", url.trim().trim_end_matches('/')),
@@ -128,11 +131,13 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
     let users = users(session).await?;
     let top = |from| Query::List { folder: FileId::ROOT, from };
     let top = session.hub.query_pages::<Entry>(usize::MAX, top).await?;
-    let mut names: BTreeMap<_, _> = top.iter().map(|entry| (entry.id, entry.name.to_string())).collect();
+    let mut names: BTreeMap<_, _> =
+        top.iter().map(|entry| (entry.id, entry.name.to_string())).collect();
     names.insert(FileId::ROOT, "/".into());
 
     let rows = users.into_iter().map(|user| {
-        let projects = user.projects.iter().filter_map(|(id, access)| Some((names.get(id)?, word(*access))));
+        let projects =
+            user.projects.iter().filter_map(|(id, access)| Some((names.get(id)?, word(*access))));
         json!({
             "user": user.name,
             "admin": user.admin,

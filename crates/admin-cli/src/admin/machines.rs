@@ -36,8 +36,8 @@ pub async fn revoke(session: &Session, name: &str) -> Result<()> {
         member.name.eq_ignore_ascii_case(name.trim()) || member.id.to_string() == name
     });
     let member = named.min_by_key(|member| member.joined);
-    let member =
-        member.with_context(|| format!("no machine is named {name:?}; see `rushes admin machines`"))?;
+    let member = member
+        .with_context(|| format!("no machine is named {name:?}; see `rushes admin machines`"))?;
     let revoked = session.hub.manage(Action::Revoke(member.id)).await;
     revoked.with_context(|| format!("cannot revoke {}", member.name))?;
     println!("Revoked {}. It can join again only with a new invitation.", member.name);

@@ -1,11 +1,8 @@
 //! Reports, for people or as JSON, from one set of rows.
 
-use std::io::{self, Write};
-
 use anyhow::Result;
-use serde::Serialize;
+use rushes_terminal::{print_json, print_table};
 use serde_json::Value;
-use tabwriter::TabWriter;
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -19,44 +16,21 @@ impl Output {
         if self.json {
             return print_json(&rows);
         }
-        let mut table = TabWriter::new(Vec::new());
-        writeln!(table, "{}", columns.join("\t").to_uppercase().replace('_', " "))?;
-        for row in rows {
-            let cells: Vec<_> = columns.iter().map(|column| cell(&row[column])).collect();
-            writeln!(table, "{}", cells.join("\t"))?;
-        }
-        print(&table.into_inner()?)
-    }
-}
-
-pub fn print_json(report: &impl Serialize) -> Result<()> {
-    print(format!("{}\n", serde_json::to_string_pretty(report)?).as_bytes())
-}
-
-/// A reader that has seen enough, such as `head`, is no error.
-fn print(bytes: &[u8]) -> Result<()> {
-    match io::stdout().write_all(bytes) {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
+        let cells = |row: &Value| Vec::from_iter(columns.iter().map(|column| cell(&row[column])));
+        print_table(columns, rows.iter().map(cells))
     }
 }
 
 fn cell(value: &Value) -> String {
-    match value {
-        Value::Null => "-".into(),
-        Value::Bool(flag) => if *flag { "yes" } else { "no" }.into(),
-        Value::Number(number) => number.to_string(),
-        Value::String(text) => inert(text),
-        Value::Array(items) => items.iter().map(cell).collect::<Vec<_>>().join(", "),
+    let parts: Vec<_> = match value {
+        Value::Null => return "-".into(),
+        Value::Bool(flag) => return if *flag { "yes" } else { "no" }.into(),
+        Value::Number(number) => return number.to_string(),
+        Value::String(text) => return text.clone(),
+        Value::Array(items) => items.iter().map(cell).collect(),
         Value::Object(fields) => {
-            let fields = fields.iter().map(|(name, value)| format!("{}: {}", inert(name), cell(value)));
-            fields.collect::<Vec<_>>().join(", ")
+            fields.iter().map(|(name, v)| format!("{name}: {}", cell(v))).collect()
         }
-    }
-}
-
-/// Escapes whatever could drive a terminal or break a row.
-fn inert(text: &str) -> String {
-    let escape = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.into() };
-    text.chars().map(escape).collect()
+    };
+    parts.join(", ")
 }

@@ -8,10 +8,11 @@ use futures::future::join_all;
 use rushes_format::Role;
 use rushes_hub_api::protocol::{HubProtocol, Request, Response, unpack};
 use rushes_hub_api::{HubError, HubStatus};
+use rushes_terminal::print_json;
 use rushes_wire::{Connection, Expect, Identity, Priority};
 use serde_json::json;
 
-use super::output::{Output, print_json};
+use super::output::Output;
 use crate::session::load_enrolment;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,7 +37,10 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
         .max_by_key(|status| (leads(status), status.waiting_for.is_none(), status.position));
     let Some(status) = best_informed else {
         let causes = answers.iter().filter_map(|answer| Some(answer.as_ref().err()?.to_string()));
-        bail!("no replica answers; start `rushes hub run`\n{}", causes.collect::<Vec<_>>().join("\n"));
+        bail!(
+            "no replica answers; start `rushes hub run`\n{}",
+            causes.collect::<Vec<_>>().join("\n")
+        );
     };
     if output.json {
         return print_json(&json!({

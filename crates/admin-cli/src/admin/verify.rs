@@ -10,10 +10,11 @@ use indicatif::ProgressBar;
 use rushes_format::FileRef;
 use rushes_ledger::{Answer, Cursor, DrivePath, FileId, Located, Query, Version};
 use rushes_store::{StoreClient, Walked};
+use rushes_terminal::print_json;
 use serde::Serialize;
 use tokio::sync::watch;
 
-use super::output::{Output, print_json};
+use super::output::Output;
 use crate::session::Session;
 
 const FILES_AT_ONCE: usize = 8;
@@ -100,8 +101,8 @@ async fn check_file(session: &Session, store: &StoreClient, file: Located) -> Re
         findings.versions += 1;
         findings.bytes += size;
         // Asked first, so that a version archived meanwhile is not taken for damaged.
-        let is_unarchived = session.query(Query::UnarchivedAmong(vec![root])).await?
-            != Answer::Roots(Vec::new());
+        let is_unarchived =
+            session.query(Query::UnarchivedAmong(vec![root])).await? != Answer::Roots(Vec::new());
         match store.verify(root).await.with_context(|| format!("cannot verify {}", file.path))? {
             Walked::Whole(_) => {}
             Walked::Missing(_) if is_unarchived => findings.unarchived += 1,

@@ -46,7 +46,11 @@ pub async fn show_root(visitor: Visitor, Parameters(paging): Parameters<Paging>)
     Ok(page(&visitor, Section::Files, Refresh::Live, content))
 }
 
-pub async fn show(visitor: Visitor, Path(id): Path<String>, paging: Parameters<Paging>) -> PageResult {
+pub async fn show(
+    visitor: Visitor,
+    Path(id): Path<String>,
+    paging: Parameters<Paging>,
+) -> PageResult {
     let file = parse_id(&id)?;
     if file == FileId::ROOT {
         return show_root(visitor, paging).await;
@@ -198,8 +202,10 @@ async fn reservation(visitor: &Visitor, file: FileId) -> PageResult {
 
 async fn warming(visitor: &Visitor, file: FileId) -> PageResult {
     let hub = &visitor.hub;
-    let orders: Vec<WarmOrder> = hub.query_pages(MAX_RECORDS_READ, |from| Query::WarmOrders { from }).await?;
-    let members: Vec<Member> = hub.query_pages(MAX_RECORDS_READ, |from| Query::Members { from }).await?;
+    let orders: Vec<WarmOrder> =
+        hub.query_pages(MAX_RECORDS_READ, |from| Query::WarmOrders { from }).await?;
+    let members: Vec<Member> =
+        hub.query_pages(MAX_RECORDS_READ, |from| Query::Members { from }).await?;
     let current = members.iter().filter(|member| member.revoked.is_none());
     let offices: BTreeSet<_> = current.filter_map(|member| member.office.as_ref()).collect();
     Ok(html! {

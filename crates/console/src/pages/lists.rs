@@ -54,7 +54,8 @@ pub async fn reservations(visitor: Visitor) -> PageResult {
 }
 
 pub async fn warming(visitor: Visitor) -> PageResult {
-    let orders: Vec<WarmOrder> = visitor.hub.query_pages(MAX_ROWS, |from| Query::WarmOrders { from }).await?;
+    let orders: Vec<WarmOrder> =
+        visitor.hub.query_pages(MAX_ROWS, |from| Query::WarmOrders { from }).await?;
     let orders = orders.iter().map(|order| {
         html! {
             tr {
@@ -65,7 +66,8 @@ pub async fn warming(visitor: Visitor) -> PageResult {
             }
         }
     });
-    let waiting: Vec<Unarchived> = visitor.hub.query_pages(MAX_ROWS, |from| Query::Unarchived { from }).await?;
+    let waiting: Vec<Unarchived> =
+        visitor.hub.query_pages(MAX_ROWS, |from| Query::Unarchived { from }).await?;
     let waiting = waiting.iter().take(MAX_ROWS).map(|version| {
         html! {
             tr {

@@ -32,7 +32,8 @@ pub fn oldest_unsent(machine: &MachineStatus) -> Option<Duration> {
 pub async fn show(visitor: Visitor, Query(Choice { office }): Query<Choice>) -> PageResult {
     visitor.require_admin()?;
     let mut machines = visitor.hub.machines().await?;
-    let places: BTreeSet<_> = machines.iter().map(|machine| machine.member.office.clone()).collect();
+    let places: BTreeSet<_> =
+        machines.iter().map(|machine| machine.member.office.clone()).collect();
     machines.retain(|machine| machine.member.office == office);
     // Shorter names first puts soho-2 before soho-10.
     machines.sort_by_cached_key(|machine| (machine.member.name.len(), machine.member.name.clone()));
@@ -98,7 +99,16 @@ fn workstations(machines: &[MachineStatus]) -> Markup {
             }
         }
     });
-    let headings =
-        ["Name", "State", "Address", "User", ">Cache", ">Pulled", ">Served", ">Queued", ">Oldest unsent"];
+    let headings = [
+        "Name",
+        "State",
+        "Address",
+        "User",
+        ">Cache",
+        ">Pulled",
+        ">Served",
+        ">Queued",
+        ">Oldest unsent",
+    ];
     table(&headings, "This office has no machines.", rows)
 }

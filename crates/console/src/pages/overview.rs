@@ -48,7 +48,8 @@ pub async fn show(State(site): State<Shared>, visitor: Visitor) -> PageResult<Re
 
 fn tiles(totals: &Totals, hub: &HubStatus, machines: &[MachineStatus]) -> Markup {
     let in_role = |role| machines.iter().filter(move |machine| machine.member.role == role);
-    let running = |role| (in_role(role).filter(|machine| machine.online).count(), in_role(role).count());
+    let running =
+        |role| (in_role(role).filter(|machine| machine.online).count(), in_role(role).count());
     let (hubs, stores) = (running(Role::Hub), running(Role::Store));
     let (health, tint) = match (hubs, stores) {
         (_, (0, _)) => ("No store", "bad"),
@@ -58,14 +59,18 @@ fn tiles(totals: &Totals, hub: &HubStatus, machines: &[MachineStatus]) -> Markup
     let leader = hub.leader.as_deref().unwrap_or("nobody");
     let servers = format!("{} of {} replicas, led by {leader}", hubs.0, hubs.1);
 
-    let oldest = machines.iter().filter_map(|m| Some((oldest_unsent(m)?, &m.member))).max_by_key(|m| m.0);
+    let oldest =
+        machines.iter().filter_map(|m| Some((oldest_unsent(m)?, &m.member))).max_by_key(|m| m.0);
     let (unsent, whose, unsent_url) = match oldest {
-        Some((age, member)) => (span(age), format!("on {}", member.name), office_url(member.office.as_deref())),
+        Some((age, member)) => {
+            (span(age), format!("on {}", member.name), office_url(member.office.as_deref()))
+        }
         None => ("None".into(), "among machines that have reported".into(), office_url(None)),
     };
-    let unsent_tint = if oldest.is_some_and(|(age, _)| age > USUAL_UNSENT_AGE) { "warn" } else { "" };
+    let unsent_tint =
+        if oldest.is_some_and(|(age, _)| age > USUAL_UNSENT_AGE) { "warn" } else { "" };
     let conflict_tint = if totals.conflicts > 0 { "bad" } else { "" };
-    let size = format!("{} files in {} folders", count(totals.files), count(totals.folders));
+    let size = format!("{} file{}", count(totals.files), if totals.files == 1 { "" } else { "s" });
     let tile = |url: &str, tint: &str, label: &str, figure: &str, note: &str| {
         html! { a class={ "card tile " (tint) } href=(url) { span { (label) } strong { (figure) } span { (note) } } }
     };
@@ -81,13 +86,15 @@ fn tiles(totals: &Totals, hub: &HubStatus, machines: &[MachineStatus]) -> Markup
     }
 }
 
+/// Machines give these figures themselves, so a sum must not trust them to be small.
+fn total(machines: &[&MachineStatus], figure: &dyn Fn(&Report) -> u64) -> u64 {
+    let reports = machines.iter().filter_map(|machine| machine.report.as_ref());
+    reports.map(figure).fold(0, u64::saturating_add)
+}
+
 fn office(name: &str, machines: &[&MachineStatus], traffic: &[Rates]) -> Markup {
-    let online: Vec<_> = machines.iter().filter(|machine| machine.online).collect();
-    // Machines give these figures themselves, so a sum must not trust them to be small.
-    let sum = |figure: &dyn Fn(&Report) -> u64| {
-        let reports = online.iter().filter_map(|machine| machine.report.as_ref());
-        reports.map(figure).fold(0, u64::saturating_add)
-    };
+    let online: Vec<_> = machines.iter().copied().filter(|machine| machine.online).collect();
+    let sum = |figure: &dyn Fn(&Report) -> u64| total(&online, figure);
     let now = traffic.last().copied().unwrap_or_default();
     let [one, two, safe] = [0, 1, 2].map(|n| sum(&|report| report.kept_blocks_by_copies[n]));
     let copies = [("good", safe), ("warn", two), ("bad", one)];
@@ -103,12 +110,12 @@ fn office(name: &str, machines: &[&MachineStatus], traffic: &[Rates]) -> Markup 
                 div {
                     span.key.peers { "Served by peers" }
                     strong { (rate(now.served)) }
-                    span.dim { (bytes(sum(&|report| report.served_bytes_total))) " in all" }
+                    span.dim { (bytes(total(machines, &|report| report.served_bytes_total))) " in all" }
                 }
                 div {
                     span.key.uplink { "Over the uplink" }
                     strong { (rate(now.pulled)) }
-                    span.dim { (bytes(sum(&|report| report.pulled_bytes_total))) " in all" }
+                    span.dim { (bytes(total(machines, &|report| report.pulled_bytes_total))) " in all" }
                 }
             }
             (plot::traffic(traffic))
@@ -135,8 +142,8 @@ fn office(name: &str, machines: &[&MachineStatus], traffic: &[Rates]) -> Markup 
                 }
                 dt { "Saves" }
                 dd {
-                    (count(sum(&|report| report.queued_saves))) " queued, "
-                    (count(sum(&|report| report.held_saves))) " held"
+                    (count(total(machines, &|report| report.queued_saves))) " queued, "
+                    (count(total(machines, &|report| report.held_saves))) " held"
                 }
             }
         }

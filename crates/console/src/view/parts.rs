@@ -65,7 +65,11 @@ pub fn author(author: &Author) -> Markup {
 }
 
 /// A heading that starts with `>` is for a column of figures. `rows` are `tr` elements.
-pub fn table(headings: &[&str], when_empty: &str, rows: impl IntoIterator<Item = Markup>) -> Markup {
+pub fn table(
+    headings: &[&str],
+    when_empty: &str,
+    rows: impl IntoIterator<Item = Markup>,
+) -> Markup {
     let rows: Vec<_> = rows.into_iter().collect();
     html! {
         div.card.flush {

@@ -53,7 +53,8 @@ pub fn traffic(samples: &[Rates]) -> Markup {
 /// A bar of `whole`, filled from the left with each class's amount.
 pub fn bar(parts: &[(&str, u64)], whole: u64) -> Markup {
     let percent = |amount: u64| 100.0 * amount as f64 / whole.max(1) as f64;
-    let starts = parts.iter().scan(0.0, |x, (_, amount)| Some(std::mem::replace(x, *x + percent(*amount))));
+    let starts =
+        parts.iter().scan(0.0, |x, (_, amount)| Some(std::mem::replace(x, *x + percent(*amount))));
     html! {
         svg.bar viewBox="0 0 100 1" preserveAspectRatio="none" aria-hidden="true" {
             @for ((class, amount), start) in parts.iter().zip(starts) {

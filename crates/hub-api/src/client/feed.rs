@@ -17,7 +17,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::HubClient;
 use super::link::HubConnection;
-use crate::protocol::{MAX_WATCHED_FOLDERS, FeedId, FeedMessage, FeedOrder, HubProtocol, Request, Response, unpack};
+use crate::protocol::{
+    FeedId, FeedMessage, FeedOrder, HubProtocol, MAX_WATCHED_FOLDERS, Request, Response, unpack,
+};
 use crate::{HubError, Step};
 
 const MAX_UNREAD_ITEMS: usize = 16;

@@ -1,14 +1,19 @@
 //! Choosing a replica, and deciding when the hub is out of reach.
 //!
-//! One task owns this. It is attached to one replica, which pulses. When that replica falls
-//! silent, fails or does not lead, the task dials the others without letting go of it, and moves
-//! only to a better one. So a lone slow or dead replica costs a short wait and no error.
+//! One task owns this. It is attached to one replica, which pulses and names the leader. When that
+//! replica falls silent, the task dials the others without letting go of it, and moves only to a
+//! better one. So a lone slow or dead replica costs a short wait and no error.
+//!
+//! A whole studio does this at once, and its handshakes can starve the hub that it is looking
+//! for. So replicas are dialled one at a time at first, and an open connection is asked again
+//! instead of being made again.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::seq::SliceRandom;
 use rushes_format::Role;
 use rushes_wire::{Call, Connection, Expect, Identity, Priority};
 use tokio::sync::watch;
@@ -25,8 +30,10 @@ const SILENT_GRACE: Duration = Duration::from_millis(900);
 /// How long replicas get to answer at the start, or after a connection has ended.
 const DIAL_GRACE: Duration = Duration::from_millis(1900);
 /// Short, because a fresh attempt beats waiting for the kernel to back off and resend.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_REDIAL_DELAY: Duration = Duration::from_millis(100);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the first replica of a search has to itself.
+const HEAD_START: Duration = Duration::from_millis(300);
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(200);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 /// A revoked machine would otherwise fill the hub's log with refusals.
 const REFUSED_REDIAL_DELAY: Duration = Duration::from_secs(30);
@@ -68,7 +75,11 @@ fn is_refusal(reason: &HubError) -> bool {
     matches!(reason, HubError::ShutOut(_))
 }
 
-type Dialled = (String, Result<(Call<HubProtocol>, Pulse), HubError>);
+struct Dialled {
+    address: String,
+    /// The attachment and its first pulse, which may be the replica's reason for not serving.
+    outcome: Result<(Call<HubProtocol>, Result<Pulse, HubError>), HubError>,
+}
 
 pub(super) struct LinkKeeper {
     enrolment: Enrolment,
@@ -78,6 +89,10 @@ pub(super) struct LinkKeeper {
     current: Option<Attachment>,
     dials: JoinSet<Dialled>,
     dialling: HashSet<String>,
+    /// Not dialled yet in this search; the next is last.
+    untried: Vec<String>,
+    /// To replicas that are up and not in use, until the leader is found.
+    spares: HashMap<String, HubConnection>,
     redial_at: Instant,
     redial_delay: Duration,
     /// Set while no replica is being heard. It counts from when this process noticed, so that
@@ -102,6 +117,8 @@ impl LinkKeeper {
             current: None,
             dials: JoinSet::new(),
             dialling: HashSet::new(),
+            untried: Vec::new(),
+            spares: HashMap::new(),
             redial_at: Instant::now(),
             redial_delay: MIN_REDIAL_DELAY,
             give_up_at: None,
@@ -127,26 +144,38 @@ impl LinkKeeper {
     fn review(&mut self) -> Instant {
         let now = Instant::now();
         if let Some(current) = self.current.as_ref().filter(|current| !current.is_silent()) {
-            let (suspect_at, leads) = (current.suspect_at(), current.leader == Leader::Here);
             self.announce_attachment(current);
             (self.give_up_at, self.failure) = (None, None);
-            if leads {
-                (self.redial_at, self.redial_delay) = (now, MIN_REDIAL_DELAY);
-                return suspect_at;
+            if current.leader == Leader::Here {
+                self.spares.clear();
             }
-            self.dial_others_if_due(now);
-            return suspect_at.min(self.redial_at);
+            return current.suspect_at();
         }
 
-        if self.give_up_at.is_none() {
-            let grace = if self.current.is_some() { SILENT_GRACE } else { DIAL_GRACE };
-            (self.give_up_at, self.redial_at) = (Some(now + grace), now);
-        } else if self.give_up_at <= Some(now) || (self.current.is_none() && self.dials.is_empty())
+        let give_up_at = self.give_up_at.unwrap_or_else(|| self.begin_search(now));
+        if now >= self.redial_at {
+            self.dial_all(now);
+        } else if self.dials.is_empty()
+            && let Some(address) = self.untried.pop()
         {
+            self.dial(address);
+        }
+        if now >= give_up_at || (self.current.is_none() && self.dials.is_empty()) {
             self.announce_outage();
         }
-        self.dial_others_if_due(now);
-        self.give_up_at.filter(|at| *at > now).map_or(self.redial_at, |at| at.min(self.redial_at))
+        if now < give_up_at { give_up_at.min(self.redial_at) } else { self.redial_at }
+    }
+
+    /// Returns when to give up.
+    fn begin_search(&mut self, now: Instant) -> Instant {
+        self.untried = self.enrolment.hub_addresses(&self.roster.borrow());
+        self.untried.shuffle(&mut rand::rng());
+        if let Some(silent) = &self.current {
+            self.untried.sort_by_key(|address| *address != silent.address);
+        }
+        (self.redial_at, self.redial_delay) = (now + HEAD_START, MIN_REDIAL_DELAY);
+        let grace = if self.current.is_some() { SILENT_GRACE } else { DIAL_GRACE };
+        *self.give_up_at.insert(now + grace)
     }
 
     fn announce_attachment(&self, current: &Attachment) {
@@ -163,16 +192,15 @@ impl LinkKeeper {
             None => HubError::Offline("no replica answers; check the network".into()),
         };
         self.link.send_if_modified(|link| {
-            let is_news = !matches!(link, Link::Down(known) if is_refusal(known) == is_refusal(&reason));
+            let is_news =
+                !matches!(link, Link::Down(known) if is_refusal(known) == is_refusal(&reason));
             *link = Link::Down(reason);
             is_news
         });
     }
 
-    fn dial_others_if_due(&mut self, now: Instant) {
-        if now < self.redial_at {
-            return;
-        }
+    fn dial_all(&mut self, now: Instant) {
+        self.untried.clear();
         let addresses = self.enrolment.hub_addresses(&self.roster.borrow());
         addresses.into_iter().for_each(|address| self.dial(address));
         // Jitter keeps a whole studio from dialling in step.
@@ -187,11 +215,11 @@ impl LinkKeeper {
             return;
         }
         let identity = self.identity.clone();
+        let spare = self.spares.remove(&address).filter(|spare| !spare.is_closed());
         self.dials.spawn(async move {
-            let attached = timeout(DIAL_TIMEOUT, attach(&address, &identity)).await;
+            let outcome = timeout(DIAL_TIMEOUT, attach(&address, spare, &identity)).await;
             let silent = |_| Err(HubError::Offline(format!("{address} does not answer")));
-            let attached = attached.unwrap_or_else(silent);
-            (address, attached)
+            Dialled { outcome: outcome.unwrap_or_else(silent), address }
         });
     }
 
@@ -199,7 +227,9 @@ impl LinkKeeper {
         let pulse = match pulse {
             Ok(pulse) => pulse,
             Err(failure) => {
-                self.current = None;
+                if let Some(Attachment { address, pulses, .. }) = self.current.take() {
+                    self.spares.insert(address, pulses.connection().clone());
+                }
                 self.note(failure);
                 if matches!(*self.link.borrow(), Link::Attached(_)) {
                     self.link.send_replace(Link::Moving);
@@ -221,10 +251,14 @@ impl LinkKeeper {
         }
     }
 
-    fn handle_dialled(&mut self, (address, attached): Dialled) {
+    fn handle_dialled(&mut self, Dialled { address, outcome }: Dialled) {
         self.dialling.remove(&address);
-        let (pulses, pulse) = match attached {
-            Ok(attached) => attached,
+        let (pulses, pulse) = match outcome {
+            Ok((pulses, Ok(pulse))) => (pulses, pulse),
+            Ok((pulses, Err(failure))) => {
+                self.spares.insert(address, pulses.connection().clone());
+                return self.note(failure);
+            }
             Err(failure) => return self.note(failure),
         };
         let rank = |leader: &Leader| match leader {
@@ -238,6 +272,8 @@ impl LinkKeeper {
         if is_better {
             self.current = Some(Attachment { address, pulses, leader: Leader::Unknown });
             self.handle_pulse(Ok(pulse));
+        } else {
+            self.spares.insert(address, pulses.connection().clone());
         }
     }
 
@@ -246,19 +282,25 @@ impl LinkKeeper {
         if is_refusal(&failure) && self.current.is_none() {
             self.redial_at = Instant::now() + REFUSED_REDIAL_DELAY;
         }
-        let weight = |failure: &HubError| {
-            (is_refusal(failure), !matches!(failure, HubError::Offline(_)))
-        };
+        let weight =
+            |failure: &HubError| (is_refusal(failure), !matches!(failure, HubError::Offline(_)));
         if self.failure.as_ref().is_none_or(|earlier| weight(&failure) >= weight(earlier)) {
             self.failure = Some(failure);
         }
     }
 }
 
-async fn attach(address: &str, identity: &Identity) -> Result<(Call<HubProtocol>, Pulse), HubError> {
-    let connection = HubConnection::connect(address, identity, Expect::Role(Role::Hub)).await?;
+async fn attach(
+    address: &str,
+    spare: Option<HubConnection>,
+    identity: &Identity,
+) -> Result<(Call<HubProtocol>, Result<Pulse, HubError>), HubError> {
+    let connection = match spare {
+        Some(connection) => connection,
+        None => HubConnection::connect(address, identity, Expect::Role(Role::Hub)).await?,
+    };
     let mut pulses = connection.call(Request::Attach, Bytes::new(), Priority::Waiting);
-    let pulse = next_pulse(&mut pulses).await?;
+    let pulse = next_pulse(&mut pulses).await;
     Ok((pulses, pulse))
 }
 

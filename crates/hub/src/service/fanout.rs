@@ -99,7 +99,8 @@ impl Fanout {
         let id = SubscriberId(state.next_id);
         state.next_id += 1;
         let watched = HashSet::from_iter(folders);
-        let mut subscriber = Subscriber { rights: rights()?, watched, queue: VecDeque::new(), wake };
+        let mut subscriber =
+            Subscriber { rights: rights()?, watched, queue: VecDeque::new(), wake };
         for folder in &subscriber.watched {
             state.watchers.entry(*folder).or_default().insert(id);
         }
@@ -140,11 +141,17 @@ impl Fanout {
 
     /// The subscriber's next message, and the position that it brings the follower to. That is
     /// `goal`, which must have been published, unless the message filled up first.
-    pub fn take(&self, id: SubscriberId, goal: Position) -> Result<(FeedMessage, Position), Dropped> {
+    pub fn take(
+        &self,
+        id: SubscriberId,
+        goal: Position,
+    ) -> Result<(FeedMessage, Position), Dropped> {
         let mut state = self.state.lock();
         let queue = &mut state.subscribers.get_mut(&id).ok_or(Dropped)?.queue;
         let (mut taken, mut bytes, mut position) = (Vec::<(Arc<Applied>, usize)>::new(), 0, goal);
-        while let Some((applied, number)) = queue.front().filter(|e| e.0.position.index <= goal.index) {
+        while let Some((applied, number)) =
+            queue.front().filter(|e| e.0.position.index <= goal.index)
+        {
             if let Some((last, _)) = taken.last()
                 && bytes >= MESSAGE_BYTES
                 && last.position != applied.position
@@ -191,7 +198,8 @@ impl State {
                     subscriber.rights = user.clone();
                 }
                 subscriber.offer(applied, number);
-                if subscriber.queue.front().is_some_and(|(old, _)| old.position.index <= self.floor) {
+                if subscriber.queue.front().is_some_and(|(old, _)| old.position.index <= self.floor)
+                {
                     behind.push(id);
                 }
             };

@@ -118,7 +118,8 @@ impl Follower {
 
         let can_resume = !(reset || history_lost || after == Position::default());
         let rights = || ledger::rights(&replica.local_view(), &actor);
-        let (id, reset_to) = fanout.subscribe(can_resume.then_some(after.index), folders, wake, rights)?;
+        let (id, reset_to) =
+            fanout.subscribe(can_resume.then_some(after.index), folders, wake, rights)?;
         self.subscriber = Some(id);
         self.sent = reset_to.unwrap_or(after);
         match reset_to {
@@ -148,7 +149,12 @@ impl Follower {
     }
 
     /// Sends every change up to `goal`. With `always`, says so even if the follower is there.
-    async fn advance(&mut self, id: SubscriberId, goal: Position, always: bool) -> Result<(), HubError> {
+    async fn advance(
+        &mut self,
+        id: SubscriberId,
+        goal: Position,
+        always: bool,
+    ) -> Result<(), HubError> {
         let mut must_speak = always;
         loop {
             let (message, position) = self.service.fanout.take(id, goal)?;

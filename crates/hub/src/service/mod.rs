@@ -93,8 +93,12 @@ impl Service {
 
     /// Keeps the directory and the feeds in step with the replica.
     async fn run(self: Arc<Self>, identity: Identity) {
- tokio::join!(self.relay_changes(), self.directory.keep_beacon_lit(&self.replica), self.notice_archived(&identity));
-}
+        tokio::join!(
+            self.relay_changes(),
+            self.directory.keep_beacon_lit(&self.replica),
+            self.notice_archived(&identity)
+        );
+    }
 
     async fn relay_changes(&self) {
         let mut changes = self.replica.subscribe();

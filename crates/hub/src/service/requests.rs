@@ -23,6 +23,14 @@ impl Service {
     ) {
         let actor = |user| Actor { machine: peer.id, user };
         let reply = match request {
+            Request::Submit { user: Some(_), .. }
+            | Request::Query { user: Some(_), .. }
+            | Request::Manage { user: Some(_), .. }
+            | Request::SignIn { user: Some(_), .. }
+                if peer.role != Role::Hub =>
+            {
+                Err(Refusal::Forbidden.into())
+            }
             Request::Attach => {
                 let reason = self.pulse(peer, &responder).await;
                 return finish(responder, &Err(reason), Priority::Waiting);

@@ -65,7 +65,10 @@ async fn a_non_member_who_knows_a_folders_id_hears_nothing_of_it() {
     next_news(&mut feed).await;
     feed.watcher().list(project);
     let refused = next_news(&mut feed).await;
-    assert!(matches!(refused, FeedItem::NotListed { error: HubError::Refused(Refusal::NotFound), .. }));
+    assert!(matches!(
+        refused,
+        FeedItem::NotListed { error: HubError::Refused(Refusal::NotFound), .. }
+    ));
 
     commit(&writer, vec![creation(project, "before", Content::Empty)]).await;
     grant(Some(Access::Viewer)).await.unwrap();
@@ -90,7 +93,9 @@ async fn a_position_from_another_history_is_noticed_everywhere() {
     let rig = Rig::start(1).await;
     let (_, client) = rig.workstation("ana", true).await;
     let real = client.catch_up().await.unwrap();
-    for lost in [Position { hash: !real.hash, ..real }, Position { index: real.index + 999, ..real }] {
+    for lost in
+        [Position { hash: !real.hash, ..real }, Position { index: real.index + 999, ..real }]
+    {
         assert_eq!(client.query(Query::Totals, lost).await.unwrap_err(), HubError::HistoryLost);
         let save = creation(FileId::ROOT, "f", Content::Empty);
         assert_eq!(client.submit(vec![save], lost).await.unwrap_err(), HubError::HistoryLost);
@@ -114,7 +119,7 @@ async fn with_the_hub_gone_requests_fail_at_once_and_the_feed_resumes_later() {
     assert!(matches!(next_news(&mut feed).await, FeedItem::NotListed { .. }));
     assert!(asked.elapsed() < Duration::from_secs(1));
 
-    let _hub = rushes_hub::service::Hub::start(rig.enrolments[0].clone()).await.unwrap();
+    rig.restart(0).await;
     patiently(client.online()).await;
     feed.watcher().list(FileId::ROOT);
     while !matches!(next_news(&mut feed).await, FeedItem::Listing { .. }) {}

@@ -51,7 +51,8 @@ async fn a_used_invitation_answers_only_the_holder_of_the_key_that_used_it() {
     let joined = rig.join(&token, "ana").await.unwrap();
     let hub = Connection::<JoinProtocol>::connect_as_applicant(&token.hubs[0], token.authority);
     let hub = hub.await.unwrap();
-    let application = |key| Application::new(token.secret, "ana".into(), "a:1".into(), key).unwrap();
+    let application =
+        |key| Application::new(token.secret, "ana".into(), "a:1".into(), key).unwrap();
     let apply = async |application| {
         hub.ask(application, Default::default(), Priority::Waiting).await.unwrap().head
     };
@@ -84,14 +85,16 @@ async fn a_node_renews_an_ageing_certificate_and_announces_a_new_address() {
     let token = rig.invite(Role::Store, |_| {}).await;
     let mut enrolment = rig.join(&token, "store-1").await.unwrap();
     let authority = rig.enrolments[0].secrets.authority.as_ref().unwrap();
-    let (peer, key) = (enrolment.identity().unwrap().peer().clone(), enrolment.credentials.key.public());
+    let (peer, key) =
+        (enrolment.identity().unwrap().peer().clone(), enrolment.credentials.key.public());
     let soon = SystemTime::now() + Duration::from_secs(3600);
     enrolment.credentials.certificate = authority.sign(&peer, &key.unwrap(), soon).unwrap();
     enrolment.advertise = Some("moved.invalid:7701".into());
     enrolment.save().unwrap();
 
     let _node = HubClient::for_node(&enrolment, &enrolment.identity().unwrap());
-    let stored_expiry = || Enrolment::load(&enrolment.folder).unwrap().credentials.certificate.expires();
+    let stored_expiry =
+        || Enrolment::load(&enrolment.folder).unwrap().credentials.certificate.expires();
     let renewed = async {
         while stored_expiry().unwrap() < SystemTime::now() + Authority::CERTIFICATE_LIFE / 2 {
             tokio::time::sleep(Duration::from_millis(20)).await;

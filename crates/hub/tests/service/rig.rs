@@ -1,7 +1,7 @@
 //! Hub replicas and their clients in one process, over loopback.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::atomic::{AtomicU64, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rushes_format::Role;
@@ -31,7 +31,8 @@ fn unused_address() -> SocketAddr {
 impl Rig {
     pub async fn start(replicas: usize) -> Self {
         let (folder, listen) = (TempDir::new().unwrap(), unused_address());
-        let first = found_studio(&folder.path().join("hub-1"), "hub-1", listen, &listen.to_string());
+        let first =
+            found_studio(&folder.path().join("hub-1"), "hub-1", listen, &listen.to_string());
         let first = first.unwrap();
         let hub = Hub::start(first.clone()).await.unwrap();
         let admin = HubClient::for_command(&first).unwrap();
@@ -75,8 +76,11 @@ impl Rig {
 
     pub async fn join(&self, token: &Token, name: &str) -> Result<Enrolment, JoinError> {
         let folder = self.folder.path().join(name);
-        join(token, Settings { folder, name: name.into(), listen: unused_address(), advertise: None })
-            .await
+        join(
+            token,
+            Settings { folder, name: name.into(), listen: unused_address(), advertise: None },
+        )
+        .await
     }
 
     /// Its user has the same name.
@@ -91,6 +95,17 @@ impl Rig {
     pub fn leader(&self) -> usize {
         let leads = |hub: &Option<Hub>| hub.as_ref().is_some_and(|hub| hub.replica.is_leader());
         self.hubs.iter().position(leads).expect("a leader")
+    }
+
+    /// The stopped replica's files stay locked until the last of its tasks has been dropped.
+    pub async fn restart(&mut self, index: usize) {
+        let restarting = async {
+            while self.hubs[index].is_none() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                self.hubs[index] = Hub::start(self.enrolments[index].clone()).await.ok();
+            }
+        };
+        patiently(restarting).await;
     }
 
     pub async fn stop(&mut self, index: usize) {

@@ -1,1 +1,173 @@
 //! Inviting, joining and revoking machines.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::Duration;
+
+use crate::support::*;
+
+fn invite(studio: &Studio, flags: &[&str]) -> String {
+    studio.administer(&[&["invite", "--office", "soho"], flags].concat()).unwrap().trim().to_owned()
+}
+
+fn join(studio: &Studio, token: &str, name: &str) -> Command {
+    let mut command = rushes(&["join", token, "--name", name, "--data"]);
+    command.arg(studio.scratch().join(name));
+    command
+}
+
+fn admin_report(studio: &Studio, task: &str) -> Vec<Value> {
+    serde_json::from_str(&studio.administer(&["admin", task, "--json"]).unwrap()).unwrap()
+}
+
+#[test]
+fn joining_needs_only_a_token_however_it_was_pasted() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let token = invite(&studio, &["--user", "ana"]).to_uppercase();
+    let pasted = format!("\u{feff}{}\r\n{}\r\n", &token[..72], &token[72..]);
+    let home = studio.scratch();
+    let as_ana = |arguments: &[&str]| {
+        let mut command = rushes(arguments);
+        command.env("HOME", &home).env_remove("XDG_DATA_HOME").env_remove("RUSHES_DATA");
+        command
+    };
+    assert!(succeed(&mut as_ana(&["join", &pasted])).contains("of ana in soho"));
+
+    let folder = home.join(".local/share/rushes/workstation");
+    let mode = |path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    assert_eq!((mode(folder.join("enrolment")), mode(folder)), (0o600, 0o700));
+    assert!(succeed(&mut as_ana(&["admin", "status"])).contains("Leader: hub-1"));
+    assert!(fail(&mut as_ana(&["join", &invite(&studio, &[])])).contains("already enrolled"));
+}
+
+#[test]
+fn an_invitation_ends_when_used_up_expired_or_withdrawn() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let twice = invite(&studio, &["--uses", "2"]);
+    succeed(&mut join(&studio, &twice, "first"));
+    succeed(&mut join(&studio, &twice, "second"));
+    let withdrawn = invite(&studio, &[]);
+    studio.administer(&["admin", "uninvite", &withdrawn]).unwrap();
+    let brief = invite(&studio, &["--for", "3s"]);
+    std::thread::sleep(Duration::from_secs(3));
+
+    for token in [twice, withdrawn, brief] {
+        let complaint = fail(&mut join(&studio, &token, "late"));
+        assert!(complaint.contains("ask for a new one"), "{complaint}");
+    }
+    assert_eq!(admin_report(&studio, "invitations"), Vec::<Value>::new());
+}
+
+#[test]
+fn mistakes_in_setting_up_are_named() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let token = invite(&studio, &[]);
+    let with_data = |arguments: &[&str], folder: &str| {
+        let mut command = rushes(arguments);
+        command.arg("--data").arg(studio.node(folder).map_or(studio.scratch(), |node| node.data));
+        command
+    };
+    for (mut command, cause) in [
+        (join(&studio, &token[..token.len() - 9], "a"), "cut short"),
+        (join(&studio, "hello", "a"), "should start with"),
+        (join(&studio, &token, "soho-1"), "soho-1"),
+        (with_data(&["join", &token, "--advertise", "0.0.0.0"], "empty"), "cannot be dialled"),
+        (with_data(&["hub", "run"], "empty"), "belongs to no studio"),
+        (with_data(&["hub", "run"], "soho-1"), "belongs to a workstation, not a hub"),
+        (with_data(&["hub", "run"], "hub-1"), "already in use"),
+        (with_data(&["init"], "hub-1"), "already enrolled"),
+        (with_data(&["invite"], "hub-1"), "office"),
+        (with_data(&["invite", "--office", "soho"], "soho-1"), "do not have the access"),
+    ] {
+        let complaint = fail(&mut command);
+        assert!(complaint.contains(cause), "{command:?} said {complaint}");
+    }
+    succeed(&mut join(&studio, &token, "still-usable"));
+}
+
+#[test]
+fn junk_sent_to_any_port_harms_nothing() {
+    let (studio, a, b) = Studio::pair();
+    for machine in admin_report(&studio, "machines") {
+        for junk in [b"GET / HTTP/1.1\r\n\r\n".to_vec(), random_bytes(1, 64 * KIB)] {
+            // The node may hang up before it has all been written.
+            drop(
+                TcpStream::connect(machine["address"].as_str().unwrap()).unwrap().write_all(&junk),
+            );
+        }
+    }
+    a.write("film/cut", "one");
+    a.sync();
+    b.sync();
+    assert_eq!(b.text("film/cut"), "one");
+}
+
+#[test]
+fn a_revoked_machine_is_refused_by_the_hub_the_store_and_its_peers() {
+    let studio = Studio::with_offices(&[("soho", 2)]);
+    let (a, revoked) = (studio.workstation("soho-1"), studio.workstation("soho-2"));
+    // Written while the other is away, so that it can list the file and holds none of it.
+    studio.stop(&["soho-2"]).unwrap();
+    a.write("film/reel", random_bytes(1, 4 * MIB));
+    a.sync();
+    studio.set_arguments("soho-2", &["--weight", "0"]).unwrap();
+    studio.start(&["soho-2"]).unwrap();
+    revoked.sync();
+    assert_eq!(names_in(revoked.path("film")), ["reel"]);
+
+    studio.administer(&["admin", "revoke", "soho-2"]).unwrap();
+    revoked.wait_for_status("online", false);
+    assert!(revoked.rushes(&["status"]).contains("has been revoked"));
+    for other in ["soho-1", "store-1"] {
+        let roster = studio.node(other).unwrap().data;
+        let has_heard = || {
+            let enrolment = rushes_hub_api::Enrolment::load(&roster).unwrap();
+            !enrolment.last_roster().revoked.is_empty()
+        };
+        wait_until("the revocation has spread", has_heard);
+    }
+    assert!(fs::read(revoked.path("film/reel")).is_err());
+
+    revoked.write("film/smuggled", "x");
+    assert_eq!(revoked.status()["queued"], 1);
+    assert_eq!(revoked.text("film/smuggled"), "x");
+    a.sync();
+    assert_eq!(names_in(a.path("film")), ["reel"]);
+}
+
+#[test]
+fn a_store_refuses_a_bucket_that_is_not_the_studios() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    studio.stop(&["store-1"]).unwrap();
+    let mut store = rushes(&["store", "run", "--folder"]);
+    store.arg(studio.scratch()).arg("--data").arg(studio.node("store-1").unwrap().data);
+    let complaint = fail(&mut store);
+    assert!(complaint.contains("--new-bucket"), "{complaint}");
+}
+
+#[test]
+fn verify_finds_a_damaged_block_of_an_old_version_of_a_deleted_file() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let a = studio.workstation("soho-1");
+    for (seed, length) in [(1, MIB), (2, KIB)] {
+        a.write("film/reel", random_bytes(seed, length));
+        a.sync();
+    }
+    fs::remove_file(a.path("film/reel")).unwrap();
+    a.sync();
+    // Its cache could mend the store's copy.
+    studio.stop(&["soho-1"]).unwrap();
+    let verify = || studio.administer(&["admin", "verify", "--json"]);
+    let report: Value = serde_json::from_str(&verify().unwrap()).unwrap();
+    assert_eq!((&report["versions"], &report["damaged"]), (&json!(2), &json!(0)));
+
+    let bucket = studio.node("store-1").unwrap().bucket();
+    let large = succeed(Command::new("find").arg(bucket).args(["-type", "f", "-size", "+900k"]));
+    let mut block = fs::read(large.trim()).unwrap();
+    block[5000] ^= 1;
+    fs::write(large.trim(), block).unwrap();
+    assert!(format!("{:#}", verify().unwrap_err()).contains("lacks sound blocks of 1 version"));
+}
