@@ -160,7 +160,11 @@ impl LinkKeeper {
         {
             self.dial(address);
         }
-        if now >= give_up_at || (self.current.is_none() && self.dials.is_empty()) {
+        // A replica that is up and not ready may be a moment from an election's end.
+        let is_hopeless = self.current.is_none()
+            && self.dials.is_empty()
+            && !matches!(self.failure, Some(HubError::Unavailable(_)));
+        if now >= give_up_at || is_hopeless {
             self.announce_outage();
         }
         if now < give_up_at { give_up_at.min(self.redial_at) } else { self.redial_at }
