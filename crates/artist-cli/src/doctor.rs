@@ -80,7 +80,8 @@ impl Doctor {
             Err(error) => findings.needs("enrolment", Err(error)),
             Ok(enrolment) => {
                 findings.needs("enrolment", enrolled(&enrolment));
-                findings.needs("settings", settings(&enrolment.folder));
+                let settings = Settings::default().or_file_in(&enrolment.folder);
+                findings.needs("settings", settings.map(|settings| settings.summary()));
                 findings.needs("data folder", data_folder(&enrolment.folder));
                 findings.prefers("free space", free_space(&enrolment.folder));
                 findings.needs("port", port(&enrolment));
@@ -131,12 +132,6 @@ fn enrolled(enrolment: &Enrolment) -> Result<String> {
     let (user, office) =
         (member.user.as_deref().unwrap_or_default(), member.office.as_deref().unwrap_or_default());
     Ok(format!("{} ({user}) in {office}, from {}", member.name, enrolment.folder.display()))
-}
-
-fn settings(data: &Path) -> Result<String> {
-    Settings::default().or_file_in(data)?;
-    let file = Settings::file_in(data);
-    Ok(if file.exists() { file.display().to_string() } else { "the defaults".into() })
 }
 
 fn data_folder(data: &Path) -> Result<String> {

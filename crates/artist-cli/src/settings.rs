@@ -6,6 +6,7 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use rushes_terminal::typed;
 use serde::de::Error;
@@ -56,12 +57,35 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn file_in(data: &Path) -> PathBuf {
+    fn file_in(data: &Path) -> PathBuf {
         data.join(FILE_NAME)
     }
 
     pub fn cache_folder_or_default(&self, data: &Path) -> io::Result<PathBuf> {
         std::path::absolute(self.cache_folder.as_ref().unwrap_or(&data.join("cache")))
+    }
+
+    /// What differs from the defaults, as it was understood.
+    pub fn summary(&self) -> String {
+        let (size, rate) =
+            (|bytes| ByteSize(bytes).to_string(), |bits| format!("{}mbit", bits as f64 / 1e6));
+        let switch = |is_on| if is_on { "on" } else { "off" }.to_owned();
+        let values = [
+            ("cache", self.cache.map(size)),
+            ("cache-folder", self.cache_folder.as_ref().map(|folder| folder.display().to_string())),
+            ("weight", self.weight.map(|weight| weight.to_string())),
+            ("auto-warm", self.auto_warm.map(switch)),
+            ("lan-first", self.lan_first.map(switch)),
+            ("upload-limit", self.upload_limit.map(rate)),
+            ("background-limit", self.background_limit.map(rate)),
+            ("threads", self.threads.map(|threads| threads.to_string())),
+            ("[drive]", (self.drive != Default::default()).then(|| "changed".into())),
+        ];
+        let set: Vec<_> = values
+            .into_iter()
+            .filter_map(|(key, value)| Some(format!("{key} {}", value?)))
+            .collect();
+        if set.is_empty() { "the defaults".into() } else { set.join(", ") }
     }
 
     /// Fills in from the data folder's file whatever no flag has set.

@@ -180,10 +180,12 @@ impl Draft {
         }
         self.0.folder.check_room()?;
         if state.top.as_ref().is_none_or(|top| offset < top.frozen_below) {
-            let name = SpoolName { draft: self.0.id, layer: state.next_layer };
+            // Recovery takes a layer 0 with no log for the whole content, so only a plain draft has one.
+            let layer = state.next_layer.max((!state.is_plain).into());
+            let name = SpoolName { draft: self.0.id, layer };
             let (spool, file) = Spool::create(&self.0.folder, name)?;
-            state.is_plain &= name.layer == 0;
-            state.next_layer += 1;
+            state.is_plain &= layer == 0;
+            state.next_layer = layer + 1;
             state.top = Some(Top { spool, file, frozen_below: 0 });
         }
         state.is_plain &= offset <= state.extents.len() + MAX_UNLOGGED_GAP_BYTES;

@@ -261,6 +261,15 @@ fn s8_a_full_disk_refuses_writes_and_still_finishes_the_save() {
 }
 
 #[test]
+fn an_edit_whose_log_was_lost_is_not_taken_for_the_whole_file() {
+    let (folder, staging) = started();
+    let draft = staging.draft(1, &Snapshot::stored(sealer().seal_file(b"the base").0));
+    draft.write(4, b"edit").unwrap();
+    std::fs::remove_file(folder.path().join("1.changes")).unwrap();
+    assert!(Staging::open(folder.path()).unwrap().recover(1).unwrap().is_none());
+}
+
+#[test]
 fn a_stored_record_still_reads() {
     let (_folder, staging) = started();
     let record = hex::decode(STORED_RECORD).unwrap();
