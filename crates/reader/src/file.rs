@@ -52,7 +52,7 @@ impl FileReader {
         let (runs, lookahead) = &mut *self.ahead.lock();
         let mut was_foreseen = lookahead.foresaw(self.file, read.start);
         runs.handle_read(read.clone());
-        let mut spans = runs.predict(lookahead.budget_bytes());
+        let mut spans = runs.predict(lookahead.budget());
         if self.frame.as_ref().is_some_and(|frame| frame.handle_read(read)) {
             was_foreseen = true;
             spans.clear();

@@ -16,14 +16,15 @@ use rushes_wire::Priority;
 use tokio::sync::watch;
 
 use crate::Blocks;
-use crate::pattern::REORDER_BYTES;
+use crate::pattern::{Budget, REORDER_BYTES};
 use crate::tree::{self, Node, Part};
 
 /// What a machine reads ahead in all, on a short uplink: enough to ride out a dead peer.
 const BASE_BUDGET_BYTES: u64 = 32 << 20;
-/// A long uplink adds what it carries at this rate in its shortest round trip.
-const LONG_LINK_BYTES_PER_S: f64 = 300e6;
-const MAX_BUDGET_BYTES: u64 = 64 << 20;
+/// A long uplink adds what a 1 Gbit/s link carries in six of its shortest round trips, which is how
+/// long a cold connection takes over a block. The shortest, so that queueing cannot widen it.
+const LONG_LINK_BYTES_PER_S: f64 = 6.0 * 125e6;
+const MAX_LONG_LINK_BYTES: u64 = 64 << 20;
 /// Index blocks are fetched further ahead than data, so that data never waits for them.
 const INDEX_LEAD: u64 = 2;
 /// A paused program gives its share back. What was fetched stays in the disk cache.
@@ -46,10 +47,15 @@ impl Lookahead {
         Self { blocks, plan: None }
     }
 
-    pub fn budget_bytes(&self) -> u64 {
+    pub fn budget(&self) -> Budget {
         let round_trip = self.blocks.swarm.store().round_trip();
-        let total = BASE_BUDGET_BYTES + (round_trip.as_secs_f64() * LONG_LINK_BYTES_PER_S) as u64;
-        total.min(MAX_BUDGET_BYTES) / self.blocks.streams.load(Relaxed).max(1) as u64
+        let long_link =
+            MAX_LONG_LINK_BYTES.min((round_trip.as_secs_f64() * LONG_LINK_BYTES_PER_S) as u64);
+        let streams = self.blocks.streams.load(Relaxed).max(1) as u64;
+        Budget {
+            start_bytes: long_link / streams,
+            max_bytes: (BASE_BUDGET_BYTES + long_link) / streams,
+        }
     }
 
     pub fn foresaw(&self, file: FileRef, offset: u64) -> bool {

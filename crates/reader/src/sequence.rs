@@ -11,7 +11,7 @@ use rushes_format::cut::HEAD_BYTES;
 
 use crate::Blocks;
 use crate::lookahead::{IDLE_TIME, Lookahead, Span};
-use crate::pattern::{FrameName, NamePattern, Opens, RAMP};
+use crate::pattern::{FrameName, NamePattern, Opens, STREAM_BYTES};
 
 const MAX_SEQUENCES: usize = 64;
 const MAX_FRAMES_AHEAD: usize = 128;
@@ -41,6 +41,7 @@ pub(crate) struct Frame {
 
 struct Visit {
     id: u64,
+    number: u64,
     file: FileRef,
     position: u64,
     bytes_read: u64,
@@ -93,6 +94,7 @@ impl Frame {
         visit.position = visit.position.max(read.end);
         visit.bytes_read += read.end - read.start;
         sequence.streak_bytes += read.end - read.start;
+        sequence.guess_play();
         sequence.plan()
     }
 }
@@ -128,20 +130,27 @@ impl Sequence {
         if self.visits.len() == VISITS_KEPT {
             self.visits.pop_front();
         }
-        self.visits.push_back(Visit { id, file, position: 0, bytes_read: 0, is_open: true });
+        self.visits.push_back(Visit {
+            id,
+            number: name.number,
+            file,
+            position: 0,
+            bytes_read: 0,
+            is_open: true,
+        });
         self.digits = name.digits;
         self.opens.handle_open(name.number);
-        self.find_upcoming();
+        self.find_upcoming(self.opens.predict().into_iter().flatten());
         self.streak_bytes =
             if self.upcoming.is_empty() { 0 } else { self.streak_bytes + HEAD_BYTES };
         self.plan();
         id
     }
 
-    fn find_upcoming(&mut self) {
+    fn find_upcoming(&mut self, numbers: impl Iterator<Item = u64>) {
         let known: BTreeMap<u64, FileRef> = self.upcoming.drain(..).collect();
         let mut gap_frames = 0;
-        for number in self.opens.predict().into_iter().flatten() {
+        for number in numbers {
             // After `1000` comes `0999` or `999`, as the sequence is padded or not.
             let named = |digits| (self.siblings)(&self.pattern.name(number, digits));
             let file =
@@ -154,8 +163,24 @@ impl Sequence {
         }
     }
 
+    /// Over a long link, waiting for a second frame to show the direction would idle the uplink for a
+    /// second. So a first frame that is read from its start is taken for the start of play.
+    fn guess_play(&mut self) {
+        let Some(first) = self.visits.front().filter(|_| self.visits.len() == 1) else { return };
+        let is_streamed = first.bytes_read > STREAM_BYTES && first.position <= first.bytes_read * 2;
+        if is_streamed
+            && self.upcoming.is_empty()
+            && first.file.size < self.lookahead.budget().start_bytes
+        {
+            self.find_upcoming(first.number + 1..);
+        }
+    }
+
     /// How much of each frame the program wants, judging by the frames before the newest.
     fn depth_bytes(&self) -> u64 {
+        if self.visits.len() == 1 {
+            return u64::MAX;
+        }
         let earlier = self.visits.iter().rev().skip(1).filter(|visit| visit.bytes_read > 0);
         let depth = |visit: &Visit| {
             if visit.bytes_read >= visit.file.size / 2 { u64::MAX } else { visit.bytes_read }
@@ -173,7 +198,7 @@ impl Sequence {
         let open = open.map(|visit| (visit.file, visit.position..visit.file.size));
         let upcoming = self.upcoming.iter().map(|(_, file)| (*file, 0..file.size.min(depth_bytes)));
 
-        let window_bytes = self.lookahead.budget_bytes().min(self.streak_bytes * RAMP);
+        let window_bytes = self.lookahead.budget().after(self.streak_bytes);
         let mut planned_bytes = 0;
         let mut spans = Vec::new();
         // Past the window come roots alone, so that data can be asked for the moment it fits.

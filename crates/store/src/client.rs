@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, Receipt, VerifiedBlock};
-use rushes_wire::{Connection, Identity, Message, Priority};
+use rushes_wire::{Identity, Message, Priority};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::protocol::{MAX_IDS, Request, Response, Store};
+use crate::connections::Connections;
+use crate::protocol::{MAX_IDS, Request, Response};
 use crate::reach::{Line, Reach};
 
 /// A block this small is sent at once: asking first would cost more than sending it.
@@ -82,8 +83,19 @@ impl StoreClient {
 
     /// The shortest round trip seen on the current connection, or zero.
     pub fn round_trip(&self) -> Duration {
-        let connection = self.line.connection.borrow();
-        connection.as_ref().and_then(Connection::round_trip).unwrap_or_default().minimum
+        let connections = self.line.connections.borrow();
+        connections.as_ref().and_then(|open| open.first().round_trip()).unwrap_or_default().minimum
+    }
+
+    /// For when there is reason to think that the network is back: until one fresh attempt to reach
+    /// the store has ended, requests wait for it instead of failing.
+    pub fn try_again(&self) {
+        let was_unreachable = self.line.reach.send_if_modified(|reach| {
+            *reach == Reach::Unreachable && std::mem::replace(reach, Reach::Doubtful) != *reach
+        });
+        if was_unreachable {
+            self.line.retry.notify_one();
+        }
     }
 
     /// Changes whenever the store names blocks of which it needs a sound copy.
@@ -97,13 +109,13 @@ impl StoreClient {
         id: BlockId,
         urgency: watch::Receiver<Priority>,
     ) -> Result<VerifiedBlock, StoreError> {
-        self.exchange(|connection| pull(connection, id, urgency.clone())).await
+        self.exchange(|connections| pull(connections, id, urgency.clone())).await
     }
 
     /// Returns once the store holds a sound, synced copy. A large block that it already has is not
     /// sent again, and one that it lacks waits for its turn on the office's uplink.
     pub async fn put(&self, block: &VerifiedBlock, priority: Priority) -> Result<(), StoreError> {
-        self.exchange(|connection| put(connection, block, priority)).await
+        self.exchange(|connections| put(connections, block, priority)).await
     }
 
     /// Which of `ids` the store lacks. It does not reread the others, so whoever is about to
@@ -160,8 +172,9 @@ impl StoreClient {
         payload: Bytes,
         read: fn(Message<Response>) -> Result<T, Response>,
     ) -> Result<T, StoreError> {
-        self.exchange(|connection| {
-            let mut call = connection.call(request(), payload.clone(), Priority::Streaming);
+        self.exchange(|connections| {
+            let mut call =
+                connections.first().call(request(), payload.clone(), Priority::Streaming);
             async move { Ok(read(call.next().await?)?) }
         })
         .await
@@ -169,14 +182,14 @@ impl StoreClient {
 
     async fn exchange<T, F: Future<Output = Result<T, Failure>>>(
         &self,
-        attempt: impl Fn(Connection<Store>) -> F,
+        attempt: impl Fn(Arc<Connections>) -> F,
     ) -> Result<T, StoreError> {
         let tries = async {
-            let mut connections = self.line.connection.subscribe();
+            let mut connections = self.line.connections.subscribe();
             let mut tries_left = MAX_TRIES;
             loop {
-                let is_open = |line: &Option<Connection<Store>>| {
-                    line.as_ref().is_some_and(|line| !line.is_closed())
+                let is_open = |open: &Option<Arc<Connections>>| {
+                    open.as_ref().is_some_and(|open| !open.first().is_closed())
                 };
                 let open = connections.wait_for(is_open).await.ok().and_then(|open| open.clone());
                 tries_left -= 1;
@@ -197,10 +210,11 @@ impl StoreClient {
 }
 
 async fn pull(
-    connection: Connection<Store>,
+    connections: Arc<Connections>,
     id: BlockId,
     mut urgency: watch::Receiver<Priority>,
 ) -> Result<VerifiedBlock, Failure> {
+    let (connection, _load) = connections.least_loaded().await?;
     let (transfer, priority) = (rand::random(), *urgency.borrow_and_update());
     let tell = |request| connection.notify(request, Bytes::new(), Priority::Waiting);
     let mut call =
@@ -231,13 +245,19 @@ async fn pull(
 }
 
 async fn put(
-    connection: Connection<Store>,
+    connections: Arc<Connections>,
     block: &VerifiedBlock,
     priority: Priority,
 ) -> Result<(), Failure> {
     let (transfer, id, bytes) = (rand::random(), block.id(), block.bytes().len());
     let offer = Request::Offer { transfer, id, bytes: bytes as u64, priority };
     let is_small = bytes <= MAX_UNOFFERED_BYTES;
+    let (connection, _load) = if is_small {
+        (connections.first().clone(), None)
+    } else {
+        let (connection, load) = connections.least_loaded().await?;
+        (connection, Some(load))
+    };
     // The open offer holds this block's share of the uplink until the block has arrived.
     let mut offer = (!is_small).then(|| connection.call(offer, Bytes::new(), Priority::Waiting));
     if let Some(offer) = &mut offer {

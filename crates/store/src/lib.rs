@@ -6,6 +6,7 @@
 
 mod bucket;
 mod client;
+mod connections;
 mod protocol;
 mod reach;
 mod server;

@@ -1,13 +1,16 @@
-//! Keeps one connection to a store, and knows within two seconds when it has gone silent.
+//! Keeps in touch with a store, and knows within two seconds when it has gone silent.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rushes_format::{BlockId, Role};
-use rushes_wire::{Connection, Expect, Identity, Priority};
-use tokio::sync::watch;
+use futures::stream::{FuturesUnordered, StreamExt};
+use rushes_format::BlockId;
+use rushes_wire::{Connection, Identity, Priority};
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::connections::Connections;
 use crate::protocol::{Request, Response, Store};
 
 const PING_INTERVAL: Duration = Duration::from_millis(600);
@@ -15,9 +18,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(600);
 const TICK: Duration = Duration::from_millis(100);
 const DOUBTFUL_TICKS: u32 = 4;
 const UNREACHABLE_TICKS: u32 = 11;
-/// A silent connection is kept this long, since it is the quickest way back after a short cut.
-const ABANDONED_TICKS: u32 = 25;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Attempts overlap, so that the end of a cut is noticed without waiting for one to time out.
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +33,9 @@ pub enum Reach {
 
 pub(crate) struct Line {
     pub reach: watch::Sender<Reach>,
-    pub connection: watch::Sender<Option<Connection<Store>>>,
+    pub connections: watch::Sender<Option<Arc<Connections>>>,
+    /// Asks for an attempt now, during which requests wait.
+    pub retry: Notify,
     pub damaged: watch::Sender<Vec<BlockId>>,
 }
 
@@ -39,37 +43,55 @@ impl Line {
     pub fn new() -> Self {
         Self {
             reach: watch::Sender::new(Reach::Doubtful),
-            connection: watch::Sender::new(None),
+            connections: watch::Sender::new(None),
+            retry: Notify::new(),
             damaged: watch::Sender::default(),
         }
     }
 
-    /// Prefers the first address, so that one store sees all of an office's traffic.
-    pub async fn maintain(&self, identity: Identity, addresses: watch::Receiver<Vec<String>>) {
+    pub async fn maintain(&self, identity: Identity, mut addresses: watch::Receiver<Vec<String>>) {
         loop {
-            let candidates = addresses.borrow().clone();
-            if let Some(connection) = connect_to_any(&identity, &candidates).await {
-                self.connection.send_replace(Some(connection.clone()));
-                let answered = tokio::select! {
-                    () = self.listen(&connection) => false,
-                    reason = connection.closed() => {
-                        tracing::warn!(%reason, "lost the store");
-                        *self.reach.borrow() == Reach::Reachable
-                    }
-                };
-                connection.close();
-                self.connection.send_replace(None);
-                if answered {
-                    self.set(Reach::Doubtful);
-                    continue;
+            let connections = Arc::new(self.connect(&identity, &mut addresses).await);
+            self.connections.send_replace(Some(connections.clone()));
+            let was_reset = tokio::select! {
+                () = self.listen(connections.first()) => false,
+                reason = connections.first().closed() => {
+                    tracing::debug!(%reason, "lost the store");
+                    *self.reach.borrow() == Reach::Reachable
                 }
+            };
+            self.set(if was_reset { Reach::Doubtful } else { Reach::Unreachable });
+            self.connections.send_replace(None);
+            connections.close();
+            if !was_reset {
+                sleep(TICK).await;
             }
-            self.set(Reach::Unreachable);
-            let mut addresses = addresses.clone();
-            addresses.mark_unchanged();
-            tokio::select! {
-                Ok(()) = addresses.changed() => {}
-                () = sleep(RECONNECT_DELAY) => {}
+        }
+    }
+
+    async fn connect(
+        &self,
+        identity: &Identity,
+        addresses: &mut watch::Receiver<Vec<String>>,
+    ) -> Connections {
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(connect_to_any(identity, addresses.borrow_and_update().clone()));
+            let mut pause = std::pin::pin!(sleep(RECONNECT_DELAY));
+            loop {
+                tokio::select! {
+                    Some(connected) = attempts.next() => match connected {
+                        Some(connections) => return connections,
+                        None => self.set(Reach::Unreachable),
+                    },
+                    () = self.retry.notified() => {
+                        attempts.clear();
+                        self.set(Reach::Doubtful);
+                        break;
+                    }
+                    Ok(()) = addresses.changed() => break,
+                    () = &mut pause => break,
+                }
             }
         }
     }
@@ -89,8 +111,7 @@ impl Line {
                     DOUBTFUL_TICKS if *self.reach.borrow() == Reach::Reachable => {
                         self.set(Reach::Doubtful)
                     }
-                    UNREACHABLE_TICKS => self.set(Reach::Unreachable),
-                    ABANDONED_TICKS => return,
+                    UNREACHABLE_TICKS => return,
                     _ => {}
                 }
             };
@@ -114,11 +135,11 @@ impl Line {
     }
 }
 
-async fn connect_to_any(identity: &Identity, addresses: &[String]) -> Option<Connection<Store>> {
+/// Prefers the first address, so that one store sees all of an office's traffic.
+async fn connect_to_any(identity: &Identity, addresses: Vec<String>) -> Option<Connections> {
     for address in addresses {
-        let connecting = Connection::connect(address.as_str(), identity, Expect::Role(Role::Store));
-        match timeout(CONNECT_TIMEOUT, connecting).await {
-            Ok(Ok(connection)) => return Some(connection),
+        match timeout(CONNECT_TIMEOUT, Connections::open(identity, &address)).await {
+            Ok(Ok(connections)) => return Some(connections),
             Ok(Err(error)) => tracing::debug!(%error, "cannot reach a store"),
             Err(_) => tracing::debug!(address, "a store did not answer"),
         }

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, VerifiedBlock};
-use rushes_wire::{Message, Peer, Priority, Responder, Server};
+use rushes_wire::{Message, Peer, Priority, Responder, RoundTrip, Server};
 use tokio::sync::watch;
 
 use crate::protocol::{MAX_IDS, Request, Response, Store, TransferId};
@@ -199,7 +199,7 @@ impl Service {
         };
         let mut unsent = block.bytes().clone();
         let block_bytes = unsent.len() as u64;
-        let turn = uplink.down.request(transfer.priority(), block_bytes);
+        let turn = uplink.down.request(transfer.priority(), block_bytes, transfer.path());
         let piece = |bytes: u64| (Response::Piece { block_bytes }, unsent.split_to(bytes as usize));
         transfer.run(turn, block_bytes, MAX_RECEIVER_SILENCE, piece).await?;
         count_bytes("rushes_store_sent_bytes_total", peer, block.bytes().len());
@@ -245,7 +245,7 @@ impl Service {
             return Ok(Some(Response::Stored));
         }
         let uplink = transfer.uplink.clone();
-        let turn = uplink.up.request(transfer.priority(), bytes);
+        let turn = uplink.up.request(transfer.priority(), bytes, transfer.path());
         transfer.run(turn, bytes, MAX_SENDER_SILENCE, |_| (Response::Send, Bytes::new())).await?;
         Ok(None)
     }
@@ -254,6 +254,10 @@ impl Service {
 impl Transfer<'_> {
     fn priority(&self) -> Priority {
         self.progress.borrow().priority
+    }
+
+    fn path(&self) -> RoundTrip {
+        self.responder.round_trip().unwrap_or_default()
     }
 
     /// Sends `reply` for each grant, and tells the schedule how the transfer fares, until it is done.
@@ -265,7 +269,7 @@ impl Transfer<'_> {
         mut reply: impl FnMut(u64) -> (Response, Bytes),
     ) -> Result<()> {
         let mut delivered_bytes = 0;
-        let mut delay = self.responder.round_trip().unwrap_or_default();
+        let mut delay = self.path();
         // Pieces stay in one lane of the connection, so that they arrive in order.
         let lane = self.priority().min(Priority::Streaming);
         while delivered_bytes < total_bytes {
@@ -287,7 +291,7 @@ impl Transfer<'_> {
                     let progress = *self.progress.borrow_and_update();
                     turn.raise(progress.priority);
                     if progress.delivered_bytes > delivered_bytes {
-                        delay = self.responder.round_trip().unwrap_or(delay);
+                        delay = self.path();
                         turn.delivered(progress.delivered_bytes - delivered_bytes, delay);
                         delivered_bytes = progress.delivered_bytes;
                     }

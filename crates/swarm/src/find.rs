@@ -82,7 +82,7 @@ pub(crate) async fn find(
     let mut isolated = swarm.0.isolated.subscribe();
     tokio::select! {
         biased;
-        _ = isolated.wait_for(|isolated| *isolated) => Err(Cause::Offline),
+        _ = isolated.wait_for(|isolated| *isolated && !swarm.0.store.is_reachable()) => Err(Cause::Offline),
         found = Finder::new(swarm, id, urgency).run() => found,
     }
 }

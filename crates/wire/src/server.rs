@@ -20,8 +20,8 @@ use crate::responder::Dispatcher;
 use crate::socket::{self, Socket};
 use crate::{Error, Identity, Message, Peer, Protocol, Responder, Result, certificates};
 
-/// Three times the largest studio. Further callers wait in the kernel's backlog.
-const MAX_CONNECTIONS: usize = 16_384;
+/// Several for each machine of the largest studio. Further callers wait in the kernel's backlog.
+const MAX_CONNECTIONS: usize = 32_768;
 /// Accepting fails when the process is out of descriptors, and would fail again at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A caller without a certificate needs one exchange, and may not hold a connection for ever.

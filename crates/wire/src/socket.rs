@@ -30,6 +30,8 @@ const LISTEN_BACKLOG: u32 = 8192;
 pub struct RoundTrip {
     pub smoothed: Duration,
     pub minimum: Duration,
+    /// How much TCP will send in one round trip.
+    pub window_bytes: u64,
 }
 
 pub(crate) struct Socket {
@@ -176,7 +178,9 @@ impl Gauge {
         let stream = self.stream.upgrade()?;
         // The leading 32-bit words of the kernel's `struct tcp_info`, a stable interface. The
         // libc crate's copy of it stops before `tcpi_min_rtt`.
+        const SEGMENT_BYTES_WORD: usize = 4;
         const RTT_WORD: usize = 17;
+        const WINDOW_SEGMENTS_WORD: usize = 20;
         const MIN_RTT_WORD: usize = 37;
         let mut info = [0_u32; MIN_RTT_WORD + 1];
         let mut length = size_of_val(&info) as libc::socklen_t;
@@ -187,7 +191,11 @@ impl Gauge {
             libc::getsockopt(stream.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, into, &mut length)
         };
         let micros = |word: usize| Duration::from_micros(info[word].into());
-        (status == 0)
-            .then(|| RoundTrip { smoothed: micros(RTT_WORD), minimum: micros(MIN_RTT_WORD) })
+        (status == 0).then(|| RoundTrip {
+            smoothed: micros(RTT_WORD),
+            minimum: micros(MIN_RTT_WORD),
+            window_bytes: u64::from(info[WINDOW_SEGMENTS_WORD])
+                * u64::from(info[SEGMENT_BYTES_WORD]),
+        })
     }
 }

@@ -7,10 +7,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use super::{RAMP, REORDER_BYTES};
+use super::{Budget, REORDER_BYTES, STREAM_BYTES};
 
-/// Less than this is a header or a probe.
-const STREAM_BYTES: u64 = 512 << 10;
 const RUNS_KEPT: usize = 4;
 /// An older run stops being predicted once this many reads have passed it by.
 const TURN_READS: u64 = 32;
@@ -59,17 +57,17 @@ impl Runs {
         }
     }
 
-    /// What will be read next, soonest first, up to `budget_bytes`. It may pass the file's end.
-    pub fn predict(&self, budget_bytes: u64) -> Vec<Range<u64>> {
-        if let Some(steps) = self.predict_steps(budget_bytes) {
+    /// What will be read next, soonest first. It may pass the file's end.
+    pub fn predict(&self, budget: Budget) -> Vec<Range<u64>> {
+        if let Some(steps) = self.predict_steps(budget.max_bytes) {
             return steps;
         }
         let live = self.runs.iter().enumerate().filter(|(age, run)| {
             let is_current = *age == 0 || run.resumed && self.reads - run.last_read < TURN_READS;
             is_current && run.bytes_read > STREAM_BYTES
         });
-        let share = budget_bytes / live.clone().count().max(1) as u64;
-        let ahead = |run: &Run| share.min((run.bytes_read - STREAM_BYTES).saturating_mul(RAMP));
+        let tracks = live.clone().count() as u64;
+        let ahead = |run: &Run| budget.after(run.bytes_read - STREAM_BYTES) / tracks;
         live.map(|(_, run)| run.span.end..run.span.end + ahead(run)).collect()
     }
 
@@ -96,18 +94,19 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
+    const BUDGET: Budget = Budget { start_bytes: 0, max_bytes: 8 * MIB };
 
     fn after(starts_mib: &[u64]) -> Vec<(u64, u64)> {
         let mut runs = Runs::default();
         starts_mib.iter().for_each(|start| runs.handle_read(start * MIB..(start + 1) * MIB));
-        runs.predict(8 * MIB).iter().map(|span| (span.start / MIB, span.end / MIB)).collect()
+        runs.predict(BUDGET).iter().map(|span| (span.start / MIB, span.end / MIB)).collect()
     }
 
     #[test]
     fn a_small_read_predicts_nothing() {
         let mut runs = Runs::default();
         runs.handle_read(500 * MIB..500 * MIB + 4096);
-        assert_eq!(runs.predict(32 * MIB), []);
+        assert_eq!(runs.predict(BUDGET), []);
     }
 
     #[test]

@@ -48,11 +48,11 @@ impl Uplink {
 }
 
 impl Direction {
-    pub fn request(&self, priority: Priority, bytes: u64) -> Turn<'_> {
+    pub fn request(&self, priority: Priority, bytes: u64, path: RoundTrip) -> Turn<'_> {
         let (sender, grants) = mpsc::unbounded_channel();
         let ticket = {
             let (schedule, senders) = &mut *self.0.lock();
-            let ticket = schedule.handle_request(priority, bytes);
+            let ticket = schedule.handle_request(priority, bytes, path);
             senders.insert(ticket, sender);
             ticket
         };

@@ -10,8 +10,12 @@ use rushes_wire::{Priority, RoundTrip};
 use super::window::Window;
 
 const MIN_PIECE_BYTES: u64 = 128 * 1024;
+/// Even a cold connection is given this much, so that a root block needs one grant.
+const MIN_ALLOWANCE_BYTES: u64 = 72 * 1024;
 /// Finer pieces cost messages, and coarser ones make the window move in jerks.
 const PIECES_PER_WINDOW: u64 = 8;
+/// Over so short a link a cold connection warms up too quickly to matter.
+const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(u64);
@@ -28,6 +32,9 @@ struct Transfer {
     ungranted_bytes: u64,
     in_flight_bytes: u64,
     stalled: bool,
+    /// The most that it may have in flight. Bytes beyond what its connection can send would wait in
+    /// a socket, filling the window while the link idles, and then arrive all at once.
+    allowance_bytes: u64,
 }
 
 pub struct Schedule {
@@ -51,11 +58,16 @@ impl Schedule {
         }
     }
 
-    pub fn handle_request(&mut self, priority: Priority, bytes: u64) -> Ticket {
+    pub fn handle_request(&mut self, priority: Priority, bytes: u64, path: RoundTrip) -> Ticket {
         self.tickets_issued += 1;
         let ticket = Ticket(self.tickets_issued);
-        let transfer =
-            Transfer { priority, ungranted_bytes: bytes, in_flight_bytes: 0, stalled: false };
+        let transfer = Transfer {
+            priority,
+            ungranted_bytes: bytes,
+            in_flight_bytes: 0,
+            stalled: false,
+            allowance_bytes: self.allowance_bytes(path),
+        };
         self.insert(ticket, transfer);
         ticket
     }
@@ -65,11 +77,12 @@ impl Schedule {
     }
 
     pub fn handle_delivered(&mut self, now: Instant, ticket: Ticket, bytes: u64, delay: RoundTrip) {
-        let mut delivered = 0;
+        let (mut delivered, allowance_bytes) = (0, self.allowance_bytes(delay));
         self.update(ticket, |transfer| {
             delivered = bytes.min(transfer.in_flight_bytes);
             transfer.in_flight_bytes -= delivered;
             transfer.stalled = false;
+            transfer.allowance_bytes = allowance_bytes;
         });
         self.window.handle_delivered(now, delivered, delay, !self.ready.is_empty());
     }
@@ -88,10 +101,13 @@ impl Schedule {
         let &(priority, ticket) = self.ready.first()?;
         // A program that waits for a first byte need not wait for the window as well.
         let limit = self.window.bytes() * if priority == Priority::Waiting { 2 } else { 1 };
-        let mut granted = self.transfers[&ticket].ungranted_bytes;
+        let transfer = &self.transfers[&ticket];
+        let mut granted = transfer.ungranted_bytes;
         let has_room = match self.grain {
             Grain::Pieces => {
-                granted = granted.min(MIN_PIECE_BYTES.max(limit / PIECES_PER_WINDOW));
+                let piece = MIN_PIECE_BYTES.max(limit / PIECES_PER_WINDOW);
+                granted =
+                    granted.min(piece).min(transfer.allowance_bytes - transfer.in_flight_bytes);
                 self.in_flight_bytes < limit
             }
             // A whole block is counted until its last byte, so one more must already be moving.
@@ -106,6 +122,16 @@ impl Schedule {
         })
     }
 
+    /// A connection in slow start doubles its window while the first of these bytes are delivered.
+    fn allowance_bytes(&self, path: RoundTrip) -> u64 {
+        match self.grain {
+            Grain::Pieces if path.minimum > SHORT_ROUND_TRIP => {
+                MIN_ALLOWANCE_BYTES.max(path.window_bytes * 3)
+            }
+            _ => u64::MAX,
+        }
+    }
+
     fn update(&mut self, ticket: Ticket, change: impl FnOnce(&mut Transfer)) {
         if let Some(mut transfer) = self.remove(ticket) {
             change(&mut transfer);
@@ -116,7 +142,7 @@ impl Schedule {
     fn insert(&mut self, ticket: Ticket, transfer: Transfer) {
         if !transfer.stalled {
             self.in_flight_bytes += transfer.in_flight_bytes;
-            if transfer.ungranted_bytes > 0 {
+            if transfer.ungranted_bytes > 0 && transfer.in_flight_bytes < transfer.allowance_bytes {
                 self.ready.insert((transfer.priority, ticket));
             }
         }
@@ -140,6 +166,8 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
+    const WARM: RoundTrip =
+        RoundTrip { smoothed: Duration::ZERO, minimum: Duration::ZERO, window_bytes: MIB };
 
     fn grants(schedule: &mut Schedule) -> Vec<(Ticket, u64)> {
         std::iter::from_fn(|| schedule.poll_grant()).collect()
@@ -147,7 +175,8 @@ mod tests {
 
     fn crowded() -> (Schedule, Vec<Ticket>) {
         let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
-        let crowd = (0..32).map(|_| schedule.handle_request(Priority::ReadAhead, MIB)).collect();
+        let crowd =
+            (0..32).map(|_| schedule.handle_request(Priority::ReadAhead, MIB, WARM)).collect();
         grants(&mut schedule);
         (schedule, crowd)
     }
@@ -155,7 +184,7 @@ mod tests {
     #[test]
     fn a_waiting_program_overtakes_a_crowd() {
         let (mut schedule, _) = crowded();
-        let bystander = schedule.handle_request(Priority::Waiting, 100_000);
+        let bystander = schedule.handle_request(Priority::Waiting, 100_000, WARM);
         assert_eq!(grants(&mut schedule), [(bystander, 100_000)]);
     }
 
@@ -175,11 +204,23 @@ mod tests {
         assert!(!next.is_empty() && next.iter().all(|(ticket, _)| *ticket == crowd[1]));
     }
 
+    #[test]
+    fn cold_connections_on_a_long_link_share_the_window() {
+        let minimum = Duration::from_millis(80);
+        let cold = RoundTrip { smoothed: minimum, minimum, window_bytes: 14_480 };
+        let mut schedule = Schedule::new(Grain::Pieces, minimum);
+        let crowd = (0..16).map(|_| {
+            (schedule.handle_request(Priority::ReadAhead, MIB, cold), MIN_ALLOWANCE_BYTES)
+        });
+        let expected: Vec<_> = crowd.collect();
+        assert_eq!(grants(&mut schedule), expected);
+    }
+
     /// Sends 20 s worth of blocks over a model link. Returns its use, and its last queue.
     fn run_link(bytes_per_s: f64, base: Duration) -> (f64, Duration) {
         let mut schedule = Schedule::new(Grain::Pieces, base);
         let blocks = (bytes_per_s * 20.0) as u64 / MIB;
-        (0..blocks).for_each(|_| _ = schedule.handle_request(Priority::ReadAhead, MIB));
+        (0..blocks).for_each(|_| _ = schedule.handle_request(Priority::ReadAhead, MIB, WARM));
         let start = Instant::now();
         let (mut now, mut link_free, mut queue) = (start, start, Duration::ZERO);
         let mut flying = VecDeque::new();
@@ -191,7 +232,12 @@ mod tests {
             }
             let Some((arrival, ticket, bytes, smoothed)) = flying.pop_front() else { break };
             now = arrival;
-            schedule.handle_delivered(now, ticket, bytes, RoundTrip { smoothed, minimum: base });
+            schedule.handle_delivered(
+                now,
+                ticket,
+                bytes,
+                RoundTrip { smoothed, minimum: base, ..WARM },
+            );
         }
         ((blocks * MIB) as f64 / bytes_per_s / (now - start).as_secs_f64(), queue)
     }
