@@ -99,7 +99,10 @@ impl Server {
     ) -> Self {
         let mut server = self.serve(handler);
         let service = server.services.remove(P::NAME.as_bytes()).expect("added above");
-        let moved: Service = Box::new(move |stream, peer| {
+        let moved: Service = Box::new(move |mut stream, peer| {
+            if let Err(error) = stream.get_mut().0.move_to(&runtime) {
+                return Box::pin(async { error.into() });
+            }
             let session = runtime.spawn(service(stream, peer));
             Box::pin(async { session.await.unwrap_or_else(|error| Error::Lost(error.to_string())) })
         });

@@ -84,6 +84,15 @@ impl Socket {
         Ok(Self { stream, buffer: Vec::new(), consumed: 0, gauge: Arc::new(gauge) })
     }
 
+    /// Has `runtime` watch the socket from now on. Call it before [`Self::gauge`].
+    pub fn move_to(&mut self, runtime: &tokio::runtime::Handle) -> io::Result<()> {
+        let _entered = runtime.enter();
+        let moved =
+            Self::new(TcpStream::from_std(SockRef::from(&*self.stream).try_clone()?.into())?)?;
+        (self.stream, self.gauge) = (moved.stream, moved.gauge);
+        Ok(())
+    }
+
     pub fn gauge(&self) -> Arc<Gauge> {
         self.gauge.clone()
     }

@@ -65,9 +65,13 @@ pub async fn run(shared: Arc<Shared>) -> Result<()> {
     }
     raft.runtime_config().elect(true);
 
-    while shared.catch_up().await.is_err() {
+    let mut committed = None;
+    while committed.is_none_or(|index| shared.state.view().position().index < index) {
+        tokio::time::sleep(RETRY_INTERVAL / 10).await;
+        if committed.is_none() {
+            committed = shared.committed_index().await;
+        }
         shared.set_starting(Some(shared.leaderless().unwrap_or(CATCHING_UP.into())));
-        tokio::time::sleep(RETRY_INTERVAL / 5).await;
     }
     shared.declared_lost.lock().clear();
     shared.set_starting(None);

@@ -276,26 +276,27 @@ async fn supervise(shared: Arc<Shared>, tasks: Vec<BoxFuture<'static, Result<()>
 impl Shared {
     async fn catch_up(&self) -> Result<View, Unavailable> {
         let caught_up = async {
-            let (raft, leader) = (self.raft.get()?, self.leader()?);
-            let index = if leader == self.id {
-                read_index(raft).await.ok()?
-            } else {
-                let address = self.membership().get_node(&leader)?.address.clone();
-                let leader = Target { id: Some(leader), address };
-                match self
-                    .links
-                    .call(&leader, Request::ReadIndex, Bytes::new(), CATCH_UP_TIMEOUT)
-                    .await
-                {
-                    Ok((_, Response::ReadIndex(index))) => index,
-                    _ => return None,
-                }
-            };
-            self.state.wait_until_applied(index).await;
+            self.state.wait_until_applied(self.committed_index().await?).await;
             Some(self.state.view())
         };
         let caught_up = tokio::time::timeout(CATCH_UP_TIMEOUT, caught_up).await;
         caught_up.ok().flatten().ok_or_else(|| self.not_leader())
+    }
+
+    /// An index that covers everything committed before the call, if a leader answers.
+    async fn committed_index(&self) -> Option<u64> {
+        let (raft, leader) = (self.raft.get()?, self.leader()?);
+        if leader == self.id {
+            return read_index(raft).await.ok();
+        }
+        let leader = Target {
+            id: Some(leader),
+            address: self.membership().get_node(&leader)?.address.clone(),
+        };
+        match self.links.call(&leader, Request::ReadIndex, Bytes::new(), CATCH_UP_TIMEOUT).await {
+            Ok((_, Response::ReadIndex(index))) => Some(index),
+            _ => None,
+        }
     }
 }
 

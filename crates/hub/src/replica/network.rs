@@ -72,6 +72,8 @@ impl Client {
         // Spares reading gigabytes for a replica that is down, at every retry.
         self.call(Request::Ping, Bytes::new(), CONTROL_TIMEOUT, Some).await?;
 
+        tracing::info!("{} is behind the log, and is sent the whole state", self.target.address);
+        self.shared.hold_log();
         let transfer = rand::random();
         let mut chunks = state::export(file);
         while let Some(chunk) = chunks.recv().await {

@@ -7,7 +7,6 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use rushes_format::MachineId;
 
 use super::links::Target;
 use super::protocol::Request;
@@ -97,8 +96,9 @@ pub async fn watch_raft(shared: Arc<Shared>) -> Result<()> {
         metrics::gauge!("rushes_hub_is_leader").set(u8::from(leader == Some(shared.id)));
         if let Some(id) = leader.filter(|_| leader != last_leader) {
             metrics::counter!("rushes_hub_leader_changes_total").increment(1);
-            let name = shared.membership().get_node(&id).map(|seat| seat.name.clone());
-            tracing::info!("{} leads the hub", name.unwrap_or_else(|| MachineId(id).to_string()));
+            if let Some(seat) = shared.membership().get_node(&id) {
+                tracing::info!("{} leads the hub", seat.name);
+            }
         }
         last_leader = leader;
         if changes.changed().await.is_err() {

@@ -156,3 +156,48 @@ fn hash_key(index: u64) -> Vec<u8> {
 fn or_stop<T>(read: Result<T>) -> T {
     read.unwrap_or_else(|error| panic!("cannot read the hub's state: {error:#}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use rushes_ledger::MemoryTables;
+
+    use super::*;
+
+    fn first_rows(tables: &impl Tables, from: u8, to: u8) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let mut rows = Vec::new();
+        tables.scan(&[0, from], &[0, to], &mut |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            if rows.len() < 10 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        rows
+    }
+
+    #[test]
+    fn three_layers_read_as_one_map() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut draft =
+            Draft(View::of(StateFile::open(&dir.path().join("state")).unwrap()).unwrap());
+        let (mut model, mut random) = (MemoryTables::new(), StdRng::seed_from_u64(1));
+        for step in 0..4000u32 {
+            let key = [0, random.random_range(0..60)];
+            if step % 50 == 0 {
+                let view = &mut draft.0;
+                let changes = view.flushing.iter().map(|(key, value)| (&**key, value.as_deref()));
+                view.file = view.file.write(changes).unwrap();
+                view.flushing = std::mem::take(&mut view.recent);
+            } else if random.random_bool(0.4) {
+                draft.delete(&key);
+                model.delete(&key);
+            } else {
+                draft.put(&key, &step.to_be_bytes());
+                model.put(&key, &step.to_be_bytes());
+            }
+            let from = random.random_range(0..60);
+            let to = random.random_range(from..=60);
+            assert_eq!(draft.get(&[0, from]), Tables::get(&model, &[0, from]));
+            assert_eq!(first_rows(&draft, from, to), first_rows(&model, from, to));
+        }
+    }
+}
