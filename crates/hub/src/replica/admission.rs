@@ -228,7 +228,7 @@ pub async fn declare_lost(shared: &Shared, names: &[String]) -> Result<()> {
         let oldest = named.min_by_key(|(id, _)| {
             others.iter().all(|(_, seat)| seat.replaces.map(|it| it.0) != Some(*id))
         });
-        let known = others.iter().map(|(_, seat)| &seat.name).join(", ");
+        let known = others.iter().map(|(_, seat)| &seat.name).sorted().join(", ");
         lost.insert(
             oldest.with_context(|| format!("{name:?} is none of the other replicas ({known})"))?.0,
         );
