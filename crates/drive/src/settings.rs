@@ -28,7 +28,8 @@ impl Default for Settings {
         let list = |words: &str| words.split_whitespace().map(String::from).collect();
         Self {
             local_names: list(
-                ".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx COMMIT_EDITMSG FETCH_HEAD ORIG_HEAD",
+                ".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx \
+                 COMMIT_EDITMSG FETCH_HEAD ORIG_HEAD",
             ),
             lock_names: list("*.lck *.prlock *.lock"),
             temporary_names: list(

@@ -10,7 +10,7 @@ mod opening;
 mod reading;
 mod renaming;
 
-use rushes_ledger::{FileId, Place, ReservationId};
+use rushes_ledger::{FileId, Place, ReservationId, Time};
 
 use crate::state::queue::{Action, Op, Progress};
 use crate::{Drive, Now};
@@ -27,6 +27,7 @@ impl Drive {
             moved_onto: None,
             drains: None,
             queued_ns: now.wall_ns,
+            decided: Time::ZERO,
             progress: Progress { never_sent: true, ..Progress::default() },
         };
         if !op.is_request() {

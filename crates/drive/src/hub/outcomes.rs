@@ -143,7 +143,7 @@ impl Drive {
                 drive.tasks.push_back(Task::Committed { file: landed, content });
             }
             if !matches!(op.save().map(|save| &save.content), Some(Content::Staged { .. })) {
-                drive.queue.remember(turn, op);
+                drive.queue.remember(turn, op, now.wall());
             }
         });
     }

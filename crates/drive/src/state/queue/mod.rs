@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use index::{Index, Indexes};
 pub(crate) use op::{Action, Op, Progress, Save};
-use rushes_ledger::{FileId, OpId};
+use rushes_ledger::{FileId, OpId, Time};
 use uploads::Uploads;
 
 use super::table::Table;
@@ -23,8 +23,11 @@ use crate::Content;
 /// An operation's place in the order.
 pub(crate) type Turn = u64;
 
-/// How many decided changes are kept for a hub that is restored from a backup.
-const MAX_RECENT: usize = 10_000;
+/// Decided changes are kept for a hub that is restored from a backup: this many always, and more
+/// while they are so new that no backup need have them yet.
+const MIN_RECENT: usize = 10_000;
+const MAX_RECENT: usize = 100_000;
+const RECENT_SPAN: Duration = Duration::from_secs(20 * 60);
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -113,11 +116,12 @@ impl Queue {
         self.index.local.all(&folder).collect()
     }
 
-    pub fn remember(&mut self, turn: Turn, mut op: Box<Op>) {
-        op.progress = Progress::default();
+    pub fn remember(&mut self, turn: Turn, mut op: Box<Op>, now: Time) {
+        (op.progress, op.decided) = (Progress::default(), now);
         self.recent.insert(turn, op);
-        if self.recent.len() > MAX_RECENT
-            && let Some(oldest) = self.recent.keys().next().copied()
+        while let Some((&oldest, op)) = self.recent.first_key_value()
+            && self.recent.len() > MIN_RECENT
+            && (self.recent.len() > MAX_RECENT || now.since(op.decided) > RECENT_SPAN)
         {
             self.recent.remove(&oldest);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rushes_format::FileRef;
 use rushes_ledger::{
     self as ledger, AttributePatch, Attributes, Change, FileId, Hold, OpId, Operation, Place,
-    ReservationId, SaveKind,
+    ReservationId, SaveKind, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,9 @@ pub(crate) struct Op {
     pub drains: Option<FileId>,
     /// When a program made the change, which is also its file's ctime.
     pub queued_ns: i64,
+    /// Zero until the hub has decided it.
+    #[serde(default)]
+    pub decided: Time,
     #[serde(skip)]
     pub progress: Progress,
 }
