@@ -65,8 +65,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         });
     }
     let url = format!("http://{console}");
-    let link = lab.administer(&["admin", "sign-in", "--url", &url])?;
-    println!("The console is at {link}");
+    let link = lab.administer(&["admin", "sign-in", "--url", &url, "--for=12h"])?;
+    println!("The console is at {url}. This link signs in once:\n  {link}");
     lab.keeping_logs_on_error(show(&lab, &arguments))?;
     if !arguments.exit {
         invite_to_explore(&lab)?;

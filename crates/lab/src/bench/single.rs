@@ -22,7 +22,7 @@ const SAVES: u64 = 1_000;
 const SAVED_FILES: u64 = 25;
 const SMALL_FILE_BYTES: usize = 1_000;
 const HANDOVERS: u64 = 200;
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
 const HANDOVER_POLL: Duration = Duration::from_micros(200);
 const SEEKS: u64 = 24;
 const SEEK_SPACING_BYTES: u64 = 12 * MIB;
@@ -160,7 +160,7 @@ impl Bench<'_> {
             while fs::read(&there).ok().as_ref() != Some(&bytes) {
                 ensure!(
                     began.elapsed() < HANDOVER_PATIENCE,
-                    "a save never showed at {}",
+                    "a save took over {HANDOVER_PATIENCE:?} to show at {}",
                     there.display()
                 );
                 thread::sleep(HANDOVER_POLL);
