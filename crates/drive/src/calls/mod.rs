@@ -26,6 +26,7 @@ impl Drive {
             ancestors: Vec::new(),
             moved_onto: None,
             drains: None,
+            goes_first: false,
             queued_ns: now.wall_ns,
             decided: Time::ZERO,
             progress: Progress { never_sent: true, ..Progress::default() },

@@ -10,7 +10,7 @@ use crate::state::bases::Base;
 use crate::state::drafts::Attachment;
 use crate::state::queue::{Action, Save};
 use crate::view::{Current, same_spelling};
-use crate::{Caller, Content, Drive, Errno, NodeId, Now, Stop};
+use crate::{Caller, Content, Drive, Errno, NodeId, Now, Saved, Stop};
 
 /// A file being renamed.
 struct Moving {
@@ -125,12 +125,16 @@ impl Drive {
             None if moving.is_withdrawn => self.create_at(now, caller, moving, to),
             None if self.settings.is_local(&to.name) => self.take_private(now, caller, moving, to),
             None => {
-                let (from, version) = (moving.from, moving.current.map(|it| it.saved.version));
+                let (from, saved) = (moving.from, moving.current.map(|it| it.saved));
+                let version = saved.as_ref().map(|it| it.version);
                 let rename = Action::Rename { from: from.clone(), to: to.clone(), version };
                 let op = self.new_op(now, file, rename);
                 let is_scratch = self.is_scratch_for(&from.name, &to.name);
                 self.vacate(now, op, &from, !is_scratch);
                 self.bases.retire(&Slot::of(&to), Some(caller));
+                if let Some(Saved { version, content }) = saved.filter(|_| is_scratch) {
+                    self.note_renamed_save(caller, &to, Base { file, version }, &content);
+                }
                 self.move_drafts(file, file, &to, None);
             }
         }

@@ -257,6 +257,7 @@ impl Drive {
         let attributes =
             Attributes { mode: 0o755, modified_ns: now.wall_ns, ..Attributes::default() };
         let op = self.new_op(now, folder, Action::MakeFolder { place: place.clone(), attributes });
+        let op = Op { goes_first: true, ..op };
         self.observing(now.wall_ns, vec![place], |drive| drive.queue.push(op));
     }
 }

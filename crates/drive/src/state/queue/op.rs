@@ -24,6 +24,9 @@ pub(crate) struct Op {
     pub moved_onto: Option<FileId>,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
+    /// It remakes a folder that the hub has lost. Earlier operations wait for it, so it waits for none.
+    #[serde(default)]
+    pub goes_first: bool,
     /// When a program made the change, which is also its file's ctime.
     pub queued_ns: i64,
     /// Zero until the hub has decided it.

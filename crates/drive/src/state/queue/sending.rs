@@ -72,7 +72,7 @@ impl Queue {
     fn predecessors(&self, turn: Turn, op: &Op) -> BTreeSet<Turn> {
         let index = &self.index;
         let mut earlier = BTreeSet::new();
-        if let Action::Request(Change::RenewLocks { .. }) = op.action {
+        if op.goes_first || matches!(op.action, Action::Request(Change::RenewLocks { .. })) {
             return earlier;
         }
         for file in [op.file].iter().chain(&op.moved_onto) {
