@@ -217,9 +217,14 @@ impl<'a, T: TablesMut> Step<'a, T> {
     }
 
     fn audit(&mut self, by: &Author, action: &str, detail: String) {
+        self.audit_file(by, action, detail, None);
+    }
+
+    fn audit_file(&mut self, by: &Author, action: &str, detail: String, file: Option<FileId>) {
         self.head.totals.last_audit += 1;
         let (number, time) = (self.head.totals.last_audit, self.now());
-        let record = AuditRecord { number, time, by: by.clone(), action: action.into(), detail };
+        let record =
+            AuditRecord { number, time, by: by.clone(), action: action.into(), detail, file };
         self.tables.put_row(&keys::audit(number), &record);
     }
 }

@@ -5,7 +5,7 @@ use super::{Op, Step, Stop, invalid};
 use crate::access::Caller;
 use crate::limits::{MAX_LISTED_IDS, MAX_SUBMISSIONS};
 use crate::rows::{Rows, RowsMut};
-use crate::{Change, FileId, Hold, Refusal, Submission, TablesMut, Verdict, keys};
+use crate::{Change, DrivePath, FileId, Hold, Refusal, Submission, TablesMut, Verdict, keys};
 
 pub(super) struct Judged<'a> {
     pub change: &'a Change,
@@ -66,8 +66,31 @@ impl<T: TablesMut> Step<'_, T> {
             self.tables.put_row(&key, &verdict);
             self.hasher.update(&key);
             self.head.totals.operations += 1;
+            self.audit_change(caller, &operation.change, &verdict);
         }
         Ok(verdict)
+    }
+
+    /// By id, because a path in every record would add a quarter to the database.
+    fn audit_change(&mut self, caller: &Caller, change: &Change, verdict: &Verdict) {
+        let (file, result) = match *verdict {
+            Verdict::Committed { file } => (file, ""),
+            Verdict::Conflict { file, .. } => (file, " (conflict)"),
+            Verdict::Kept { file, .. } => (file, " (unfinished)"),
+            _ => return,
+        };
+        let (action, detail) = match change {
+            Change::Save(_) => ("save", result.to_owned()),
+            Change::Delete { .. } => ("delete", result.to_owned()),
+            Change::MakeFolder { .. } => ("mkdir", String::new()),
+            Change::Rename { from, .. } => {
+                let mut path = DrivePath(self.lineage(from.folder).names.clone());
+                path.0.push(from.name.clone());
+                ("rename", format!(" from {path}{result}"))
+            }
+            _ => return,
+        };
+        self.audit_file(&caller.author, action, detail, Some(file));
     }
 
     fn change(&mut self, op: &Op, submission: &Submission) -> Result<Verdict, Stop> {

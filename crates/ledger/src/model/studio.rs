@@ -173,7 +173,10 @@ pub struct AuditRecord {
     pub number: u64,
     pub time: Time,
     pub by: Author,
-    /// One word, such as `invite`, `revoke`, `reserve` or `restore`.
+    /// One word, such as `invite`, `revoke`, `reserve`, `save`, `rename` or `delete`.
     pub action: String,
     pub detail: String,
+    /// Set for a change to the tree. Its present path is put before `detail` when it is read.
+    #[serde(default)]
+    pub file: Option<FileId>,
 }

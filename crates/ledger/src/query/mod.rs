@@ -8,9 +8,9 @@ use crate::limits::MAX_LISTED_IDS;
 use crate::rows::Rows;
 use crate::tree::{Node, Tree};
 use crate::{
-    Access, Actor, Answer, ByteBuf, Change, Cursor, DrivePath, Entry, FileId, Invitation, Located,
-    Name, Page, Position, Query, Refusal, Reservation, RestoreStep, Tables, Time, Unarchived,
-    Version, WarmOrder, keys,
+    Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
+    Invitation, Located, Name, Page, Position, Query, Refusal, Reservation, RestoreStep, Tables,
+    Time, Unarchived, Version, WarmOrder, keys,
 };
 
 /// Answers with only what `asker` may see. The answer holds at [`crate::position`].
@@ -60,7 +60,14 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         }
         Query::Audit { after } => {
             caller.require_admin()?;
-            Answer::Audit(tables.page(keys::AUDIT, &past(*after)).items)
+            let mut records: Vec<AuditRecord> = tables.page(keys::AUDIT, &past(*after)).items;
+            for record in &mut records {
+                if let Some(file) = record.file {
+                    let path = DrivePath(tables.lineage(file).names);
+                    record.detail.insert_str(0, &path.to_string());
+                }
+            }
+            Answer::Audit(records)
         }
         Query::WarmOrders { from } => {
             Answer::WarmOrders(tables.page(keys::WARM_ORDERS, from).filter_map(

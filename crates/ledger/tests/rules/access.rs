@@ -68,7 +68,10 @@ fn each_level_of_access_adds_its_own_rights_and_a_forbidden_save_is_not_dropped(
     studio.commit(GUEST, rename_of(&project, FileId::ROOT, "x"));
     assert_eq!(studio.ask(GUEST, Query::Audit { after: 0 }), Err(Refusal::Forbidden));
     let Ok(Answer::Audit(log)) = studio.ask(HUB, Query::Audit { after: 0 }) else { panic!() };
-    assert_eq!(log.last().unwrap().detail, "guest in /film: admin");
+    let last: Vec<_> =
+        log.iter().rev().take(3).map(|it| [&*it.by.user, &it.action, &it.detail]).collect();
+    let grant = ["hub/hub-1", "grant", "guest in /film: admin"];
+    assert_eq!(last, [["guest", "rename", "/x from /film"], grant, ["guest", "save", "/x/f"]]);
 }
 
 #[test]
