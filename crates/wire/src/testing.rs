@@ -2,9 +2,12 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use rushes_format::{MachineId, Role};
 
-use crate::{Authority, Identity, Peer};
+use crate::frame::{Kind, Packet, PacketReader};
+use crate::protocol::Limits;
+use crate::{Authority, Error, Identity, Message, Peer, Protocol};
 
 pub struct TestStudio {
     authority: Authority,
@@ -48,5 +51,27 @@ impl TestStudio {
 impl Default for TestStudio {
     fn default() -> Self {
         Self::new()
+    }
+}
+
+/// The frames of one request, as they are before encryption.
+pub fn frames_of<P: Protocol>(request: &P::Request, payload: Bytes) -> Vec<u8> {
+    let packet = Packet::encode(Kind::Request, 1, request, payload, Limits::of::<P>());
+    let (mut packet, mut frames) = (packet.expect("a request within its limits"), Vec::new());
+    while packet.body_bytes() > 0 {
+        let slice = packet.cut_frame(0, frames.is_empty(), &mut frames);
+        frames.extend_from_slice(&slice);
+    }
+    frames
+}
+
+/// The requests that a server would find in `frames`, and why it would then stop reading.
+pub async fn requests_in<P: Protocol>(frames: &[u8]) -> (Vec<Message<P::Request>>, Error) {
+    let (mut reader, mut requests) = (PacketReader::new(frames, Limits::of::<P>()), Vec::new());
+    loop {
+        match reader.next().await.and_then(Packet::decode) {
+            Ok(request) => requests.push(request),
+            Err(error) => return (requests, error),
+        }
     }
 }

@@ -15,6 +15,8 @@ const MAX_SIGN_IN_TERM: Duration = Duration::from_secs(24 * 60 * 60);
 
 impl Service {
     pub(super) async fn admit(&self, application: Application) -> Result<Box<Admission>, HubError> {
+        let busy = |_| HubError::Unavailable("many machines are joining at once".into());
+        let _slot = self.application_slots.try_acquire().map_err(busy)?;
         // Anybody can get this far, so nothing is logged on the strength of a guess.
         let invitation = application.secret.id();
         let view = self.replica.catch_up().await?;

@@ -33,6 +33,9 @@ use crate::replica::{Replica, Unavailable, View};
 /// Reads may wait for the disk, so each takes a thread. Further ones queue.
 const MAX_CONCURRENT_READS: usize = 32;
 
+/// Strangers can apply to join, and each application costs a round among the replicas.
+const MAX_CONCURRENT_APPLICATIONS: usize = 256;
+
 struct Service {
     replica: Replica,
     secrets: Secrets,
@@ -42,6 +45,7 @@ struct Service {
     fanout: Fanout,
     feeds: Feeds,
     read_slots: Semaphore,
+    application_slots: Semaphore,
 }
 
 impl Service {
@@ -58,6 +62,7 @@ impl Service {
             fanout: Fanout::new(view.position()),
             feeds: Feeds::default(),
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
+            application_slots: Semaphore::new(MAX_CONCURRENT_APPLICATIONS),
             replica,
         }))
     }

@@ -1,0 +1,149 @@
+//! An enrolled machine's requests, carried through to the hub's rules. A panic here would stop
+//! every replica, and stop it again each time that it replayed its log.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rushes_format::{BlockId, BlockKey, FileRef, MachineId, Receipt, Role, codec};
+use rushes_hub_api::protocol::{Request, Response};
+use rushes_ledger::*;
+
+use crate::Target;
+
+const HUB: MachineId = MachineId(1);
+const WORKSTATIONS: [MachineId; 2] = [MachineId(2), MachineId(3)];
+
+pub const COMMANDS: Target = Target {
+    name: "commands",
+    seeds: || vec![codec::encode(&requests())],
+    run: |input| codec::decode(input).map(answer).is_ok(),
+};
+
+fn invitation() -> Invitation {
+    Invitation {
+        id: InvitationId([1; 32]),
+        role: Role::Workstation,
+        office: Some("soho".into()),
+        user: None,
+        all_projects: true,
+        admin: true,
+        uses_left: 2,
+        expires: Time(u64::MAX),
+        replace: None,
+    }
+}
+
+static STUDIO: LazyLock<MemoryTables> = LazyLock::new(|| {
+    let applicant = |id: MachineId| Applicant {
+        id,
+        name: format!("m{}", id.0),
+        address: Some("host:1".into()),
+        public_key: vec![id.0 as u8; 32].into(),
+    };
+    let mut commands = vec![
+        Command::Found(applicant(HUB)),
+        Command::Manage { actor: HUB.into(), action: Action::Invite(invitation()) },
+    ];
+    let join = |id| Command::Join { invitation: invitation().id, applicant: applicant(id) };
+    commands.extend(WORKSTATIONS.map(join));
+    let mut tables = MemoryTables::new();
+    let replies = apply(&mut tables, 1, Time(1000), &commands).replies;
+    assert!(!replies.iter().any(|reply| matches!(reply, Reply::Refused(_))), "{replies:?}");
+    tables
+});
+
+/// The two workstations take turns to send, a second apart.
+pub fn answer(requests: Vec<Request>) -> Vec<Response> {
+    let mut tables = STUDIO.clone();
+    let mut responses = Vec::new();
+    for ((request, machine), index) in requests.into_iter().zip(WORKSTATIONS.iter().cycle()).zip(2..) {
+        let actor = Actor::from(*machine);
+        let command = match request {
+            Request::Submit { submissions, .. } => Command::Submit { actor, submissions },
+            Request::Manage { action, .. } => Command::Manage { actor, action },
+            Request::Archived(roots) => Command::Archived { roots: roots.iter().map(|r| r.0).collect() },
+            Request::Query { query: asked, .. } => {
+                let answer = query(&tables, &actor, &asked);
+                responses.push(Response::Answer { position: position(&tables), answer });
+                continue;
+            }
+            _ => continue,
+        };
+        let Applied { position, mut replies, .. } = apply(&mut tables, index, Time(index * 1000), &[command]);
+        if let Some(Reply::Outcomes(outcomes)) = replies.pop() {
+            responses.push(Response::Outcomes { position, outcomes });
+        }
+    }
+    responses
+}
+
+/// Every kind of change, and most actions and queries, on a small tree with a conflict in it.
+pub fn requests() -> Vec<Request> {
+    let [project, inner, file, copy] = [1, 2, 3, 4].map(|number| FileId::new(1, number));
+    let op = |sequence| OpId { incarnation: 1, sequence };
+    let place = |folder, name: &str| Place { folder, name: Name::new(name).unwrap() };
+    let blocks = FileRef { root: BlockId([5; 32]), key: BlockKey([6; 32]), size: 9 };
+    let save = |base, content| Save::new(file, base, place(inner, "f"), content, Attributes::default()).into();
+    let make = |folder, place| Change::MakeFolder { folder, place, attributes: Attributes::default() };
+    let xattrs = [(ByteBuf::from("user.a"), Some(ByteBuf::from("b")))].into();
+    let patch = AttributePatch { mode: Some(0o600), modified_ns: Some(1), xattrs };
+    let both = Keep::Both(vec![KeptSide { side: op(5), file: copy, name: Name::new("g").unwrap() }]);
+    let batches = [
+        vec![
+            make(project, place(FileId::ROOT, "p")),
+            make(inner, place(project, "d")),
+            save(None, Content::Empty),
+            save(Some(op(3)), Content::Blocks(blocks)),
+        ],
+        vec![save(Some(op(3)), Content::Symlink("x".into()))],
+        vec![
+            Change::Resolve { file, current: op(4), seen: vec![op(5)], keep: both },
+            Change::SetAttributes { file, base: Some(op(4)), patch },
+            Change::Rename { file: inner, from: place(project, "d"), to: place(project, "e") },
+            Change::Lock { file, mode: LockMode::Exclusive, base: None },
+            Change::RenewLocks { files: vec![file] },
+            Change::Unlock { file },
+        ],
+        vec![
+            Change::Delete { file, base: Some(op(4)) },
+            Change::Restore { file, version: 1, base: None },
+            Change::Reserve { scope: inner, term: Duration::from_secs(9) },
+            Change::Release { reservation: ReservationId(2) },
+        ],
+    ];
+
+    let (at_least, from) = (Position::default(), Cursor::default);
+    let mut sequences = 1..;
+    let mut submission = |change| Submission {
+        operation: Operation { id: op(sequences.next().unwrap()), reservation: None, change },
+        receipt: Some(Receipt::Store { epoch: 0, proof: [0; 32] }),
+        after: vec![op(1)],
+    };
+    let submits = batches.map(|batch| {
+        let submissions = batch.into_iter().map(&mut submission).collect();
+        Request::Submit { submissions, at_least, user: None }
+    });
+    let actions = [
+        Action::Grant { user: "m3".into(), project, access: Some(Access::Viewer) },
+        Action::Warm { office: None, scope: inner, at: Some(Time(5)) },
+        Action::BreakReservation(ReservationId(1)),
+        Action::Invite(Invitation { id: InvitationId([2; 32]), ..invitation() }),
+        Action::SetAddress("host:2".into()),
+        Action::Revoke(MachineId(9)),
+    ];
+    let queries = [
+        Query::List { folder: inner, from: from() },
+        Query::Lookup(DrivePath(vec![Name::new("p").unwrap()])),
+        Query::History { file, from: Cursor(vec![0; 8].into()) },
+        Query::Conflicts { under: project, from: from() },
+        Query::Trash { under: project, from: from() },
+        Query::Tree { under: FileId::ROOT, from: from() },
+        Query::RestorePlan { under: project, at: Time(2500), from: from() },
+        Query::Notices { after: 0 },
+        Query::Audit { after: 0 },
+        Query::Totals,
+    ];
+    let actions = actions.map(|action| Request::Manage { action, user: None });
+    let queries = queries.map(|query| Request::Query { query, at_least, user: None });
+    submits.into_iter().chain(actions).chain(queries).collect()
+}

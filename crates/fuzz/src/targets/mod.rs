@@ -1,0 +1,6 @@
+//! The targets, by where their bytes come from.
+
+pub mod blocks;
+pub mod commands;
+pub mod journal;
+pub mod messages;
