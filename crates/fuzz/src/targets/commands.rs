@@ -56,12 +56,16 @@ static STUDIO: LazyLock<MemoryTables> = LazyLock::new(|| {
 pub fn answer(requests: Vec<Request>) -> Vec<Response> {
     let mut tables = STUDIO.clone();
     let mut responses = Vec::new();
-    for ((request, machine), index) in requests.into_iter().zip(WORKSTATIONS.iter().cycle()).zip(2..) {
+    for ((request, machine), index) in
+        requests.into_iter().zip(WORKSTATIONS.iter().cycle()).zip(2..)
+    {
         let actor = Actor::from(*machine);
         let command = match request {
             Request::Submit { submissions, .. } => Command::Submit { actor, submissions },
             Request::Manage { action, .. } => Command::Manage { actor, action },
-            Request::Archived(roots) => Command::Archived { roots: roots.iter().map(|r| r.0).collect() },
+            Request::Archived(roots) => {
+                Command::Archived { roots: roots.iter().map(|r| r.0).collect() }
+            }
             Request::Query { query: asked, .. } => {
                 let answer = query(&tables, &actor, &asked);
                 responses.push(Response::Answer { position: position(&tables), answer });
@@ -69,7 +73,8 @@ pub fn answer(requests: Vec<Request>) -> Vec<Response> {
             }
             _ => continue,
         };
-        let Applied { position, mut replies, .. } = apply(&mut tables, index, Time(index * 1000), &[command]);
+        let Applied { position, mut replies, .. } =
+            apply(&mut tables, index, Time(index * 1000), &[command]);
         if let Some(Reply::Outcomes(outcomes)) = replies.pop() {
             responses.push(Response::Outcomes { position, outcomes });
         }
@@ -83,11 +88,15 @@ pub fn requests() -> Vec<Request> {
     let op = |sequence| OpId { incarnation: 1, sequence };
     let place = |folder, name: &str| Place { folder, name: Name::new(name).unwrap() };
     let blocks = FileRef { root: BlockId([5; 32]), key: BlockKey([6; 32]), size: 9 };
-    let save = |base, content| Save::new(file, base, place(inner, "f"), content, Attributes::default()).into();
-    let make = |folder, place| Change::MakeFolder { folder, place, attributes: Attributes::default() };
-    let xattrs = [(ByteBuf::from("user.a"), Some(ByteBuf::from("b")))].into();
+    let save = |base, content| {
+        Save::new(file, base, place(inner, "f"), content, Attributes::default()).into()
+    };
+    let make =
+        |folder, place| Change::MakeFolder { folder, place, attributes: Attributes::default() };
+    let xattrs = [(ByteBuf::from(b"user.a".to_vec()), Some(ByteBuf::from(vec![1])))].into();
     let patch = AttributePatch { mode: Some(0o600), modified_ns: Some(1), xattrs };
-    let both = Keep::Both(vec![KeptSide { side: op(5), file: copy, name: Name::new("g").unwrap() }]);
+    let both =
+        Keep::Both(vec![KeptSide { side: op(5), file: copy, name: Name::new("g").unwrap() }]);
     let batches = [
         vec![
             make(project, place(FileId::ROOT, "p")),
@@ -95,7 +104,7 @@ pub fn requests() -> Vec<Request> {
             save(None, Content::Empty),
             save(Some(op(3)), Content::Blocks(blocks)),
         ],
-        vec![save(Some(op(3)), Content::Symlink("x".into()))],
+        vec![save(Some(op(3)), Content::Symlink(b"x".to_vec().into()))],
         vec![
             Change::Resolve { file, current: op(4), seen: vec![op(5)], keep: both },
             Change::SetAttributes { file, base: Some(op(4)), patch },

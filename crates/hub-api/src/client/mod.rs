@@ -93,7 +93,7 @@ impl HubClient {
 
     /// Returns once a replica is attached.
     pub async fn online(&self) {
-        drop(self.link.clone().wait_for(|link| matches!(link, Link::Attached(_))).await);
+        self.link_becomes(|link| matches!(link, Link::Attached(_))).await;
     }
 
     /// Waits up to `patience` for a replica, which may only just have been started. A machine that
@@ -108,7 +108,7 @@ impl HubClient {
 
     /// Returns once the hub is out of reach.
     pub async fn offline(&self) {
-        drop(self.link.clone().wait_for(|link| matches!(link, Link::Down(_))).await);
+        self.link_becomes(|link| matches!(link, Link::Down(_))).await;
     }
 
     /// Starts as what was last saved, so it is useful offline. Its revocations are applied to
@@ -278,6 +278,13 @@ impl HubClient {
     }
 
     async fn detached_from(&self, connection: &HubConnection) {
-        drop(self.link.clone().wait_for(|link| !link.is_attached_to(connection)).await);
+        self.link_becomes(|link| !link.is_attached_to(connection)).await;
+    }
+
+    /// Never returns once the link keeper has stopped, so that a caller's loop cannot spin.
+    async fn link_becomes(&self, wanted: impl FnMut(&Link) -> bool) {
+        if self.link.clone().wait_for(wanted).await.is_err() {
+            std::future::pending().await
+        }
     }
 }

@@ -59,8 +59,9 @@ impl Fanout {
         Self { state: Mutex::new(state), position: watch::Sender::new(position) }
     }
 
+    /// Read under the lock, so that a follower woken by an event finds that event's position.
     pub fn position(&self) -> Position {
-        *self.position.borrow()
+        self.state.lock().position
     }
 
     pub async fn reach(&self, index: u64) {
