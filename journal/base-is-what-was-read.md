@@ -1,0 +1,48 @@
+# A save's base is what its program read
+
+## The problem
+
+Editors load a file, close it, and save an hour later. If the base is the version present at the
+save, a colleague's version in between is overwritten with both people online and no warning.
+
+Sync tools avoid this only by being slow to learn. Dropbox's API (`files.stone` in
+dropbox/dropbox-api-spec) lets an upload name the `rev` that it updates, but choosing that `rev` is
+the client's business, and a missing target or identical content is never a conflict. Syncthing
+(`users/syncing.rst` in syncthing/docs) detects only changes made "simultaneously", and picks the
+loser by modification time. A mount sees every `open`, so it can do better than a folder watcher.
+
+## The choice
+
+Remember the version last opened to read at each name, by process and then by user. Bases are
+operation ids, so a file that goes back to its old content does not make an old base current.
+
+| Base | Scenario tests that fail, of 68 |
+|---|---|
+| The version present at the save | 11 |
+| What the user last read | 5 |
+| What the process, then the user, last read | 0 |
+
+## What counts as a read
+
+Each of these was a wrong guess, or a near one.
+
+- **An open for reading and writing** does not count. `r+b` followed by a blind overwrite would
+  replace a colleague's save unnoticed. But SQLite opens that way too, so the first real read through
+  the handle counts, and so does taking a lock.
+- **rsync** overwrote silently in the first test with the real program: it opens its destination to
+  read before it replaces it. Ignoring its reads would break copying out with rsync and back with
+  anything. So its read advances the user's base, and rsync itself keeps the base from before.
+- **git** writes `COMMIT_EDITMSG` blind, so two people committing in turn froze that file. It is
+  scratch, and now stays on the workstation.
+- **A delete** uses the version present. With remembered bases, `rm -r` of a folder that had been
+  read last month would leave conflicts, and a deleted file is in the trash anyway.
+- **Emptying a name** first forgot everything read there. The simulator showed an editor then
+  overwriting the file's successor, so other processes' records now stay.
+
+## Bounds
+
+Dropping a record can only make a save look current, so the bounds decide where overwrites can hide.
+One list would let ten 24,000-frame sequences push out last week's project file, so numbered frames
+have a list of their own. The drive cannot tell which processes are alive, so when more than 512 have
+read one name, the dropped ones are merged into one record with the oldest base. That can make a
+needless conflict, but not an overwrite.

@@ -1,0 +1,40 @@
+# Joining the steps of a save
+
+## The problem
+
+vim renames a file away and creates it again. Blender writes a temporary file and renames twice. tar
+unlinks and creates. Sent as they happen, these have no base to check, colleagues see the file
+missing, and history follows the old id into `x.blend1`, to be deleted with it.
+
+## The choice
+
+The step that empties a name waits two seconds in the queue, and the step that refills it takes it
+back. With no wait, 18 of the 68 scenario tests fail. Syncthing also delays deletions, by a
+minute (`users/syncing.rst` in syncthing/docs); a mount sees the steps as they happen, so it needs
+far less. A temporary file that has not been sent is withdrawn, so the hub never hears of it.
+
+The kernel's inode must follow each rename while the hub's id stays with the name, so the two are
+separate, with a table of the exceptions.
+
+## The backup
+
+The first plan was one atomic operation that made the new version and the backup together. But vim
+calls `fsync` before it deletes `f~`, so every save would have committed a backup and then a
+deletion. The backup is now a save of its own, delayed like any temporary file, and vim's is
+cancelled unsent. Colleagues see Blender's up to two seconds after the save.
+
+Two people who save one Blender file offline also both make `x.blend1`. A second conflict there
+would block the next save, which begins by unlinking it. So a backup that would conflict is left out;
+its content is in the file's history.
+
+## Wrong guesses
+
+- **That anything renamed away before a refill is a backup.** The simulator moved a file to an
+  unrelated name and saw it dropped. Only a name derived from the file's own is one now.
+- **That nothing comes between the two steps.** Samba sets an attribute after every rename, which
+  split each save and hid its stale base. Attribute changes now move to the backup.
+- **That a name is always refilled by another file.** Renaming a file away and back made it vanish.
+- **That any unsent file may be withdrawn.** Offline, vim's first step would then have erased the
+  file's earlier saves. Only scratch files are.
+- **That a file deleted within the wait may go without trace.** A save must at least reach the trash,
+  so only temporary names, lock files and empty files go.
