@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,8 +12,13 @@ use rushes_wire::Priority;
 use crate::lookahead::{Lookahead, Span};
 use crate::pattern::Runs;
 use crate::sequence::Frame;
-use crate::tree::Part;
+use crate::tree::{self, Part};
 use crate::{Blocks, ReadError};
+
+/// Enough that decrypting a block takes less time than the program needs to reach it.
+const OPENED_AHEAD_BYTES: u64 = 2 << 20;
+/// More streams than this already keep several cores busy, and would push out each other's blocks.
+const MAX_STREAMS_OPENED_AHEAD: usize = 2;
 
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 
@@ -41,6 +47,9 @@ impl FileReader {
             return Ok(Vec::new());
         }
         let priority = self.follow(&range);
+        if priority != Priority::Waiting {
+            self.open_ahead(range.end);
+        }
         let parts = self.blocks.parts(self.file, &range, |_| true, priority).await?;
         let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, &range, priority));
         Ok(futures::future::try_join_all(pieces).await?.concat())
@@ -59,6 +68,25 @@ impl FileReader {
         }
         lookahead.follow(spans.into_iter().map(|range| Span { file: self.file, range }).collect());
         if was_foreseen { Priority::Streaming } else { Priority::Waiting }
+    }
+
+    /// Decrypts the next blocks on other cores, if they are here, while the program takes this one.
+    fn open_ahead(&self, offset: u64) {
+        if self.blocks.streams.load(Relaxed) > MAX_STREAMS_OPENED_AHEAD {
+            return;
+        }
+        let range = offset..(offset + OPENED_AHEAD_BYTES).min(self.file.size);
+        for (_, part) in
+            tree::parts(self.file, &range, |_| true, |node| self.blocks.cached_index(node))
+        {
+            if let Part::Entry(entry @ Entry { target: Target::Data { id, key }, length }) = part
+                && self.blocks.opened.lock().get(&(key, length)).is_none()
+                && self.blocks.swarm.has_arrived(id)
+            {
+                let opening = self.blocks.data(entry, id, key, Priority::ReadAhead);
+                tokio::spawn(opening);
+            }
+        }
     }
 
     /// The bytes of `range` that the part starting at `at` holds.

@@ -29,7 +29,7 @@ use tree::{Node, Part};
 
 const INDEX_CACHE_BYTES: usize = 4 << 20;
 /// Holds a block while the reads that it is cut into arrive.
-const OPENED_CACHE_BYTES: usize = 6 << 20;
+const OPENED_CACHE_BYTES: usize = 8 << 20;
 const INDEXES_FETCHED_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -169,13 +169,13 @@ impl Blocks {
     }
 
     /// The content of a data block, decrypted once however many reads want it together.
-    async fn data(
-        &self,
+    fn data(
+        self: &Arc<Self>,
         entry: Entry,
         id: BlockId,
         key: BlockKey,
         priority: Priority,
-    ) -> Result<Bytes, ReadError> {
+    ) -> impl Future<Output = Result<Bytes, ReadError>> + use<> {
         let cell = {
             let mut opened = self.opened.lock();
             opened.get(&(key, entry.length)).cloned().unwrap_or_else(|| {
@@ -184,7 +184,10 @@ impl Blocks {
                 cell
             })
         };
-        let open = || async { Ok(entry.open_data(&self.swarm.fetch(id, priority).await?)?) };
-        cell.get_or_try_init(open).await.cloned()
+        let blocks = self.clone();
+        async move {
+            let open = || async { Ok(entry.open_data(&blocks.swarm.fetch(id, priority).await?)?) };
+            cell.get_or_try_init(open).await.cloned()
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The one binary: every node and every command is a subcommand of it.
 
+mod allocator;
 mod observe;
 
 use std::process::ExitCode;
@@ -40,6 +41,13 @@ fn main() -> ExitCode {
 }
 
 fn run(arguments: Arguments) -> anyhow::Result<()> {
+    // The hub and the lab make many small allocations on many threads, and would queue for it.
+    if matches!(
+        arguments.command,
+        Command::Artist(_) | Command::Admin(rushes_admin_cli::Command::Store(_))
+    ) {
+        allocator::share_one_arena();
+    }
     arguments.observation.start()?;
     match arguments.command {
         Command::Artist(command) => rushes_artist_cli::run(command),

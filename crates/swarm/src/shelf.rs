@@ -12,14 +12,14 @@ use rushes_wire::Priority;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
-use crate::Recent;
+use crate::{Recent, Swarm};
 
 /// Covers the time that a block takes to pass through a room.
 const RECENT_BYTES: usize = 16 << 20;
 /// When the disk falls this far behind, copies that were merely read are not kept. Copies kept for
 /// the office may queue twice as deep.
 const MAX_UNWRITTEN_BYTES: usize = 24 << 20;
-const WRITES_AT_ONCE: usize = 2;
+const WRITES_AT_ONCE: usize = 4;
 /// Each kind of reader has its own share of the disk, so that neither read-ahead nor serving the
 /// office stands between a waiting program and its block.
 const READS_AT_ONCE: usize = 4;
@@ -47,6 +47,13 @@ pub enum Reader {
 impl From<Priority> for Reader {
     fn from(priority: Priority) -> Self {
         if priority <= Priority::Streaming { Self::Program } else { Self::ReadAhead }
+    }
+}
+
+impl Swarm {
+    /// Whether someone holds a [`Fetch`](crate::Fetch) of the block, and it has arrived.
+    pub fn has_arrived(&self, id: BlockId) -> bool {
+        self.0.flights.get(id).is_some_and(|fetch| fetch.arrived().is_some())
     }
 }
 

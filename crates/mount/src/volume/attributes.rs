@@ -177,7 +177,7 @@ impl Volume {
         if name == SOCKET_XATTR {
             return Ok(self.workstation.control_socket().as_os_str().as_bytes().into());
         }
-        let name = xattr_name(name).map_err(|_| Errno::ENODATA)?;
+        let name = xattr_name(name)?;
         self.ask(|locked| {
             let value = current_attributes(locked, number)?.xattrs.remove(&name);
             Ok(value.ok_or(Errno::ENODATA)?.into_vec())
@@ -252,6 +252,7 @@ fn current_attributes(locked: &mut Locked, number: INodeNo) -> Result<Attributes
     Ok(stat.map(|stat| stat.attributes).unwrap_or_default())
 }
 
+/// "Not supported" also stops `ls -l` from asking every file for its label and access list.
 fn xattr_name(name: &OsStr) -> Result<ByteBuf> {
     match name.as_bytes().starts_with(XATTR_NAMESPACE) && name != SOCKET_XATTR {
         true => Ok(ByteBuf::from(name.as_bytes())),
