@@ -70,6 +70,9 @@ impl Drive {
                 _ => {}
             }
         }
+        self.listings.claims_ahead.retain(|file, (_, index)| {
+            position.index < *index && updates.iter().all(|update| update.file() != *file)
+        });
         self.reach(position);
         self.show_updates(now, position.index, updates);
     }

@@ -112,6 +112,15 @@ impl Drive {
         let mut places = self.places_of(&updates);
         places.extend(op.places().cloned().chain(self.place_of(op.file)));
         let sealed = op.save().and_then(|save| self.queue.uploads.sealed(&save.content));
+        if op.is_kind(SaveKind::Exclusive)
+            && matches!(verdict, Verdict::Committed { .. })
+            && self.mirror.entry(op.file).is_none()
+            && updates
+                .iter()
+                .any(|it| matches!(it, Update::Present(_)) && self.is_followed(it.folder()))
+        {
+            self.listings.claims_ahead.insert(op.file, (op.id, at.index));
+        }
         self.observing(now.wall_ns, places, |drive| {
             let Some(mut op) = drive.queue.remove(turn) else { return };
             let landed = match verdict {

@@ -116,7 +116,8 @@ impl Mirror {
             return;
         }
         if let Some(occupant) = occupant {
-            self.remove(occupant, index);
+            // It has lost this name, but may have another here that a slower answer will bring.
+            self.remove(occupant, self.entries[&occupant].as_of);
         }
         if self.entry(entry.id).is_some_and(|old| old.parent != entry.parent) {
             self.remove(entry.id, index);

@@ -123,6 +123,9 @@ impl Scopes {
             let Some(end) = intention.reservation.and_then(|id| self.expired.get(&id)) else {
                 continue;
             };
+            if intention.reservation.is_some_and(|id| record.released.contains(&id)) {
+                continue;
+            }
             let mut items: Vec<_> = files.iter().flat_map(|file| &file.history).collect();
             items.retain(|(_, bytes)| *bytes == intention.content);
             // A new file has no other content to show, so its first version stands beside its side.

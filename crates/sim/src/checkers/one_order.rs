@@ -73,6 +73,13 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
     Ok(())
 }
 
+/// Programs that take turns under a lock, all of them online, never conflict.
+pub fn check_locked(files: &[HubFile]) -> Result<(), String> {
+    let conflicted = files.iter().find(|file| file.path.starts_with("/locked") && file.sides > 0);
+    conflicted
+        .map_or(Ok(()), |file| Err(format!("{} has a conflict in spite of its lock", file.path)))
+}
+
 /// Each version that replaced content must come from a program whose base was that content.
 fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Result<(), String> {
     let states: Vec<_> =
@@ -93,6 +100,7 @@ fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Res
             {
                 true
             }
+            _ if content.as_ref() == Some(replaced) => true,
             VersionKind::Deleted if sides.contains(replaced) => true,
             VersionKind::Saved | VersionKind::Deleted => record.intentions.iter().any(|it| {
                 it.machine == version.author.machine

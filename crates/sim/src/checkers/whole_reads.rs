@@ -7,7 +7,7 @@ use rushes_format::MachineId;
 use rushes_ledger::{FileId, VersionKind};
 
 use super::require;
-use crate::editing::record::Record;
+use crate::editing::record::{Bytes, Record};
 use crate::editing::{HubFile, Tree};
 
 /// The newest version of each file that each machine has given to a program.
@@ -50,11 +50,15 @@ impl Seen {
 /// No save, in any style, shows its file to others as missing, empty or half written.
 pub fn check_versions(record: &Record, files: &[HubFile]) -> Result<(), String> {
     for file in files.iter().filter(|file| ["/steady/x", "/steady/y"].contains(&&*file.path)) {
-        if record.left_empty.contains(&file.path) || record.has_time_warp {
+        if record.left_empty.contains(&file.path)
+            || record.contested.contains(&file.path)
+            || record.has_time_warp
+        {
             continue;
         }
-        // A first version may be a part: a new file keeps whatever was written to it.
-        for (version, bytes) in file.history.iter().skip(1) {
+        // A file that had no content yet keeps whatever was written to it.
+        let is_blank = |(_, bytes): &&(_, Option<Bytes>)| bytes.as_ref().is_some_and(Vec::is_empty);
+        for (version, bytes) in file.history.iter().skip_while(is_blank).skip(1) {
             let is_whole = match (version.kind, bytes) {
                 (VersionKind::Deleted, _) => false,
                 (VersionKind::Saved, Some(bytes)) => {

@@ -117,7 +117,7 @@ impl Process {
             .find(|it| it.holder.machine == machine)
             .map(|it| it.id);
         let reservation = own.ok_or(Errno::NotFound)?;
-        self.run.released.borrow_mut().insert(reservation);
+        self.world.record.borrow_mut().released.insert(reservation);
         self.request(Change::Release { reservation }).await;
         Ok(())
     }

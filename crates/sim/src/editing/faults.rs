@@ -11,10 +11,14 @@ const DAY_MS: u64 = 24 * 3600 * 1000;
 /// Chances: of each message, sync or save, or else of each second or so.
 #[derive(Debug)]
 pub struct Faults {
+    /// Messages are only ever late or repeated, and nothing dies, so locks must exclude.
+    pub is_fair_weather: bool,
     pub message_lost: f64,
     pub message_repeated: f64,
     pub message_late: f64,
     pub crash_at_sync: f64,
+    /// Just after a program has had its answer, when any unsynced write is a broken promise.
+    pub crash_at_answer: f64,
     pub slow_sync: f64,
     pub program_killed: f64,
     crash: f64,
@@ -31,19 +35,23 @@ impl Faults {
             true => most * dice.between(1..11) as f64 / 10.0,
             false => 0.0,
         };
+        let is_fair_weather = dice.chance(0.15);
+        let harsh = |share, most| if is_fair_weather { 0.0 } else { sometimes(share, most) };
         Self {
-            message_lost: sometimes(0.5, 0.2),
+            is_fair_weather,
+            crash_at_answer: harsh(0.4, 0.2),
+            message_lost: harsh(0.5, 0.2),
             message_repeated: sometimes(0.5, 0.2),
             message_late: sometimes(0.5, 0.2),
-            crash_at_sync: sometimes(0.4, 0.03),
+            crash_at_sync: harsh(0.4, 0.03),
             slow_sync: sometimes(0.3, 0.2),
             program_killed: sometimes(0.4, 0.2),
-            crash: sometimes(0.4, 0.3),
-            cut: sometimes(0.7, 0.5),
+            crash: harsh(0.4, 0.3),
+            cut: harsh(0.7, 0.5),
             clock_jump: sometimes(0.3, 0.3),
-            old_disk: sometimes(0.1, 0.2),
-            hub_outage: sometimes(0.3, 0.2),
-            hub_restored: sometimes(0.1, 0.2),
+            old_disk: harsh(0.1, 0.2),
+            hub_outage: harsh(0.3, 0.2),
+            hub_restored: harsh(0.1, 0.2),
         }
     }
 }

@@ -36,7 +36,7 @@ pub struct Hub {
 }
 
 impl Hub {
-    /// A studio with the projects `mixed`, `steady` and `private`, and a folder in the last for each
+    /// A studio with a project for each kind of program, and a folder in `private` for each
     /// workstation.
     pub fn found(machines: &[MachineId]) -> Self {
         let applicant = |id: MachineId| Applicant {
@@ -59,7 +59,8 @@ impl Hub {
         let joins = machines.iter();
         let joins =
             joins.map(|&id| Command::Join { invitation: invitation.id, applicant: applicant(id) });
-        let projects = ["private", "mixed", "steady"].map(|name| (FileId::ROOT, name.to_owned()));
+        let projects =
+            ["private", "mixed", "steady", "locked"].map(|name| (FileId::ROOT, name.to_owned()));
         let own = machines.iter().map(|id| (FileId::new(1, 0), id.0.to_string()));
         let folders = (0..).zip(projects.into_iter().chain(own)).map(|(number, (folder, name))| {
             let place = Place { folder, name: Name::new(name).expect("it is a plain word") };

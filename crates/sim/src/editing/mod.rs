@@ -4,6 +4,7 @@
 //! and each workstation's disk, runtime and mount.
 
 mod artist;
+mod clerk;
 mod faults;
 mod hub;
 mod link;
@@ -121,6 +122,9 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     let record = world.record.borrow();
     world.check(Promise::NeverDropped, never_dropped::check(&record, &files));
     world.check(Promise::OneOrder, one_order::check(&record, &files));
+    if world.faults.is_fair_weather {
+        world.check(Promise::OneOrder, one_order::check_locked(&files));
+    }
     world.check(Promise::WholeReads, whole_reads::check_versions(&record, &files));
     world.check(
         Promise::ExclusiveReservations,

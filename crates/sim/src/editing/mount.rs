@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rushes_drive::{
-    Caller, Content, DraftId, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Stat,
-    Stop,
+    Caller, Content, DraftId, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Seen,
+    Stat, Stop,
 };
-use rushes_ledger::{Change, DrivePath, Name, NameKey, Outcome, ReservationId};
+use rushes_ledger::{Change, DrivePath, LockMode, Name, NameKey, Outcome, ReservationId};
 
 use super::record::{Bytes, Intention};
 use super::workstation::Run;
@@ -114,6 +114,7 @@ impl Process {
         if self.world.bug != Some(Bug::AcknowledgeBeforeSync) {
             self.run.all_synced().await;
         }
+        self.run.tempt_fate();
     }
 
     pub async fn spot(&self, path: &str) -> Result<Spot, Errno> {
@@ -183,6 +184,7 @@ impl Process {
             self.world.record.borrow_mut().seen.observe(self.run.machine.id, number, floor);
         self.world.check(Promise::WholeReads, verdict);
         self.known.insert(key, bytes.clone());
+        self.run.tempt_fate();
         Ok(bytes)
     }
 
@@ -215,9 +217,7 @@ impl Process {
             let held = drive.reservations().filter(|it| {
                 is_own(it.holder.machine) && [at.folder, opened.node].contains(&it.scope.into())
             });
-            let held = held
-                .max_by_key(|it| it.id)
-                .filter(|it| !self.run.released.borrow().contains(&it.id));
+            let held = held.max_by_key(|it| it.id);
             Ok(File { present, reservation: held.map(|it| it.id), opened })
         })
         .await
@@ -237,6 +237,32 @@ impl Process {
         trace!(self.world, "{} writes {bytes:?}", self.label());
         self.run.with_drive(|drive, now| drive.wrote(now, handle, Some(self.caller.process)));
         bytes
+    }
+
+    /// `O_CREAT | O_EXCL`, closed at once.
+    pub async fn create_exclusively(&self, at: &Spot) -> Result<(), Errno> {
+        let create =
+            |drive: &mut Drive, now| drive.create(now, &self.caller, at.folder, &at.name, 0o644);
+        let opened = self.call(create).await;
+        trace!(self.world, "{} claims {}: {:?}", self.label(), at.path, opened.as_ref().map(drop));
+        let opened = opened?;
+        self.run.machine.disk.borrow_mut().drafts.insert(opened.draft, Bytes::new());
+        self.close(File { opened, present: None, reservation: None }, false).await;
+        Ok(())
+    }
+
+    pub async fn lock(&self, file: &File) -> Result<(), Errno> {
+        let Opened { node, draft, .. } = file.opened;
+        let lock =
+            |drive: &mut Drive, now| drive.lock(now, node, Seen::Draft(draft), LockMode::Exclusive);
+        let result = self.call(lock).await;
+        trace!(self.world, "{} locks: {result:?}", self.label());
+        result
+    }
+
+    pub fn unlock(&self, file: &File) {
+        trace!(self.world, "{} unlocks", self.label());
+        self.run.with_drive(|drive, now| drive.unlock(now, file.opened.node));
     }
 
     pub async fn fsync(&self, file: &File) {
@@ -285,7 +311,9 @@ impl Process {
         let is_there = |node: &NodeId| there.is_some() && drive.file_id(*node) == there;
         let displaced: Vec<_> = open.into_iter().filter(is_there).collect();
         call(drive)?;
-        self.disturb(|file| displaced.contains(&file.node));
+        if self.disturb(|file| displaced.contains(&file.node)) {
+            self.world.record.borrow_mut().contested.insert(at.path.clone());
+        }
         Ok(())
     }
 

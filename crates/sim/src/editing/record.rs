@@ -61,6 +61,10 @@ pub struct Record {
     pub mingled: BTreeSet<u32>,
     /// Paths whose save broke off between removing the old file and making the new one.
     pub left_empty: BTreeSet<String>,
+    /// Paths that one local program emptied while another had the file open.
+    pub contested: BTreeSet<String>,
+    /// Reservations that their holder has asked to give back, which makes open files ordinary.
+    pub released: BTreeSet<ReservationId>,
     /// What was last removed or renamed away from each path.
     pub vacated: BTreeMap<String, Bytes>,
     /// What each path that only one program touches may hold now. `None` is no file.

@@ -59,10 +59,7 @@ impl Process {
             let mut record = self.world.record.borrow_mut();
             self.known.extend((!record.is_mingled(bytes)).then(|| (key, bytes.clone())));
             record.acknowledged.insert(bytes.clone(), self.run.machine.id);
-            if is_first_to_vacate
-                && !record.is_mingled(bytes)
-                && self.world.now() - started < PROMPT_REFILL
-            {
+            if is_first_to_vacate && self.world.now() - started < PROMPT_REFILL {
                 record.left_empty.remove(&at.path);
             }
         }
@@ -79,6 +76,7 @@ impl Process {
         mark: u32,
         base: Option<Bytes>,
     ) -> Result<Ending, Errno> {
+        let started = self.world.now();
         let absent_is_fine = |result| match result {
             Err(Errno::NotFound) => Ok(()),
             other => other,
@@ -92,6 +90,13 @@ impl Process {
             Style::Vim => absent_is_fine(self.rename(at, &at.beside("~")).await)?,
             Style::Recreate => absent_is_fine(self.unlink(at).await)?,
             _ => {}
+        }
+        // Finding a stale folder can take so long that the removal is sent, and the name is new.
+        _ = self.stat(at).await;
+        if style.vacates_the_name() && self.world.now() - started > PROMPT_REFILL {
+            let mut record = self.world.record.borrow_mut();
+            let possible = record.private.get_mut(&at.path);
+            possible.into_iter().for_each(|it| it.extend([Some(vec![]), Some(vec![mark])]));
         }
         let is_append = style == Style::Append;
         let ending = self.fill(temporary.as_ref().unwrap_or(at), is_append, mark, base).await?;

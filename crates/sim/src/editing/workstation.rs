@@ -12,13 +12,13 @@ use rushes_drive::{
     Content, DraftId, Drive, HandleId, Now, Settings, SnapshotId, SnapshotTicket, Task, Writes,
 };
 use rushes_format::MachineId;
-use rushes_ledger::{FileId, OpId, Outcome, ReservationId};
+use rushes_ledger::{FileId, OpId, Outcome};
 
 use super::hub::EPOCH;
 use super::link::Link;
 use super::mount::OpenFile;
 use super::record::Bytes;
-use super::{World, artist, solo};
+use super::{World, artist, clerk, solo};
 use crate::executor::{Life, trace};
 
 #[derive(Clone, Default)]
@@ -78,13 +78,16 @@ impl Machine {
             link: Link::default(),
             answers: RefCell::default(),
             open_files: RefCell::default(),
-            released: RefCell::default(),
+
             programs: Cell::new(0),
         });
         self.run.replace(Rc::downgrade(&run));
         run.recover();
         run.spawn(Run::stay_connected);
         run.launch(solo::work);
+        if world.faults.is_fair_weather || world.chance(0.3) {
+            run.launch(clerk::work);
+        }
         (0..world.between(1..3)).for_each(|_| run.launch(artist::work));
     }
 
@@ -101,6 +104,8 @@ impl Machine {
         for draft in disk.drafts.values_mut().filter(|_| is_power_cut) {
             draft.truncate(draft.len().saturating_sub(world.between(0..2) as usize));
         }
+        // Starting offline, it has nothing but its disk to go by.
+        self.is_cut.set(self.is_cut.get() || world.fault(0.4));
         let machine = self.clone();
         world.spawn(&world.life, async move {
             machine.world.pause_ms(10..3_000).await;
@@ -162,8 +167,6 @@ pub struct Run {
     pub link: Link,
     pub answers: RefCell<BTreeMap<OpId, Outcome>>,
     pub open_files: RefCell<BTreeMap<HandleId, OpenFile>>,
-    /// Reservations that a program has asked to give back.
-    pub released: RefCell<BTreeSet<ReservationId>>,
     programs: Cell<u32>,
 }
 
@@ -301,6 +304,15 @@ impl Run {
                 self.machine.disk.borrow_mut().commit(writes);
                 journal.synced += 1;
             }
+        }
+    }
+
+    /// A program has just been answered.
+    pub fn tempt_fate(self: &Rc<Self>) {
+        let is_exposed = !self.journal.borrow().unsynced.is_empty();
+        if self.world.fault(self.world.faults.crash_at_answer / if is_exposed { 4.0 } else { 40.0 })
+        {
+            self.spawn(|run| async move { run.machine.crash() });
         }
     }
 
