@@ -234,7 +234,8 @@ impl Inventory {
     }
 }
 
-fn footprint(length: u32) -> u64 {
+/// What a block of this length counts for in [`Usage`].
+pub fn footprint(length: u32) -> u64 {
     u64::from(length).next_multiple_of(DISK_BLOCK_BYTES)
 }
 

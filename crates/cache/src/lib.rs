@@ -21,7 +21,7 @@ use rushes_format::{BlockId, DiskId, VerifiedBlock};
 
 use folder::{Folder, Label};
 use inventory::{Admission, Inventory};
-pub use inventory::{Class, Standing, Usage};
+pub use inventory::{Class, Standing, Usage, footprint};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CacheError {

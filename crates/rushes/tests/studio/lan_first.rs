@@ -73,6 +73,7 @@ fn status_tells_committed_from_archived_and_each_block_goes_up_once() {
     save(&author, RENDER);
     let status = author.status();
     assert_eq!((&status["queued"], &status["unarchived"]), (&json!(0), &json!(1)));
+    assert_eq!(status["safe_to_shut_down"], true);
     author.rushes_fails(&["sync", ".", "--archived", "--timeout", "1s"]);
     let holder = studio.workstation("soho-2");
     assert!(holder.status()["protected_bytes"].as_u64() >= Some(RENDER.size_bytes));

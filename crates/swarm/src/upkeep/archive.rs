@@ -45,11 +45,17 @@ const SMALL_BLOCK_BYTES: usize = 160 << 10;
 pub(super) struct Archive {
     has_protected: Notify,
     uploads: Mutex<HashMap<BlockId, watch::Sender<Priority>>>,
+    /// The sizes of this machine's own blocks that are safe without it.
+    placed: Mutex<HashMap<BlockId, u64>>,
 }
 
 impl Archive {
     pub fn handle_protected(&self) {
         self.has_protected.notify_one();
+    }
+
+    pub fn handle_placed(&self, block: &VerifiedBlock) {
+        self.placed.lock().insert(block.id(), rushes_cache::footprint(block.bytes().len() as u32));
     }
 }
 
@@ -57,6 +63,18 @@ impl Swarm {
     pub(super) fn start_archiving(&self) {
         self.spawn(self.clone().archive());
         self.spawn(self.clone().mend_store());
+    }
+
+    /// Unarchived bytes for which another machine's save counts on this one. Its own saves count on
+    /// three others, so their author is free to go.
+    pub fn bytes_protected_for_others(&self) -> u64 {
+        let mut placed = self.0.upkeep.archive.placed.lock();
+        placed.retain(|&id, _| self.protects(id));
+        self.cache().usage().protected_bytes.saturating_sub(placed.values().sum())
+    }
+
+    pub(super) fn protects(&self, id: BlockId) -> bool {
+        self.cache().standing(id).is_some_and(|own| own.protected)
     }
 
     pub(super) async fn upload(
@@ -119,7 +137,7 @@ impl Swarm {
             ids.retain(|&id| {
                 let is_begun =
                     uploads.lock().get(&id).is_some_and(|priority| *priority.borrow() == WANTED);
-                !is_begun && self.cache().standing(id).is_some_and(|own| own.protected)
+                !is_begun && self.protects(id)
             });
             for id in self.mine_to_archive(ids).await {
                 if let Some(upload) = self.begin_upload(id, WANTED) {
@@ -189,6 +207,7 @@ impl Swarm {
             }
         }
         self.on_disk(move |cache| cache.release(id)).await;
+        self.0.upkeep.archive.placed.lock().remove(&id);
         Ok(())
     }
 

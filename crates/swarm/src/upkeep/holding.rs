@@ -187,8 +187,7 @@ impl Swarm {
             let mut placed =
                 stream::iter(left.clone()).map(place).buffer_unordered(HANDED_OVER_AT_ONCE);
             while let Some((id, holder_count)) = placed.next().await {
-                let is_archived = !self.cache().standing(id).is_some_and(|own| own.protected);
-                if holder_count == enough || is_archived {
+                if holder_count == enough || !self.protects(id) {
                     left.remove(&id);
                 }
             }

@@ -119,7 +119,11 @@ impl Swarm {
             self.upload(&block, Priority::Save).await?;
             Ok(Vec::new())
         };
-        tokio::join!(keep, send).1
+        let ((), holders) = tokio::join!(keep, send);
+        if to_office && holders.is_ok() && self.protects(id) {
+            upkeep.archive.handle_placed(&block);
+        }
+        holders
     }
 }
 

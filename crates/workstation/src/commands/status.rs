@@ -34,8 +34,9 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
     if queue.queued > 0 {
         not_safe_because.push(format!("only this machine has {}", count(queue.queued, "change")));
     }
-    if usage.protected_bytes > 0 {
-        let bytes = ByteSize(usage.protected_bytes);
+    let protected_bytes = parts.swarm.bytes_protected_for_others();
+    if protected_bytes > 0 {
+        let bytes = ByteSize(protected_bytes);
         not_safe_because
             .push(format!("it holds {bytes} for the office that the store has not received yet"));
     }
@@ -61,7 +62,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         unarchived,
         conflicts: conflicts as u64,
         open_files: queue.open_drafts,
-        protected_bytes: usage.protected_bytes,
+        protected_bytes,
         cache_bytes: usage.bytes,
         cache_capacity_bytes: cache.capacity_bytes(),
         safe_to_shut_down: not_safe_because.is_empty(),
