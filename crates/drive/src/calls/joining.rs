@@ -35,9 +35,11 @@ impl Drive {
             let own = memory.of_process(caller.process).filter(|_| !is_shell);
             own.map(|record| record.base).or_else(|| memory.of_user(caller.uid))
         });
-        // Lock files come and go, and having seen an earlier one says nothing about this one.
-        let is_lock = self.settings.is_lock(&place.name);
-        let base = remembered.filter(|it| !is_lock || it.file == present.file).unwrap_or(present);
+        // These come and go, and having seen an earlier one says nothing about this one.
+        let is_passing =
+            self.settings.is_lock(&place.name) || self.settings.is_temporary(&place.name);
+        let base =
+            remembered.filter(|it| !is_passing || it.file == present.file).unwrap_or(present);
         Target { file: present.file, present: present.version, base: base.version }
     }
 

@@ -131,6 +131,10 @@ impl Drive {
     /// Whether these saves of a deleted file may go without a trace. Anything else that a person
     /// saved must reach the trash.
     fn is_disposable(&self, now: Now, turns: &[Turn]) -> bool {
+        // What is saved on top of a backup was written to the file that the backup used to be.
+        if turns.len() > 1 && self.queue.ops[&turns[0]].is_kind(SaveKind::Backup) {
+            return false;
+        }
         turns.iter().map(|turn| &self.queue.ops[turn]).all(|op| {
             op.is_local()
                 || op.is_kind(SaveKind::Backup)

@@ -155,8 +155,9 @@ impl Drive {
                         || self.is_scratch_for(&from.name, &to.name)))
         });
         let is_withdrawn = current.is_none() || turns.is_some();
-        let withdrawn = turns.into_iter().flatten().filter_map(|turn| self.queue.remove(turn));
-        let reservation = withdrawn.last().and_then(|op| op.reservation);
+        let last = self.queue.last_of(file).filter(|(_, op)| op.save().is_some());
+        let reservation = last.and_then(|(_, op)| op.reservation);
+        turns.into_iter().flatten().for_each(|turn| drop(self.queue.remove(turn)));
         let ended_reservation = reservation.filter(|id| !self.reservations.active.contains_key(id));
         if is_withdrawn {
             self.bases.take(&Slot::of(&from));

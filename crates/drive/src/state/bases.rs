@@ -198,7 +198,12 @@ impl Bases {
         let slots: BTreeSet<_> = slots.take_while(|slot| slot.folder == from).cloned().collect();
         for slot in slots {
             if let Some(memory) = self.take(&slot) {
-                self.put_back(&Slot { folder: into, key: slot.key }, memory);
+                self.update(&Slot { folder: into, key: slot.key }, |known| {
+                    memory.users.iter().for_each(|&(uid, base)| known.set_user(uid, base));
+                    for ProcessBase { process, base, origin, .. } in memory.processes {
+                        known.set_process(process, base, origin);
+                    }
+                });
             }
         }
     }

@@ -15,7 +15,7 @@ use super::workstation::Run;
 const FOLDERS: [&str; 7] =
     ["/mixed", "/mixed", "/mixed/a", "/mixed/b", "/mixed/A", "/mixed/a/b", "/mixed/b/a"];
 const FILES: [&str; 5] = ["x", "x", "y", "X", "z"];
-const STEADY_FILES: [&str; 2] = ["/steady/x", "/steady/y"];
+pub const STEADY_FILES: [&str; 2] = ["/steady/x", "/steady/y"];
 
 pub async fn work(run: Rc<Run>) {
     let world = run.world.clone();

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use rushes_drive::Source;
 use rushes_format::Receipt;
@@ -11,6 +12,9 @@ use rushes_ledger::{Answer, Cursor, FileId, News, Query, Submission};
 use super::workstation::Run;
 use super::{World, hub};
 use crate::executor::trace;
+
+pub const LONGEST_DELAY: Duration = Duration::from_secs(4);
+const REPLY_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Link {
@@ -31,7 +35,8 @@ impl Link {
 }
 
 async fn travel(world: &World) {
-    world.pause_ms(if world.fault(world.faults.message_late) { 20..4_000 } else { 0..20 }).await;
+    let is_late = world.fault(world.faults.message_late);
+    world.pause_ms(0..if is_late { LONGEST_DELAY.as_millis() as u64 } else { 20 }).await;
 }
 
 impl Run {
@@ -221,7 +226,7 @@ impl Run {
                 }
             });
         }
-        let patience = world.now() + std::time::Duration::from_secs(2);
+        let patience = world.now() + REPLY_PATIENCE;
         world.wait_until(|| reply.borrow().is_some() || world.now() > patience).await;
         travel(world).await;
         let reply = reply.take().filter(|_| self.delivers() && self.link.era.get() == era);

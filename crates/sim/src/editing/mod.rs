@@ -9,6 +9,7 @@ mod faults;
 mod hub;
 mod link;
 mod mount;
+mod previewer;
 pub mod record;
 mod saving;
 mod solo;
@@ -100,6 +101,7 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
 
     trace!(world, "calm");
     world.is_calm.set(true);
+    world.sleep(link::LONGEST_DELAY).await;
     let deadline = world.now() + SETTLING_TIME;
     let is_settled = || machines.iter().all(|machine| machine.is_settled());
     // The log must stand still for a while, since the last commit takes a moment to be heard of.

@@ -9,7 +9,8 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use rushes_drive::{
-    Content, DraftId, Drive, HandleId, Now, Settings, SnapshotId, SnapshotTicket, Task, Writes,
+    Content, DraftId, Drive, HandleId, Invalidation, Now, Settings, SnapshotId, SnapshotTicket,
+    Task, Writes,
 };
 use rushes_format::MachineId;
 use rushes_ledger::{FileId, OpId, Outcome};
@@ -18,7 +19,7 @@ use super::hub::EPOCH;
 use super::link::Link;
 use super::mount::OpenFile;
 use super::record::Bytes;
-use super::{World, artist, clerk, solo};
+use super::{World, artist, clerk, previewer, solo};
 use crate::executor::{Life, trace};
 
 #[derive(Clone, Default)]
@@ -84,6 +85,7 @@ impl Machine {
         self.run.replace(Rc::downgrade(&run));
         run.recover();
         run.spawn(Run::stay_connected);
+        run.launch(previewer::look_around);
         run.launch(solo::work);
         if world.faults.is_fair_weather || world.chance(0.3) {
             run.launch(clerk::work);
@@ -262,6 +264,9 @@ impl Run {
             }),
             Task::Answer { request, outcome } => {
                 _ = self.answers.borrow_mut().insert(request, outcome)
+            }
+            Task::Invalidate(Invalidation::Name { folder, name }) if self.world.fault(0.3) => {
+                self.spawn(|run| previewer::look_at(run, folder, name));
             }
             Task::Notify(notice) => {
                 trace!(

@@ -1,0 +1,27 @@
+//! A thumbnailer: it reads a file the moment that it changes, and again after every start. So a
+//! version that is shown before it is recorded is soon seen to go backwards.
+
+use std::rc::Rc;
+
+use rushes_drive::NodeId;
+use rushes_ledger::Name;
+
+use super::artist::STEADY_FILES;
+use super::mount::{Process, Spot};
+use super::workstation::Run;
+
+const PROGRAM: &str = "tumblerd";
+
+pub async fn look_at(run: Rc<Run>, folder: NodeId, name: Name) {
+    let path = format!("*/{name}");
+    _ = Process::new(run, PROGRAM).read(&Spot { folder, name, path }).await;
+}
+
+pub async fn look_around(run: Rc<Run>) {
+    let mut process = Process::new(run, PROGRAM);
+    for path in STEADY_FILES {
+        if let Ok(at) = process.spot(path).await {
+            _ = process.read(&at).await;
+        }
+    }
+}
