@@ -1,1 +1,117 @@
 //! Backing the hub up and restoring it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::hub_faults::{assert_has, commit, hub_command, studio_with_three_hubs};
+use crate::support::*;
+
+fn save_recovery_key(studio: &Studio, hub: &str) -> PathBuf {
+    let path = studio.scratch().join("recovery-key");
+    fs::write(&path, succeed(&mut hub_command(studio, hub, &["recovery-key"]))).unwrap();
+    path
+}
+
+/// Restores into hub-1's place.
+fn restore(studio: &Studio, key_file: &Path, more: &[&str]) -> Command {
+    let [hub, store] =
+        ["hub-1", "store-1"].map(|name| studio.node(name).unwrap().address.to_string());
+    let mut command =
+        hub_command(studio, "hub-1", &["restore", "--store", &store, "--listen", &hub]);
+    command.arg("--key-file").arg(key_file).args(more);
+    command
+}
+
+fn backup_objects(studio: &Studio) -> Vec<PathBuf> {
+    let folder = studio.node("store-1").unwrap().bucket().join("v1/objects");
+    names_in(&folder).iter().map(|name| folder.join(name)).collect()
+}
+
+#[test]
+fn after_losing_every_replica_workstations_resubmit_what_the_backup_missed() {
+    let (studio, a, b) = studio_with_three_hubs();
+    let key_file = save_recovery_key(&studio, "hub-2");
+    for name in ["film/kept", "film/edited", "film/old-name", "film/deleted"] {
+        commit(&a, name);
+    }
+    succeed(&mut hub_command(&studio, "hub-3", &["backup"]));
+    a.write("film/edited", "second");
+    a.shell("mv film/old-name film/new-name; rm film/deleted");
+    commit(&a, "film/new/frame");
+    b.sync();
+    commit(&b, "film/from-b");
+    studio.wipe(&["hub-1", "hub-2", "hub-3"]).unwrap();
+    a.write("film/queued", "film/queued");
+
+    succeed(&mut restore(&studio, &key_file, &[]));
+    studio.start(&["hub-1"]).unwrap();
+    a.sync();
+    b.sync();
+    let newcomer = studio.add(Role::Workstation, Some("soho")).unwrap();
+    studio.start(&[&newcomer.name]).unwrap();
+    for reader in [&a, &b, &studio.workstation(&newcomer.name)] {
+        assert_has(reader, &["film/kept", "film/new/frame", "film/from-b", "film/queued"]);
+        assert_eq!(
+            names_in(reader.path("film")),
+            ["edited", "from-b", "kept", "new", "new-name", "queued"]
+        );
+        assert_eq!(reader.text("film/edited"), "second");
+        assert_eq!(reader.history("film/edited").len(), 2);
+    }
+}
+
+#[test]
+fn backups_are_on_by_default_and_hide_names_from_the_store() {
+    let (studio, a, _) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "unannounced-sequel/ending");
+    // A new member is backed up within seconds, and everything before it too.
+    let late = studio.add(Role::Workstation, Some("leith")).unwrap();
+    studio.start(&[&late.name]).unwrap();
+    let position = studio.hub_status().unwrap()["position"].as_u64().unwrap();
+    wait_until("the hub has backed itself up", || {
+        let listing = restore(&studio, &key_file, &["--list"]).output().unwrap().stdout;
+        let listing = String::from_utf8(listing).unwrap();
+        let newest =
+            listing.split("position ").nth(1).and_then(|rest| rest.split(',').next()?.parse().ok());
+        newest >= Some(position)
+    });
+    for object in backup_objects(&studio) {
+        assert!(!String::from_utf8_lossy(&fs::read(object).unwrap()).contains("unannounced"));
+    }
+
+    studio.wipe(&["hub-1", &a.name]).unwrap();
+    succeed(&mut restore(&studio, &key_file, &[]));
+    studio.start(&["hub-1"]).unwrap();
+    assert_has(&studio.workstation(&late.name), &["unannounced-sequel/ending"]);
+}
+
+#[test]
+fn a_wrong_key_or_a_damaged_backup_is_refused_and_an_earlier_one_still_restores() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/cut");
+    let written = succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    let number = written.split(' ').nth(2).unwrap();
+    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    assert!(fail(&mut restore(&studio, &key_file, &[])).contains("already enrolled"));
+    studio.wipe(&["hub-1", &a.name]).unwrap();
+
+    let cut_short = studio.scratch().join("cut-short");
+    fs::write(&cut_short, &fs::read(&key_file).unwrap()[..200]).unwrap();
+    assert!(fail(&mut restore(&studio, &cut_short, &[])).contains("not a whole recovery key"));
+
+    let parts = backup_objects(&studio)
+        .into_iter()
+        .filter(|path| path.to_string_lossy().ends_with("000000"));
+    let newest = parts.max_by_key(|path| fs::metadata(path).unwrap().modified().unwrap()).unwrap();
+    let mut bytes = fs::read(&newest).unwrap();
+    bytes[40] ^= 1;
+    fs::write(&newest, bytes).unwrap();
+    assert!(fail(&mut restore(&studio, &key_file, &[])).contains("is damaged"));
+
+    succeed(&mut restore(&studio, &key_file, &["--backup", number]));
+    studio.start(&["hub-1"]).unwrap();
+    assert_has(&b, &["film/cut"]);
+}

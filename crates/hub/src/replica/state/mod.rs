@@ -24,6 +24,8 @@ use tokio::sync::{Notify, broadcast, watch};
 pub use file::{StateFile, sync_folder_of};
 pub use machine::{Snapshot, StateMachine};
 pub use snapshot::{MAX_CHUNK_BYTES, export, import, remove_if_present};
+#[cfg(test)]
+pub use view::Progress;
 use view::{Changes, Draft, PROGRESS_KEY};
 pub use view::{History, View};
 

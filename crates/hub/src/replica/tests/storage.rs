@@ -2,15 +2,17 @@
 
 use std::path::Path;
 
-use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
-use rushes_format::MachineId;
+use openraft::{EntryPayload, StorageError};
+use rushes_format::{MachineId, codec};
 use rushes_ledger::{Applicant, Tables};
+use std::collections::BTreeMap;
 use tempfile::TempDir;
 
 use super::fixture::make_folder;
-use crate::replica::state::StateMachine;
-use crate::replica::types::Types;
+use crate::replica::log_store::Header;
+use crate::replica::state::{Progress, StateMachine};
+use crate::replica::types::{Batch, Entry, LogId, Membership, StoredMembership, Types, Vote};
 use crate::replica::*;
 
 struct Files;
@@ -69,4 +71,35 @@ fn a_damaged_row_stops_the_replica() {
     std::fs::write(files::state(dir.path()), bytes).unwrap();
     let (_, state) = recovery::open_files(dir.path(), MachineId(1)).unwrap();
     state.view().scan(b"", b"\xff", &mut |_, _| std::ops::ControlFlow::Continue(()));
+}
+
+/// `stored` is what the first release wrote for `record`.
+#[track_caller]
+fn assert_reads<T: serde::Serialize + serde::de::DeserializeOwned>(stored: &str, record: &T) {
+    let written = hex::encode(codec::encode(record));
+    let read: T =
+        codec::decode(&hex::decode(stored).unwrap()).unwrap_or_else(|_| panic!("now {written}"));
+    assert_eq!(hex::encode(codec::encode(&read)), written);
+}
+
+#[test]
+fn records_of_the_first_release_still_read() {
+    let vote = Vote::new_committed(3, 7);
+    let log_id = LogId::new(vote.leader_id, 9);
+    let seat =
+        Seat { name: "hub-1".into(), address: "hub:7700".into(), replaces: Some(MachineId(5)) };
+    let membership = Membership::new(vec![[7].into()], BTreeMap::from([(7, seat)])).unwrap();
+    let batch = Batch { time_ms: 11, commands: vec![Bytes::from_static(b"command")] };
+    let payloads = [
+        EntryPayload::Blank,
+        EntryPayload::Normal(batch),
+        EntryPayload::Membership(membership.clone()),
+    ];
+    let header = Header { owner: 7, generation: Some(2), vote: Some(vote), purged: Some(log_id) };
+    let progress = Progress {
+        applied: Some(log_id),
+        membership: StoredMembership::new(Some(log_id), membership).into(),
+    };
+    let entries = payloads.map(|payload| Entry { log_id, payload });
+    assert_reads(include_str!("first_release.hex").trim(), &(header, entries, progress));
 }

@@ -64,6 +64,7 @@ async fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> 
     report.add("connections", arguments.connections);
     let clients = Clients::enrol(lab, arguments.connections, seed).await?;
     for (name, files) in [("small", SMALL_TREE_FILES), ("large", arguments.files)] {
+        eprintln!("measuring with {files} files");
         let mut section = Report::default();
         section.add("import_files_per_second", clients.fill(files).await?);
         section.add("files", clients.files_at_hub().await?);
