@@ -25,13 +25,14 @@ pub struct Run {
     #[command(flatten)]
     data: DataFolder,
     /// Serve the web console here. Any address but a loopback one needs a certificate
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, env = "RUSHES_CONSOLE", value_name = "IP:PORT")]
     console: Option<SocketAddr>,
     /// The console's HTTPS certificate chain, in PEM
-    #[arg(long, value_name = "FILE", requires_all = ["console", "console_key"])]
+    #[arg(long, env = "RUSHES_CONSOLE_CERTIFICATE", value_name = "FILE")]
+    #[arg(requires_all = ["console", "console_key"])]
     console_certificate: Option<PathBuf>,
     /// That certificate's private key, in PEM
-    #[arg(long, value_name = "FILE", requires = "console_certificate")]
+    #[arg(long, env = "RUSHES_CONSOLE_KEY", value_name = "FILE", requires = "console_certificate")]
     console_key: Option<PathBuf>,
 }
 

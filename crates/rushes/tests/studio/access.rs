@@ -125,7 +125,9 @@ fn the_audit_log_says_who_did_what_and_keeps_names_as_text() {
 
     let json = studio.administer(&["admin", "audit", "--json"]).unwrap();
     let records: Vec<Value> = serde_json::from_str(&json).unwrap();
-    for (machine, action) in [("soho-1", "reserve"), ("hub-1", "break"), ("hub-1", "grant")] {
+    for (machine, action) in
+        [("soho-1", "save"), ("soho-1", "reserve"), ("hub-1", "break"), ("hub-1", "grant")]
+    {
         let is_it = |record: &Value| record["machine"] == machine && record["action"] == action;
         assert!(records.iter().any(is_it), "no {action} by {machine} in {json}");
     }

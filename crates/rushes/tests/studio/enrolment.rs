@@ -4,6 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -21,6 +22,30 @@ fn join(studio: &Studio, token: &str, name: &str) -> Command {
 
 fn admin_report(studio: &Studio, task: &str) -> Vec<Value> {
     serde_json::from_str(&studio.administer(&["admin", task, "--json"]).unwrap()).unwrap()
+}
+
+#[test]
+fn the_set_up_guide_followed_to_the_letter_gives_a_working_studio() {
+    let (sources, scratch) = (Path::new(env!("CARGO_MANIFEST_DIR")), tempfile::tempdir().unwrap());
+    let programs = Path::new(RUSHES).parent().unwrap().display();
+    let transcript = succeed(
+        Command::new("timeout")
+            .args([
+                "--signal=KILL",
+                "180",
+                "unshare",
+                "--pid",
+                "--kill-child",
+                "--mount-proc",
+                "--net",
+            ])
+            .arg(sources.join("tests/studio/setup_guide.sh"))
+            .args([&sources.join("../../docs/setup.md"), scratch.path()])
+            .env("PATH", format!("{programs}:{}", std::env::var("PATH").unwrap())),
+    );
+    for expected in ["Voters: hub-1, hub-2, hub-3", "Checked 2 versions", "/sign-in?code="] {
+        assert!(transcript.contains(expected), "no {expected:?} in\n{transcript}");
+    }
 }
 
 #[test]
@@ -136,6 +161,10 @@ fn a_revoked_machine_is_refused_by_the_hub_the_store_and_its_peers() {
     assert_eq!(revoked.text("film/smuggled"), "x");
     a.sync();
     assert_eq!(names_in(a.path("film")), ["reel"]);
+
+    studio.stop(&["soho-2"]).unwrap();
+    succeed(rushes(&["export-queue", "--data"]).arg(&revoked.data).arg(studio.scratch()));
+    assert_eq!(fs::read(studio.scratch().join("film/smuggled")).unwrap(), b"x");
 }
 
 #[test]
