@@ -111,7 +111,11 @@ impl Links {
 
     /// Closes the connections to machines that have left.
     pub fn keep_only(&self, roster: &Roster) {
-        self.links.lock().retain(|peer, _| roster.member(*peer).is_some());
+        let mut links = self.links.lock();
+        for (_, link) in links.extract_if(|peer, _| roster.member(*peer).is_none()) {
+            // A call keeps its connection open, and with no link nobody would notice its silence.
+            link.connection().inspect(|connection| connection.close());
+        }
     }
 
     fn dial(&self, peer: Contact) -> Dialling {

@@ -26,6 +26,10 @@ const PASS_INTERVAL: Duration = Duration::from_millis(250);
 /// Who is best changes as machines come and go, so no pass starts uploads for longer than this.
 const MAX_PASS_TIME: Duration = Duration::from_secs(5);
 const MAX_BLOCKS_PER_PASS: usize = 16_384;
+/// A pass that finds nothing to do rests in proportion to the questions that it asked.
+const REST_PER_BLOCK: Duration = Duration::from_micros(300);
+/// Every holder gets the store's whole list of wanted blocks, so a large office asks less often.
+const WANTED_REST_PER_MACHINE: Duration = Duration::from_millis(1);
 
 /// Across the office: enough to fill the uplink, and few enough to leave the store's queue short.
 const OFFICE_UPLOADS_AT_ONCE: usize = 48;
@@ -115,7 +119,11 @@ impl Swarm {
             let machine_count = self.0.office.roster().members().len().max(1);
             let at_once = (OFFICE_UPLOADS_AT_ONCE / machine_count)
                 .clamp(MIN_UPLOADS_AT_ONCE, MAX_UPLOADS_AT_ONCE);
+            let rest = REST_PER_BLOCK * ids.len() as u32;
             let mine = self.mine_to_archive(ids).await;
+            if mine.is_empty() {
+                sleep(rest).await;
+            }
             let started = Instant::now();
             let in_time = mine.into_iter().take_while(|_| started.elapsed() < MAX_PASS_TIME);
             let archive = |id| async move {
@@ -144,6 +152,7 @@ impl Swarm {
                     self.spawn(upload);
                 }
             }
+            sleep(WANTED_REST_PER_MACHINE * self.0.office.roster().members().len() as u32).await;
         }
     }
 

@@ -96,21 +96,25 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     let crew = Crew::prepare(lab, &offices, arguments.working_set_bytes, seed)?;
     let repairs: Vec<Repairs> = offices.iter().cloned().map(Repairs::new).collect();
     parallel::at_once(&repairs, Repairs::wait_for_three_copies)?;
-    report.add_section("idle", measure_idle(&bystanders)?);
+    let idle: Vec<Node> = bystanders.iter().map(|(_, node)| node.clone()).collect();
+    report.add_section("idle", measure_bystanders(&idle, || thread::sleep(IDLE_TIME)).1);
 
     eprintln!("machines are leaving for {}", humantime::format_duration(arguments.duration));
     let pulled =
         || OFFICES.iter().map(|office| Ok(lab.traffic(office)?.rx_bytes)).sum::<Result<u64>>();
     let (load, pulled_before, is_over) =
         (meters::MachineLoad::now()?, pulled()?, AtomicBool::new(false));
-    let departures = thread::scope(|scope| {
-        repairs.iter().for_each(|repairs| _ = scope.spawn(|| repairs.watch(&is_over)));
-        crew.start(scope, &is_over);
-        let departures = keep_leaving(lab, arguments, bystanders, &repairs, seed);
-        is_over.store(true, Ordering::Relaxed);
-        departures
-    })?;
-    report.add("departures", departures);
+    let (departures, under_churn) = measure_bystanders(&idle, || {
+        thread::scope(|scope| {
+            repairs.iter().for_each(|repairs| _ = scope.spawn(|| repairs.watch(&is_over)));
+            crew.start(scope, &is_over);
+            let departures = keep_leaving(lab, arguments, bystanders, &repairs, seed);
+            is_over.store(true, Ordering::Relaxed);
+            departures
+        })
+    });
+    report.add("departures", departures?);
+    report.add_section("idle_under_churn", under_churn);
     report.add("machine_busy_fraction", load.busy_fraction_since()?);
     report.add("uplink_in_bytes", pulled()? - pulled_before);
     report.add_section("repair", repairs::report(repairs));
@@ -118,21 +122,21 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     Ok(report)
 }
 
-fn measure_idle(machines: &[(usize, Node)]) -> Result<Report> {
-    let each = |meter: fn(&Node) -> Result<f64>| {
-        machines.iter().map(|(_, node)| meter(node)).collect::<Result<Vec<_>>>()
+/// Of the machines that neither read nor save, and that were not restarted meanwhile.
+fn measure_bystanders<T>(machines: &[Node], during: impl FnOnce() -> T) -> (T, Report) {
+    let each = |meter: fn(&Node) -> Result<f64>| machines.iter().map(move |node| meter(node).ok());
+    let (before, began): (Vec<_>, _) = (each(meters::cpu_seconds).collect(), Instant::now());
+    let outcome = during();
+    let percent = |(after, before): (Option<f64>, Option<f64>)| {
+        Some(100.0 * (after? - before?) / began.elapsed().as_secs_f64())
     };
-    let (before, began) = (each(meters::cpu_seconds)?, Instant::now());
-    thread::sleep(IDLE_TIME);
-    let percent =
-        |(after, before): (f64, f64)| 100.0 * (after - before) / began.elapsed().as_secs_f64();
-    let cpu: Vec<f64> = each(meters::cpu_seconds)?.into_iter().zip(before).map(percent).collect();
+    let cpu: Vec<f64> = each(meters::cpu_seconds).zip(before).filter_map(percent).collect();
     let mean = |values: &[f64]| values.iter().sum::<f64>() / values.len() as f64;
     let mut report = Report::default();
     report.add("cpu_percent_mean", mean(&cpu));
     report.add("cpu_percent_max", cpu.iter().copied().fold(0.0, f64::max));
-    report.add("memory_mib_mean", mean(&each(meters::memory_mib)?));
-    Ok(report)
+    report.add("memory_mib_mean", mean(&each(meters::memory_mib).flatten().collect::<Vec<_>>()));
+    (outcome, report)
 }
 
 /// Returns how many left, once they are all back. The gaps between departures are exponential, as
