@@ -19,5 +19,5 @@ pub use access::{invitation_exists, member, rights};
 pub use apply::{apply, next_deadline};
 pub use model::*;
 pub use query::query;
-pub use rows::position;
+pub use rows::{knows, position};
 pub use tables::{MemoryTables, Tables, TablesMut, Visitor};

@@ -25,6 +25,12 @@ pub fn position(tables: &impl Tables) -> Position {
     tables.head().position
 }
 
+/// Whether `position` is in this hub's history.
+pub fn knows(tables: &impl Tables, position: Position) -> bool {
+    position == Position::default()
+        || tables.row(&keys::position(position.index)) == Some(position.hash)
+}
+
 pub trait Rows: Tables {
     fn row<R: DeserializeOwned>(&self, key: &[u8]) -> Option<R> {
         self.get(key).map(|bytes| decode(&bytes))

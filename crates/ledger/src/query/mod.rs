@@ -5,12 +5,12 @@ mod walk;
 use self::walk::{Reach, walk};
 use crate::access::Caller;
 use crate::limits::MAX_LISTED_IDS;
-use crate::rows::Rows;
+use crate::rows::{Rows, knows};
 use crate::tree::{Node, Tree};
 use crate::{
     Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
-    Invitation, Located, Name, Page, Position, Query, Refusal, Reservation, RestoreStep, Tables,
-    Time, Unarchived, Version, WarmOrder, keys,
+    Invitation, Located, Name, Page, Query, Refusal, Reservation, RestoreStep, Tables, Time,
+    Unarchived, Version, WarmOrder, keys,
 };
 
 /// Answers with only what `asker` may see. The answer holds at [`crate::position`].
@@ -42,10 +42,7 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Notices { after } => {
             Answer::Notices(tables.page(&keys::notices(&caller.user.name), &past(*after)).items)
         }
-        Query::Knows(position) => Answer::Knows(
-            *position == Position::default()
-                || tables.row(&keys::position(position.index)) == Some(position.hash),
-        ),
+        Query::Knows(position) => Answer::Knows(knows(tables, *position)),
         Query::Rights => Answer::Rights(caller.user.clone()),
         Query::Members { from } => Answer::Members(tables.page(keys::MEMBERS, from)),
         Query::Users { from } => {

@@ -60,7 +60,11 @@ pub fn check_versions(record: &Record, files: &[HubFile]) -> Result<(), String> 
         let is_blank = |(_, bytes): &&(_, Option<Bytes>)| bytes.as_ref().is_some_and(Vec::is_empty);
         for (version, bytes) in file.history.iter().skip_while(is_blank).skip(1) {
             let is_whole = match (version.kind, bytes) {
-                (VersionKind::Deleted, _) => false,
+                // One log entry shows only its final state.
+                (VersionKind::Deleted, _) => file
+                    .history
+                    .get(version.number as usize)
+                    .is_some_and(|(next, _)| next.committed == version.committed),
                 (VersionKind::Saved, Some(bytes)) => {
                     record.is_mingled(bytes) || !bytes.is_empty() && !record.halves.contains(bytes)
                 }

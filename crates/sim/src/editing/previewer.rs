@@ -13,8 +13,11 @@ use super::workstation::Run;
 const PROGRAM: &str = "tumblerd";
 
 pub async fn look_at(run: Rc<Run>, folder: NodeId, name: Name) {
-    let path = format!("*/{name}");
-    _ = Process::new(run, PROGRAM).read(&Spot { folder, name, path }).await;
+    // A conflict's side is no version of its file, so it says nothing about their order.
+    if !name.to_string().contains(" (conflict") {
+        let path = format!("*/{name}");
+        _ = Process::new(run, PROGRAM).read(&Spot { folder, name, path }).await;
+    }
 }
 
 pub async fn look_around(run: Rc<Run>) {

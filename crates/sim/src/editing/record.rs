@@ -61,7 +61,7 @@ pub struct Record {
     pub mingled: BTreeSet<u32>,
     /// Paths whose save broke off between removing the old file and making the new one.
     pub left_empty: BTreeSet<String>,
-    /// Paths that one local program emptied while another had the file open.
+    /// Paths that one local program emptied while another was saving there.
     pub contested: BTreeSet<String>,
     /// Reservations that their holder has asked to give back, which makes open files ordinary.
     pub released: BTreeSet<ReservationId>,

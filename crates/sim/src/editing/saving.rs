@@ -53,6 +53,9 @@ impl Process {
         let started = self.world.now();
         let is_first_to_vacate = style.vacates_the_name()
             && self.world.record.borrow_mut().left_empty.insert(at.path.clone());
+        if style.vacates_the_name() && !is_first_to_vacate {
+            self.world.record.borrow_mut().contested.insert(at.path.clone());
+        }
         let ending = self.save_in_style(at, style, mark, base).await?;
         if let Ending::Saved(bytes) = &ending {
             self.world.count("saves acknowledged");
@@ -100,11 +103,14 @@ impl Process {
         }
         let is_append = style == Style::Append;
         let ending = self.fill(temporary.as_ref().unwrap_or(at), is_append, mark, base).await?;
-        if let (Some(temporary), Ending::Saved(_)) = (&temporary, &ending) {
+        if let (Some(temporary), Ending::Saved(bytes)) = (&temporary, &ending) {
             if style == Style::Blender {
                 absent_is_fine(self.rename(at, &at.beside("1")).await)?;
             }
             self.rename(temporary, at).await?;
+            let record = &mut *self.world.record.borrow_mut();
+            let moved = record.vacated.get(&temporary.path).filter(|moved| *moved != bytes);
+            record.mingled.extend(moved.into_iter().flatten());
         }
         Ok(ending)
     }
