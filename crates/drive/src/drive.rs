@@ -203,7 +203,7 @@ impl Drive {
     pub(crate) fn awaits_decision(&self, op: OpId) -> bool {
         let turn = self.queue.turn_of(op).filter(|_| self.online);
         turn.is_some_and(|turn| !self.queue.is_stuck(turn))
-            || self.listings.claims_ahead.values().any(|(claim, _)| *claim == op)
+            || self.locks.ahead_of_feed.contains_key(&op)
     }
 
     pub fn new_file_id(&mut self) -> FileId {

@@ -38,6 +38,10 @@ impl Following {
         self.watcher.list(folder);
     }
 
+    pub fn reach(&self, position: Position) {
+        self.watcher.reach(position);
+    }
+
     pub fn unwatch(&self, folder: FileId) {
         self.watcher.unwatch(folder);
     }

@@ -155,6 +155,7 @@ async fn run_tasks(
     while let Some(errand) = tasks.recv().await {
         let Errand::Start(task) = errand else { continue };
         match task {
+            Task::CatchUp(position) => parts.following.reach(position),
             Task::List(folder) => parts.following.list(folder),
             Task::Unwatch(folder) => parts.following.unwatch(folder),
             Task::Publish { source, size } => publish::start(&parts, source, size),

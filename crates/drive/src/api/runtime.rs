@@ -1,7 +1,7 @@
 //! What the drive asks of the runtime, and what it reports to people.
 
 use rushes_format::FileRef;
-use rushes_ledger::{DrivePath, FileId, Name, OpId, Outcome, Time};
+use rushes_ledger::{DrivePath, FileId, Name, OpId, Outcome, Position, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{Content, DraftId, NodeId, SnapshotId};
@@ -22,6 +22,8 @@ pub enum Task {
     /// Watch the folder in the feed, and only then list it, at [`crate::Drive::position`] or
     /// later. Give each page to `handle_page`, or the failure to `handle_listing_failed`.
     List(FileId),
+    /// Have the feed reach this position soon, and say so to `handle_news` even with no news.
+    CatchUp(Position),
     /// The folder has left the view.
     Unwatch(FileId),
     /// Seal it if it is staged, and get a receipt. Answer with `handle_published`, trying until

@@ -6,13 +6,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
-use rushes_ledger::{Change, FileId, LockMode, OpId, Outcome, Refusal, SaveKind, Verdict};
+use rushes_ledger::{
+    Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Verdict,
+};
 
 use crate::state::Slot;
 use crate::state::bases::Base;
 use crate::state::drafts::Mark;
 use crate::state::queue::Action;
-use crate::{Content, Drive, Errno, Need, NodeId, Now, ProcessId, Saved, Seen, Stop};
+use crate::{Content, Drive, Errno, Need, NodeId, Now, ProcessId, Saved, Seen, Stop, Task};
 
 /// Several renewals can be lost before a lease lapses.
 const RENEWAL_INTERVAL: Duration = LOCK_LEASE.checked_div(4).unwrap();
@@ -28,12 +30,16 @@ pub(crate) struct Locks {
     pub(super) claims: BTreeMap<Slot, (ProcessId, Base)>,
     pub next_renewal: Option<Duration>,
     renewal: Option<OpId>,
+    /// Locks and lock files whose grant has overtaken the feed, with its log index.
+    pub ahead_of_feed: BTreeMap<OpId, u64>,
+    pub feed_index: u64,
 }
 
 #[derive(Default)]
 struct Lock {
     held: Option<LockMode>,
     asking: Option<OpId>,
+    granted_by: Option<OpId>,
     /// The hub's answer, until the caller comes back for it.
     refusal: Option<Stop>,
     /// The lease is renewed until this is decided, since it may wait long for uploads.
@@ -41,6 +47,15 @@ struct Lock {
 }
 
 impl Locks {
+    pub fn is_held(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|lock| lock.held.is_some())
+    }
+
+    pub fn note_feed(&mut self, index: u64) {
+        self.feed_index = index;
+        self.ahead_of_feed.retain(|_, granted| *granted > index);
+    }
+
     pub(super) fn add_claim(&mut self, slot: Slot, process: ProcessId, save: Base) {
         if self.claims.len() >= MAX_CLAIMS {
             self.claims.pop_first();
@@ -95,7 +110,11 @@ impl Drive {
     ) -> Result<(), Stop> {
         let lock = self.locks.files.get(&file);
         let (held, asking) = lock.map_or((None, None), |lock| (lock.held, lock.asking));
-        if held >= Some(mode) {
+        if let Some(grant) =
+            lock.and_then(|it| it.granted_by).filter(|it| self.awaits_decision(*it))
+        {
+            return Err(Need::Decision(grant).into());
+        } else if held >= Some(mode) {
             return Ok(());
         } else if let Some(asking) = asking {
             return Err(match self.awaits_decision(asking) {
@@ -112,6 +131,14 @@ impl Drive {
         self.locks.files.entry(file).or_default().asking = Some(id);
         self.locks.nodes.insert(node, file);
         Err(Need::Decision(id).into())
+    }
+
+    /// A lock's winner waits for the feed, or it would not see what the last holder saved.
+    pub(crate) fn await_feed(&mut self, grant: OpId, at: Position) {
+        if self.online && self.locks.feed_index < at.index {
+            self.locks.ahead_of_feed.insert(grant, at.index);
+            self.tasks.push_back(Task::CatchUp(at));
+        }
     }
 
     /// A file that was created in order to be locked must exist on the hub first.
@@ -216,7 +243,7 @@ impl Drive {
                     lock.refusal = Some(Errno::Locked.because(why.to_string()))
                 }
                 Some(_) => {
-                    lock.held = Some(*mode);
+                    (lock.held, lock.granted_by) = (Some(*mode), Some(id));
                     self.locks.next_renewal.get_or_insert(now.steady + RENEWAL_INTERVAL);
                 }
                 None if outcome.is_some() => {
@@ -238,7 +265,7 @@ impl Drive {
 
     fn forget_idle_lock(&mut self, file: FileId) {
         let is_idle = |lock: &Lock| {
-            let Lock { held, asking, refusal, unlocking } = lock;
+            let Lock { held, asking, refusal, unlocking, .. } = lock;
             held.is_none() && asking.is_none() && refusal.is_none() && unlocking.is_none()
         };
         if self.locks.files.get(&file).is_some_and(is_idle) {

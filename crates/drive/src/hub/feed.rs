@@ -14,6 +14,8 @@ impl Drive {
         self.online = true;
         if !resumed {
             self.listings.floor = self.standing.position.index;
+            self.locks.feed_index = 0;
+            self.locks.ahead_of_feed.clear();
             self.distrust_folders();
             self.queue.retry_held(|_| true);
         }
@@ -22,6 +24,7 @@ impl Drive {
 
     pub fn handle_offline(&mut self, now: Now) {
         self.online = false;
+        self.locks.ahead_of_feed.clear();
         self.abandon_listings();
         self.drop_requests(now);
     }
@@ -70,9 +73,7 @@ impl Drive {
                 _ => {}
             }
         }
-        self.listings.claims_ahead.retain(|file, (_, index)| {
-            position.index < *index && updates.iter().all(|update| update.file() != *file)
-        });
+        self.locks.note_feed(position.index);
         self.reach(position);
         self.show_updates(now, position.index, updates);
     }

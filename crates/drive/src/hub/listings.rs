@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rushes_ledger::{Entry, FileId, OpId, Place, Position, Refusal, Update};
+use rushes_ledger::{Entry, FileId, Place, Position, Refusal, Update};
 
 use crate::state::mirror::{Freshness, Listing};
 use crate::{Drive, Errno, Invalidation, Need, Now, Stop, Task};
@@ -21,9 +21,6 @@ pub(crate) struct Listings {
     failed: BTreeMap<FileId, Failure>,
     /// News from before this log index is older than what has been shown.
     pub floor: u64,
-    /// Lock files won by a reply that overtook the feed, with the creating operation and the reply's
-    /// log index. The winner waits for the feed, or it would not see the last holder's saves.
-    pub claims_ahead: BTreeMap<FileId, (OpId, u64)>,
     /// Forgetting folders takes a pass over all of them, so it is not tried again below this size.
     next_eviction_size: usize,
     /// Where folders were when the hub was found to have lost history.
@@ -77,12 +74,6 @@ impl Drive {
                 "the hub cannot be reached, and this folder was never opened here; pin it next time",
             )),
         }
-    }
-
-    /// Whether the feed is sure to bring the folder's changes.
-    pub(super) fn is_followed(&self, folder: FileId) -> bool {
-        let listing = self.mirror.listings.get(&folder).filter(|_| self.online);
-        listing.is_some_and(|listing| listing.freshness == Freshness::Followed)
     }
 
     fn ask_for(&mut self, folder: FileId) {
@@ -192,7 +183,6 @@ impl Drive {
 
     pub(super) fn abandon_listings(&mut self) {
         self.listings.failed.clear();
-        self.listings.claims_ahead.clear();
         for folder in std::mem::take(&mut self.listings.asked).into_keys() {
             if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
                 listing.freshness = Freshness::Stale;

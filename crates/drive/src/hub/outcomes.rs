@@ -112,14 +112,8 @@ impl Drive {
         let mut places = self.places_of(&updates);
         places.extend(op.places().cloned().chain(self.place_of(op.file)));
         let sealed = op.save().and_then(|save| self.queue.uploads.sealed(&save.content));
-        if op.is_kind(SaveKind::Exclusive)
-            && matches!(verdict, Verdict::Committed { .. })
-            && self.mirror.entry(op.file).is_none()
-            && updates
-                .iter()
-                .any(|it| matches!(it, Update::Present(_)) && self.is_followed(it.folder()))
-        {
-            self.listings.claims_ahead.insert(op.file, (op.id, at.index));
+        if op.is_kind(SaveKind::Exclusive) && matches!(verdict, Verdict::Committed { .. }) {
+            self.await_feed(op.id, at);
         }
         self.observing(now.wall_ns, places, |drive| {
             let Some(mut op) = drive.queue.remove(turn) else { return };
@@ -206,6 +200,9 @@ impl Drive {
         if let Outcome::Decided { verdict, updates } = &outcome {
             self.show_updates(now, position.index, updates.clone());
             match (&change, verdict) {
+                (Change::Lock { file, .. }, Verdict::Done) if !self.locks.is_held(*file) => {
+                    self.await_feed(op.id, position)
+                }
                 (_, Verdict::Reserved(granted)) => {
                     self.note_reservation(now, (**granted).clone(), position)
                 }

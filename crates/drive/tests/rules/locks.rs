@@ -91,6 +91,18 @@ fn l9_a_lock_passes_on_after_its_saves_and_not_to_an_old_version() {
 }
 
 #[test]
+fn l9_a_locks_winner_sees_what_the_last_holder_saved_beside_it() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let (anns, bobs) = (open(&mut a, "p/f"), open(&mut b, "p/f"));
+    lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+    a.write(&process(), "p/count", "1");
+    unlock(&mut a, &anns);
+    b.is_lagging = true;
+    lock(&mut b, &bobs, LockMode::Exclusive).unwrap();
+    assert_eq!(b.peek("p/count"), "1");
+}
+
+#[test]
 fn l9_a_dead_machines_lock_lapses_and_offline_locks_are_local() {
     let (hub, mut a, mut b) = pair_with_file();
     let (anns, bobs) = (open(&mut a, "p/f"), open(&mut b, "p/f"));

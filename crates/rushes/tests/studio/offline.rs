@@ -128,7 +128,7 @@ fn r4_offline_what_is_cached_works_and_the_rest_is_an_error() {
     let (studio, a, b) = Studio::pair();
     let clip = random_bytes(4, 64 * MIB);
     b.write("p/clip.mov", &clip);
-    b.write("p/uncached", "v1");
+    b.write("p/uncached", "unlike any cached content");
     b.write("p/unvisited/f", "v1");
     share(&b, &a, ["p/cached"]);
     let read_clip = |offset: u64| {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rushes_drive::Source;
 use rushes_format::Receipt;
-use rushes_ledger::{Answer, Cursor, FileId, News, Query, Submission};
+use rushes_ledger::{Answer, Cursor, FileId, News, Position, Query, Submission};
 
 use super::workstation::Run;
 use super::{World, hub};
@@ -135,6 +135,17 @@ impl Run {
                 trace!(self.world, "{} hears of {}", self.machine.id.0, position.index);
                 self.with_drive(|drive, now| drive.handle_news(now, position, news));
             }
+        }
+    }
+
+    /// Reports the position once the feed has passed it, unless the connection ends first.
+    pub async fn catch_up(self: Rc<Self>, position: Position) {
+        let (link, session) = (&self.link, self.link.session.get());
+        while link.session.get() == session && self.is_connected() {
+            if link.cursor.get() >= position.index {
+                return self.with_drive(|drive, now| drive.handle_news(now, position, []));
+            }
+            travel(&self.world).await;
         }
     }
 

@@ -252,6 +252,7 @@ impl Run {
     fn perform(self: &Rc<Self>, task: Task) {
         match task {
             Task::List(folder) => self.spawn(|run| run.list(folder)),
+            Task::CatchUp(position) => self.spawn(|run| run.catch_up(position)),
             Task::Unwatch(folder) => self.link.unwatch(folder),
             Task::Publish { source, .. } => self.spawn(|run| run.publish(source)),
             Task::DropSnapshot(id) => self.spawn(|run| async move {

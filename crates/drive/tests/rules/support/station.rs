@@ -28,7 +28,7 @@ pub struct Station {
     /// Contents this large or larger are not published.
     pub stall_uploads_from: u64,
     pub lose_next_reply: bool,
-    /// The feed's news is not delivered.
+    /// The feed's news is not delivered until the drive asks for it.
     pub is_lagging: bool,
     pub(super) hub: Hub,
     machine: MachineId,
@@ -183,6 +183,7 @@ impl Station {
     fn perform(&mut self, task: Task) {
         match task {
             Task::List(folder) if self.online => self.list_on_hub(folder),
+            Task::CatchUp(_) => self.is_lagging = false,
             Task::Unwatch(folder) => drop(self.watched.remove(&folder)),
             Task::Publish { source, size } => self.uploads.push((source, size)),
             Task::DropSnapshot(snapshot) => {
