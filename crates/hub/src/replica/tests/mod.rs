@@ -1,5 +1,6 @@
 //! Replicas that die, return, join and leave.
 
+mod direct;
 mod fixture;
 mod storage;
 
