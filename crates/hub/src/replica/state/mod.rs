@@ -5,6 +5,7 @@
 //! crash loses the changes since the last flush, and the log brings them back: it is purged only
 //! behind the file.
 
+mod changes;
 mod file;
 mod machine;
 mod snapshot;
@@ -26,7 +27,7 @@ pub use machine::{Snapshot, StateMachine};
 pub use snapshot::{MAX_CHUNK_BYTES, export, import, remove_if_present};
 #[cfg(test)]
 pub use view::Progress;
-use view::{Changes, Draft, PROGRESS_KEY};
+use view::{Draft, PROGRESS_KEY};
 pub use view::{History, View};
 
 use super::types::{Decided, Entry, StoredMembership, on_disk};
@@ -93,12 +94,12 @@ impl State {
 
     /// Returns each entry's replies, once readers can see its changes.
     pub fn apply(&self, entries: Vec<Entry>) -> Result<Vec<Decided>> {
-        if self.current.lock().recent_bytes > MAX_UNFLUSHED_BYTES {
+        if self.view().recent.bytes() > MAX_UNFLUSHED_BYTES {
             drop(self.flushing.lock());
         }
         let _applying = self.applying.lock();
         let started = Instant::now();
-        let mut draft = Draft(self.view());
+        let mut draft = Draft::after(self.view());
         let changes_membership =
             entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
         let (replies, applied): (Vec<_>, Vec<_>) = entries
@@ -108,7 +109,7 @@ impl State {
 
         let Draft(mut next) = draft;
         // After a restart, a removed voter is waited for until its removal is known to be committed.
-        if changes_membership || next.recent_bytes >= FLUSH_BYTES {
+        if changes_membership || next.recent.bytes() >= FLUSH_BYTES {
             self.flush_wanted.notify_one();
         }
         let index = next.position.index;
@@ -139,20 +140,19 @@ impl State {
                 current.flushing.is_empty(),
                 "an earlier write to the hub's state failed"
             );
+            if current.recent.is_empty() {
+                return Ok(());
+            }
+            current.recent.set(PROGRESS_KEY, Some(&codec::encode(&current.progress)), u64::MAX);
             current.flushing = std::mem::take(&mut current.recent);
-            current.recent_bytes = 0;
             current.clone()
         };
-        if view.flushing.is_empty() {
-            return Ok(());
-        }
         let started = Instant::now();
-        let progress = codec::encode(&view.progress);
-        let changes = view.flushing.iter().map(|(key, value)| (&**key, value.as_deref()));
-        let file = (view.file.write(changes.chain([(PROGRESS_KEY, Some(&*progress))])))
+        let file = (view.flushing)
+            .write_to(&view.file)
             .with_context(|| format!("cannot write {}", self.path.display()))?;
         let mut current = self.current.lock();
-        (current.flushing, current.file) = (Changes::new(), file);
+        (current.flushing, current.file) = (Arc::default(), file);
         drop(current);
         metrics::histogram!("rushes_hub_flush_seconds").record(started.elapsed());
         Ok(())
@@ -202,7 +202,7 @@ fn apply_entry(draft: &mut Draft, entry: Entry) -> Result<(Decided, Applied)> {
     let after = draft.0.position;
     let rushes_ledger::Applied { position, replies, events, .. } =
         rushes_ledger::apply(draft, entry.log_id.index, time, &commands);
-    draft.advance_to(position);
+    draft.0.position = position;
     draft.0.progress.applied = Some(entry.log_id);
     Ok(((position, replies), Applied { after, position, events }))
 }

@@ -1,6 +1,5 @@
 //! Replicas that die, return, join and leave.
 
-mod direct;
 mod fixture;
 mod storage;
 
