@@ -1,7 +1,7 @@
 //! The layout of the tables. A key is one letter for its kind, then its parts, big-endian.
 //!
-//! Creating a file writes four rows: `child`, `file`, `history` and `verdict`. The first sorts by
-//! folder and the rest by the author's incarnation, so a batch touches few pages.
+//! Creating a file writes `child`, `file`, `history`, `verdict` and `audit`. The first sorts by
+//! folder, the last by time and the rest by the author's incarnation, so a batch touches few pages.
 
 use rushes_format::{BlockId, MachineId};
 

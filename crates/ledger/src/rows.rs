@@ -1,7 +1,7 @@
 //! Typed rows over the byte tables.
 //!
-//! Rows are the shared record format with fields by position instead of by name, which nearly halves
-//! the database. So a field may only ever be added last, with a default.
+//! Rows are the shared record format with fields by position instead of by name, which saves two
+//! fifths of the database. So a field may only ever be added last, with a default.
 
 use std::ops::ControlFlow;
 

@@ -32,6 +32,7 @@ fn each_planted_bug_breaks_the_promise_that_it_should() {
         let is_caught = (0..MAX_SEEDS_TO_CATCH).any(|seed| {
             let report = Trial { bug: Some(bug), ..Trial::new(bug.scenario(), seed) }.run();
             report.violation.is_some_and(|violation| violation.promise == bug.breaks())
+                && Trial::new(bug.scenario(), seed).run().violation.is_none()
         });
         assert!(is_caught, "{bug:?} went unnoticed");
     }

@@ -4,6 +4,7 @@ mod access;
 mod conflicts;
 mod history;
 mod names;
+mod random;
 mod reservations;
 mod saving;
 mod stored;

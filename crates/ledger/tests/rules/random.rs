@@ -1,0 +1,135 @@
+//! Operations that no sane workstation would send. A panic here would stop every replica at once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::support::*;
+
+const SEEDS: u64 = 150;
+const BATCHES: usize = 150;
+
+struct Dice {
+    dice: SmallRng,
+    ids: Vec<FileId>,
+    /// The tree as the feed tells it.
+    followed: BTreeMap<FileId, Entry>,
+}
+
+impl Dice {
+    fn id(&mut self) -> FileId {
+        *self.ids.choose(&mut self.dice).unwrap()
+    }
+
+    fn place(&mut self) -> Place {
+        place(self.id(), ["a", "A", "b", "a (ann)"].choose(&mut self.dice).unwrap())
+    }
+
+    /// Mostly about a real file as it is, since pure noise is refused at the door.
+    fn change(&mut self, studio: &mut Studio) -> Change {
+        let (file, fresh) = (self.id(), studio.new_id());
+        let new = if self.dice.random_bool(0.8) { fresh } else { file };
+        let known = match studio.ask(HUB, Query::File(file)) {
+            Ok(Answer::File(found)) if self.dice.random_bool(0.8) => Some(found.entry),
+            _ => None,
+        };
+        let stray = OpId::from((7, self.dice.random_range(0..400)));
+        let seen: Vec<_> = known.iter().flat_map(|it| &it.sides).map(|side| side.op).collect();
+        let side = seen.choose(&mut self.dice).copied().unwrap_or(stray);
+        let current = known.as_ref().map_or(side, |it| it.made_by);
+        let base =
+            *[None, Some(side), Some(current), Some(current)].choose(&mut self.dice).unwrap();
+        let (place, attributes) = (self.place(), Attributes::default());
+        match self.dice.random_range(0..16) {
+            roll @ 0..4 => {
+                self.ids.push(new);
+                let kinds = [SaveKind::Exclusive, SaveKind::Unfinished, SaveKind::Backup];
+                let kind =
+                    kinds.get(self.dice.random_range(0..9)).copied().unwrap_or(SaveKind::Ordinary);
+                let file = if roll == 0 { new } else { file };
+                Save { kind, ..Save::new(file, base, place, bytes(self.dice.random()), attributes) }
+                    .into()
+            }
+            4 | 5 => {
+                self.ids.push(new);
+                Change::MakeFolder { folder: new, place, attributes }
+            }
+            6..9 => Change::Rename {
+                file,
+                from: known.map_or(self.place(), |it| it.place()),
+                to: place,
+            },
+            9 | 10 => Change::Delete { file, base },
+            11 => {
+                let both = Keep::Both(vec![KeptSide { side, file: new, name: place.name }]);
+                let keep =
+                    [Keep::Current, Keep::Side(side), both].choose(&mut self.dice).unwrap().clone();
+                Change::Resolve { file, current, seen, keep }
+            }
+            12 => Change::Restore { file, version: self.dice.random_range(0..4), base },
+            13 => Change::Reserve {
+                scope: file,
+                term: Duration::from_secs(self.dice.random_range(0..20)),
+            },
+            14 => Change::SetAttributes { file, base, patch: AttributePatch::default() },
+            _ => Change::Lock { file, mode: LockMode::Exclusive, base },
+        }
+    }
+
+    fn follow(&mut self, events: &[Event]) {
+        for event in events {
+            match &event.news {
+                News::File(Update::Present(entry)) => {
+                    self.followed.insert(entry.id, (**entry).clone())
+                }
+                News::File(Update::Absent { file, .. }) => self.followed.remove(file),
+                _ => None,
+            };
+        }
+    }
+}
+
+fn walk(studio: &Studio, question: Query) -> Vec<Located> {
+    let Ok(Answer::Files(Page { items, next: None })) = studio.ask(HUB, question) else { panic!() };
+    items
+}
+
+#[test]
+fn the_tree_the_trash_the_feed_and_the_totals_agree_after_any_operations() {
+    for seed in 0..SEEDS {
+        let mut studio = Studio::new();
+        let ids = vec![FileId::ROOT, studio.project];
+        let mut dice = Dice { dice: SmallRng::seed_from_u64(seed), ids, followed: BTreeMap::new() };
+        dice.follow(&studio.events);
+        for _ in 0..BATCHES {
+            studio.now = studio.now + Duration::from_millis(300);
+            let number = dice.dice.random_range(0..40);
+            studio.reservation = (number < 4).then_some(ReservationId(number));
+            let changes = [(); 3].map(|()| dice.change(&mut studio));
+            let batch = changes.map(|change| studio.submission(change));
+            studio.submit(*[A, B].choose(&mut dice.dice).unwrap(), &batch);
+            dice.follow(&studio.events);
+            dice.ids.retain(|&id| id == FileId::ROOT || studio.ask(HUB, Query::File(id)).is_ok());
+        }
+
+        let (under, from) = (FileId::ROOT, Cursor::default);
+        let tree = walk(&studio, Query::Tree { under, from: from() });
+        let tree: BTreeMap<_, _> = tree.into_iter().map(|it| (it.entry.id, it.entry)).collect();
+        assert_eq!(dice.followed, tree, "seed {seed}");
+
+        let trash = walk(&studio, Query::Trash { under, from: from() });
+        for id in dice.ids.iter().filter(|&&id| id != FileId::ROOT) {
+            let id = studio.file(*id).entry.id;
+            let trashed = trash.iter().filter(|it| it.entry.id == id).count();
+            assert_eq!(trashed + usize::from(tree.contains_key(&id)), 1, "seed {seed}: {id:?}");
+        }
+        let totals = studio.totals();
+        let conflicts = walk(&studio, Query::Conflicts { under, from: from() }).len();
+        assert_eq!(conflicts, tree.values().filter(|entry| entry.is_conflicted()).count());
+        let counted = [totals.files + totals.folders, totals.conflicts];
+        assert_eq!(counted, [tree.len() as u64, conflicts as u64], "seed {seed}");
+    }
+}
