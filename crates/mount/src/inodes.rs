@@ -116,7 +116,8 @@ impl Inodes {
     /// Counts one lookup of an inode that shows this, and is not set aside for a writer.
     pub fn look_up(&mut self, node: NodeId, shows: Shows, attributes: FileAttr) -> INodeNo {
         let number = self.find(node, |inode| {
-            inode.shows == shows && (inode.awaited_by_writers == 0 || inode.handles > 0)
+            inode.shows == shows
+                && (inode.awaited_by_writers == 0 || matches!(shows, Shows::Draft(_)))
         });
         self.count_lookup(number, node, shows, attributes)
     }
@@ -167,6 +168,13 @@ impl Inodes {
 
     /// Notes that the thread's open is being refused, and returns the errno that makes it retry.
     pub fn refuse(&mut self, thread: u32, intent: Intent, refused: INodeNo) -> Errno {
+        if self.attempt(thread, refused) != Attempt::First {
+            tracing::warn!(
+                thread,
+                ?intent,
+                "an open has failed with ESTALE: the version that it names is in use or gone"
+            );
+        }
         let lapsed =
             self.retries.iter().filter(|(_, retry)| retry.since.elapsed() > MAX_RETRY_WAIT);
         for thread in lapsed.map(|(&thread, _)| thread).chain([thread]).collect::<Vec<_>>() {

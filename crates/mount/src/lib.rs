@@ -30,11 +30,16 @@ use tokio_util::sync::CancellationToken;
 use crate::requests::Requests;
 use crate::volume::Volume;
 
+/// One thread may be syncing the journal for its own request.
+const MIN_THREADS: usize = 2;
+/// The kernel wakes the threads in turn, so each further one makes every request find colder caches.
+const MAX_THREADS: usize = 4;
+
 #[derive(Clone, Debug)]
 pub struct MountOptions {
     /// Lets every local user who can reach the mount point act as this workstation's user.
     pub allow_other: bool,
-    /// Threads that take requests from the kernel.
+    /// How many threads should take requests from the kernel, within this crate's own bounds.
     pub threads: usize,
 }
 
@@ -69,7 +74,7 @@ impl Mount {
             MountOption::NoSuid,
         ];
         config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-        config.n_threads = Some(options.threads.max(1));
+        config.n_threads = Some(options.threads.clamp(MIN_THREADS, MAX_THREADS));
         config.clone_fd = true;
 
         let volume = Arc::new(Volume::new(workstation));

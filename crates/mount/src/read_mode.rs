@@ -25,12 +25,14 @@ const HABIT_TIME: Duration = Duration::from_secs(600);
 const MAX_HABITS: usize = 256;
 
 /// Samba opens a file by reopening a descriptor, so it cannot be led to another inode to write.
-/// It never maps a file either. If it reads straight, its writers can share its readers' inode.
+/// It never maps a file either. If it reads straight, its writers can share its readers' inode,
+/// and an open that only asks for attributes can be told from one that loads the file.
 const SAMBA: &str = "smbd";
 
 #[derive(Default)]
 pub(crate) struct ReadModes {
-    /// Set if the kernel can map a file that is read straight, as Linux can from 6.6.
+    /// Set if the kernel can map a file that bypasses its cache, and keeps the cache right after
+    /// a write that does. Both came in Linux 6.6.
     pub can_bypass_cache: OnceLock<()>,
     /// When each program was last seen making small reads.
     small_readers: Mutex<HashMap<String, Instant>>,
@@ -43,8 +45,7 @@ pub(crate) struct DirectReads {
 }
 
 impl DirectReads {
-    /// Whether the handle keeps its version's bytes even if its inode becomes a draft's.
-    pub fn outlasts_its_inode(&self) -> bool {
+    pub fn is_samba(&self) -> bool {
         self.program == SAMBA
     }
 }

@@ -14,7 +14,6 @@ use rushes_workstation::control::SOCKET_XATTR;
 use serde_bytes::ByteBuf;
 
 use super::{Locked, Volume};
-use crate::body::Body;
 use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::process::Sender;
@@ -109,7 +108,9 @@ impl Volume {
     ) -> Result<FileAttr, Failure> {
         let inode = locked.inodes.get(number)?;
         let (node, shows, mut attributes) = (inode.node, inode.shows, inode.attributes);
-        if let Some(Body::Draft(draft)) = &inode.body {
+        if let Shows::Draft(id) = shows
+            && let Some(draft) = self.drafts.lock().get(&id)
+        {
             attributes.size = draft.bytes.len();
         }
         let stat = found(locked.drive.stat(locked.now, node))?;

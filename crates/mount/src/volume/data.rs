@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, INodeNo};
 use rushes_drive::ProcessId;
 
-use super::{Volume, Writer};
+use super::{Handle, Volume, Writer};
 use crate::failure::{Result, disk_errno};
 use crate::process::{self, Sender};
 
@@ -18,7 +18,7 @@ const MAX_THREADS_PER_HANDLE: usize = 64;
 impl Volume {
     pub async fn read(&self, handle: FileHandle, offset: u64, len: u32) -> Result<Vec<Bytes>> {
         let handle = self.handle(handle)?;
-        self.note_read(handle.writer.as_ref());
+        self.note_read(&handle);
         if let Some(reads) = handle.direct_reads.get() {
             self.read_modes.note_read(reads, len);
         }
@@ -96,7 +96,7 @@ impl Volume {
     ) -> Result<u64> {
         let (source, target) = (self.handle(from.0)?, self.handle(to.0)?);
         let writer = target.writer()?;
-        self.note_read(source.writer.as_ref());
+        self.note_read(&source);
         let (excerpt, offset) = source.reader.body.excerpt(from.1, len);
         let copied =
             writer.draft.bytes.copy_from(&excerpt, offset, to.1, len).map_err(disk_errno)?;
@@ -106,7 +106,13 @@ impl Volume {
         Ok(copied)
     }
 
-    fn note_read(&self, writer: Option<&Writer>) {
+    /// Tells the drive, once, what the handle's program has read: it is the base of its next save.
+    pub(super) fn note_read(&self, handle: &Handle) {
+        let unnoted = handle.unnoted_read.lock().take();
+        if let Some((caller, version)) = unnoted {
+            self.workstation.with_drive(|drive, _| drive.open_read(&caller, handle.node, version));
+        }
+        let writer = handle.writer.as_ref();
         if let Some(writer) = writer.filter(|writer| !writer.has_read.swap(true, Ordering::Relaxed))
         {
             self.workstation.with_drive(|drive, _| drive.read_through(writer.id));

@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::{Mutex, RwLock};
-use rushes_drive::{DraftId, Drive, HandleId, NodeId, Now, ProcessId};
+use rushes_drive::{Caller, DraftId, Drive, HandleId, NodeId, Now, ProcessId};
+use rushes_ledger::OpId;
 use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 
@@ -63,6 +64,8 @@ struct Handle {
     writer: Option<Writer>,
     /// Set if the handle only reads, and bypasses the page cache.
     direct_reads: OnceLock<DirectReads>,
+    /// Who opened which version to read, until the drive has been told.
+    unnoted_read: Mutex<Option<(Arc<Caller>, OpId)>>,
     has_been_closed: AtomicBool,
 }
 

@@ -41,7 +41,7 @@ impl Volume {
     async fn open_to_read(
         &self,
         sender: Sender,
-        caller: &Caller,
+        caller: &Arc<Caller>,
         number: INodeNo,
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
@@ -87,17 +87,25 @@ impl Volume {
                 return Err(errno);
             }
         }
+        let is_direct = match &handle.reader.body {
+            Body::Version(snapshot) => {
+                let reads = self.read_modes.choose(&caller.program, snapshot.len());
+                reads.is_some_and(|reads| handle.direct_reads.set(reads).is_ok())
+            }
+            // Otherwise a page read just before a write that bypasses the cache could stay there.
+            Body::Draft(_) => self.read_modes.can_bypass_cache.get().is_some(),
+        };
         if let Some((stat, Shows::Version(version))) = stat {
             self.workstation.note_read(stat.parent);
-            self.workstation.with_drive(|drive, _| drive.open_read(caller, handle.node, version));
+            *handle.unnoted_read.lock() = Some((caller.clone(), version));
+            // Finder and Explorer open whatever they list, so over SMB only a read counts.
+            let is_samba = handle.direct_reads.get().is_some_and(DirectReads::is_samba);
+            if !is_samba || stat.content() == Some(&Content::Empty) {
+                self.note_read(&handle);
+            }
         }
         let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
-        if let Body::Version(snapshot) = &handle.reader.body
-            && let Some(reads) = self.read_modes.choose(&caller.program, snapshot.len())
-        {
-            handle.direct_reads.get_or_init(|| reads);
-            flags |= FopenFlags::FOPEN_DIRECT_IO;
-        }
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         Ok((handle_number, flags))
     }
 
@@ -148,7 +156,7 @@ impl Volume {
                 ))
             })
             .await?;
-        Ok((handle, writer_flags(flags)))
+        Ok((handle, self.writer_flags(flags)))
     }
 
     pub async fn create(
@@ -195,7 +203,7 @@ impl Volume {
             let number = locked.inodes.look_up(stat.node, shows, attributes);
             let body = Body::Draft(writer.draft.clone());
             let handle = self.add_handle(locked, number, stat.node, body, Some(writer));
-            Ok((Entry::new(number, attributes, false), handle, writer_flags(flags)))
+            Ok((Entry::new(number, attributes, false), handle, self.writer_flags(flags)))
         })
         .await
     }
@@ -268,7 +276,7 @@ impl Volume {
     fn can_be_reopened(&self, number: INodeNo) -> bool {
         let handles = self.handles.read();
         let mut here = handles.values().filter(|handle| handle.inode == number);
-        here.all(|handle| handle.direct_reads.get().is_some_and(DirectReads::outlasts_its_inode))
+        here.all(|handle| handle.direct_reads.get().is_some_and(DirectReads::is_samba))
     }
 
     /// Turns an inode that nobody has open into a new draft's.
@@ -288,6 +296,15 @@ impl Volume {
         Ok(())
     }
 
+    /// A handle that cannot read or map has no use for the page cache. Any other starts with it
+    /// empty, so that its first read is seen: reading is what gives a program its base.
+    fn writer_flags(&self, flags: i32) -> FopenFlags {
+        match self.read_modes.can_bypass_cache.get() {
+            Some(()) if flags & libc::O_ACCMODE == libc::O_WRONLY => FopenFlags::FOPEN_DIRECT_IO,
+            _ => FopenFlags::empty(),
+        }
+    }
+
     fn add_handle(
         &self,
         locked: &mut Locked,
@@ -304,6 +321,7 @@ impl Volume {
             reader,
             writer,
             direct_reads: OnceLock::new(),
+            unnoted_read: Default::default(),
             has_been_closed: false.into(),
         };
         let number = self.new_handle_number();
@@ -348,13 +366,4 @@ fn is_for_reader(
 
 fn wanted_access(flags: i32) -> i32 {
     if flags & libc::O_ACCMODE == libc::O_WRONLY { libc::W_OK } else { libc::R_OK | libc::W_OK }
-}
-
-/// A handle that cannot read or map has no use for the page cache. Any other starts with it
-/// empty, so that its first read is seen: reading is what gives a program its base.
-fn writer_flags(flags: i32) -> FopenFlags {
-    match flags & libc::O_ACCMODE {
-        libc::O_WRONLY => FopenFlags::FOPEN_DIRECT_IO,
-        _ => FopenFlags::empty(),
-    }
 }

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::Ordering;
 
-use fuser::{Errno, FileHandle, LockOwner};
+use fuser::{Errno, FileHandle, INodeNo, LockOwner};
 use rushes_drive::{Drive, Flush, HandleId, Now, ProcessId, SnapshotTicket};
 
 use super::{Handle, Locked, Volume, Writer};
@@ -54,12 +54,12 @@ impl Volume {
     /// The end of an open file, after its last descriptor and mapping. No program waits for this.
     pub async fn release(&self, number: FileHandle) {
         let Some(handle) = self.handles.write().remove(&number) else { return };
+        // First, so that the inode is free for the next writer by the time the draft has gone.
+        self.inodes.lock().released(handle.inode);
         if let Some(writer) = &handle.writer {
             // A failure has been logged, and the drive knows of it.
             self.save(&handle, |drive, now| drive.release(now, writer.id)).await.ok();
-            self.locked(|locked| self.retire(locked, &handle, &writer.draft));
-        } else {
-            self.inodes.lock().released(handle.inode);
+            self.locked(|locked| self.retire(locked, handle.inode, &writer.draft));
         }
         self.unlock_on_release(handle.node, number).await;
         self.handle_released.notify_waiters();
@@ -99,15 +99,17 @@ impl Volume {
     }
 
     /// Once its last writer has gone, a draft's inode goes on as that of the version that it made.
-    fn retire(&self, locked: &mut Locked, handle: &Handle, draft: &OpenDraft) {
-        if locked.drive.draft_attributes(draft.id).is_none() {
-            self.drafts.lock().remove(&draft.id);
-            if let Ok(inode) = locked.inodes.get(handle.inode) {
-                inode.attributes.size = draft.bytes.len();
-                inode.shows = draft.version().map_or(inode.shows, Shows::Version);
-            }
+    fn retire(&self, locked: &mut Locked, number: INodeNo, draft: &OpenDraft) {
+        if locked.drive.draft_attributes(draft.id).is_some() {
+            return;
         }
-        locked.inodes.released(handle.inode);
+        self.drafts.lock().remove(&draft.id);
+        if let Ok(inode) = locked.inodes.get(number)
+            && inode.shows == Shows::Draft(draft.id)
+        {
+            inode.attributes.size = draft.bytes.len();
+            inode.shows = draft.version().map_or(inode.shows, Shows::Version);
+        }
     }
 }
 

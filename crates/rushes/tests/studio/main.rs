@@ -19,6 +19,7 @@ mod lab;
 mod lan_first;
 mod locks;
 mod monitoring;
+mod mounting;
 mod names;
 mod offline;
 mod posix_suites;

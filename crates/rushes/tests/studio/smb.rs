@@ -140,7 +140,8 @@ fn a_stale_save_over_smb_conflicts_with_another_users_or_a_workstations() {
                 b.write(&name, "the rival's");
                 sync(&b, &a);
             }
-            gateway.save(ANN, "Ann's", &commands);
+            // Opening the rival's version without reading it does not make it Ann's base.
+            gateway.save(ANN, "Ann's", &format!("open {name}; close 1; {commands}"));
 
             sync(&a, &b);
             let conflicts = b.json(&["conflicts", &name]);

@@ -1,0 +1,171 @@
+//! Mounting and unmounting, and what the mount does for processes on its own machine.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::process::Command;
+
+use nix::fcntl::{FcntlArg, fcntl};
+
+use crate::support::*;
+
+fn alone() -> (Studio, Workstation) {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let a = studio.workstation("soho-1");
+    (studio, a)
+}
+
+fn is_mounted(workstation: &Workstation) -> bool {
+    let mounts = fs::read_to_string("/proc/self/mounts").unwrap();
+    mounts.contains(&format!(" {} fuse", workstation.mount.display()))
+}
+
+/// Runs a script that may mount things without anyone else seeing them.
+fn in_own_namespace(script: &str) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "bash", "-euc", script]);
+    command
+}
+
+#[test]
+fn a_clean_stop_unmounts_even_while_in_use_and_a_start_replaces_a_dead_mount() {
+    let (studio, a) = alone();
+    let mut program = studio.program();
+    let file = program.open(a.path("f"), libc::O_WRONLY | libc::O_CREAT).unwrap();
+    program.write(file, "still open").unwrap();
+    studio.stop(&[&a.name]).unwrap();
+    assert!(!is_mounted(&a));
+    studio.start(&[&a.name]).unwrap();
+    assert_eq!(a.text("f"), "still open");
+
+    studio.kill(&[&a.name]).unwrap();
+    assert_eq!(errno(File::create(a.path("g"))), libc::ENOTCONN);
+    let mut mount = rushes(&["mount", "--cache", "64MiB", "--data"]);
+    mount.arg(&a.data).arg(&a.mount);
+    let mut mount = studio.spawn_on(&studio.node(&a.name).unwrap(), &mut mount, "again").unwrap();
+    wait_until("the drive is back", || fs::read(a.path("f")).is_ok());
+
+    succeed(Command::new("umount").arg(&a.mount));
+    assert!(wait_for("the workstation ends", || mount.try_wait().unwrap()).success());
+    assert!(!is_mounted(&a));
+}
+
+#[test]
+fn a_mount_that_cannot_be_made_says_why() {
+    let (studio, a) = alone();
+    let mount_on = |folder| fail(rushes(&["mount", "--data"]).arg(&a.data).arg(folder));
+    assert!(mount_on(a.mount.clone()).contains("already mounted"));
+    studio.stop(&[&a.name]).unwrap();
+
+    let scratch = studio.scratch();
+    fs::write(scratch.join("file"), "").unwrap();
+    assert!(mount_on(scratch.clone()).contains("not empty"));
+    assert!(mount_on(scratch.join("file")).contains("choose another"));
+
+    let (mount, data) = (a.mount.display(), a.data.display());
+    let script = format!("mount -t tmpfs none /dev; {RUSHES} mount {mount} --data {data}");
+    let complaint = fail(&mut in_own_namespace(&script));
+    assert!(complaint.contains("/dev/fuse") && complaint.contains("modprobe"), "{complaint}");
+}
+
+#[test]
+fn an_ordinary_user_mounts_through_fusermount_and_has_the_drive_alone() {
+    let (studio, a) = alone();
+    a.write("f", "from root\n");
+    a.sync();
+    studio.stop(&[&a.name]).unwrap();
+    // A home for the user, and a FUSE device with the mode that distributions give it.
+    let script = format!(
+        "mount -t tmpfs none /mnt; cp -a {data} /mnt/data; mkdir /mnt/drive; chown -R daemon: /mnt
+         mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
+         touch /mnt/rushes; mount --bind {RUSHES} /mnt/rushes; cd /mnt
+         user='setpriv --reuid daemon --regid daemon --clear-groups'
+         start() {{
+             $user ./rushes mount drive --data data --cache 64MiB >&2 & pid=$!
+             until $user cat drive/f 2>/dev/null; do kill -0 $pid; sleep 0.1; done
+         }}
+         trap 'kill -9 $pid || true' EXIT
+         start
+         $user sh -c 'echo from the user > drive/f; chmod 444 drive/f; ! echo no > drive/f'
+         $user stat -c %U drive/f
+         ls drive 2>/dev/null || echo root is kept out
+         kill -9 $pid; wait $pid || true; start
+         kill $pid; wait $pid; grep -c /mnt/drive /proc/self/mounts || true",
+        data = a.data.display()
+    );
+    let said = succeed(&mut in_own_namespace(&script));
+    assert_eq!(said, "from root\ndaemon\nroot is kept out\nfrom the user\n0\n");
+}
+
+/// Each child closes the descriptor inside `execve`, where part of its `/proc` cannot be read.
+#[test]
+fn a_writer_can_start_programs_from_the_drive() {
+    let (_studio, a) = alone();
+    fs::copy("/bin/echo", a.path("echo")).unwrap();
+    fs::set_permissions(a.path("echo"), fs::Permissions::from_mode(0o755)).unwrap();
+    let log = File::create(a.path("log")).unwrap();
+    std::thread::scope(|scope| {
+        for offset in 0..8 {
+            let (log, echo) = (&log, a.path("echo"));
+            scope.spawn(move || {
+                log.write_all_at(b"x", offset).unwrap();
+                let run = || Command::new(&echo).arg("hello").output().ok();
+                assert_eq!(wait_for("the copy's descriptor has gone", run).stdout, b"hello\n");
+            });
+        }
+    });
+    drop(log);
+    a.sync();
+    assert_eq!((a.text("log"), a.history("log").len()), ("xxxxxxxx".into(), 1));
+}
+
+#[test]
+fn a_file_is_truncated_by_path_and_reopened_by_descriptor() {
+    let (_studio, a) = alone();
+    a.write("f", "0123456789");
+    let held = File::open(a.path("f")).unwrap();
+    nix::unistd::truncate(&a.path("f"), 4).unwrap();
+    assert_eq!(a.text("f"), "0123");
+    let reopened = |file: &File| format!("/proc/self/fd/{}", file.as_raw_fd());
+    assert_eq!(fs::read_to_string(reopened(&held)).unwrap(), "0123456789");
+    assert_eq!(errno(fs::write(reopened(&held), "under the reader")), libc::ESTALE);
+
+    let path_only = File::options().read(true).custom_flags(libc::O_PATH).open(a.path("f"));
+    fs::write(reopened(path_only.as_ref().unwrap()), "rewritten").unwrap();
+    assert_eq!(a.text("f"), "rewritten");
+}
+
+#[test]
+fn a_wait_for_a_lock_ends_with_the_lock_or_with_a_signal() {
+    let (_studio, a) = alone();
+    a.write("f", "");
+    let said = a.shell(
+        "exec 3<f; flock 3
+         timeout 0.3 flock f true 3<&- || echo interrupted
+         flock f echo granted 3<&- & sleep 0.3
+         echo closing; exec 3<&-; wait",
+    );
+    assert_eq!(said, "interrupted\nclosing\ngranted\n");
+}
+
+/// The kernel reports that a file is closed only after `close` has returned.
+#[test]
+fn a_lock_is_free_as_soon_as_its_file_is_closed() {
+    let (_studio, a) = alone();
+    a.write("f", "");
+    let whole_file = libc::flock {
+        l_type: libc::F_WRLCK as i16,
+        l_whence: libc::SEEK_SET as i16,
+        l_start: 0,
+        l_len: 0,
+        l_pid: 0,
+    };
+    for _ in 0..200 {
+        let [first, second] =
+            [(); 2].map(|()| File::options().write(true).open(a.path("f")).unwrap());
+        first.try_lock().unwrap();
+        fcntl(&first, FcntlArg::F_OFD_SETLK(&whole_file)).unwrap();
+        assert!(second.try_lock().is_err());
+        assert_eq!(fcntl(&second, FcntlArg::F_OFD_SETLK(&whole_file)), Err(nix::Error::EAGAIN));
+    }
+}
