@@ -24,6 +24,8 @@ const SETTLING_TIME: Duration = Duration::from_secs(3);
 /// In an office this small, every pair is connected in advance: a room that opens one file at once
 /// would otherwise spend its first tenth of a second on thousands of handshakes.
 const MAX_PRECONNECTED: usize = 128;
+/// A large office is small for a moment as it starts, so the roster must first hold still.
+const PRECONNECT_DELAY: Duration = Duration::from_millis(300);
 const PRECONNECT_INTERVAL: Duration = Duration::from_millis(5);
 const PEERS_PROBED: usize = 12;
 const PROBE_SPACING: Duration = Duration::from_millis(20);
@@ -60,6 +62,7 @@ impl Swarm {
             self.0.links.keep_only(&roster);
             let preconnect = async {
                 if roster.members().len() <= MAX_PRECONNECTED {
+                    sleep(PRECONNECT_DELAY).await;
                     for peer in self.peers(&roster) {
                         let _ = timeout(PRECONNECT_INTERVAL, self.0.links.connect(peer)).await;
                     }

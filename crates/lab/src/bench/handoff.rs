@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-use super::footage::{AUTHOR as REMOTE, ELSEWHERE, ROOM};
+use super::footage::{self, AUTHOR as REMOTE, ELSEWHERE, Footage, ROOM};
 use super::{Report, Settings, meters};
 use crate::load::{Sequence, Viewer};
 use crate::studio::check_memory;
@@ -28,6 +28,9 @@ pub struct Arguments {
     /// How many times to measure each way, alternately
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     rounds: u16,
+    /// Meanwhile, the rest of the office reads a cold file of this size
+    #[arg(long = "crowd", value_parser = parse_size, value_name = "SIZE")]
+    crowd_bytes: Option<u64>,
     #[arg(long, default_value = "1gbit", value_name = "RATE")]
     uplink: Rate,
     #[arg(long, default_value = "10gbit", value_name = "RATE")]
@@ -50,7 +53,11 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
             let Arguments { size_bytes, frames, .. } = arguments;
             let render = Sequence { seed: seed.wrapping_add(round), size_bytes, frames };
             let lab = start_lab(&arguments, lan_first)?;
-            reports.push(arguments.settings.finish(&lab, measure(&lab, render))?);
+            reports.push(
+                arguments
+                    .settings
+                    .finish(&lab, measure_with_crowd(&lab, render, arguments.crowd_bytes))?,
+            );
         }
     }
     let mut report = Report::default();
@@ -70,24 +77,53 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
 
 fn start_lab(arguments: &Arguments, lan_first: &str) -> Result<TemporaryLab> {
     let Arguments { size_bytes, uplink, lan, rtt, .. } = *arguments;
+    let crowd_bytes = arguments.crowd_bytes.unwrap_or(0);
+    // What any one machine, and all of them, may come to hold.
+    let most_bytes = size_bytes.saturating_add(crowd_bytes);
+    let office_bytes = size_bytes
+        .saturating_mul(6)
+        .saturating_add(crowd_bytes.saturating_mul(arguments.machines.into()));
     let mut spec = arguments.settings.apply(Spec {
-        cache_bytes: size_bytes.saturating_mul(3) / 2,
+        cache_bytes: most_bytes.saturating_mul(3) / 2,
         links: Links { uplink: Some(uplink), lan: Some(lan), rtt, namespaces: true },
         ..Spec::new(&[(ROOM, arguments.machines.into()), (ELSEWHERE, 1)])
     });
     spec.mount_arguments.push(format!("--lan-first={lan_first}"));
-    // The author's staged bytes, five copies in its office, the store's and the remote reader's.
-    meters::check_disk(size_bytes.saturating_mul(if arguments.tmpfs { 2 } else { 8 }))?;
+    // The store and the other office have a copy too.
+    let elsewhere_bytes = most_bytes.saturating_mul(2);
+    meters::check_disk(elsewhere_bytes.saturating_add(if arguments.tmpfs {
+        0
+    } else {
+        office_bytes
+    }))?;
     TemporaryLab::up_after(&spec, |lab| {
         if arguments.tmpfs {
-            check_memory(6, size_bytes)?;
-            let disk_bytes = 3 * size_bytes + 128 * MIB;
+            check_memory(1, office_bytes)?;
+            let disk_bytes = 3 * most_bytes + 128 * MIB;
             lab.workstations(ROOM)?
                 .iter()
                 .try_for_each(|node| lab.limit_disk(&node.name, disk_bytes))?;
         }
         Ok(())
     })
+}
+
+fn measure_with_crowd(lab: &Lab, render: Sequence, crowd_bytes: Option<u64>) -> Result<Report> {
+    let Some(crowd_bytes) = crowd_bytes else { return measure(lab, render) };
+    let crowd = &lab.workstations(ROOM)?[2..];
+    let floor = meters::floor(lab, &crowd[0], crowd_bytes)?;
+    let footage = Footage::publish(lab, "dailies", Sequence::movie(!render.seed, crowd_bytes))?;
+    footage::catch_up(lab, crowd)?;
+    let at = footage::starting_time(crowd.len());
+    let readers: Vec<_> =
+        crowd.iter().map(|node| footage.start_reader(lab, node, at)).collect::<Result<_>>()?;
+    thread::sleep(jiff::Timestamp::now().duration_until(at).try_into().unwrap_or_default());
+    let mut report = measure(lab, render)?;
+    let slowest = readers
+        .into_iter()
+        .try_fold(0.0, |slowest, reader| anyhow::Ok(reader.finish()?.seconds.max(slowest)))?;
+    report.add("crowd_slowest_over_floor", slowest / floor.seconds);
+    Ok(report)
 }
 
 /// Every time counts from the first byte written.
