@@ -155,6 +155,7 @@ impl Follower<'_> {
 
     fn go_online(&mut self, resumed: bool) {
         tracing::info!("online");
+        self.parts.swarm.store().try_again();
         self.parts.local.with_drive(|drive, now| drive.handle_online(now, resumed));
         self.has_followed = true;
         self.has_gap |= !resumed;

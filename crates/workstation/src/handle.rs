@@ -39,24 +39,14 @@ impl Workstation {
         journal.durable(journal.mark()).await;
     }
 
-    /// As [`Self::durable`], and quicker, for a thread that may block.
-    pub fn durable_blocking(&self) {
-        let journal = &self.0.local.journal;
-        journal.durable_blocking(journal.mark());
-    }
-
     /// Returns once the hub's news is on disk, and so may be shown. Usually it already is.
     pub async fn showable(&self) {
         self.0.local.journal.durable(self.0.local.view_mark()).await;
     }
 
-    pub fn showable_blocking(&self) {
-        self.0.local.journal.durable_blocking(self.0.local.view_mark());
-    }
-
     /// ENOSPC if a new save could not be finished. Ask before opening a file to write.
     pub fn check_room(&self) -> io::Result<()> {
-        self.0.local.journal.headroom.ensure()
+        self.0.local.journal.headroom().ensure()
     }
 
     /// The draft of an open, made if it is new. Call it in the [`Self::with_drive`] that opened it.

@@ -66,8 +66,6 @@ impl Local {
         let journal = Journal::open(data, staging.clone())?;
         let drive = Drive::recover(settings, machine, rand::random(), journal.rows(Table::Drive)?)
             .with_context(|| format!("cannot read the queue in {}", data.display()))?;
-        // A new journal or staging folder must keep its name through a power cut.
-        std::fs::File::open(data)?.sync_all()?;
         let (tasks, task_receiver) = mpsc::unbounded_channel();
         let local = Self {
             drive: Mutex::new(drive),

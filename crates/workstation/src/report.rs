@@ -44,7 +44,8 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         parts.hub.report(report);
 
         // A program whose writes were refused may have no further open to notice the free space.
-        if parts.local.journal.headroom.is_spent() && parts.local.journal.headroom.ensure().is_ok()
+        if parts.local.journal.headroom().is_spent()
+            && parts.local.journal.headroom().ensure().is_ok()
         {
             tracing::info!("the disk has room again");
         }

@@ -52,8 +52,12 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         user: member.user.clone().unwrap_or_default(),
         office: member.office.clone().unwrap_or_default(),
         mount: parts.mount.to_string_lossy().into_owned(),
-        online: queue.online && parts.hub.is_online(),
-        offline_reason: parts.hub.offline_reason().map(|reason| reason.to_string()),
+        online: queue.online,
+        offline_reason: parts
+            .hub
+            .offline_reason()
+            .filter(|_| !queue.online)
+            .map(|reason| reason.to_string()),
         store_reachable: parts.swarm.store().is_reachable(),
         office_machines,
         queued: queue.queued,

@@ -1,9 +1,11 @@
-//! The journal's rows in SQLite. SQLite has no page checksums, so every row carries its own.
+//! The journal's older writes, in SQLite. SQLite has no page checksums, so every row carries its own.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use rusqlite::{Connection, OptionalExtension, params};
+use serde::{Deserialize, Serialize};
 
 /// Kept in SQLite's `user_version`.
 const FORMAT_VERSION: u32 = 1;
@@ -12,10 +14,12 @@ const SCHEMA: &str = "
     CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER NOT NULL)
         WITHOUT ROWID;
     CREATE TABLE snapshots (id INTEGER PRIMARY KEY, spooled INTEGER NOT NULL,
-        checksum INTEGER NOT NULL, record BLOB NOT NULL);";
+        checksum INTEGER NOT NULL, record BLOB NOT NULL);
+    CREATE TABLE log (salt INTEGER NOT NULL, folded INTEGER NOT NULL);
+    INSERT INTO log VALUES (random(), 0);";
 
 /// Whose rows these are. The number is the first byte of the stored key.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Table {
     Drive = 0,
     Pins = 1,
@@ -24,20 +28,34 @@ pub(crate) enum Table {
 
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
 
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Write {
     /// No value deletes the row.
     Row {
         table: Table,
+        #[serde(with = "serde_bytes")]
         key: Vec<u8>,
+        #[serde(with = "serde_bytes")]
         value: Option<Vec<u8>>,
     },
     /// `spooled` says that the record refers to files, which start-up must then claim.
     PutSnapshot {
         id: u64,
         spooled: bool,
+        #[serde(with = "serde_bytes")]
         record: Vec<u8>,
     },
     DeleteSnapshot(u64),
+}
+
+impl Write {
+    /// A later write on the same subject makes this one needless.
+    fn subject(&self) -> (Option<u8>, &[u8], u64) {
+        match self {
+            Self::Row { table, key, .. } => (Some(*table as u8), key, 0),
+            Self::PutSnapshot { id, .. } | Self::DeleteSnapshot(id) => (None, &[], *id),
+        }
+    }
 }
 
 pub(super) struct Database(Connection);
@@ -47,8 +65,9 @@ impl Database {
         let connection = Connection::open(path)?;
         // Under WAL, anything less than FULL can lose the last commits in a power cut.
         connection.execute_batch(
-            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-             PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 16777216;",
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA auto_vacuum = FULL;
+             PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+             PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 4194304;",
         )?;
         let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
         if version == 0 {
@@ -63,9 +82,20 @@ impl Database {
         Ok(Self(connection))
     }
 
-    pub fn commit(&mut self, writes: &[Write]) -> rusqlite::Result<()> {
+    /// The log's salt, and its last generation that has been folded in.
+    pub fn log_state(&self) -> rusqlite::Result<(u64, u64)> {
+        let state =
+            |row: &rusqlite::Row| Ok((row.get::<_, i64>(0)? as u64, row.get::<_, i64>(1)? as u64));
+        self.0.query_row("SELECT salt, folded FROM log", [], state)
+    }
+
+    /// Takes in the log up to the end of `generation`.
+    pub fn fold(&mut self, writes: &[Write], generation: u64) -> rusqlite::Result<()> {
+        let last_of_each: BTreeMap<_, _> =
+            writes.iter().map(|write| (write.subject(), write)).collect();
         let transaction = self.0.transaction()?;
-        for write in writes {
+        transaction.execute("UPDATE log SET folded = ?", [generation as i64])?;
+        for write in last_of_each.into_values() {
             let run = |sql, values: &[&dyn rusqlite::ToSql]| {
                 transaction.prepare_cached(sql)?.execute(values)
             };
@@ -81,7 +111,7 @@ impl Database {
                     }
                 }
                 Write::PutSnapshot { id, spooled, record } => run(
-                    "INSERT INTO snapshots VALUES (?, ?, ?, ?)",
+                    "INSERT OR REPLACE INTO snapshots VALUES (?, ?, ?, ?)",
                     params![*id as i64, spooled, checksum(&id.to_be_bytes(), record), record],
                 ),
                 Write::DeleteSnapshot(id) => {
@@ -111,17 +141,17 @@ impl Database {
         Ok(rows.collect::<Result<_, _>>()?)
     }
 
-    pub fn snapshot(&self, id: u64) -> anyhow::Result<Vec<u8>> {
+    pub fn snapshot(&self, id: u64) -> anyhow::Result<Option<Vec<u8>>> {
         let mut select =
             self.0.prepare_cached("SELECT record, checksum FROM snapshots WHERE id = ?")?;
         let row = select.query_row([id as i64], |row| Ok((row.get(0)?, row.get(1)?))).optional()?;
-        let (record, expected): (Vec<u8>, i64) = row.context("its record is missing")?;
+        let Some((record, expected)): Option<(Vec<u8>, i64)> = row else { return Ok(None) };
         ensure!(checksum(&id.to_be_bytes(), &record) == expected, "its record is damaged");
-        Ok(record)
+        Ok(Some(record))
     }
 }
 
-fn checksum(key: &[u8], value: &[u8]) -> i64 {
+pub(super) fn checksum(key: &[u8], value: &[u8]) -> i64 {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&(key.len() as u64).to_le_bytes()).update(key).update(value);
     i64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
@@ -136,7 +166,7 @@ mod tests {
         let mut database = Database::open(&folder.path().join("queue.db")).unwrap();
         let row = Write::Row { table: Table::Pins, key: b"k".into(), value: Some(b"v".into()) };
         let snapshot = Write::PutSnapshot { id: 7, spooled: false, record: b"r".into() };
-        database.commit(&[row, snapshot]).unwrap();
+        database.fold(&[row, snapshot], 1).unwrap();
         (folder, database)
     }
 
@@ -145,16 +175,11 @@ mod tests {
         let (_folder, database) = with_one_of_each();
         assert_eq!(database.rows(Table::Pins).unwrap(), [(b"k".to_vec(), b"v".to_vec())]);
         assert_eq!(database.rows(Table::Drive).unwrap(), []);
-        assert_eq!(database.snapshot(7).unwrap(), b"r");
+        assert_eq!(database.snapshot(7).unwrap().unwrap(), b"r");
 
         let damage = "UPDATE rows SET value = x'00'; UPDATE snapshots SET record = x'00'";
         database.0.execute_batch(damage).unwrap();
         assert!(database.rows(Table::Pins).is_err() && database.snapshot(7).is_err());
-    }
-
-    #[test]
-    fn stored_checksums_still_match() {
-        assert_eq!(checksum(b"\x01k", b"v"), 6912506753911669836);
     }
 
     #[test]

@@ -1,0 +1,149 @@
+//! Moves writes through the log into the database, and decides what each disk error means.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+
+use super::Write;
+use super::database::Database;
+use super::headroom::Headroom;
+use super::log::{Log, LogFiles};
+
+/// Bounds what a start must replay, and what a fold holds in memory.
+const FOLD_AT_BYTES: u64 = 2 << 20;
+
+/// If folding falls this far behind, commits wait for it.
+const MAX_LOG_BYTES: u64 = 64 << 20;
+
+const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
+
+pub(super) struct Disk {
+    folder: PathBuf,
+    logs: LogFiles,
+    database: Mutex<Database>,
+    /// The last generation of the log that the database holds.
+    folded: AtomicU64,
+    pub headroom: Headroom,
+}
+
+impl Disk {
+    pub fn open(folder: &Path, headroom: Headroom) -> anyhow::Result<(Self, Log)> {
+        let open = || {
+            let database = Database::open(&folder.join("queue.db"))?;
+            let (salt, folded) = database.log_state()?;
+            let logs = LogFiles::create(folder, salt)?;
+            // A new journal or staging folder must keep its name through a power cut.
+            File::open(folder)?.sync_all()?;
+            let disk = Self {
+                folder: folder.into(),
+                logs,
+                database: database.into(),
+                folded: folded.into(),
+                headroom,
+            };
+            // Both files may be in use, and a torn frame must never be written after.
+            while let Err(error) = disk.try_fold_through(folded + 2) {
+                if !(is_full(&error) && disk.headroom.spend()) {
+                    return Err(error);
+                }
+            }
+            let log = disk.logs.start(folded + 3)?;
+            anyhow::Ok((disk, log))
+        };
+        open().with_context(|| unreadable(folder))
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Database) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        read(&self.database.lock()).with_context(|| unreadable(&self.folder))
+    }
+
+    /// An id is reused only after a restart, so whichever copy is found is the right one.
+    pub fn snapshot(&self, id: u64, log: &Mutex<Log>) -> anyhow::Result<Vec<u8>> {
+        if let Some(record) = self.database.lock().snapshot(id)? {
+            return Ok(record);
+        }
+        // While this is held, neither file is written or reused.
+        let log = log.lock();
+        for generation in self.folded.load(SeqCst) + 1..=log.generation {
+            for write in self.logs.read(generation)? {
+                if let Write::PutSnapshot { id: found, record, .. } = write
+                    && found == id
+                {
+                    return Ok(record);
+                }
+            }
+        }
+        self.database.lock().snapshot(id)?.context("its record is missing")
+    }
+
+    pub fn commit(self: &Arc<Self>, log: &mut Log, writes: &[Write]) {
+        if log.len > MAX_LOG_BYTES {
+            self.persist(|| self.try_fold_through(log.generation - 1));
+        }
+        if log.len > FOLD_AT_BYTES && self.folded.load(SeqCst) + 1 == log.generation {
+            let (disk, full) = (self.clone(), log.generation);
+            *log = self.persist(|| Ok(self.logs.start(full + 1)?));
+            thread::spawn(move || disk.persist(|| disk.try_fold_through(full)));
+        }
+        self.persist(|| Ok(log.write(writes)?));
+        log.sync().unwrap_or_else(|error| self.stop(error));
+    }
+
+    fn try_fold_through(&self, last: u64) -> anyhow::Result<()> {
+        let mut database = self.database.lock();
+        let mut writes = Vec::new();
+        let generations = self.folded.load(SeqCst) + 1..=last;
+        for generation in generations.clone() {
+            writes.append(&mut self.logs.read(generation)?);
+        }
+        if !generations.is_empty() {
+            database.fold(&writes, last)?;
+            self.folded.store(last, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Waits out a full disk.
+    fn persist<T>(&self, mut attempt: impl FnMut() -> anyhow::Result<T>) -> T {
+        loop {
+            match attempt() {
+                Ok(done) => return done,
+                Err(error) if !is_full(&error) => self.stop(error),
+                Err(_) if self.headroom.spend() => {}
+                Err(_) => thread::sleep(FULL_DISK_RETRY),
+            }
+        }
+    }
+
+    /// After a failed sync the kernel may call lost pages clean, so a retry proves nothing. Only a
+    /// restart, which reads the disk afresh, can tell what was kept.
+    fn stop(&self, error: impl Display) -> ! {
+        tracing::error!(
+            "cannot write the queue in {}: {error:#}; check the disk",
+            self.folder.display()
+        );
+        std::process::abort();
+    }
+}
+
+fn is_full(error: &anyhow::Error) -> bool {
+    let in_database = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+    let in_log = error.downcast_ref().map(std::io::Error::kind);
+    in_database == Some(rusqlite::ErrorCode::DiskFull)
+        || matches!(in_log, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}
+
+fn unreadable(folder: &Path) -> String {
+    format!(
+        "cannot read the queue in {}; keep a copy of that folder, and check the disk",
+        folder.display()
+    )
+}

@@ -1,0 +1,122 @@
+//! The journal's newest writes: checksummed frames in two files that are used in turn.
+//!
+//! A commit is one write over space that the file already has, and one sync. Generation `n` is in
+//! file `n % 2`, and overwrites generation `n - 2`, which the database has taken in by then.
+//!
+//! ```text
+//! generation u64 | body length u64 | checksum u64 | body
+//! ```
+//! The checksum is salted, so that neither an older frame nor a saved file's bytes can pass for one.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use rushes_format::codec;
+
+use super::Write;
+use super::database::checksum;
+
+const HEADER_BYTES: usize = 24;
+
+/// Syncing a file that has grown costs twice as much, so it grows in steps.
+const GROWTH_BYTES: u64 = 256 << 10;
+
+/// The kernel caches a file in pieces as large as the writes that made it, and a small commit
+/// makes it scan the whole piece.
+static ZEROS: [u8; 16 << 10] = [0; 16 << 10];
+
+/// A file that one huge commit has stretched past this is cut back before its next use.
+const MAX_KEPT_BYTES: u64 = 16 << 20;
+
+pub(super) struct LogFiles {
+    folder: PathBuf,
+    salt: u64,
+}
+
+/// One generation, being written.
+pub(super) struct Log {
+    pub generation: u64,
+    pub len: u64,
+    file: File,
+    file_len: u64,
+    salt: u64,
+}
+
+impl LogFiles {
+    /// The caller syncs the folder.
+    pub fn create(folder: &Path, salt: u64) -> io::Result<Self> {
+        let files = Self { folder: folder.into(), salt };
+        for generation in 0..2 {
+            File::options().append(true).create(true).open(files.path(generation))?;
+        }
+        Ok(files)
+    }
+
+    pub fn start(&self, generation: u64) -> io::Result<Log> {
+        let file = File::options().write(true).open(self.path(generation))?;
+        if file.metadata()?.len() > MAX_KEPT_BYTES {
+            file.set_len(0)?;
+        }
+        Ok(Log { generation, len: 0, file_len: file.metadata()?.len(), file, salt: self.salt })
+    }
+
+    /// Every write of a generation, in order. A crash may have torn its last frame, and no other.
+    pub fn read(&self, generation: u64) -> anyhow::Result<Vec<Write>> {
+        let bytes = fs::read(self.path(generation))?;
+        let (mut writes, mut offset) = (Vec::new(), 0);
+        while let Some(body) = self.frame_at(&bytes, offset, generation) {
+            writes.append(&mut codec::decode(body)?);
+            offset += HEADER_BYTES + body.len();
+        }
+        let goes_on =
+            (offset..bytes.len()).any(|later| self.frame_at(&bytes, later, generation).is_some());
+        ensure!(!goes_on, "{} is damaged at byte {offset}", self.path(generation).display());
+        Ok(writes)
+    }
+
+    fn frame_at<'a>(&self, bytes: &'a [u8], offset: usize, generation: u64) -> Option<&'a [u8]> {
+        let rest = bytes.get(offset..)?.strip_prefix(&generation.to_le_bytes())?;
+        let (len, rest) = rest.split_first_chunk()?;
+        let (expected, rest) = rest.split_first_chunk()?;
+        let body = rest.get(..u64::from_le_bytes(*len) as usize)?;
+        (frame_checksum(self.salt, generation, offset as u64, body) == *expected).then_some(body)
+    }
+
+    fn path(&self, generation: u64) -> PathBuf {
+        self.folder.join(format!("queue.log{}", generation % 2))
+    }
+}
+
+impl Log {
+    /// After a failure it may be called again, with the same writes.
+    pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
+        let body = codec::encode(writes);
+        let checksum = frame_checksum(self.salt, self.generation, self.len, &body);
+        let frame = [
+            &self.generation.to_le_bytes()[..],
+            &(body.len() as u64).to_le_bytes(),
+            &checksum,
+            &body,
+        ]
+        .concat();
+        let end = self.len + frame.len() as u64;
+        while self.file_len < end.next_multiple_of(GROWTH_BYTES) {
+            self.file.write_all_at(&ZEROS, self.file_len)?;
+            self.file_len += ZEROS.len() as u64;
+        }
+        self.file.write_all_at(&frame, self.len)?;
+        self.len = end;
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+fn frame_checksum(salt: u64, generation: u64, offset: u64, body: &[u8]) -> [u8; 8] {
+    checksum([salt, generation, offset].map(u64::to_le_bytes).as_flattened(), body).to_le_bytes()
+}

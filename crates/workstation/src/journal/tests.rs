@@ -1,0 +1,137 @@
+use std::collections::BTreeMap;
+use std::fs;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+use super::log::LogFiles;
+use super::*;
+
+fn open(folder: &Path) -> anyhow::Result<Arc<Journal>> {
+    Journal::open(folder, Staging::open(&folder.join("staging"))?.into())
+}
+
+/// The files as a crash at this moment would leave them.
+fn crashed(journal: &Journal, folder: &Path) -> TempDir {
+    let (copy, _no_commit) = (TempDir::new().unwrap(), journal.log.lock());
+    let _no_fold = journal.disk.read(|_| {
+        for name in ["queue.db", "queue.db-wal", "queue.log0", "queue.log1"] {
+            fs::copy(folder.join(name), copy.path().join(name)).unwrap();
+        }
+        Ok(())
+    });
+    copy
+}
+
+fn put(key: u8, value: &[u8]) -> Write {
+    Write::Row { table: Table::Pins, key: vec![key], value: Some(value.into()) }
+}
+
+#[test]
+fn whatever_was_durable_is_there_after_any_crash_and_any_number_of_folds() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut folder = TempDir::new().unwrap();
+    let mut journal = open(folder.path()).unwrap();
+    let (mut rows, mut snapshots) = (BTreeMap::new(), BTreeMap::new());
+    for step in 0..1500 {
+        // Ids come round again, as they do after a restart with an empty queue.
+        let (key, bytes) =
+            (rng.random_range(0..20u8), vec![step as u8; rng.random_range(0..150_000)]);
+        let write = match rng.random_range(0..3) {
+            0 => Write::Row {
+                table: Table::Pins,
+                key: vec![key],
+                value: rows.remove(&vec![key]).and(None),
+            },
+            1 => {
+                rows.insert(vec![key], bytes.clone());
+                put(key, &bytes)
+            }
+            _ if snapshots.remove(&key).is_some() => Write::DeleteSnapshot(key.into()),
+            _ => {
+                snapshots.insert(key, bytes.clone());
+                Write::PutSnapshot { id: key.into(), spooled: false, record: bytes }
+            }
+        };
+        journal.durable_blocking(journal.append([write]));
+        if rng.random_ratio(1, 100) {
+            let copy = crashed(&journal, folder.path());
+            journal.close();
+            (journal, folder) = (open(copy.path()).unwrap(), copy);
+            assert!(
+                journal.rows(Table::Pins).unwrap() == Vec::from_iter(rows.clone()),
+                "step {step}"
+            );
+            assert_eq!(journal.snapshots().unwrap().len(), snapshots.len());
+            assert!(
+                snapshots
+                    .iter()
+                    .all(|(id, record)| journal.snapshot((*id).into()).unwrap() == *record)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_record_can_be_read_back_wherever_it_has_got_to() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    for id in 0..60 {
+        let record = vec![id as u8; 200_000];
+        journal.durable_blocking(journal.append([Write::PutSnapshot {
+            id,
+            spooled: false,
+            record,
+        }]));
+        assert!(
+            [id, id / 2, id.saturating_sub(12)]
+                .iter()
+                .all(|&id| journal.snapshot(id).unwrap()[0] == id as u8)
+        );
+    }
+    assert!(journal.snapshot(60).is_err());
+}
+
+#[test]
+fn a_torn_last_commit_is_dropped_and_damage_before_it_is_an_error() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    for write in [put(1, b"first"), put(2, b"second")] {
+        journal.durable_blocking(journal.append([write]));
+    }
+    let with_damage_to = |word: &[u8]| {
+        let copy = crashed(&journal, folder.path());
+        let path = copy.path().join("queue.log1");
+        let mut bytes = fs::read(&path).unwrap();
+        let at = bytes.windows(word.len()).position(|window| window == word).unwrap();
+        bytes[at] ^= 1;
+        fs::write(path, bytes).unwrap();
+        open(copy.path()).and_then(|journal| journal.rows(Table::Pins))
+    };
+    assert_eq!(with_damage_to(b"second").unwrap(), [(vec![1], b"first".to_vec())]);
+    assert!(
+        format!("{:#}", with_damage_to(b"first").unwrap_err()).contains("is damaged at byte 0")
+    );
+}
+
+#[test]
+fn a_stored_log_still_reads() {
+    let folder = TempDir::new().unwrap();
+    let logs = LogFiles::create(folder.path(), 7).unwrap();
+    let writes = [
+        put(1, b"v"),
+        Write::PutSnapshot { id: 2, spooled: true, record: b"r".into() },
+        Write::DeleteSnapshot(3),
+    ];
+    let mut log = logs.start(1).unwrap();
+    log.write(&writes).unwrap();
+    let written = fs::read(folder.path().join("queue.log1")).unwrap();
+    assert_eq!(hex::encode(&written[..log.len as usize]), STORED_LOG);
+    assert_eq!(logs.read(1).unwrap(), writes);
+}
+
+const STORED_LOG: &str = "\
+    010000000000000059000000000000005f7c97a54c47f384019381a3526f7783a57461626c65a450\
+    696e73a36b6579c40101a576616c7565c4017681ab507574536e617073686f7483a2696402a77370\
+    6f6f6c6564c3a67265636f7264c4017281ae44656c657465536e617073686f7403";
