@@ -1,0 +1,54 @@
+# The simulator, and what it found
+
+## Shape
+
+The ledger and the drive take time and I/O as inputs, so the simulator runs them unchanged. Programs
+and the runtime are `async` functions on a small executor with a virtual clock. A save then reads as
+the system calls that it makes, and a crash is the end of a set of tasks.
+
+Raft is not simulated. The hub is one log that goes down, lags and is restored from a backup; the
+replicas have their own model check and real-process tests.
+
+Each seed turns on only some kinds of fault. With all of them on, workstations would seldom be online
+together, and locks could never be shown to exclude.
+
+The checkers know nothing of bases or queues. Every save writes a mark of its own, and at the end the
+hub's histories are held against what programs read, wrote and were told.
+
+## What it found
+
+The first run failed 26 of 40 seeds. Many causes were the checkers asking for more
+than a local disk gives, such as keeping writes to a file that another local program had removed. The
+rest were these. All were in the drive.
+
+| Bug | Broke | Fixed in |
+|---|---|---|
+| A file renamed away and back within two seconds vanished | never-dropped | 6248b23 |
+| Unlinking a queued backup cancelled a save that the next one was based on, so a lone writer conflicted with itself | one-order | 6248b23 |
+| News that overtook a folder's first listing was dropped, and the file stayed missing | whole-reads | ee2c432 |
+| `mv a b` followed by a new `a` made `b` a backup, which could be dropped | never-dropped | 7a34604 |
+| After a hub restore, a remembered folder merge hid the folder | whole-reads | 7a34604 |
+| Deleting a file forgot what other programs had read there, so an editor overwrote its successor | one-order | 012558e |
+| Any command hurried every delayed operation, and split a slow save elsewhere in two | whole-reads | 012558e |
+| After a hub restore, remaking a lost folder and its queued delete waited for each other | progress | 0ac583a |
+| The reply that granted a lock file overtook the last holder's saves, so the winner read an old version | one-order | 16e2c01 |
+| An entry that lost its name to a newer file was dropped from a slow listing | whole-reads | 16e2c01 |
+| A save made on top of a backup was thrown away with it | never-dropped | cfe6613 |
+| A folder merge replaced the bases known in the surviving folder | one-order | cfe6613 |
+
+The last few showed about once in several thousand seeds.
+
+## A checker that could not fail
+
+Four of the five bugs planted in this scenario were caught within about ten seeds. Showing a version
+before recording it passed 2,000: a read, a crash and an offline start had to fall within one sync.
+Crashing just after a program's answer, and starting offline, were not enough. What exposed it was a
+thumbnailer that reads a file the moment it changes and again after each start. It is now caught in
+about one seed of 200.
+
+## Accepted
+
+A disk image taken in the middle of a write, and put back later, recovers the half under the id that
+the finished save went on to use. The hub answers it as a repeat, and the next save replaces the
+finished one with no conflict. It stays in history. A fresh id would instead give a false conflict
+whenever such a disk is put back. The one-order checker allows exactly this case.
