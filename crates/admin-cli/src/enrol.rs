@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rushes_format::Role;
 use rushes_hub_api::join::{Settings, join};
-use rushes_hub_api::{InvitationSecret, Token, default_port};
-use rushes_ledger::{Action, Invitation, Time};
+use rushes_hub_api::{Enrolment, InvitationSecret, Token, default_port};
+use rushes_ledger::{Action, Invitation, Member, Time};
 use rushes_terminal::DataFolder;
 
 use crate::session::Session;
@@ -221,6 +221,24 @@ impl Join {
         println!("Next: {}", with_data(next, &self.data));
         Ok(())
     }
+}
+
+/// Changes the addresses in a workstation's or a store's folder. The node tells the hub when it
+/// next starts.
+pub fn readdress(mut enrolment: Enrolment, addresses: &Addresses) -> Result<()> {
+    let Member { name, role, .. } = &enrolment.member;
+    ensure!(
+        *role != Role::Hub,
+        "{name} is a hub replica, whose address is fixed; join a new one with \
+         `rushes invite --role hub --replace {name}`, or name another folder with --data"
+    );
+    let listen = Some(addresses.listen.unwrap_or(enrolment.listen));
+    (enrolment.listen, enrolment.advertise) =
+        Addresses { listen, advertise: addresses.advertise.clone() }.resolve(*role)?;
+    enrolment.save()?;
+    let (listen, address) = (enrolment.listen, enrolment.advertised_address()?);
+    println!("Restart {name}. It will listen on {listen}, and be dialled at {address}.");
+    Ok(())
 }
 
 /// Names are unique in a studio, and one machine may have all three roles.

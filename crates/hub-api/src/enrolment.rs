@@ -203,10 +203,14 @@ pub(crate) fn advertised_address(
         socket.connect(hub)?;
         socket.local_addr()
     };
-    let local = hubs.iter().find_map(|hub| facing(hub).ok());
-    let local = local
+    let (hub, local) = (hubs.iter().find_map(|hub| Some((hub, facing(hub).ok()?))))
         .ok_or_else(|| EnrolmentError::NoAddress(format!("no route to {}", hubs.join(", "))))?;
-    Ok(SocketAddr::new(local.ip().to_canonical(), listen.port()).to_string())
+    Ok(match hub.rsplit_once(':') {
+        // Debian resolves a machine's own name to loopback. This machine is that hub's, and
+        // others know it by the same name.
+        Some((host, _)) if local.ip().is_loopback() => format!("{host}:{}", listen.port()),
+        _ => SocketAddr::new(local.ip().to_canonical(), listen.port()).to_string(),
+    })
 }
 
 impl Secrets {
@@ -233,5 +237,17 @@ impl Secrets {
 impl fmt::Debug for GossipKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("GossipKey(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_on_a_hubs_machine_goes_by_that_hubs_name() {
+        let everywhere = "0.0.0.0:7701".parse().unwrap();
+        let address = advertised_address(None, everywhere, &["localhost:7700".into()]);
+        assert_eq!(address.unwrap(), "localhost:7701");
     }
 }

@@ -14,7 +14,8 @@ use anyhow::Result;
 use rushes_ledger::DrivePath;
 
 use self::output::Output;
-use crate::session::{Session, parse_drive_path};
+use crate::enrol::{Addresses, readdress};
+use crate::session::{Session, load_enrolment, parse_drive_path};
 
 #[derive(clap::Args)]
 pub struct Admin {
@@ -39,6 +40,8 @@ enum Task {
         /// As in `rushes admin machines`
         machine: String,
     },
+    /// Change where this workstation or store listens, or is dialled
+    Readdress(Addresses),
     /// List the invitations that can still be used
     Invitations,
     /// Withdraw an invitation
@@ -80,6 +83,7 @@ impl Admin {
             Task::Status => status::show(folder, output).await,
             Task::Machines => machines::list(&session.await?, output).await,
             Task::Revoke { machine } => machines::revoke(&session.await?, &machine).await,
+            Task::Readdress(addresses) => readdress(load_enrolment(folder)?, &addresses),
             Task::Invitations => machines::list_invitations(&session.await?, output).await,
             Task::Uninvite { invitation } => machines::uninvite(&session.await?, &invitation).await,
             Task::Users => access::list(&session.await?, output).await,

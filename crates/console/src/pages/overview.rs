@@ -65,7 +65,7 @@ fn tiles(totals: &Totals, hub: &HubStatus, machines: &[MachineStatus]) -> Markup
         Some((age, member)) => {
             (span(age), format!("on {}", member.name), office_url(member.office.as_deref()))
         }
-        None => ("None".into(), "among machines that have reported".into(), office_url(None)),
+        None => ("None".into(), "as last reported".into(), office_url(None)),
     };
     let unsent_tint =
         if oldest.is_some_and(|(age, _)| age > USUAL_UNSENT_AGE) { "warn" } else { "" };

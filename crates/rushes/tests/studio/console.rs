@@ -26,8 +26,13 @@ struct Visit {
 
 impl Visit {
     fn start() -> Self {
+        Self::start_with([])
+    }
+
+    fn start_with(hub_arguments: impl IntoIterator<Item = String>) -> Self {
         let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
         spec.hub_arguments.push("--console=127.0.0.1:0".into());
+        spec.hub_arguments.extend(hub_arguments);
         let studio = Studio::up(&spec);
         let log = fs::read_to_string(studio.node("hub-1").unwrap().log).unwrap();
         let url = log.split_once("the console is at ").unwrap().1.split(';').next().unwrap().into();
@@ -36,6 +41,7 @@ impl Visit {
             .path(Some("chromium".into()))
             // Its sandbox refuses to run as root, which mounts need.
             .sandbox(false)
+            .ignore_certificate_errors(true)
             .window_size(Some((1360, 900)))
             .idle_browser_timeout(PATIENCE * 5)
             .args(vec![OsStr::new("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")])
@@ -257,6 +263,21 @@ fn a_person_sees_and_does_only_what_their_access_allows() {
     wait_until("both sides are files", || a.conflicts().is_empty());
     a.sync();
     assert_eq!(a.text(format!("film/cut ({})", b.user)), "from B");
+}
+
+#[test]
+fn with_a_certificate_the_console_and_its_cookie_use_https() {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let files = [("certificate", made.cert.pem()), ("key", made.signing_key.serialize_pem())];
+    let visit = Visit::start_with(files.map(|(name, pem)| {
+        let path = folder.path().join(name);
+        fs::write(&path, pem).unwrap();
+        format!("--console-{name}={}", path.display())
+    }));
+    visit.sign_in_from("hub-1");
+    let cookie = &visit.tab.get_cookies().unwrap()[0];
+    assert!(visit.url.starts_with("https://") && cookie.secure && cookie.http_only);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
@@ -165,6 +165,28 @@ fn a_revoked_machine_is_refused_by_the_hub_the_store_and_its_peers() {
     studio.stop(&["soho-2"]).unwrap();
     succeed(rushes(&["export-queue", "--data"]).arg(&revoked.data).arg(studio.scratch()));
     assert_eq!(fs::read(studio.scratch().join("film/smuggled")).unwrap(), b"x");
+}
+
+#[test]
+fn workstations_find_a_store_that_has_moved() {
+    let (studio, a, b) = Studio::pair();
+    let store = || admin_report(&studio, "machines").into_iter().find(|m| m["role"] == "store");
+    let mut address: SocketAddr = store().unwrap()["address"].as_str().unwrap().parse().unwrap();
+    address.set_port(address.port() + 1);
+    studio.stop(&["store-1"]).unwrap();
+    let mut readdress = rushes(&["admin", "readdress", "--listen", &address.to_string(), "--data"]);
+    let folder = studio.node("store-1").unwrap().data;
+    succeed(readdress.arg(&folder));
+
+    let mut run = rushes(&["store", "run", "--data"]);
+    run.arg(folder).arg("--folder").arg(studio.node("store-1").unwrap().bucket());
+    let mut moved =
+        studio.spawn_on(&studio.node("store-1").unwrap(), &mut run, "moved-store").unwrap();
+    a.write("film/cut", "one");
+    a.sync();
+    b.sync();
+    assert_eq!(b.text("film/cut"), "one");
+    moved.kill().and_then(|()| moved.wait()).unwrap();
 }
 
 #[test]
