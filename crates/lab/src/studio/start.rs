@@ -19,6 +19,9 @@ use crate::parallel::{self, retry};
 const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
 /// For a node, a hub or an office to become ready, on a machine that is starting a thousand.
 const READY_PATIENCE: Duration = Duration::from_secs(120);
+/// Hundreds starting at once starve each other until they miss their peers' probes, and the
+/// suspicions that follow cost more than the start.
+const NODES_PER_WAVE: usize = 48;
 /// Above this many machines, each gets few threads, or they would exhaust the process ids.
 const CROWDED_MACHINES: usize = 128;
 const THREADS_WHEN_CROWDED: &str = "2";
@@ -125,6 +128,10 @@ impl Lab {
     }
 
     fn launch(&self, nodes: &[Node]) -> Result<()> {
+        nodes.chunks(NODES_PER_WAVE).try_for_each(|wave| self.launch_wave(wave))
+    }
+
+    fn launch_wave(&self, nodes: &[Node]) -> Result<()> {
         let started = self.update(|state| {
             let mut stopped = Vec::new();
             for node in nodes {
