@@ -38,11 +38,13 @@ Each of these was a wrong guess, or a near one.
   read last month would leave conflicts, and a deleted file is in the trash anyway.
 - **Emptying a name** first forgot everything read there. The simulator showed an editor then
   overwriting the file's successor, so other processes' records now stay.
+- **Processes' records** were first kept only in memory, as if a restart ended every program. The
+  chaos run killed the mount alone, and an editor that lived on overwrote seven versions.
 
 ## Bounds
 
 Dropping a record can only make a save look current, so the bounds decide where overwrites can hide.
 One list would let ten 24,000-frame sequences push out last week's project file, so numbered frames
-have a list of their own. The drive cannot tell which processes are alive, so when more than 512 have
+have a list of their own. The drive cannot tell which processes are alive, so when more than 128 have
 read one name, the dropped ones are merged into one record with the oldest base. That can make a
 needless conflict, but not an overwrite.

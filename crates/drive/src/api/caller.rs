@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rushes_ledger::Time;
+use serde::{Deserialize, Serialize};
 
 /// Both clocks, read once for each call.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,7 +21,9 @@ impl Now {
 }
 
 /// A whole process, not a thread. The start time tells apart two users of one pid.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct ProcessId {
     pub pid: u32,
     pub started: u64,

@@ -1,7 +1,7 @@
 //! What each process and each user last read or saved at each name.
 //!
-//! A restart forgets the processes and keeps the users. Past the bounds the names used longest ago
-//! are forgotten, and a save there is based on the version present when it opens the file.
+//! Both survive a restart, since programs can outlive this one. Past the bounds the names used
+//! longest ago are forgotten, and a save there is based on the version present when it opens the file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +15,7 @@ use crate::{Caller, ProcessId};
 /// Names plus process records. Numbered frames are counted apart from everything else, so that
 /// playing a few sequences does not push out the project file that was opened last week.
 const MAX_RECORDS: [usize; 2] = [200_000, 50_000];
-const MAX_PROCESSES_PER_NAME: usize = 512;
+const MAX_PROCESSES_PER_NAME: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Base {
@@ -23,17 +23,20 @@ pub(crate) struct Base {
     pub version: OpId,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ProcessBase {
     process: ProcessId,
     pub base: Base,
     pub origin: Origin,
     /// That file has since lost the name, by a change made on this workstation.
     pub is_retired: bool,
+    /// Recorded since the start, so its start time is surely not from an earlier boot.
+    #[serde(skip)]
+    is_of_this_boot: bool,
 }
 
 /// How a process came by its base.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Origin {
     /// It is a copier, and took over what its user had read before it looked at the file.
     Copying,
@@ -46,8 +49,8 @@ pub(crate) enum Origin {
 pub(crate) struct Memory {
     users: Vec<(u32, Base)>,
     used: u64,
-    /// Least recent first.
-    #[serde(skip)]
+    /// Least recently changed first.
+    #[serde(default)]
     processes: Vec<ProcessBase>,
     /// Stands for the processes that were dropped from the list: the oldest base among them, and
     /// their latest start. Using it can make a needless conflict, but never an overwrite.
@@ -69,6 +72,7 @@ impl Memory {
                 base,
                 origin: Origin::Saving,
                 is_retired: false,
+                is_of_this_boot: true,
             })
         })
     }
@@ -80,10 +84,18 @@ impl Memory {
 
     pub fn set_process(&mut self, process: ProcessId, base: Base, origin: Origin) {
         let at = self.processes.iter().position(|record| record.process == process);
-        let origin = at.map_or(origin, |at| self.processes.remove(at).origin.max(origin));
-        self.processes.push(ProcessBase { process, base, origin, is_retired: false });
-        if self.processes.len() > MAX_PROCESSES_PER_NAME {
-            let oldest = self.processes.remove(0);
+        let origin = at.map_or(origin, |at| self.processes[at].origin.max(origin));
+        let record =
+            ProcessBase { process, base, origin, is_retired: false, is_of_this_boot: true };
+        if at.is_some_and(|at| self.processes[at] == record) {
+            return;
+        }
+        self.processes.retain(|other| other.process != process);
+        self.processes.push(record);
+        if self.processes.len() > MAX_PROCESSES_PER_NAME
+            && let oldest = self.processes.remove(0)
+            && oldest.is_of_this_boot
+        {
             let (_, latest_start) = self.dropped.get_or_insert((oldest.base, 0));
             *latest_start = oldest.process.started.max(*latest_start);
         }
@@ -101,11 +113,9 @@ impl Memory {
 
     /// A child's save counts as its parent's. A parent that never touched the file needs no record.
     pub fn advance(&mut self, ancestors: &[ProcessId], base: Base) {
-        for record in &mut self.processes {
-            if ancestors.contains(&record.process) {
-                record.base = base;
-            }
-        }
+        let parents = self.processes.extract_if(.., |it| ancestors.contains(&it.process));
+        let parents: Vec<_> = parents.map(|record| ProcessBase { base, ..record }).collect();
+        self.processes.extend(parents);
     }
 
     pub fn forget_users(&mut self) {
@@ -148,14 +158,14 @@ impl Bases {
             class.records -= memory.records();
             std::mem::take(memory)
         });
-        let users_before = memory.users.clone();
+        let before = (memory.users.clone(), memory.processes.clone());
         change(&mut memory);
         self.clock += 1;
         memory.used = self.clock;
         class.by_use.insert(self.clock, slot.clone());
         class.records += memory.records();
         // Reading one version again, as playback does, writes nothing.
-        if memory.users == users_before {
+        if (&memory.users, &memory.processes) == (&before.0, &before.1) {
             self.names.insert_volatile(slot.clone(), memory);
         } else {
             self.names.insert(slot.clone(), memory);

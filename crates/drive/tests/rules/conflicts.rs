@@ -60,11 +60,25 @@ fn c2_an_attribute_set_on_the_backup_does_not_split_the_save() {
     a.run();
     a.write(&smbd, "p/f.tmp", "ann");
     a.rename(&smbd, "p/f", "p/f~").unwrap();
-    a.set("p/f~", rushes_ledger::AttributePatch { mode: Some(0o600), ..Default::default() }).unwrap();
+    a.set("p/f~", rushes_ledger::AttributePatch { mode: Some(0o600), ..Default::default() })
+        .unwrap();
     a.rename(&smbd, "p/f.tmp", "p/f").unwrap();
     assert_eq!(a.stat("p/f~").unwrap().attributes.mode, 0o600);
     a.unlink("p/f~").unwrap();
     a.sync();
+    assert_one_conflict(&hub, [&mut a, &mut b], "bob", "ann");
+}
+
+#[test]
+fn c3_a_program_that_outlives_the_workstations_process_keeps_its_base() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.restart();
+    b.write(&process(), "p/f", "bob");
+    a.read(&process(), "p/f");
+    a.restart();
+    a.write(&editor, "p/f", "ann");
     assert_one_conflict(&hub, [&mut a, &mut b], "bob", "ann");
 }
 
@@ -133,6 +147,18 @@ fn c6_programs_in_turn_and_a_script_with_its_children_never_conflict() {
     a.sync();
     assert!(hub.conflicts().is_empty());
     assert_eq!(hub.history("p/f").len(), 1 + 2 * Style::ALL.len());
+}
+
+#[test]
+fn c6_a_script_is_remembered_through_any_number_of_children() {
+    let (hub, mut a, _b) = pair_with_file();
+    let script = process();
+    a.read(&script, "p/f");
+    for _ in 0..1000 {
+        a.write(&Caller { ancestors: vec![script.process], ..process() }, "p/f", "child");
+    }
+    a.write(&script, "p/f", "script");
+    assert!(hub.conflicts().is_empty());
 }
 
 #[test]
