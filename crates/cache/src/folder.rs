@@ -139,6 +139,11 @@ impl Folder {
         Ok(copies)
     }
 
+    pub fn has(&self, id: BlockId, label: Label) -> bool {
+        fs::metadata(self.block_path(id, label))
+            .is_ok_and(|file| file.len() == u64::from(label.length))
+    }
+
     /// `None` if the copy is missing, unreadable or wrong.
     pub fn read(&self, id: BlockId, label: Label) -> io::Result<Option<VerifiedBlock>> {
         let mut bytes = Vec::with_capacity(label.length as usize);

@@ -192,8 +192,7 @@ impl Inventory {
         now: Duration,
     ) -> Admission {
         let size = footprint(length);
-        let protected = self.queues[PROTECTED].bytes + self.reserved_protected_bytes + size;
-        if standing.protected && protected > limit / 100 * PROTECTED_PERCENT {
+        if standing.protected && !self.may_protect(size, limit) {
             return Admission::Refused;
         }
         if self.usage().bytes + self.reserved_bytes + size <= limit {
@@ -204,6 +203,11 @@ impl Inventory {
         let outranks_all = standing.protected || self.pin_counts.contains_key(&id);
         let class = if outranks_all { Class::Last } else { standing.class };
         self.victim(class, size, limit, now).map_or(Admission::Refused, Admission::EvictFirst)
+    }
+
+    pub fn may_protect(&self, size: u64, limit: u64) -> bool {
+        self.queues[PROTECTED].bytes + self.reserved_protected_bytes + size
+            <= limit / 100 * PROTECTED_PERCENT
     }
 
     pub fn end_reservation(&mut self, length: u32, standing: Standing) {

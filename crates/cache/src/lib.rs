@@ -17,6 +17,7 @@ use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use parking_lot::{Mutex, MutexGuard};
+use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, DiskId, VerifiedBlock};
 
 use folder::{Folder, Label};
@@ -125,6 +126,20 @@ impl Cache {
         self.inventory().label(id).map(|label| label.standing)
     }
 
+    /// As [`Self::standing`], once the copy's file is seen to be there at its full length.
+    pub fn confirm(&self, id: BlockId) -> Option<Standing> {
+        let label = self.inventory().label(id)?;
+        if !self.0.folder.has(id, label) {
+            self.peek(id)?;
+        }
+        self.standing(id)
+    }
+
+    /// Whether one more block could be protected, so that none is fetched only to be refused.
+    pub fn has_room_to_protect(&self) -> bool {
+        self.limit_bytes().is_ok_and(|limit| self.inventory().may_protect(DATA_BLOCK_BYTES, limit))
+    }
+
     /// The copies with ids in `range`, in order, up to `limit`. Does no I/O.
     pub fn held_in(
         &self,
@@ -230,10 +245,15 @@ impl Cache {
         Ok(())
     }
 
+    /// The capacity, or less if the disk is nearly full.
+    fn limit_bytes(&self) -> Result<u64, CacheError> {
+        let disk_room = self.0.folder.room_bytes().map_err(|error| self.disk_error(error))?;
+        Ok(self.usage().bytes.saturating_add_signed(disk_room).min(self.0.capacity_bytes))
+    }
+
     /// Evicts until `length` bytes fit, and reserves them.
     fn make_room(&self, id: BlockId, length: u32, standing: Standing) -> Result<(), CacheError> {
-        let disk_room = self.0.folder.room_bytes().map_err(|error| self.disk_error(error))?;
-        let limit = self.usage().bytes.saturating_add_signed(disk_room).min(self.0.capacity_bytes);
+        let limit = self.limit_bytes()?;
         loop {
             let admission = self.inventory().admit(id, length, standing, limit, unix_time());
             match admission {

@@ -114,6 +114,15 @@ fn a_torn_changed_or_missing_copy_is_discarded_and_reported() {
 }
 
 #[test]
+fn a_copy_whose_file_was_deleted_is_not_confirmed() {
+    let (dir, cache) = cache_of(16);
+    cache.protect(&block(0), Class::Last).unwrap();
+    assert!(cache.confirm(block(0).id()).is_some_and(|standing| standing.protected));
+    fs::remove_file(&files(dir.path())[0]).unwrap();
+    assert_eq!((cache.confirm(block(0).id()), cache.usage().blocks), (None, 0));
+}
+
+#[test]
 fn protecting_a_torn_copy_mends_it() {
     let (dir, cache) = cache_of(16);
     put_all(&cache, 0..1, Class::Last);

@@ -13,7 +13,7 @@ pub fn counting_spec(offices: &[(&str, usize)]) -> Spec {
 }
 
 /// What the store has sent to every office since it started.
-fn pulled_bytes(studio: &Studio) -> u64 {
+pub fn pulled_bytes(studio: &Studio) -> u64 {
     studio.metric("store-1", "rushes_store_sent_bytes_total").unwrap() as u64
 }
 

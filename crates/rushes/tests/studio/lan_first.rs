@@ -7,7 +7,7 @@ use std::time::Instant;
 use rushes_lab::bench::disks;
 use rushes_lab::load::Sequence;
 
-use crate::copies::{counting_spec, play, save, wait_for_archive};
+use crate::copies::{counting_spec, play, pulled_bytes, save, wait_for_archive};
 use crate::support::*;
 
 const RENDER: Sequence = Sequence { seed: 1, size_bytes: 40 * MIB, frames: 1 };
@@ -133,6 +133,25 @@ fn a_small_edit_of_an_unarchived_render_vouches_for_what_it_inherits() {
     let colleague = studio.workstation("soho-3");
     colleague.sync();
     assert!(colleague.read(MOVIE) == edited && &edited[100..109] == b"retouched");
+}
+
+#[test]
+fn an_edit_in_another_office_commits_once_its_base_is_archived_and_pulls_none_of_it() {
+    let mut spec = spec(4);
+    spec.mount_arguments.push("--upload-limit=16mbit".into());
+    let studio = Studio::up(&spec);
+    save(&studio.workstation("soho-1"), RENDER);
+    let editor = studio.workstation("leith-1");
+    editor.sync();
+    fs::File::options()
+        .write(true)
+        .open(editor.path(MOVIE))
+        .unwrap()
+        .write_all_at(b"new", 100)
+        .unwrap();
+    editor.sync();
+    assert_eq!(editor.json(&["copies", "shot"])["archived"], true);
+    assert!(pulled_bytes(&studio) < 4 * MIB);
 }
 
 #[test]

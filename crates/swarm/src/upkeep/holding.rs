@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use rushes_cache::Standing;
+use rushes_cache::{Cache, Standing};
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::{RANKED_COUNT, Slot};
 use rushes_wire::Priority;
@@ -98,6 +98,10 @@ impl Swarm {
             self.cache().standing(id).is_some_and(|own| own.protected >= standing.protected);
         if is_enough && self.on_disk(move |cache| cache.set_class(id, standing.class)).await {
             return Outcome::Held;
+        }
+
+        if standing.protected && !self.on_disk(Cache::has_room_to_protect).await {
+            return Outcome::Declined;
         }
 
         let holding = &upkeep.holding;

@@ -190,11 +190,11 @@ impl Swarm {
                     disk: self.cache().disk_id(),
                     is_leaving: self.0.upkeep.is_leaving.load(Relaxed),
                     reaches_store: self.0.store.is_reachable(),
-                    standings: ids
-                        .iter()
-                        .take(MAX_IDS)
-                        .map(|&id| self.cache().standing(id))
-                        .collect(),
+                    standings: self
+                        .on_disk(|cache| {
+                            ids.into_iter().take(MAX_IDS).map(|id| cache.confirm(id)).collect()
+                        })
+                        .await,
                 }),
             };
             Message { head, payload }

@@ -29,7 +29,8 @@ const BLOCKS_AT_ONCE: u32 = 24;
 pub enum PublishError {
     #[error("the store cannot be reached")]
     Offline,
-    /// Add these blocks to a publication, if they can be made again, and finish that.
+    /// Add them to a publication if they can be made again. Or another office is still archiving
+    /// them, and a later attempt will succeed.
     #[error("{} of the file's blocks are neither in the store nor in this office", .0.len())]
     Missing(Vec<BlockId>),
     #[error("the store failed: {0}")]

@@ -40,6 +40,22 @@ impl Swarm {
                 break;
             }
             let to_office = round < MAX_ROUNDS && self.can_stand_in_for_store();
+            // What is nowhere in this office is another's to archive. Fetching it would bring it
+            // down the uplink only to offer it back.
+            let counts = self.copies(&Vec::from_iter(lacking.iter().copied())).await;
+            let elsewhere: Vec<BlockId> = lacking
+                .iter()
+                .zip(counts)
+                .filter(|(_, count)| *count == 0)
+                .map(|(id, _)| *id)
+                .collect();
+            if !elsewhere.is_empty() {
+                return Err(if self.0.store.is_reachable() {
+                    PublishError::Missing(elsewhere)
+                } else {
+                    PublishError::Offline
+                });
+            }
             let mend = |id| async move {
                 Ok::<_, PublishError>((
                     id,

@@ -12,7 +12,7 @@ use super::Turn;
 use crate::{Content, SnapshotId, Source, Task};
 
 /// Office machines come and go, so their word is used only while it is this new.
-const OFFICE_RECEIPT_LIFE: Duration = Duration::from_secs(5);
+const OFFICE_RECEIPT_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Key {

@@ -30,6 +30,7 @@ const FILL_DELAY: Duration = Duration::from_secs(1);
 const PLACING_TIME: Duration = Duration::from_secs(3);
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// For archived blocks. An unarchived one is retried until it is safe.
 const MAX_RETRIES: u8 = 2;
 
@@ -222,7 +223,11 @@ impl Directory {
             self.set_stage(id, Stage::Ordered);
             let job = self.jobs.remove(&id).expect("it was ready");
             if must_retry || may_retry {
-                self.schedule(id, job.goal, now + RETRY_DELAY);
+                self.schedule(
+                    id,
+                    job.goal,
+                    now + MAX_RETRY_DELAY.min(RETRY_DELAY * (1 + u32::from(job.retries))),
+                );
                 self.jobs.entry(id).and_modify(|next| next.retries = job.retries.saturating_add(1));
             }
         }
