@@ -17,8 +17,8 @@ the cost of a commit is mostly the pages that it dirties.
 
 | Fields | Bytes of keys and rows for each file |
 |---|---|
-| By name, as messages are | 876 |
-| By position | 529 |
+| By name, as messages are | 884 |
+| By position | 537 |
 
 The price is that a stored field can only be added last. The test against stored bytes guards that.
 

@@ -25,8 +25,10 @@ pub fn position(index: u64) -> Key {
     [b"p", &index.to_be_bytes()[..]].concat()
 }
 
-pub fn verdict(op: OpId) -> Key {
-    [b"v", &op.incarnation.to_be_bytes()[..], &op.sequence.to_be_bytes()].concat()
+/// Under the sender, so that no machine can read another's verdict or use up its ids.
+pub fn verdict(sender: MachineId, op: OpId) -> Key {
+    let parts = [sender.0, op.incarnation, op.sequence].map(u64::to_be_bytes);
+    [b"v", parts.as_flattened()].concat()
 }
 
 pub fn file(id: FileId) -> Key {

@@ -45,13 +45,14 @@ impl<T: TablesMut> Step<'_, T> {
         submission: &Submission,
         waiting: &Waiting,
     ) -> Result<Verdict, Hold> {
-        let operation = &submission.operation;
-        let key = keys::verdict(operation.id);
+        let (operation, sender) = (&submission.operation, caller.author.machine);
+        let key = keys::verdict(sender, operation.id);
         if let Some(first) = self.tables.row(&key) {
             return Ok(first);
         }
         let mut after = submission.after.iter().copied();
-        let undecided = after.find(|&earlier| self.tables.get(&keys::verdict(earlier)).is_none());
+        let undecided =
+            after.find(|&earlier| self.tables.get(&keys::verdict(sender, earlier)).is_none());
         if let Some(earlier) = undecided.or_else(|| waiting.blocker(self.tables, operation)) {
             return Err(Hold::Behind(earlier));
         }

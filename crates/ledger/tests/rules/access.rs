@@ -135,3 +135,13 @@ fn the_first_bucket_claimed_is_the_studios_until_it_is_replaced() {
         assert_eq!(studio.manage(HUB, claim(id, replace)) == Reply::Done, is_done);
     }
 }
+
+#[test]
+fn one_machine_cannot_use_up_anothers_operation_ids() {
+    let (mut studio, file) = with_guest();
+    let save = studio.submission(save_of(&file, 2));
+    let mut forged = save.clone();
+    forged.operation.change = Change::Unlock { file: file.id };
+    assert_eq!(studio.resend(GUEST, &forged), Ok(Verdict::Done));
+    assert_eq!(studio.resend(A, &save), Ok(Verdict::Committed { file: file.id }));
+}
