@@ -93,9 +93,12 @@ impl Doctor {
         if self.json {
             print_json(&findings.0)?;
         } else {
-            show::say(
-                findings.0.iter().map(|f| format!("{:<8} {:<14} {}", f.result, f.check, f.detail)),
-            )?;
+            show::say(findings.0.iter().flat_map(|Finding { check, result, detail }| {
+                format!("{result:<8} {check:<14} {detail}")
+                    .lines()
+                    .map(String::from)
+                    .collect::<Vec<_>>()
+            }))?;
         }
         let problems = findings.0.iter().filter(|finding| finding.result == "problem").count();
         ensure!(problems == 0, "found {}", count(problems as u64, "problem"));

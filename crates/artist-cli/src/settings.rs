@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -31,6 +32,7 @@ pub struct Settings {
     pub cache_folder: Option<PathBuf>,
     /// This machine's share of its office's copies; 0 for a laptop [default: 16 for each GiB of cache]
     #[arg(long)]
+    #[serde(deserialize_with = "number_in_file")]
     pub weight: Option<u32>,
     /// Fetch new versions in folders lately read from, on idle uplink [default: on]
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
@@ -50,6 +52,7 @@ pub struct Settings {
     pub background_limit: Option<u64>,
     /// Threads for the network, and as many for the mount [default: one a core, up to 8]
     #[arg(long, value_name = "N")]
+    #[serde(deserialize_with = "number_in_file")]
     pub threads: Option<NonZero<u8>>,
     /// Lists of special names and programs. These have no flags.
     #[arg(skip)]
@@ -157,6 +160,12 @@ fn cache_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<u64>, D::Er
 
 fn rate_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<u64>, D::Error> {
     as_typed(value, typed::bits_per_second)
+}
+
+fn number_in_file<'a, D: Deserializer<'a>, T: FromStr>(value: D) -> Result<Option<T>, D::Error> {
+    as_typed(value, |text| {
+        text.trim().parse().map_err(|_| format!("{text:?} is not a whole number in range"))
+    })
 }
 
 fn switch_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<bool>, D::Error> {

@@ -270,6 +270,31 @@ fn an_edit_whose_log_was_lost_is_not_taken_for_the_whole_file() {
 }
 
 #[test]
+fn a_damaged_record_is_an_error_or_a_readable_file_and_never_a_panic() {
+    let (rng, (_folder, staging)) = (&mut StdRng::seed_from_u64(3), started());
+    let draft = staging.draft(1, &Snapshot::stored(sealer().seal_file(&[1; 5000]).0));
+    draft.write(1 << 33, &noise(rng, MIB)).unwrap();
+    draft.snapshot().unwrap();
+    draft.write(100, b"inline").unwrap();
+    let record = draft.snapshot().unwrap().encode();
+    let mut accepted = 0;
+    for _ in 0..50_000 {
+        let mut damaged = record.clone();
+        for _ in 0..rng.random_range(1..4) {
+            let byte = [rng.random(), 0, 0xff, 0xcf][rng.random_range(0..4)];
+            damaged[rng.random_range(0..record.len())] = byte;
+        }
+        if let Ok(snapshot) = staging.decode(&damaged) {
+            accepted += 1;
+            for offset in [0, 1 << 33, snapshot.len().saturating_sub(9)] {
+                snapshot.read(offset, 4096).unwrap();
+            }
+        }
+    }
+    assert!(accepted > 100, "the damage never got past the decoder");
+}
+
+#[test]
 fn a_stored_record_still_reads() {
     let (_folder, staging) = started();
     let record = hex::decode(STORED_RECORD).unwrap();

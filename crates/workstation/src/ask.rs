@@ -62,7 +62,7 @@ pub(crate) async fn are_archived(parts: &Parts, roots: &[BlockId]) -> Result<boo
     Ok(true)
 }
 
-async fn one(parts: &Parts, query: Query) -> Result<Answer, HubError> {
+pub(crate) async fn one(parts: &Parts, query: Query) -> Result<Answer, HubError> {
     let seen = parts.local.peek(|drive| drive.position());
     Ok(parts.hub.query(query, seen).await?.value)
 }

@@ -1,8 +1,9 @@
 //! The artists' commands.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::process::Command;
 
 use serde_json::{Value, json};
 
@@ -252,6 +253,52 @@ fn a_reservation_is_listed_pinned_and_explained_until_it_is_released() {
 
     a.rushes(&["release", "p/cut"]);
     assert_eq!((b.json(&["reservations"]), &a.status()["pins"]), (json!([]), &json!([])));
+}
+
+#[test]
+fn a_conflict_and_a_reservation_that_is_ending_reach_the_desktop() {
+    let desktop = tempfile::tempdir().unwrap();
+    let (program, shown) = (desktop.path().join("notify-send"), desktop.path().join("shown"));
+    let script = format!(
+        "printf '#!/bin/sh\\necho \"$@\" >> {}' > {program:?}; chmod +x {program:?}",
+        shown.display()
+    );
+    succeed(Command::new("sh").args(["-c", &script]));
+    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    let path = format!("{}:{}", desktop.path().display(), std::env::var("PATH").unwrap());
+    spec.environment.push(("PATH".into(), path));
+    let studio = Studio::up(&spec);
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let wait_until_shown = |text: &str| {
+        wait_until(text, || fs::read_to_string(&shown).is_ok_and(|shown| shown.contains(text)))
+    };
+
+    conflict(&studio, &a, &b, &["p/<cut>"]);
+    wait_until_shown("/p/&lt;cut&gt; has a conflict");
+    a.write("p/reel/f", "one");
+    a.rushes(&["reserve", "p/reel", "--for", "5s"]);
+    wait_until_shown("/p/reel ");
+}
+
+#[test]
+fn a_render_moves_while_it_is_written_and_leaves_nothing_staged() {
+    let studio = Studio::with_offices(&[("soho", 1), ("leith", 1)]);
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let mut render = random_bytes(1, 24 * MIB);
+    let file = fs::File::create(a.path("render.mov")).unwrap();
+    file.write_all_at(&render, 0).unwrap();
+    wait_until("its blocks are sealed", || cached_bytes(&studio, &["soho-1"]) >= 23 * MIB);
+    assert_eq!(a.status()["safe_to_shut_down"], false);
+
+    render[MIB as usize..][..6].copy_from_slice(b"header");
+    file.write_all_at(b"header", MIB).unwrap();
+    drop(file);
+    a.sync();
+    b.sync();
+    assert!(b.read("render.mov") == render);
+    assert!(cached_bytes(&studio, &["soho-1"]) < 26 * MIB);
+    let staging = data_of(&studio, "soho-1").join("staging");
+    wait_until("its staged bytes are gone", || names_in(&staging).is_empty());
 }
 
 #[test]

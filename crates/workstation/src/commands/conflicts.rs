@@ -3,7 +3,9 @@
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use rushes_drive::side_name;
-use rushes_ledger::{self as ledger, Change, DrivePath, Entry, FileId, Keep, KeptSide, Query};
+use rushes_ledger::{
+    self as ledger, Answer, Change, DrivePath, Entry, FileId, Keep, KeptSide, Query,
+};
 
 use super::{Context, drive_path, sync};
 use crate::control::Choice;
@@ -13,7 +15,7 @@ use crate::{ask, follow};
 const RESOLVES_AT_ONCE: usize = 256;
 
 /// From the hub; offline, from the folders that this machine has visited.
-pub(super) async fn open_under(
+async fn open_under(
     context: &Context<'_>,
     under: FileId,
 ) -> anyhow::Result<Vec<(DrivePath, Entry)>> {
@@ -28,6 +30,18 @@ pub(super) async fn open_under(
         };
     conflicts.sort_by(|(a, _), (b, _)| a.cmp(b));
     Ok(conflicts)
+}
+
+/// All that this user can see. The hub's own total spares listing them, when it means the same.
+pub(super) async fn count(context: &Context<'_>) -> anyhow::Result<u64> {
+    let parts = context.parts;
+    if let (Answer::Totals(totals), Answer::Rights(user)) =
+        tokio::try_join!(ask::one(parts, Query::Totals), ask::one(parts, Query::Rights))?
+        && (totals.conflicts == 0 || user.admin || user.all_projects)
+    {
+        return Ok(totals.conflicts);
+    }
+    Ok(open_under(context, FileId::ROOT).await?.len() as u64)
 }
 
 pub(super) async fn list(context: &Context<'_>) -> anyhow::Result<Vec<Conflict>> {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Context as _;
 use futures::{StreamExt, TryStreamExt, stream};
+use rushes_format::cut::MAX_INLINE_BYTES;
 use rushes_wire::Priority;
 
 use super::{Context, sync};
@@ -16,25 +17,29 @@ const FILES_AT_ONCE: usize = 32;
 pub(super) async fn copies(context: &Context<'_>) -> anyhow::Result<Copies> {
     sync::settle(context).await;
     let parts = context.parts;
-    context.report("finding its blocks");
+    context.report("listing it");
     let (top, _) =
         context.stat(&context.path).await?.context("it does not exist on the shared drive")?;
     let contents = walk(parts, top, drop).await?;
-    let finding = stream::iter(contents.files.clone())
-        .map(|file| parts.readers.blocks(file, Priority::ReadAhead));
-    let blocks: BTreeSet<_> =
-        finding.buffered(FILES_AT_ONCE).try_concat().await?.into_iter().collect();
-    let blocks: Vec<_> = blocks.into_iter().collect();
-
+    // Finding a file's blocks brings its root here, so roots are counted before that.
     context.report("asking the office");
-    let counts = parts.swarm.copies(&blocks).await;
+    let roots: BTreeSet<_> = contents.files.iter().map(|file| file.root).collect();
+    let mut blocks: Vec<_> = roots.iter().copied().collect();
+    let mut counts = parts.swarm.copies(&blocks).await;
+
+    let larger: Vec<_> =
+        contents.files.iter().copied().filter(|file| file.size > MAX_INLINE_BYTES).collect();
+    let finding = stream::iter(larger).map(|file| parts.readers.blocks(file, Priority::ReadAhead));
+    let all: BTreeSet<_> =
+        finding.buffered(FILES_AT_ONCE).try_concat().await?.into_iter().collect();
+    blocks.extend(all.difference(&roots));
+    counts.extend(parts.swarm.copies(&blocks[roots.len()..]).await);
     let mut blocks_by_copies = [0; 4];
     counts.iter().for_each(|&count| blocks_by_copies[count.min(3)] += 1);
 
-    let roots: Vec<_> = contents.files.iter().map(|file| file.root).collect();
     let archived = match parts.swarm.store().missing(&blocks).await {
         Ok(missing) => missing.is_empty(),
-        Err(_) => ask::are_archived(parts, &roots).await.unwrap_or(false),
+        Err(_) => ask::are_archived(parts, &blocks[..roots.len()]).await.unwrap_or(false),
     };
     Ok(Copies {
         files: contents.files.len() as u64,

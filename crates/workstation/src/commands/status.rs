@@ -16,10 +16,9 @@ const HUB_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) async fn status(context: &Context<'_>) -> Status {
     let parts = context.parts;
-    let conflicts = match timeout(HUB_PATIENCE, conflicts::open_under(context, FileId::ROOT)).await
-    {
-        Ok(Ok(conflicts)) => conflicts.len(),
-        _ => parts.local.peek(|drive| drive.conflicts(FileId::ROOT).len()),
+    let conflicts = match timeout(HUB_PATIENCE, conflicts::count(context)).await {
+        Ok(Ok(count)) => count,
+        _ => parts.local.peek(|drive| drive.conflicts(FileId::ROOT).len() as u64),
     };
     let queue = parts.local.peek(|drive| drive.status(FileId::ROOT));
     let (member, cache) = (&parts.member, parts.swarm.cache());
@@ -64,7 +63,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         queued_bytes: queue.queued_bytes,
         held: queue.held,
         unarchived,
-        conflicts: conflicts as u64,
+        conflicts,
         open_files: queue.open_drafts,
         protected_bytes,
         cache_bytes: usage.bytes,

@@ -2,12 +2,13 @@
 //!
 //! It is only a head start. Whatever it misses or loses is sealed with the save.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use futures::future::join_all;
+use rushes_drive::DraftId;
+use tokio::time::{Instant, sleep};
 
 use super::blocks::Sink;
 use crate::Parts;
@@ -22,53 +23,71 @@ const SETTLE_TIME: Duration = Duration::from_millis(50);
 /// A file may stay open all day, so looks at unchanged drafts slow down to this.
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Each has a window of blocks in memory. The oldest go first, as they should finish first.
 const DRAFTS_AT_ONCE: usize = 2;
+
+/// Revisions of one draft.
+#[derive(Clone, Copy, Default)]
+struct Watched {
+    /// At the last look.
+    seen: u64,
+    /// Everything that had settled by this one has been sent.
+    sent: u64,
+}
 
 pub(crate) async fn run(parts: Arc<Parts>) {
     let staged = &parts.local.staged;
-    let (mut seen, mut interval) = (HashMap::new(), SETTLE_TIME);
+    let (mut watched, mut interval) = (BTreeMap::<u64, Watched>::new(), SETTLE_TIME);
     loop {
         if staged.open_drafts().is_empty() {
             staged.draft_opened.notified().await;
             interval = SETTLE_TIME;
         }
         sleep(interval).await;
-        let mut drafts = staged.open_drafts();
-        drafts.retain(|open| open.draft.len() >= MIN_DRAFT_BYTES);
-        let revisions: HashMap<_, _> =
-            drafts.iter().map(|open| (open.draft.id(), open.draft.revision())).collect();
-        let settled =
-            drafts.into_iter().filter_map(|open| Some((*seen.get(&open.draft.id())?, open)));
-        let sending = stream::iter(settled.collect::<Vec<_>>())
-            .map(|(revision, open)| send_settled(&parts, open, revision));
-        let has_more =
-            sending.buffer_unordered(DRAFTS_AT_ONCE).collect::<Vec<_>>().await.contains(&true);
-        if has_more {
-            interval = Duration::ZERO;
-        } else {
-            interval = if revisions == seen {
-                (2 * interval).clamp(SETTLE_TIME, MAX_IDLE_INTERVAL)
-            } else {
-                SETTLE_TIME
-            };
-            seen = revisions;
+        let large =
+            || staged.open_drafts().into_iter().filter(|open| open.draft.len() >= MIN_DRAFT_BYTES);
+        let mut due: Vec<_> =
+            large().filter_map(|open| Some((*watched.get(&open.draft.id())?, open))).collect();
+        due.retain(|(revisions, _)| revisions.sent < revisions.seen);
+        due.sort_by_key(|(_, open)| open.draft.id());
+        due.truncate(DRAFTS_AT_ONCE);
+
+        let mut is_active = !due.is_empty();
+        let look = |open: OpenDraft| {
+            let (before, seen) =
+                (watched.get(&open.draft.id()).copied().unwrap_or_default(), open.draft.revision());
+            is_active |= seen != before.seen;
+            (open.draft.id(), Watched { seen, ..before })
+        };
+        watched = large().map(look).collect();
+
+        let (started, parts) = (Instant::now(), &parts);
+        let sending = due.into_iter().map(|(revisions, open)| async move {
+            while send_settled(parts, &open, revisions.seen).await {}
+            (open.draft.id(), revisions.seen)
+        });
+        for (id, sent) in join_all(sending).await {
+            watched.entry(id).and_modify(|revisions| revisions.sent = sent);
         }
+        interval = match is_active {
+            true => SETTLE_TIME.saturating_sub(started.elapsed()),
+            false => (2 * interval).clamp(SETTLE_TIME, MAX_IDLE_INTERVAL),
+        };
     }
 }
 
 /// Returns whether there is more to send.
-async fn send_settled(parts: &Parts, open: OpenDraft, revision: u64) -> bool {
+async fn send_settled(parts: &Parts, open: &OpenDraft, revision: u64) -> bool {
     let (swarm, publisher, len) = (&parts.swarm, &parts.publisher, open.draft.len());
+    let is_open = parts.local.staged.draft(DraftId(open.draft.id())).is_ok();
     let has_a_way = swarm.store().is_reachable() || swarm.may_commit_lan_first(len);
-    let Some(mut shared) = open.publication.try_lock().ok().filter(|_| has_a_way && revision > 0)
-    else {
+    // The lock is taken while a save of this draft is being published, or is waiting to be.
+    let Some(mut shared) = open.publication.try_lock().ok().filter(|_| is_open && has_a_way) else {
         return false;
     };
     let publication = shared.get_or_insert_with(|| swarm.publication(len));
-    let sent = open
-        .draft
-        .seal_settled(revision, &publisher.sealer, &mut Sink { publication, publisher })
-        .await;
+    let mut sink = Sink { publication, publisher };
+    let sent = open.draft.seal_settled(revision, &publisher.sealer, &mut sink).await;
     sent.unwrap_or_else(|error| {
         tracing::debug!(%error, "cannot send a draft's blocks early");
         open.draft.forget_sealed();
