@@ -10,7 +10,12 @@ use crate::Target;
 pub const KEY: BlockKey = BlockKey([7; 32]);
 pub const BLOCKS: Target = Target { name: "blocks", seeds, run };
 
-pub fn header(kind: BlockKind, compressed: bool, plain_bytes: u32, children: &[BlockKind]) -> Vec<u8> {
+pub fn header(
+    kind: BlockKind,
+    compressed: bool,
+    plain_bytes: u32,
+    children: &[BlockKind],
+) -> Vec<u8> {
     let mut header = vec![rushes_format::BLOCK_VERSION, kind as u8, compressed.into()];
     header.extend(plain_bytes.to_le_bytes());
     header.extend((children.len() as u16).to_le_bytes());
@@ -18,9 +23,13 @@ pub fn header(kind: BlockKind, compressed: bool, plain_bytes: u32, children: &[B
     header
 }
 
-pub fn seal(input: &[u8]) -> VerifiedBlock {
+fn split(input: &[u8]) -> (&[u8], &[u8]) {
     let children = input.get(7..9).map_or(0, |count| u16::from_le_bytes([count[0], count[1]]));
-    let (header, body) = input.split_at(input.len().min(9 + 33 * usize::from(children)));
+    input.split_at(input.len().min(9 + 33 * usize::from(children)))
+}
+
+pub fn seal(input: &[u8]) -> VerifiedBlock {
+    let (header, body) = split(input);
     let mut body = body.to_vec();
     let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &KEY.0).unwrap());
     let nonce = Nonce::assume_unique_for_key([0; 12]);
@@ -32,7 +41,8 @@ pub fn seal(input: &[u8]) -> VerifiedBlock {
 fn seeds() -> Vec<Vec<u8>> {
     let entry = |tag: u8, rest: &[u8]| [&[tag][..], &4096_u64.to_le_bytes(), rest].concat();
     let subtree = [KEY.0.as_slice(), &[1]].concat();
-    let index = [b"\x04\0\0\0head".into(), entry(0, &[]), entry(1, &KEY.0), entry(2, &subtree)].concat();
+    let index =
+        [b"\x04\0\0\0head".into(), entry(0, &[]), entry(1, &KEY.0), entry(2, &subtree)].concat();
     let blocks = [
         (BlockKind::Index, index, vec![BlockKind::Data, BlockKind::Index]),
         (BlockKind::Data, b"frame ".repeat(40), Vec::new()),
@@ -45,7 +55,17 @@ fn seeds() -> Vec<Vec<u8>> {
     both_ways.collect()
 }
 
+/// A body whose length has changed would never get past the header's check, so each input is also
+/// tried with that field put right.
 fn run(input: &[u8]) -> bool {
+    let mut mended = input.to_vec();
+    if let Some(plain_bytes) = mended.get_mut(3..7) {
+        plain_bytes.copy_from_slice(&(split(input).1.len() as u32).to_le_bytes());
+    }
+    opens(input) | opens(&mended)
+}
+
+fn opens(input: &[u8]) -> bool {
     let block = seal(input);
     let Ok(index) = block.open_index(&KEY) else { return block.open_data(&KEY).is_ok() };
     // The store's receipt covers the clear children, so a reader must need no others.
