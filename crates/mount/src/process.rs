@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use rushes_drive::{Caller, ProcessId};
 
 const MAX_REMEMBERED_THREADS: usize = 1024;
+/// `status` lists every group of its user.
+const MAX_PROC_FILE_BYTES: u64 = 1 << 20;
 const MAX_ANCESTORS: usize = 64;
 
 /// What the kernel says of a request's sender.
@@ -155,7 +157,7 @@ impl Status {
 fn read_text(path: &str) -> Option<String> {
     // These files report no size, and would otherwise be read a few bytes at a time.
     let mut bytes = Vec::with_capacity(4096);
-    File::open(path).ok()?.read_to_end(&mut bytes).ok()?;
+    File::open(path).ok()?.take(MAX_PROC_FILE_BYTES).read_to_end(&mut bytes).ok()?;
     Some(String::from_utf8_lossy(&bytes).into_owned())
 }
 

@@ -58,7 +58,7 @@ impl Owner {
             ctime: time_from_ns(changed_ns),
             crtime: modified,
             kind,
-            perm: (of.mode & 0o7777) as u16,
+            perm: permissions(of),
             // For a folder, one tells `find` that the number of subfolders is unknown.
             nlink: 1,
             uid: self.uid,
@@ -122,10 +122,14 @@ impl Volume {
             let changed_ns = stat.as_ref().map_or(0, |stat| stat.changed_ns);
             let kind = FileType::RegularFile;
             attributes = self.owner.describe(node, kind, attributes.size, current, changed_ns);
-        } else if let Some(stat) =
-            stat.as_ref().filter(|stat| Shows::last_save(stat) == Some(shows))
-        {
-            attributes = self.describe(locked, stat, shows);
+        } else if let Some(stat) = &stat {
+            if Shows::last_save(stat) == Some(shows) {
+                attributes = self.describe(locked, stat, shows);
+            } else {
+                // The name may still lead here: a rename can renumber a version, and says nothing.
+                attributes.perm = permissions(&stat.attributes);
+                self.expire_soon(locked, stat);
+            }
         }
         attributes.nlink = stat.is_some().into();
         locked.inodes.get(number)?.attributes = attributes;
@@ -229,6 +233,10 @@ impl Volume {
                 };
                 let draft = draft.filter(|&id| locked.drive.draft_attributes(id).is_some());
                 locked.drive.set_attributes(locked.now, inode.node, draft, patch)?;
+                // For an inode whose version the drive has moved on from.
+                if let Some(modified) = patch.modified_ns.map(time_from_ns) {
+                    (inode.attributes.mtime, inode.attributes.atime) = (modified, modified);
+                }
                 Ok((inode.node, draft))
             })
             .await?;
@@ -259,6 +267,10 @@ fn xattr_name(name: &OsStr) -> Result<ByteBuf> {
         true => Ok(ByteBuf::from(name.as_bytes())),
         false => Err(Errno::EOPNOTSUPP),
     }
+}
+
+fn permissions(attributes: &Attributes) -> u16 {
+    (attributes.mode & 0o7777) as u16
 }
 
 fn time_from_ns(ns: i64) -> SystemTime {

@@ -212,8 +212,15 @@ impl Volume {
         .await
     }
 
+    /// Has the kernel look the file's name up again.
+    pub(super) fn expire_soon(&self, locked: &Locked, stat: &Stat) {
+        if let Some(&folder) = locked.inodes.of_node(stat.parent).first() {
+            self.expire_name_soon(folder, stat.name.clone());
+        }
+    }
+
     /// Not at once, as that would wait for the request that is being answered.
-    pub(super) fn expire_name_soon(&self, folder: INodeNo, name: Name) {
+    fn expire_name_soon(&self, folder: INodeNo, name: Name) {
         let kernel = self.kernel().clone();
         tokio::task::spawn_blocking(move || kernel.expire_name(folder, &name));
     }

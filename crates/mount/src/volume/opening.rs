@@ -290,9 +290,7 @@ impl Volume {
         locked.inodes.get(number)?.shows = draft;
         self.kernel().drop_attributes(number);
         // Other programs must now be led to the last save.
-        if let Some(&folder) = locked.inodes.of_node(stat.parent).first() {
-            self.expire_name_soon(folder, stat.name.clone());
-        }
+        self.expire_soon(locked, stat);
         Ok(())
     }
 

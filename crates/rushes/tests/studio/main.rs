@@ -24,6 +24,7 @@ mod names;
 mod offline;
 mod posix_suites;
 mod programs;
+mod random_calls;
 mod reading;
 mod reservations;
 mod s3;
