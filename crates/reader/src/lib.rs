@@ -47,11 +47,13 @@ pub struct Readers {
     sequences: Arc<Sequences>,
 }
 
+type Opening = Arc<OnceCell<Bytes>>;
+
 /// Opened blocks, and the swarm that they come from.
 struct Blocks {
     swarm: Swarm,
     indexes: Mutex<Recent<Node, Arc<Index>>>,
-    opened: Mutex<Recent<(BlockKey, u64), Arc<OnceCell<Bytes>>>>,
+    opened: Mutex<Recent<(BlockKey, u64), Opening>>,
     /// How many lookaheads share the machine's read-ahead budget.
     streams: AtomicUsize,
 }

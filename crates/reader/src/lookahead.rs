@@ -9,22 +9,28 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rushes_format::{BlockId, Entry, FileRef, Index, Target};
 use rushes_swarm::Fetch;
 use rushes_wire::Priority;
 use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Blocks;
 use crate::pattern::{Budget, REORDER_BYTES};
 use crate::tree::{self, Node, Part};
 
-/// What a machine reads ahead in all, on a short uplink: enough to ride out a dead peer.
-const BASE_BUDGET_BYTES: u64 = 32 << 20;
-/// A long uplink adds what a 1 Gbit/s link carries in six of its shortest round trips, which is how
-/// long a cold connection takes over a block. The shortest, so that queueing cannot widen it.
-const LONG_LINK_BYTES_PER_S: f64 = 6.0 * 125e6;
-const MAX_LONG_LINK_BYTES: u64 = 64 << 20;
+/// What a machine reads ahead into memory, over all its streams: enough to ride out a dead peer.
+const MEMORY_BUDGET_BYTES: u64 = 32 << 20;
+/// A long uplink is read further ahead, into the disk cache. Its share is what this rate carries in
+/// so many of the shortest round trips: the shortest, so that queueing cannot widen it.
+const LONG_LINK_BYTES_PER_S: f64 = 125e6;
+/// How long a cold connection takes over a block.
+const START_ROUND_TRIPS: f64 = 6.0;
+/// How long one takes that has just lost packets, during which the rest of the link must stay full.
+const MAX_ROUND_TRIPS: f64 = 32.0;
+const MAX_LONG_LINK_BYTES: u64 = 384 << 20;
 /// Index blocks are fetched further ahead than data, so that data never waits for them.
 const INDEX_LEAD: u64 = 2;
 /// A paused program gives its share back. What was fetched stays in the disk cache.
@@ -48,14 +54,14 @@ impl Lookahead {
     }
 
     pub fn budget(&self) -> Budget {
-        let round_trip = self.blocks.swarm.store().round_trip();
-        let long_link =
-            MAX_LONG_LINK_BYTES.min((round_trip.as_secs_f64() * LONG_LINK_BYTES_PER_S) as u64);
-        let streams = self.blocks.streams.load(Relaxed).max(1) as u64;
-        Budget {
-            start_bytes: long_link / streams,
-            max_bytes: (BASE_BUDGET_BYTES + long_link) / streams,
-        }
+        let swarm = &self.blocks.swarm;
+        let per_round_trip = swarm.store().round_trip().as_secs_f64() * LONG_LINK_BYTES_PER_S;
+        let limit = MAX_LONG_LINK_BYTES.min(swarm.cache().capacity_bytes() / 3);
+        let share = |round_trips: f64| {
+            self.blocks.share_of(limit.min((per_round_trip * round_trips) as u64))
+        };
+        let max_bytes = self.blocks.share_of(MEMORY_BUDGET_BYTES) + share(MAX_ROUND_TRIPS);
+        Budget { start_bytes: share(START_ROUND_TRIPS), max_bytes }
     }
 
     pub fn foresaw(&self, file: FileRef, offset: u64) -> bool {
@@ -83,11 +89,27 @@ impl Lookahead {
     }
 }
 
+impl Blocks {
+    fn share_of(&self, bytes: u64) -> u64 {
+        bytes / self.streams.load(Relaxed).max(1) as u64
+    }
+}
+
 /// The blocks of the current plan.
 struct Held {
     blocks: Arc<Blocks>,
-    data: HashMap<BlockId, Fetch>,
+    data: HashMap<BlockId, HeldData>,
     indexes: HashMap<Node, HeldIndex>,
+}
+
+enum HeldData {
+    InMemory {
+        _fetch: Fetch,
+    },
+    /// Let go of as soon as it arrives, which leaves it in the disk cache.
+    OnDisk {
+        _fetching: AbortOnDropHandle<()>,
+    },
 }
 
 enum HeldIndex {
@@ -132,6 +154,7 @@ impl Held {
         let mut old_data = std::mem::take(&mut self.data);
         let mut old_indexes = std::mem::take(&mut self.indexes);
         let Self { blocks, data, indexes } = self;
+        let mut memory_left = blocks.share_of(MEMORY_BUDGET_BYTES) + 2 * REORDER_BYTES;
         for Span { file, range } in spans {
             let lead = (range.end - range.start).saturating_mul(INDEX_LEAD);
             let reach = range.start.saturating_sub(REORDER_BYTES)..range.end.saturating_add(lead);
@@ -153,10 +176,20 @@ impl Held {
                 if offset >= range.end || data.contains_key(&id) {
                     continue;
                 }
-                // Blocks just behind are kept for reads that arrive late, but never fetched.
-                let is_ahead = offset + length > range.start;
-                let fetch = || is_ahead.then(|| blocks.swarm.fetch(id, Priority::ReadAhead));
-                data.extend(old_data.remove(&id).or_else(fetch).map(|fetch| (id, fetch)));
+                let fetch = || blocks.swarm.fetch(id, Priority::ReadAhead);
+                let held = match old_data.remove(&id) {
+                    // Blocks just behind are kept for reads that arrive late, but never fetched.
+                    held if offset + length <= range.start => held,
+                    held @ Some(HeldData::InMemory { .. }) => held,
+                    _ if memory_left > 0 => Some(HeldData::InMemory { _fetch: fetch() }),
+                    None if !blocks.swarm.cache().contains(id) => {
+                        let fetching = tokio::spawn(fetch().into_future().map(drop));
+                        Some(HeldData::OnDisk { _fetching: AbortOnDropHandle::new(fetching) })
+                    }
+                    held => held,
+                };
+                memory_left = memory_left.saturating_sub(length);
+                data.extend(held.map(|held| (id, held)));
             }
         }
     }

@@ -31,7 +31,9 @@ pub struct Place {
 }
 
 #[derive(Default)]
-pub(crate) struct Sequences(Mutex<HashMap<(u128, NamePattern), (Instant, Arc<Mutex<Sequence>>)>>);
+pub(crate) struct Sequences(Mutex<HashMap<(u128, NamePattern), LastOpened>>);
+
+type LastOpened = (Instant, Arc<Mutex<Sequence>>);
 
 /// An open file's membership of its sequence.
 pub(crate) struct Frame {

@@ -13,7 +13,7 @@ use crate::protocol::Store;
 
 const MAX_CONNECTIONS: usize = 5;
 /// Up to this many blocks share a connection before the next is used, which keeps the first warm.
-const BLOCKS_SHARING: usize = 2;
+const BLOCKS_SHARING: usize = 8;
 
 pub(crate) struct Connections {
     identity: Identity,

@@ -12,7 +12,7 @@ use rushes_wire::{Message, Peer, Priority, Responder, RoundTrip, Server};
 use tokio::sync::watch;
 
 use crate::protocol::{MAX_IDS, Request, Response, Store, TransferId};
-use crate::uplink::{Turn, Uplink};
+use crate::uplink::{Direction, Turn, Uplink};
 use crate::wanted::Wanted;
 use crate::{Bucket, walk};
 
@@ -199,7 +199,7 @@ impl Service {
         };
         let mut unsent = block.bytes().clone();
         let block_bytes = unsent.len() as u64;
-        let turn = uplink.down.request(transfer.priority(), block_bytes, transfer.path());
+        let turn = transfer.queue(&uplink.down, block_bytes);
         let piece = |bytes: u64| (Response::Piece { block_bytes }, unsent.split_to(bytes as usize));
         transfer.run(turn, block_bytes, MAX_RECEIVER_SILENCE, piece).await?;
         count_bytes("rushes_store_sent_bytes_total", peer, block.bytes().len());
@@ -245,7 +245,7 @@ impl Service {
             return Ok(Some(Response::Stored));
         }
         let uplink = transfer.uplink.clone();
-        let turn = uplink.up.request(transfer.priority(), bytes, transfer.path());
+        let turn = transfer.queue(&uplink.up, bytes);
         transfer.run(turn, bytes, MAX_SENDER_SILENCE, |_| (Response::Send, Bytes::new())).await?;
         Ok(None)
     }
@@ -254,6 +254,10 @@ impl Service {
 impl Transfer<'_> {
     fn priority(&self) -> Priority {
         self.progress.borrow().priority
+    }
+
+    fn queue<'a>(&self, direction: &'a Direction, bytes: u64) -> Turn<'a> {
+        direction.request(self.responder.remote_address(), self.path(), self.priority(), bytes)
     }
 
     fn path(&self) -> RoundTrip {

@@ -30,7 +30,7 @@ const LISTEN_BACKLOG: u32 = 8192;
 pub struct RoundTrip {
     pub smoothed: Duration,
     pub minimum: Duration,
-    /// How much TCP will send in one round trip.
+    /// How much TCP will send in one round trip, by its congestion window and its pacing.
     pub window_bytes: u64,
 }
 
@@ -190,6 +190,7 @@ impl Gauge {
         const SEGMENT_BYTES_WORD: usize = 4;
         const RTT_WORD: usize = 17;
         const WINDOW_SEGMENTS_WORD: usize = 20;
+        const PACING_RATE_WORD: usize = 26;
         const MIN_RTT_WORD: usize = 37;
         let mut info = [0_u32; MIN_RTT_WORD + 1];
         let mut length = size_of_val(&info) as libc::socklen_t;
@@ -200,11 +201,14 @@ impl Gauge {
             libc::getsockopt(stream.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, into, &mut length)
         };
         let micros = |word: usize| Duration::from_micros(info[word].into());
+        let word = |word: usize| u64::from(info[word]);
+        let paced_bytes_per_s = word(PACING_RATE_WORD) | word(PACING_RATE_WORD + 1) << 32;
+        let paced_bytes = paced_bytes_per_s.saturating_mul(word(RTT_WORD)) / 1_000_000;
         (status == 0).then(|| RoundTrip {
             smoothed: micros(RTT_WORD),
             minimum: micros(MIN_RTT_WORD),
-            window_bytes: u64::from(info[WINDOW_SEGMENTS_WORD])
-                * u64::from(info[SEGMENT_BYTES_WORD]),
+            window_bytes: paced_bytes
+                .min(2 * word(WINDOW_SEGMENTS_WORD) * word(SEGMENT_BYTES_WORD)),
         })
     }
 }

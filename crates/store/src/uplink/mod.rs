@@ -4,16 +4,17 @@ mod schedule;
 mod window;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rushes_wire::{Priority, RoundTrip};
-use schedule::{Grain, Schedule, Ticket};
+use schedule::{ConnectionId, Grain, Schedule, Ticket};
 use tokio::sync::{Semaphore, mpsc};
 
 /// Blocks read from the bucket and waiting for the link, for each priority. This bounds the store's
 /// memory, and hides the bucket's latency.
-const MAX_LOADED_BLOCKS: usize = 96;
+const MAX_LOADED_BLOCKS: usize = 192;
 
 pub struct Uplink {
     pub down: Direction,
@@ -21,7 +22,14 @@ pub struct Uplink {
     loading: [Semaphore; Priority::ALL.len()],
 }
 
-pub struct Direction(Mutex<(Schedule, HashMap<Ticket, mpsc::UnboundedSender<u64>>)>);
+#[derive(Clone)]
+pub struct Direction(Arc<Mutex<Queue>>);
+
+struct Queue {
+    schedule: Schedule,
+    senders: HashMap<Ticket, mpsc::UnboundedSender<u64>>,
+    has_timer: bool,
+}
 
 /// One transfer's place in the schedule. Dropping it gives up its share of the window.
 pub struct Turn<'a> {
@@ -33,8 +41,14 @@ pub struct Turn<'a> {
 
 impl Uplink {
     pub fn new(base_delay: Duration) -> Self {
-        let direction =
-            |grain| Direction(Mutex::new((Schedule::new(grain, base_delay), HashMap::new())));
+        let direction = |grain| {
+            let schedule = Schedule::new(grain, base_delay);
+            Direction(Arc::new(Mutex::new(Queue {
+                schedule,
+                senders: HashMap::new(),
+                has_timer: false,
+            })))
+        };
         Self {
             down: direction(Grain::Pieces),
             up: direction(Grain::Whole),
@@ -48,11 +62,17 @@ impl Uplink {
 }
 
 impl Direction {
-    pub fn request(&self, priority: Priority, bytes: u64, path: RoundTrip) -> Turn<'_> {
+    pub fn request(
+        &self,
+        connection: ConnectionId,
+        path: RoundTrip,
+        priority: Priority,
+        bytes: u64,
+    ) -> Turn<'_> {
         let (sender, grants) = mpsc::unbounded_channel();
         let ticket = {
-            let (schedule, senders) = &mut *self.0.lock();
-            let ticket = schedule.handle_request(priority, bytes, path);
+            let Queue { schedule, senders, .. } = &mut *self.0.lock();
+            let ticket = schedule.handle_request(connection, path, priority, bytes);
             senders.insert(ticket, sender);
             ticket
         };
@@ -61,10 +81,25 @@ impl Direction {
     }
 
     fn update(&self, change: impl FnOnce(&mut Schedule)) {
-        let (schedule, senders) = &mut *self.0.lock();
-        change(schedule);
-        while let Some((ticket, bytes)) = schedule.poll_grant() {
+        let mut queue = self.0.lock();
+        change(&mut queue.schedule);
+        self.grant(&mut queue);
+    }
+
+    fn grant(&self, Queue { schedule, senders, has_timer }: &mut Queue) {
+        let now = Instant::now();
+        while let Some((ticket, bytes)) = schedule.poll_grant(now) {
             senders[&ticket].send(bytes).expect("a turn leaves the schedule before it is dropped");
+        }
+        if let Some(wake) = schedule.poll_timeout(now).filter(|_| !*has_timer) {
+            *has_timer = true;
+            let direction = self.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep_until(wake.into()).await;
+                let mut queue = direction.0.lock();
+                queue.has_timer = false;
+                direction.grant(&mut queue);
+            });
         }
     }
 }
@@ -92,6 +127,6 @@ impl Turn<'_> {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         self.direction.update(|schedule| schedule.handle_end(self.ticket));
-        self.direction.0.lock().1.remove(&self.ticket);
+        self.direction.0.lock().senders.remove(&self.ticket);
     }
 }

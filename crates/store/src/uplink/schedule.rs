@@ -2,23 +2,26 @@
 //!
 //! Pure. After any `handle_*` call, call `poll_grant` until it returns nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rushes_wire::{Priority, RoundTrip};
 
-use super::window::Window;
+use super::window::{SHORT_ROUND_TRIP, Window};
 
 const MIN_PIECE_BYTES: u64 = 128 * 1024;
-/// Even a cold connection is given this much, so that a root block needs one grant.
-const MIN_ALLOWANCE_BYTES: u64 = 72 * 1024;
 /// Finer pieces cost messages, and coarser ones make the window move in jerks.
 const PIECES_PER_WINDOW: u64 = 8;
-/// Over so short a link a cold connection warms up too quickly to matter.
-const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
+/// Even a cold connection is given this much, so that a small file needs one grant.
+const MIN_ALLOWANCE_BYTES: u64 = 128 * 1024;
+/// How far the pace may be caught up after a late timer.
+const MAX_BURST: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(u64);
+
+/// Tells the connections of an office apart.
+pub type ConnectionId = Option<std::net::SocketAddr>;
 
 /// Whether a transfer may be granted a piece at a time.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,12 +31,19 @@ pub enum Grain {
 }
 
 struct Transfer {
+    connection: ConnectionId,
     priority: Priority,
     ungranted_bytes: u64,
     in_flight_bytes: u64,
     stalled: bool,
-    /// The most that it may have in flight. Bytes beyond what its connection can send would wait in
-    /// a socket, filling the window while the link idles, and then arrive all at once.
+}
+
+#[derive(Default)]
+struct Connection {
+    transfers: usize,
+    in_flight_bytes: u64,
+    /// Bytes beyond what TCP will send soon would wait in a socket, filling the window while the link
+    /// idles, and then arrive all at once.
     allowance_bytes: u64,
 }
 
@@ -41,9 +51,11 @@ pub struct Schedule {
     grain: Grain,
     window: Window,
     transfers: BTreeMap<Ticket, Transfer>,
-    ready: BTreeSet<(Priority, Ticket)>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    ready: BTreeMap<(Priority, Ticket), ConnectionId>,
     in_flight_bytes: u64,
     tickets_issued: u64,
+    paused_until: Option<Instant>,
 }
 
 impl Schedule {
@@ -52,23 +64,35 @@ impl Schedule {
             grain,
             window: Window::new(base_delay),
             transfers: BTreeMap::new(),
-            ready: BTreeSet::new(),
+            connections: BTreeMap::new(),
+            ready: BTreeMap::new(),
             in_flight_bytes: 0,
             tickets_issued: 0,
+            paused_until: None,
         }
     }
 
-    pub fn handle_request(&mut self, priority: Priority, bytes: u64, path: RoundTrip) -> Ticket {
+    pub fn handle_request(
+        &mut self,
+        connection: ConnectionId,
+        path: RoundTrip,
+        priority: Priority,
+        bytes: u64,
+    ) -> Ticket {
         self.tickets_issued += 1;
         let ticket = Ticket(self.tickets_issued);
-        let transfer = Transfer {
-            priority,
-            ungranted_bytes: bytes,
-            in_flight_bytes: 0,
-            stalled: false,
-            allowance_bytes: self.allowance_bytes(path),
-        };
-        self.insert(ticket, transfer);
+        self.connections.entry(connection).or_default().transfers += 1;
+        self.insert(
+            ticket,
+            Transfer {
+                connection,
+                priority,
+                ungranted_bytes: bytes,
+                in_flight_bytes: 0,
+                stalled: false,
+            },
+        );
+        self.measure(ticket, path);
         ticket
     }
 
@@ -76,15 +100,16 @@ impl Schedule {
         self.update(ticket, |transfer| transfer.priority = transfer.priority.min(priority));
     }
 
-    pub fn handle_delivered(&mut self, now: Instant, ticket: Ticket, bytes: u64, delay: RoundTrip) {
-        let (mut delivered, allowance_bytes) = (0, self.allowance_bytes(delay));
+    pub fn handle_delivered(&mut self, now: Instant, ticket: Ticket, bytes: u64, path: RoundTrip) {
+        let backlogged = self.in_flight_bytes >= self.window.bytes() && !self.ready.is_empty();
+        let mut delivered = 0;
         self.update(ticket, |transfer| {
             delivered = bytes.min(transfer.in_flight_bytes);
             transfer.in_flight_bytes -= delivered;
             transfer.stalled = false;
-            transfer.allowance_bytes = allowance_bytes;
         });
-        self.window.handle_delivered(now, delivered, delay, !self.ready.is_empty());
+        self.measure(ticket, path);
+        self.window.handle_delivered(now, delivered, path, backlogged);
     }
 
     /// A frozen machine must not hold the window that the rest of its office needs.
@@ -93,27 +118,39 @@ impl Schedule {
     }
 
     pub fn handle_end(&mut self, ticket: Ticket) {
-        self.remove(ticket);
+        let Some(transfer) = self.remove(ticket) else { return };
+        let connection = self.connection(transfer.connection);
+        connection.transfers -= 1;
+        if connection.transfers == 0 {
+            self.connections.remove(&transfer.connection);
+        }
     }
 
     /// The transfer that may move next, and how many bytes of it.
-    pub fn poll_grant(&mut self) -> Option<(Ticket, u64)> {
-        let &(priority, ticket) = self.ready.first()?;
-        // A program that waits for a first byte need not wait for the window as well.
-        let limit = self.window.bytes() * if priority == Priority::Waiting { 2 } else { 1 };
+    pub fn poll_grant(&mut self, now: Instant) -> Option<(Ticket, u64)> {
+        // A program that waits for a first byte need not wait for the window, nor for its connection.
+        let is_first_byte = |priority: Priority| priority == Priority::Waiting;
+        let (&(priority, ticket), _) = self.ready.iter().find(|((priority, _), id)| {
+            let connection = &self.connections[*id];
+            is_first_byte(*priority) || connection.in_flight_bytes < connection.allowance_bytes
+        })?;
+        let limit = self.window.bytes() * if is_first_byte(priority) { 2 } else { 1 };
         let transfer = &self.transfers[&ticket];
         let mut granted = transfer.ungranted_bytes;
         let has_room = match self.grain {
             Grain::Pieces => {
-                let piece = MIN_PIECE_BYTES.max(limit / PIECES_PER_WINDOW);
-                granted =
-                    granted.min(piece).min(transfer.allowance_bytes - transfer.in_flight_bytes);
+                let allowance = self.connections[&transfer.connection].allowance_bytes;
+                let piece = (limit / PIECES_PER_WINDOW).min(allowance / 2);
+                granted = granted.min(piece.max(MIN_PIECE_BYTES));
                 self.in_flight_bytes < limit
             }
             // A whole block is counted until its last byte, so one more must already be moving.
             Grain::Whole => self.in_flight_bytes < limit + granted,
         };
-        has_room.then(|| {
+        let is_due = is_first_byte(priority) || self.paused_until.is_none_or(|until| until <= now);
+        (has_room && is_due).then(|| {
+            let from = self.paused_until.unwrap_or(now).max(now - MAX_BURST);
+            self.paused_until = Some(from + self.window.pause_after(granted));
             self.update(ticket, |transfer| {
                 transfer.ungranted_bytes -= granted;
                 transfer.in_flight_bytes += granted;
@@ -122,14 +159,24 @@ impl Schedule {
         })
     }
 
-    /// A connection in slow start doubles its window while the first of these bytes are delivered.
-    fn allowance_bytes(&self, path: RoundTrip) -> u64 {
-        match self.grain {
+    /// When to call `poll_grant` again if nothing else has happened.
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        self.paused_until.filter(|until| *until > now && !self.ready.is_empty())
+    }
+
+    fn measure(&mut self, ticket: Ticket, path: RoundTrip) {
+        let Some(transfer) = self.transfers.get(&ticket) else { return };
+        self.connection(transfer.connection).allowance_bytes = match self.grain {
+            // A little over, so that TCP always has more to send and keeps growing its window.
             Grain::Pieces if path.minimum > SHORT_ROUND_TRIP => {
-                MIN_ALLOWANCE_BYTES.max(path.window_bytes * 3)
+                MIN_ALLOWANCE_BYTES.max(path.window_bytes * 5 / 4)
             }
             _ => u64::MAX,
-        }
+        };
+    }
+
+    fn connection(&mut self, id: ConnectionId) -> &mut Connection {
+        self.connections.get_mut(&id).expect("a connection is kept while it has transfers")
     }
 
     fn update(&mut self, ticket: Ticket, change: impl FnOnce(&mut Transfer)) {
@@ -140,10 +187,11 @@ impl Schedule {
     }
 
     fn insert(&mut self, ticket: Ticket, transfer: Transfer) {
+        self.connection(transfer.connection).in_flight_bytes += transfer.in_flight_bytes;
         if !transfer.stalled {
             self.in_flight_bytes += transfer.in_flight_bytes;
-            if transfer.ungranted_bytes > 0 && transfer.in_flight_bytes < transfer.allowance_bytes {
-                self.ready.insert((transfer.priority, ticket));
+            if transfer.ungranted_bytes > 0 {
+                self.ready.insert((transfer.priority, ticket), transfer.connection);
             }
         }
         self.transfers.insert(ticket, transfer);
@@ -152,6 +200,7 @@ impl Schedule {
     fn remove(&mut self, ticket: Ticket) -> Option<Transfer> {
         let transfer = self.transfers.remove(&ticket)?;
         self.ready.remove(&(transfer.priority, ticket));
+        self.connection(transfer.connection).in_flight_bytes -= transfer.in_flight_bytes;
         if !transfer.stalled {
             self.in_flight_bytes -= transfer.in_flight_bytes;
         }
@@ -170,13 +219,19 @@ mod tests {
         RoundTrip { smoothed: Duration::ZERO, minimum: Duration::ZERO, window_bytes: MIB };
 
     fn grants(schedule: &mut Schedule) -> Vec<(Ticket, u64)> {
-        std::iter::from_fn(|| schedule.poll_grant()).collect()
+        let mut now = Instant::now();
+        let next = || {
+            now = schedule.poll_timeout(now).unwrap_or(now);
+            schedule.poll_grant(now)
+        };
+        std::iter::from_fn(next).collect()
     }
 
     fn crowded() -> (Schedule, Vec<Ticket>) {
         let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
-        let crowd =
-            (0..32).map(|_| schedule.handle_request(Priority::ReadAhead, MIB, WARM)).collect();
+        let crowd = (0..32)
+            .map(|_| schedule.handle_request(None, WARM, Priority::ReadAhead, MIB))
+            .collect();
         grants(&mut schedule);
         (schedule, crowd)
     }
@@ -184,7 +239,7 @@ mod tests {
     #[test]
     fn a_waiting_program_overtakes_a_crowd() {
         let (mut schedule, _) = crowded();
-        let bystander = schedule.handle_request(Priority::Waiting, 100_000, WARM);
+        let bystander = schedule.handle_request(None, WARM, Priority::Waiting, 100_000);
         assert_eq!(grants(&mut schedule), [(bystander, 100_000)]);
     }
 
@@ -209,8 +264,12 @@ mod tests {
         let minimum = Duration::from_millis(80);
         let cold = RoundTrip { smoothed: minimum, minimum, window_bytes: 14_480 };
         let mut schedule = Schedule::new(Grain::Pieces, minimum);
-        let crowd = (0..16).map(|_| {
-            (schedule.handle_request(Priority::ReadAhead, MIB, cold), MIN_ALLOWANCE_BYTES)
+        let connection = |port| Some(([127, 0, 0, 1], port).into());
+        let crowd = (0..16).map(|port| {
+            (
+                schedule.handle_request(connection(port), cold, Priority::ReadAhead, MIB),
+                MIN_ALLOWANCE_BYTES,
+            )
         });
         let expected: Vec<_> = crowd.collect();
         assert_eq!(grants(&mut schedule), expected);
@@ -220,15 +279,20 @@ mod tests {
     fn run_link(bytes_per_s: f64, base: Duration) -> (f64, Duration) {
         let mut schedule = Schedule::new(Grain::Pieces, base);
         let blocks = (bytes_per_s * 20.0) as u64 / MIB;
-        (0..blocks).for_each(|_| _ = schedule.handle_request(Priority::ReadAhead, MIB, WARM));
+        (0..blocks).for_each(|_| _ = schedule.handle_request(None, WARM, Priority::ReadAhead, MIB));
         let start = Instant::now();
         let (mut now, mut link_free, mut queue) = (start, start, Duration::ZERO);
         let mut flying = VecDeque::new();
         loop {
-            for (ticket, bytes) in grants(&mut schedule) {
+            while let Some((ticket, bytes)) = schedule.poll_grant(now) {
                 queue = link_free.saturating_duration_since(now);
                 link_free = now + queue + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
                 flying.push_back((link_free + base, ticket, bytes, base + queue));
+            }
+            let is_first = |wake: &Instant| flying.front().is_none_or(|next| *wake < next.0);
+            if let Some(wake) = schedule.poll_timeout(now).filter(is_first) {
+                now = wake;
+                continue;
             }
             let Some((arrival, ticket, bytes, smoothed)) = flying.pop_front() else { break };
             now = arrival;
@@ -236,7 +300,7 @@ mod tests {
                 now,
                 ticket,
                 bytes,
-                RoundTrip { smoothed, minimum: base, ..WARM },
+                RoundTrip { smoothed, minimum: base, window_bytes: 1 << 30 },
             );
         }
         ((blocks * MIB) as f64 / bytes_per_s / (now - start).as_secs_f64(), queue)

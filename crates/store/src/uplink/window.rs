@@ -1,10 +1,9 @@
-//! How many bytes may be in flight over one direction of an office's uplink.
+//! How many bytes may be in flight over one direction of an office's uplink, and at what pace.
 //!
 //! Enough to keep the link full, and so little more that its queue stays short: whatever waits in
 //! the link's queue can no longer be overtaken. The signal is the kernel's round trip, which a busy
 //! receiver or a connection in slow start does not inflate.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use rushes_wire::RoundTrip;
@@ -15,20 +14,40 @@ const MIN_WINDOW_BYTES: f64 = 256.0 * 1024.0;
 const MAX_WINDOW_BYTES: f64 = 128.0 * 1024.0 * 1024.0;
 /// Assumed until the link has been measured: low enough not to flood a slow one.
 const FIRST_RATE_BYTES_PER_S: f64 = 40e6;
+const MIN_RATE_BYTES_PER_S: f64 = 4e6;
+/// How much faster than the known rate to send while there is no queue, to find out if it has grown.
+const HEADROOM: f64 = 0.15;
+const FIRST_HEADROOM: f64 = 0.6;
+/// How much slower to send while the queue is too long.
+const MIN_GAIN: f64 = 0.9;
+const FIRST_RATE_SAMPLE_TIME: Duration = Duration::from_millis(40);
 const RATE_SAMPLE_TIME: Duration = Duration::from_millis(100);
-const RATE_SAMPLES_KEPT: usize = 8;
+/// After a loss, a round trip's deliveries are reported at once. Shorter samples took that for speed.
+const RATE_SAMPLE_ROUND_TRIPS: u32 = 4;
+
+/// Over so short a link, a whole window fits in the link's queue and nothing needs pacing.
+pub const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 pub struct Window {
     bytes: f64,
     base_delay: Duration,
-    rates_bytes_per_s: VecDeque<f64>,
+    /// A moving average over all connections.
+    queue: Duration,
+    has_been_full: bool,
+    rate_bytes_per_s: f64,
     sample: Option<(Instant, u64)>,
 }
 
 impl Window {
     pub fn new(base_delay: Duration) -> Self {
-        let rates_bytes_per_s = VecDeque::from([FIRST_RATE_BYTES_PER_S]);
-        let mut window = Self { bytes: 0.0, base_delay, rates_bytes_per_s, sample: None };
+        let mut window = Self {
+            bytes: 0.0,
+            base_delay,
+            queue: Duration::ZERO,
+            has_been_full: false,
+            rate_bytes_per_s: FIRST_RATE_BYTES_PER_S,
+            sample: None,
+        };
         window.bytes = window.floor_bytes();
         window
     }
@@ -37,24 +56,37 @@ impl Window {
         self.bytes as u64
     }
 
+    /// How long to wait after sending `bytes`. Many connections, each paced by TCP as if it were
+    /// alone, would otherwise put a whole window into the queue at once and overflow it.
+    pub fn pause_after(&self, bytes: u64) -> Duration {
+        if self.base_delay <= SHORT_ROUND_TRIP {
+            return Duration::ZERO;
+        }
+        // A link that has outrun 1 Gbit/s without a queue is probably ten times as fast.
+        let first_headroom = FIRST_HEADROOM * (self.rate_bytes_per_s / 125e6).max(1.0);
+        let headroom = if self.has_been_full { HEADROOM } else { first_headroom };
+        let gain = MIN_GAIN.max(1.0 + headroom * spare(self.queue));
+        Duration::from_secs_f64(bytes as f64 / (self.rate_bytes_per_s * gain))
+    }
+
     /// `backlogged` says that transfers were waiting for the window. Only then does a short queue
-    /// prove that the link has room, or a slow delivery that the link is slow.
+    /// prove that the link has room.
     pub fn handle_delivered(
         &mut self,
         now: Instant,
         bytes: u64,
-        delay: RoundTrip,
+        path: RoundTrip,
         backlogged: bool,
     ) {
-        self.base_delay = delay.minimum;
-        self.sample_rate(now, bytes, backlogged);
-        let queue = delay.smoothed.saturating_sub(delay.minimum);
-        let spare = 1.0 - queue.as_secs_f64() / TARGET_QUEUE.as_secs_f64();
-        if spare < 0.0 {
-            let excess = (queue - TARGET_QUEUE).as_secs_f64() / delay.smoothed.as_secs_f64();
-            self.bytes -= bytes as f64 * excess.min(0.5);
+        let queue = path.smoothed.saturating_sub(path.minimum);
+        self.base_delay = path.minimum;
+        self.queue = (self.queue * 7 + queue) / 8;
+        self.sample_rate(now, bytes);
+        if queue > TARGET_QUEUE {
+            let excess = (queue - TARGET_QUEUE).as_secs_f64() / path.smoothed.as_secs_f64();
+            self.bytes -= bytes as f64 * (excess * 2.0).min(0.5);
         } else if backlogged {
-            self.bytes += bytes as f64 * spare;
+            self.bytes += bytes as f64 * spare(queue);
         }
         self.bytes = self.bytes.clamp(self.floor_bytes(), MAX_WINDOW_BYTES);
     }
@@ -62,24 +94,32 @@ impl Window {
     /// Traffic in the other direction lengthens round trips too. The floor stops it from starving
     /// this direction.
     fn floor_bytes(&self) -> f64 {
-        let rate = self.rates_bytes_per_s.iter().copied().fold(0.0, f64::max);
-        (rate * (self.base_delay + TARGET_QUEUE).as_secs_f64())
+        (self.rate_bytes_per_s * (self.base_delay + TARGET_QUEUE).as_secs_f64())
             .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
-    fn sample_rate(&mut self, now: Instant, bytes: u64, backlogged: bool) {
-        self.sample = match self.sample {
-            _ if !backlogged => None,
-            None => Some((now, 0)),
-            Some((start, sum)) if now - start < RATE_SAMPLE_TIME.max(self.base_delay) => {
-                Some((start, sum + bytes))
-            }
-            Some((start, sum)) => {
-                self.rates_bytes_per_s.truncate(RATE_SAMPLES_KEPT - 1);
-                self.rates_bytes_per_s
-                    .push_front((sum + bytes) as f64 / (now - start).as_secs_f64());
-                Some((now, 0))
-            }
-        };
+    fn sample_rate(&mut self, now: Instant, bytes: u64) {
+        let (start, sum) = self.sample.map_or((now, 0), |(start, sum)| (start, sum + bytes));
+        self.sample = Some((start, sum));
+        let elapsed = now - start;
+        let settled_time = RATE_SAMPLE_TIME.max(self.base_delay * RATE_SAMPLE_ROUND_TRIPS);
+        let sample_time = if self.has_been_full { settled_time } else { FIRST_RATE_SAMPLE_TIME };
+        if elapsed < sample_time {
+            return;
+        }
+        self.sample = Some((now, 0));
+        let rate = sum as f64 / elapsed.as_secs_f64();
+        // A slow delivery says that the link is slow only if it was busy and had a queue.
+        if self.queue > TARGET_QUEUE * 2 / 3 && elapsed < sample_time * 2 {
+            self.has_been_full = true;
+            self.rate_bytes_per_s = self.rate_bytes_per_s.midpoint(rate).max(MIN_RATE_BYTES_PER_S);
+        } else {
+            self.rate_bytes_per_s = self.rate_bytes_per_s.max(rate);
+        }
     }
+}
+
+/// 1 for an empty queue, and 0 at the target.
+fn spare(queue: Duration) -> f64 {
+    1.0 - queue.as_secs_f64() / TARGET_QUEUE.as_secs_f64()
 }
