@@ -1,0 +1,67 @@
+# Placement and repair
+
+## The problem
+
+An office must keep reading its working set after losing any two machines, while 5% of its machines
+leave every minute, with no tracker and no uplink. Machines are not servers: they are switched off,
+come back with their disks, and have caches that are always full.
+
+## What mature systems do
+
+| System | Does | Taken |
+|---|---|---|
+| Tahoe-LAFS (`docs/architecture.rst` in `tahoe-lafs/tahoe-lafs`) | sorts servers by a hash of the file and the server, offers shares down that list, and moves on when one is full; an upload counts distinct servers | the ranking, passing over a full machine, and counting machines and not copies |
+| Ceph (Red Hat Ceph Storage configuration guide) | by default marks an OSD down after 20 s, and moves its data only after 600 s | reads fail over on their own clock, long before repair starts. Its times are far too slow here |
+| Garage (`doc/book/operations/durability-repairs.md` in `deuxfleurs-org/garage`) | rereads every block about monthly, and restores a bad one from another node; advises a resync after each layout change | the scrub. Not the resync: here a join moves nothing |
+
+All three run on servers that are expected to stay. Here the store is behind the office, so losing
+every office copy of an archived block costs one more pull, and that is what allows three copies and
+a best-effort repair.
+
+## Who notices a loss
+
+- **Each holder watches the others.** No directory, but then copies must sit exactly where the ranking
+  says, so every join moves data, and what twenty machines warmed overnight is not found at nine.
+- **The keeper, from a directory.** Chosen. Copies count wherever they are. The price is that a
+  keeper's death takes the directory with it.
+
+A new keeper cannot tell a block that lost a copy from one whose third copy was evicted, and an
+eviction must not start a repair, or a full office would copy and evict for ever. So it is the holders
+who say: when they retell a slot, they mark it as a loss only if its last keeper has gone. A copy also
+never displaces one of a higher class, so a repair in a full office is simply declined.
+
+The simulator broke the first version in a fifth of its seeds. A replacement joined, and took a slot,
+in the three seconds before its dead keeper was convicted. The holders saw an ordinary hand-over, and
+the newcomer had never heard of the dead machine. Holders now remember a displaced keeper for ten
+seconds, and a displaced keeper goes on repairing for as long.
+
+## How copies are made
+
+One message does it all: *hold this block, in this class, and here is who has it*. Seeding a save,
+filling after a read, warming, repair, regrading and hand-over differ only in who sends it and when.
+The newest copy is named first, so copies pass along a chain and no machine sends all three. After a
+read the keeper waits a second, because in a crowd the holders are about to read the block anyway.
+After a loss it first promotes a copy that somebody merely read, which moves no data.
+
+## What the first run with 1,000 processes showed
+
+No read failed, but one hung for 35 s. When a frozen peer left the roster its link was dropped without
+being closed, and a call already waiting on it was no longer watched for silence.
+
+Repair time is nearly all detection: see [office-membership.md](office-membership.md). The benchmark's
+machines hold a few blocks each, so it does not measure copying. A departed machine with a full 1 TB
+cache is 3 GB for each of 333 others to fetch: by arithmetic, about 3 s more at 10 GbE if the disks
+keep up, and if the switch carries 1 TB in that time, which few will. Fewest copies first is what makes
+that tolerable.
+
+## What gives out first at 5,000 workstations and 1 PB
+
+Nothing here grows with the store, only with an office and its caches. These are reckonings.
+
+| | Grows with | At 500 machines an office, 1 TB each | Gives out |
+|---|---|---|---|
+| Cache inventory | one cache | a million blocks, about 150 MB | a 20 TB peer needs 3 GB of memory |
+| Directory | the mean cache | up to a million blocks, about 150 MB | capped at 8 million blocks; the rest are found by asking |
+| Repair traffic | churn × working set | 5% a minute of 100 TB is 670 Gbit/s | **first**: the switch. Real offices leave at 18:00 and return with their disks, but nothing yet delays repair to wait for them; `--background-limit` only caps it |
+| Slots | machines | 8 for each keeper, so shares vary by a third | about 2,000 machines in one office |
+| Connections | machines | up to 1,000 on each machine | descriptors, at about 10,000 |
