@@ -133,7 +133,8 @@ impl Drive {
     }
 
     fn is_draft_under(&self, draft: &Draft, under: FileId) -> bool {
-        !self.is_local_file(draft.file) && self.lineage(draft.file).contains(&under)
+        let is_under = under == FileId::ROOT || self.lineage(draft.file).contains(&under);
+        is_under && !self.is_local_file(draft.file)
     }
 
     /// Queues a `Resolve`, `Restore`, `Delete`, `Reserve` or `Release` behind this machine's earlier

@@ -163,8 +163,11 @@ impl Drive {
             false => std::mem::take(&mut draft.live.authors),
         };
         let (file, uid, opened_at) = (draft.file, draft.uid, draft.place.clone());
-        let place = self.place_of(file).unwrap_or(opened_at);
-        self.note_save(&authors, uid, &place, Base { file, version });
+        // If a colleague has moved the file meanwhile, the program still knows it by its old name.
+        let moved_to = self.place_of(file).filter(|place| *place != opened_at);
+        for place in moved_to.into_iter().chain([opened_at]) {
+            self.note_save(&authors, uid, &place, Base { file, version });
+        }
     }
 
     /// Notes that a save holds the draft's first `changes` changes, and returns that save's id.

@@ -34,7 +34,8 @@ impl Drive {
         if !op.is_request() {
             let folders = op.places().map(|place| place.folder);
             let folders = folders.chain(self.position_of(file).map(|(folder, _)| folder));
-            let mut ancestors = Vec::new();
+            // A folder that has moved out of sight has no known way up, and still counts for the drive.
+            let mut ancestors = vec![FileId::ROOT];
             for folder in folders {
                 if !ancestors.contains(&folder) {
                     ancestors.extend(self.lineage(folder));

@@ -54,6 +54,8 @@ impl Drive {
         if occupant.is_some_and(|occupant| self.is_folder(occupant)) {
             return Err(Errno::IsFolder.because("a file cannot replace a folder"));
         }
+        // Renaming the old file away may have uncovered a colleague's, which the program never saw.
+        let occupant = occupant.filter(|_| self.joinable(now, &to).is_none());
         // A save whose first step has succeeded must not be left with no file at all.
         if occupant.is_some() || self.joinable(now, &to).is_none() {
             self.check(now, &from, Some(file))?;
@@ -221,7 +223,7 @@ impl Drive {
         let (content, kind) = (saved.content.clone(), Some(SaveKind::Ordinary));
         let save = Save { base, place: to.clone(), content, attributes, kind };
         let mut op = self.new_op(now, target.file, Action::Save(save));
-        op.reservation = op.reservation.or(ended_reservation);
+        op.reservation = ended_reservation.or(op.reservation);
         let may_be_backup = !is_withdrawn && !self.is_scratch_for(&from.name, &to.name);
         if is_withdrawn {
             op.id = saved.version;

@@ -6,6 +6,7 @@ mod outcomes;
 
 use rushes_ledger::{Entry, Place, Position, Update};
 
+use crate::state::Slot;
 use crate::{Drive, Now, Task, side_name};
 
 impl Drive {
@@ -42,7 +43,10 @@ impl Drive {
         let mut departed = Vec::new();
         for update in updates {
             match update {
-                Update::Present(entry) => self.mirror.present(*entry, index, Some(now.wall_ns)),
+                Update::Present(entry) => {
+                    self.make_way_for(&entry);
+                    self.mirror.present(*entry, index, Some(now.wall_ns));
+                }
                 Update::Absent { folder, file } => {
                     self.mirror.absent(folder, file, index);
                     departed.push(file);
@@ -56,6 +60,18 @@ impl Drive {
                     self.queue.remove(turn);
                 }
             }
+        }
+    }
+
+    /// News of a name's next owner can come before news of the queued rename that freed the name.
+    /// The renamed file must not vanish in between.
+    fn make_way_for(&mut self, entry: &Entry) {
+        if let Some(former) = self.mirror.at(&Slot::new(entry.parent, &entry.name))
+            && former != entry.id
+            && self.queue.index.placements.last(&former).is_some()
+            && let Some(to) = self.place_of(former)
+        {
+            self.mirror.relocate(former, to);
         }
     }
 

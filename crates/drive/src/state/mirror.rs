@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use rushes_ledger::{Entry, FileId, NameKey};
+use rushes_ledger::{Entry, FileId, NameKey, Place};
 use serde::{Deserialize, Serialize};
 
 use super::Slot;
@@ -132,6 +132,14 @@ impl Mirror {
         let committed_ns = i64::try_from(entry.committed.0).unwrap_or(0).saturating_mul(1_000_000);
         let changed_ns = now_ns.unwrap_or(committed_ns);
         self.entries.insert(entry.id, Box::new(Mirrored { entry, changed_ns, as_of: index }));
+    }
+
+    /// Moves an entry, with no claim to know more about it than before.
+    pub fn relocate(&mut self, file: FileId, to: Place) {
+        if let Some(known) = self.entries.get(&file) {
+            let entry = Entry { parent: to.folder, name: to.name, ..known.entry.clone() };
+            self.present(entry, known.as_of, Some(known.changed_ns));
+        }
     }
 
     /// Records that `file` was not in `folder` at log index `index`.

@@ -126,7 +126,11 @@ impl Scopes {
             if intention.reservation.is_some_and(|id| record.released.contains(&id)) {
                 continue;
             }
-            let mut items: Vec<_> = files.iter().flat_map(|file| &file.history).collect();
+            let mut items: Vec<_> = files
+                .iter()
+                .filter(|file| !file.is_backup())
+                .flat_map(|file| &file.history)
+                .collect();
             items.retain(|(_, bytes)| *bytes == intention.content);
             // A new file has no other content to show, so its first version stands beside its side.
             let first = items.iter().map(|(version, _)| version).min_by_key(|it| it.committed);

@@ -92,7 +92,7 @@ fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Res
         let Some(replaced) = replaced.as_ref().filter(|it| !it.is_empty()) else { continue };
         let is_explained = match version.kind {
             // Backups and temporary files come and go with the saves that make them.
-            _ if file.path.ends_with(['1', '~', '@']) => true,
+            _ if file.is_backup() || file.path.ends_with('@') => true,
             _ if [Some(replaced), content.as_ref()]
                 .into_iter()
                 .flatten()

@@ -12,38 +12,49 @@ use crate::editing::{HubFile, Tree};
 
 /// The newest version of each file that each machine has given to a program.
 #[derive(Default)]
-pub struct Seen(BTreeMap<(MachineId, FileId), u64>);
+pub struct Seen {
+    newest: BTreeMap<(MachineId, FileId), u64>,
+    /// How often something has been forgotten. A read that spans that proves nothing.
+    lapses: u64,
+}
+
+/// A read of a committed version that has been looked up and not yet answered.
+#[derive(Debug)]
+pub struct Read {
+    key: (MachineId, FileId),
+    version: u64,
+    floor: u64,
+    lapses: u64,
+}
 
 impl Seen {
-    /// What a read that starts now may not go below.
-    pub fn floor(&self, machine: MachineId, read: Option<(FileId, u64)>) -> u64 {
-        read.and_then(|(file, _)| self.0.get(&(machine, file))).copied().unwrap_or(0)
+    pub fn begin(&self, machine: MachineId, file: FileId, version: u64) -> Read {
+        let floor = self.newest.get(&(machine, file)).copied().unwrap_or(0);
+        Read { key: (machine, file), version, floor, lapses: self.lapses }
     }
 
-    pub fn observe(
-        &mut self,
-        machine: MachineId,
-        read: Option<(FileId, u64)>,
-        floor: u64,
-    ) -> Result<(), String> {
-        let Some((file, version)) = read else { return Ok(()) };
+    pub fn finish(&mut self, Read { key, version, floor, lapses }: Read) -> Result<(), String> {
+        let (MachineId(machine), file) = key;
         require!(
             version >= floor,
-            "workstation {} read version {version} of {file:?} after {floor}",
-            machine.0
+            "workstation {machine} read version {version} of {file:?} after {floor}"
         );
-        let newest = self.0.entry((machine, file)).or_default();
-        *newest = version.max(*newest);
+        if lapses == self.lapses {
+            let newest = self.newest.entry(key).or_default();
+            *newest = version.max(*newest);
+        }
         Ok(())
     }
 
     /// A machine with an older disk cannot know what it once showed.
     pub fn forget(&mut self, machine: MachineId) {
-        self.0.retain(|(other, _), _| *other != machine);
+        self.newest.retain(|(other, _), _| *other != machine);
+        self.lapses += 1;
     }
 
     pub fn forget_all(&mut self) {
-        self.0.clear();
+        self.newest.clear();
+        self.lapses += 1;
     }
 }
 

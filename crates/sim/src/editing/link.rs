@@ -181,6 +181,10 @@ impl Run {
                 return;
             }
         };
+        // The drive gave this one up with its connection, and may have asked again since.
+        if link.session.get() != session {
+            return;
+        }
         trace!(world, "{} fails to list {folder:?}: {refusal:?}", id.0);
         self.with_drive(|drive, now| drive.handle_listing_failed(now, folder, refusal));
     }

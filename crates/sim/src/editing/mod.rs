@@ -148,3 +148,9 @@ pub struct HubFile {
     /// With each item's content; `None` for a deletion.
     pub history: Vec<(rushes_ledger::Version, Option<Bytes>)>,
 }
+
+impl HubFile {
+    pub fn is_backup(&self) -> bool {
+        self.path.ends_with(['1', '~'])
+    }
+}

@@ -169,20 +169,20 @@ impl Process {
                     drive.open_read(&self.caller, stat.node, saved.version);
                 }
                 let is_committed = matches!(saved.content, Content::Blocks(_));
-                let number = drive.file_id(stat.node).filter(|_| is_committed).and_then(|file| {
-                    Some((file, self.world.hub.borrow().order.number(file, saved.version)?))
+                let read = drive.file_id(stat.node).filter(|_| is_committed).and_then(|file| {
+                    let version = self.world.hub.borrow().order.number(file, saved.version)?;
+                    Some(self.world.record.borrow().seen.begin(self.run.machine.id, file, version))
                 });
-                let floor = self.world.record.borrow().seen.floor(self.run.machine.id, number);
-                Ok(Ok((bytes, number, floor)))
+                Ok(Ok((bytes, read)))
             })
             .await
             .flatten();
         trace!(self.world, "{} reads {}: {found:?}", self.label(), at.path);
-        let (bytes, number, floor) = found.inspect_err(|_| _ = self.known.remove(&key))?;
+        let (bytes, read) = found.inspect_err(|_| _ = self.known.remove(&key))?;
         self.world.count("reads");
-        let verdict =
-            self.world.record.borrow_mut().seen.observe(self.run.machine.id, number, floor);
-        self.world.check(Promise::WholeReads, verdict);
+        if let Some(read) = read {
+            self.world.check(Promise::WholeReads, self.world.record.borrow_mut().seen.finish(read));
+        }
         self.known.insert(key, bytes.clone());
         self.run.tempt_fate();
         Ok(bytes)
