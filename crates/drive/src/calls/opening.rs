@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{Attributes, FileId, Name, OpId, Place, SaveKind};
+use rushes_ledger::{AttributePatch, Attributes, FileId, Name, OpId, Place, SaveKind};
 
 use super::joining::Target;
 use super::names::{exists, new_attributes};
@@ -54,6 +54,7 @@ impl Drive {
         let outdated = target.filter(|it| it.base != it.present && !is_appending).map(|it| it.base);
         let handle = self.add_handle(caller, draft, outdated);
         if flags.truncate
+            && !self.only_touch_if_empty(now, draft)
             && let Some(draft) = self.note_change(now, handle)
         {
             draft.live.replacing |= had_content;
@@ -130,12 +131,31 @@ impl Drive {
 
     /// Call it after the draft has been cut or grown to `size`.
     pub fn truncated(&mut self, now: Now, handle: HandleId, size: u64) {
+        let Some(draft) = self.drafts.handles.get(&handle).map(|handle| handle.draft) else {
+            return;
+        };
+        if size == 0 && self.only_touch_if_empty(now, draft) {
+            return;
+        }
         let Some(file) = self.note_change(now, handle).map(|draft| draft.file) else { return };
         let had_content = self.current(file).is_some_and(|it| it.saved.content.size() > 0);
-        if let Some(draft) = self.drafts.all.edit_volatile(&self.drafts.handles[&handle].draft) {
+        if let Some(draft) = self.drafts.all.edit_volatile(&draft) {
             draft.live.written = true;
             draft.live.replacing |= size == 0 && had_content;
         }
+    }
+
+    /// Emptying an empty file changes only its time. If it made a version, two machines running
+    /// `flock 9 9>file` would conflict over the very file that keeps them apart.
+    fn only_touch_if_empty(&mut self, now: Now, id: DraftId) -> bool {
+        let draft = &self.drafts.all[&id];
+        let is_empty = self.current(draft.file).is_some_and(|current| {
+            current.saved.content == Content::Empty
+                && draft.live.grown_from == Some(current.saved.version)
+        });
+        let (node, is_clean) = (self.nodes.node(draft.file), !draft.dirty);
+        let patch = AttributePatch { modified_ns: Some(now.wall_ns), ..AttributePatch::default() };
+        is_empty && is_clean && self.set_attributes(now, node, Some(id), &patch).is_ok()
     }
 
     fn note_change(&mut self, now: Now, handle: HandleId) -> Option<&mut Draft> {

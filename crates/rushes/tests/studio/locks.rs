@@ -74,6 +74,11 @@ fn l9_a_counter_guarded_by_flock_loses_no_increment() {
     count_together("(flock 9; add) 9< p/guard");
 }
 
+#[test]
+fn l9_the_usual_idiom_which_truncates_its_guard_makes_no_conflict() {
+    count_together("(flock 9; add) 9> p/guard");
+}
+
 /// Runs `step`, which must call `add` under a lock, many times on both workstations at once.
 fn count_together(step: &str) {
     const STEPS: usize = 25;
