@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::change_log;
+use crate::spares::{self, Spares};
 use crate::spool::{Spool, SpoolName};
 use crate::{Draft, Snapshot};
 
@@ -27,12 +28,13 @@ pub struct Staging {
 #[derive(Default)]
 struct Found {
     spools: Vec<Arc<Spool>>,
-    change_logs: Vec<PathBuf>,
+    others: Vec<PathBuf>,
 }
 
 pub(crate) struct Folder {
     pub path: PathBuf,
     pub handle: File,
+    pub spares: Spares,
     spools: Mutex<BTreeMap<SpoolName, Weak<Spool>>>,
     may_delete: AtomicBool,
     full: AtomicBool,
@@ -44,6 +46,7 @@ impl Staging {
         let folder = Arc::new(Folder {
             path: path.to_owned(),
             handle: File::open(path)?,
+            spares: Spares::default(),
             spools: Mutex::default(),
             may_delete: false.into(),
             full: false.into(),
@@ -55,8 +58,12 @@ impl Staging {
                 let spool = Spool::existing(&folder, name, entry.metadata()?.len());
                 folder.register(&spool);
                 found.spools.push(spool);
-            } else if change_log::is_log(&entry.path()) {
-                found.change_logs.push(entry.path());
+            } else if entry
+                .path()
+                .extension()
+                .is_some_and(|it| it == change_log::EXTENSION || it == spares::EXTENSION)
+            {
+                found.others.push(entry.path());
             }
         }
         Ok(Self { folder, found: Mutex::new(found) })
@@ -83,7 +90,7 @@ impl Staging {
     pub fn finish_recovery(&self) -> io::Result<()> {
         self.folder.may_delete.store(true, SeqCst);
         let found = std::mem::take(&mut *self.found.lock());
-        found.change_logs.iter().try_for_each(fs::remove_file)
+        found.others.iter().try_for_each(fs::remove_file)
     }
 
     /// While set, changes fail with ENOSPC, which leaves the last of the disk to finish saves.

@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use rushes_format::codec;
@@ -16,7 +16,7 @@ use crate::area::Folder;
 use crate::extents::{Extent, Extents, ExtentsRecord, Source};
 use crate::spool::SpoolName;
 
-const EXTENSION: &str = "changes";
+pub(crate) const EXTENSION: &str = "changes";
 const CHECKSUM_BYTES: usize = 8;
 
 /// Past this, the log is rewritten from the map, which is smaller when writes overlap.
@@ -73,10 +73,6 @@ impl Drop for ChangeLog {
             let _ = fs::remove_file(&self.path);
         }
     }
-}
-
-pub(crate) fn is_log(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == EXTENSION)
 }
 
 /// The draft's last map and revision.

@@ -22,7 +22,7 @@ use crate::spool::{Spool, SpoolName};
 pub const MAX_FILE_BYTES: u64 = 8 << 40;
 
 /// Up to this many unsynced bytes ride in the snapshot's record, so a small save costs one sync.
-const MAX_INLINE_BYTES: u64 = 256 << 10;
+pub(crate) const MAX_INLINE_BYTES: u64 = 256 << 10;
 
 /// Recovery without a change log reads gaps as data, so it must not meet a huge one.
 const MAX_UNLOGGED_GAP_BYTES: u64 = 64 << 20;

@@ -14,6 +14,7 @@ mod memo;
 mod plan;
 mod seal;
 mod snapshot;
+mod spares;
 mod spool;
 mod stored;
 

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
+use crate::draft::MAX_INLINE_BYTES;
 
 /// The disk starts on a large write this early, so that `close` waits only for the tail.
 const WRITEBACK_BYTES: u64 = 8 << 20;
@@ -63,9 +64,9 @@ impl Spool {
     }
 
     pub fn create(folder: &Arc<Folder>, name: SpoolName) -> io::Result<(Arc<Self>, Arc<File>)> {
-        let mut options = File::options();
-        options.read(true).write(true).create_new(true).mode(0o600);
-        let file = Arc::new(options.open(path_of(folder, name))?);
+        let (path, mut options) = (path_of(folder, name), File::options());
+        options.read(true).write(true).create_new(!folder.spares.move_one_to(&path)).mode(0o600);
+        let file = Arc::new(options.open(path)?);
         let spool = Self::existing(folder, name, 0);
         *spool.file.lock() = Arc::downgrade(&file);
         folder.register(&spool);
@@ -148,8 +149,10 @@ impl Drop for Spool {
         let path = path_of(&self.folder, self.name);
         if self.len() > INLINE_DELETE_BYTES {
             thread::spawn(|| fs::remove_file(path));
-        } else {
+        } else if self.len() > MAX_INLINE_BYTES {
             let _ = fs::remove_file(path);
+        } else {
+            let _ = self.folder.spares.keep_or_delete(&path);
         }
     }
 }

@@ -250,6 +250,17 @@ fn spools_stay_until_their_snapshot_is_released_and_its_readers_are_gone() {
 }
 
 #[test]
+fn a_reused_spool_holds_nothing_of_its_last_file() {
+    let (folder, staging) = started();
+    staging.draft(1, &Snapshot::default()).write(0, b"another project's").unwrap();
+    let draft = staging.draft(2, &Snapshot::default());
+    draft.write(2, b"x").unwrap();
+    assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 1);
+    let recovered = Staging::open(folder.path()).unwrap().recover(2).unwrap().unwrap();
+    assert_eq!(recovered.read(0, 99).unwrap(), [Piece::Bytes("\0\0x".into())]);
+}
+
+#[test]
 fn s8_a_full_disk_refuses_writes_and_still_finishes_the_save() {
     let (_folder, staging) = started();
     let draft = staging.draft(1, &Snapshot::default());

@@ -8,9 +8,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, stream};
 use rushes_drive::{SnapshotId, Source};
 use rushes_format::{BlockId, FileRef, Receipt, VerifiedBlock, codec};
 use rushes_ledger::FileId;
+use rushes_ledger::limits::MAX_LISTED_IDS;
 use rushes_staging::{BlockSink, BlockSource};
 use rushes_store::{StoreClient, Walked};
 use rushes_wire::Priority;
@@ -25,7 +27,9 @@ use crate::journal::{Journal, Table, Write};
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Asking makes the store walk the whole tree, so a slow walk is repeated seldom.
-const REST_PER_CHECK_TIME: u32 = 20;
+const REST_PER_CHECK_TIME: u32 = 4;
+const MAX_REST: Duration = Duration::from_secs(20);
+const WALKS_AT_ONCE: usize = 32;
 
 /// With nothing arriving for this long at a store that is in reach, the holders are taken for gone.
 const HOLDERS_PATIENCE: Duration = Duration::from_secs(60);
@@ -115,17 +119,22 @@ pub(crate) async fn run(parts: Arc<Parts>) {
             drop(saves.wait_for(|saves| !saves.is_empty()).await);
             last_progress = Instant::now();
         }
-        let (started, mut missing) = (Instant::now(), HashMap::new());
-        let roots: Vec<_> = saves.borrow().keys().copied().collect();
-        for root in roots {
-            match parts.swarm.store().receipt(root).await {
-                Ok(Walked::Whole(receipt)) => finish(&parts, root, receipt).await,
+        let (started, mut whole, mut missing) = (Instant::now(), Vec::new(), HashMap::new());
+        let (roots, store): (Vec<_>, _) =
+            (saves.borrow().keys().copied().collect(), parts.swarm.store());
+        let walks =
+            stream::iter(roots).map(|root| async move { (root, store.receipt(root).await) });
+        for (root, walked) in walks.buffer_unordered(WALKS_AT_ONCE).collect::<Vec<_>>().await {
+            match walked {
+                Ok(Walked::Whole(receipt)) => whole.push((root, receipt)),
                 Ok(Walked::Missing(ids)) => drop(missing.insert(root, ids)),
                 Err(_) => last_progress = Instant::now(),
             }
         }
-        let rest =
-            CHECK_INTERVAL.max(started.elapsed() * REST_PER_CHECK_TIME).min(HOLDERS_PATIENCE);
+        let rest = CHECK_INTERVAL.max(started.elapsed() * REST_PER_CHECK_TIME).min(MAX_REST);
+        for batch in whole.chunks(MAX_LISTED_IDS) {
+            finish(&parts, batch.to_vec()).await;
+        }
         if last_missing.iter().any(|(root, ids)| missing.get(root) != Some(ids)) {
             last_progress = Instant::now();
         } else if last_progress.elapsed() > HOLDERS_PATIENCE {
@@ -140,21 +149,27 @@ pub(crate) async fn run(parts: Arc<Parts>) {
     }
 }
 
-async fn finish(parts: &Parts, root: BlockId, receipt: Receipt) {
+async fn finish(parts: &Parts, mut whole: Vec<(BlockId, Receipt)>) {
     // The hub marks a root unarchived when it commits, so telling it sooner would be undone.
-    let is_queued = |save: &Unarchived| {
-        parts.local.peek(|drive| drive.snapshots().any(|id| save.snapshots.contains(&id)))
-    };
-    let save = parts.archive.0.borrow().get(&root).cloned().unwrap_or_default();
-    if is_queued(&save) || parts.hub.archived(vec![(root, receipt)]).await.is_err() {
+    let snapshots_of =
+        |root: &BlockId| parts.archive.0.borrow().get(root).map(|save| save.snapshots.clone());
+    let before: HashMap<_, _> =
+        whole.iter().filter_map(|(root, _)| Some((*root, snapshots_of(root)?))).collect();
+    let queued: BTreeSet<_> = parts.local.peek(|drive| drive.snapshots().collect());
+    whole.retain(|(root, _)| {
+        before.get(root).is_some_and(|snapshots| snapshots.is_disjoint(&queued))
+    });
+    if whole.is_empty() || parts.hub.archived(whole.clone()).await.is_err() {
         return;
     }
-    let mut is_unchanged = false;
-    parts.archive.change(&parts.local.journal, root, |now| {
-        is_unchanged = now.take_if(|now| now.snapshots == save.snapshots).is_some();
-    });
-    if is_unchanged {
-        save.snapshots.into_iter().for_each(|id| parts.local.staged.drop_snapshot(id));
+    for (root, _) in whole {
+        // The same content may have been saved again meanwhile.
+        let mut finished = None;
+        parts.archive.change(&parts.local.journal, root, |save| {
+            finished = save.take_if(|save| save.snapshots == before[&root]);
+        });
+        let snapshots = finished.into_iter().flat_map(|save| save.snapshots);
+        snapshots.for_each(|id| parts.local.staged.drop_snapshot(id));
     }
 }
 
