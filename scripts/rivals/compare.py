@@ -1,4 +1,8 @@
-"""Runs the crowd on Rushes and its rivals over the same shaped links, and plots the result."""
+"""Runs the crowd on Rushes and its rivals over the same shaped links, and plots the result.
+
+The default links are a quarter of 1 and 10 Gbit/s, because one machine has not the cores to play 80
+workstations at the full rate.
+"""
 
 import argparse
 import json
@@ -39,11 +43,12 @@ def main() -> None:
     parser.add_argument("--rushes", type=Path, required=True, help="the binary")
     parser.add_argument("--readers", type=int, nargs="+", default=[1, 4, 16, 40, 80], help="crowds")
     parser.add_argument("--rivals", nargs="*", choices=RIVALS, default=[*RIVALS], help="to run")
-    parser.add_argument("--size-mib", type=int, default=256, help="the size of the movie")
-    parser.add_argument("--uplink", default="1gbit", help="the office's uplink")
-    parser.add_argument("--lan", default="10gbit", help="each machine's port")
+    parser.add_argument("--size-mib", type=int, default=128, help="the size of the movie")
+    parser.add_argument("--uplink", default="250mbit", help="the office's uplink")
+    parser.add_argument("--lan", default="2.5gbit", help="each machine's port")
     parser.add_argument("--rounds", type=int, default=1, help="runs of each system and crowd")
     parser.add_argument("--plot", type=Path, default=Path("docs/crowd.svg"), help="to write")
+    parser.add_argument("--earlier", type=Path, help="printed lines of other runs, to plot too")
     options = parser.parse_args()
 
     setup = Setup(options.rushes.resolve(), options.size_mib * MIB, options.uplink, options.lan, 0)
@@ -51,7 +56,8 @@ def main() -> None:
         tempfile.gettempdir()
     ).free:
         parser.error("every reader keeps a copy: lower --size-mib, or set TMPDIR to a larger disk")
-    runs = []
+    earlier = options.earlier.read_text().splitlines() if options.earlier else []
+    runs = [Run(**json.loads(line)) for line in earlier]
     for seed in range(1, options.rounds + 1):
         for readers in options.readers:
             for result in measure(replace(setup, seed=seed), readers, options.rivals):

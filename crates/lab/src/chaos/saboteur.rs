@@ -25,6 +25,7 @@ const MAX_OFFICE_DISKS_LOST: usize = 2;
 const MEAN_GAP_SECONDS: f64 = 1.2;
 /// Some faults pass before any timeout notices them, and some outlast every timeout.
 const FAULT_SECONDS: std::ops::Range<f64> = 0.05..8.0;
+const OFFLINE_AFTER_RESTART: Duration = Duration::from_secs(1);
 const FULL_DISK_SLACK_BYTES: u64 = 64 * KIB;
 const BLOCKS_DAMAGED: usize = 40;
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
@@ -33,6 +34,8 @@ const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     Kill,
+    /// Cut off first, so that it dies with work queued, and comes back still cut off.
+    KillOffline,
     Stop,
     Freeze,
     Cut,
@@ -43,8 +46,9 @@ pub enum Kind {
     Damage,
 }
 
-const KINDS: [(Kind, u32); 9] = [
-    (Kind::Kill, 6),
+const KINDS: [(Kind, u32); 10] = [
+    (Kind::Kill, 5),
+    (Kind::KillOffline, 3),
     (Kind::Stop, 1),
     (Kind::Freeze, 4),
     (Kind::Cut, 4),
@@ -156,6 +160,17 @@ impl Fault {
         };
         match self.kind {
             Kind::Kill => lab.kill(&target).inspect(|()| wait()).and_then(|()| restart()),
+            Kind::KillOffline => {
+                lab.cut(&target)?;
+                wait();
+                lab.kill(&target)?;
+                // A store does not listen until it has reached the hub.
+                if desk.is_some() {
+                    restart()?;
+                    thread::sleep(OFFLINE_AFTER_RESTART);
+                }
+                lab.heal(&target).and_then(|()| restart())
+            }
             Kind::Stop => lab.stop(&target).inspect(|()| wait()).and_then(|()| restart()),
             Kind::Freeze => {
                 lab.pause(&target).inspect(|()| wait()).and_then(|()| lab.resume(&target))

@@ -1,0 +1,57 @@
+# Checking the promises on real processes
+
+The simulator runs the rules, and cannot see FUSE, SQLite, TLS, the Raft library or the glue between
+them. `rushes lab chaos` covers those: it records what programs sent and got through real mounts, and
+checks the record afterwards.
+
+## What is checked against what
+
+The drive is not linearizable, by design: a workstation sees its own queued saves, and works offline.
+So a general history checker would have needed a model as large as the drive. Instead every save has
+unique content, and the hub's own history, read back through `rushes history`, supplies the order.
+Each promise then becomes a short comparison. For one-order, the client remembers what it last read, and
+the version before its save must be that. History cannot cover for a fault by lying, since reads made
+during the run must agree with it too.
+
+## Episodes
+
+One long run with one check at the end would report a fault an hour late, in a huge record. A run
+is instead a series of 20-second episodes, each in a fresh project on the same studio. A violation comes with
+about 1,200 events, and each so far was explained from a few dozen of them. Healing and draining after
+each episode is itself a check, that the studio recovers with no operator.
+
+The cost is that no outage outlasts an episode. The first version also never looked back, so a hub that
+forgot an old project would have passed; each episode now rereads an earlier one.
+
+## What is left out, and why
+
+- A crash between the two halves of a vim-style save rightly leaves the file renamed, and its history
+  moves with it. Telling that from a lost file would mean copying the drive's rules into the checker, so those
+  saves keep clear of faults on their own workstation.
+- A wiped hub replica together with a restarted one rightly waits for an operator, so that pair is never drawn.
+- Disks are tmpfs, which can be shrunk under a running node to fill them. So `fsync` is not tested here.
+
+## Does it catch anything?
+
+Each checker has unit tests on planted records. Three bugs were also planted in a real build:
+
+| Planted | Caught in | As |
+|---|---|---|
+| The hub ignores bases | episode 1, 20 times | one-order |
+| The hub grants a scope that is held | episode 2 | exclusive-reservations |
+| The journal writes nothing | episode 1, once | one-order: bases were forgotten in a restart |
+
+The third was expected to show as never-dropped. It did not in that episode: an online workstation
+commits within milliseconds, so a kill seldom finds anything queued. Faults on one target never
+overlapped then. A kill now often follows a cut of the same machine, which fills its queue first.
+
+## What it found
+
+The second planted run also reported an overwrite that had nothing to do with reservations, and the
+unplanted build showed the same in its 38th episode. A program read a file; the mount was killed and
+restarted while the program lived on; someone on that workstation resolved a conflict on the file; the
+program saved, and replaced a colleague's newer version with no conflict. A restart forgot what each
+process had read, and a resolve forgot what the user had read. Each was reasonable alone. Processes'
+bases are now stored.
+
+Four earlier runs of eight minutes, 77 episodes in all, had missed it.
