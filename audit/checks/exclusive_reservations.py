@@ -1,0 +1,105 @@
+"""Reservations never overlap, nobody else commits in one, and a late save is a conflict.
+
+Grants and versions both carry the hub's time, so they can be compared with each other.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import combinations, pairwise
+
+from evidence import Evidence, hub_seconds
+from layout import within
+from record import Call
+
+# How far the hub's time may be behind and then catch up. A wrong clock is off by far more.
+MAX_CATCH_UP_S = 60
+# A save counts as made under a reservation if it was written this long before the end.
+END_MARGIN_S = 1.0
+# Refusals after which the command can have no later effect.
+REFUSALS = ("is reserved by", "has not reserved it")
+
+
+@dataclass
+class Hold:
+    number: int
+    machine: str
+    scope: str
+    since_s: float
+    until_s: float = 0.0
+    # The hub's time at the last grant, and the time before which nothing can have ended it.
+    granted_s: float = 0.0
+    certain_until_s: float = 0.0
+    # On the holder's monotonic clock.
+    local_end_s: float = 0.0
+    maybe_extended: bool = False
+    saves: list[Call] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        return f"reservation {self.number} of {self.scope} by {self.machine}"
+
+
+def _granted_s(grant: Call) -> float:
+    return hub_seconds(grant.result["answer"]["until"]) - float(grant.arguments["term_s"])
+
+
+def holds(evidence: Evidence, log: list[Call]) -> list[Hold]:
+    found: dict[int, Hold] = {}
+    latest: Hold | None = None
+    # A release that got no answer may still happen, and replacing a machine ends what it holds.
+    may_end_unseen = evidence.was_wiped(log)
+    for call in log:
+        unanswered = not call.succeeded and not any(r in (call.error or "") for r in REFUSALS)
+        if call.action == "reserve" and call.succeeded:
+            answer = call.result["answer"]
+            fresh = Hold(answer["number"], call.machine, call.path, hub_seconds(answer["since"]))
+            latest = found.setdefault(fresh.number, fresh)
+            latest.until_s, latest.granted_s = hub_seconds(answer["until"]), _granted_s(call)
+            latest.certain_until_s = latest.granted_s if may_end_unseen else latest.until_s
+            latest.local_end_s = call.started_s + call.arguments["term_s"]
+        elif call.action == "reserve" and latest:
+            latest.maybe_extended |= unanswered
+        elif call.action == "release" and latest:
+            may_end_unseen |= unanswered
+            for hold in found.values():
+                hold.certain_until_s = min(hold.certain_until_s, latest.granted_s)
+                hold.local_end_s = 0.0
+        elif call.action == "save" and call.succeeded and latest:
+            in_time = call.result["written_s"] < latest.local_end_s - END_MARGIN_S
+            if in_time and within(call.path, latest.scope):
+                latest.saves.append(call)
+    return list(found.values())
+
+
+def check(evidence: Evidence) -> Iterator[str]:
+    every = [hold for log in evidence.logs for hold in holds(evidence, log)]
+    for one, other in combinations(every, 2):
+        nested = within(one.scope, other.scope) or within(other.scope, one.scope)
+        start_s = max(one.since_s, other.since_s)
+        end_s = min(one.certain_until_s, other.certain_until_s)
+        if one.machine != other.machine and nested and start_s < end_s:
+            yield f"{one} overlaps {other} for {end_s - start_s:.3f} s"
+    for hold in every:
+        yield from _commits(evidence, hold)
+    for log in evidence.logs:
+        yield from _clock_jumps(log)
+
+
+def _commits(evidence: Evidence, hold: Hold) -> Iterator[str]:
+    for version in evidence.versions:
+        during = hold.since_s < version.time_s < hold.certain_until_s
+        foreign = version.machine != hold.machine
+        if during and foreign and version.became_current and within(version.path, hold.scope):
+            yield f"{version} was committed during {hold}"
+    for save in [] if hold.maybe_extended else hold.saves:
+        for version in evidence.versions_with[save.id]:
+            if version.kind == "saved" and version.time_s > hold.until_s:
+                yield f"{version} was made under {hold}, came after its end, and is no conflict"
+
+
+def _clock_jumps(log: list[Call]) -> Iterator[str]:
+    grants = [call for call in log if call.action == "reserve" and call.succeeded]
+    for earlier, later in pairwise(grants):
+        hub_s = _granted_s(later) - _granted_s(earlier)
+        local_s = (later.ended_s or 0) - earlier.started_s
+        if not 0 <= hub_s <= local_s + MAX_CATCH_UP_S:
+            yield f"{later.id}: the hub's time moved {hub_s:.0f} s in {local_s:.0f} s"

@@ -1,0 +1,53 @@
+"""Each file has one order, in which no save replaces content that its author had not read."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+
+import content
+from evidence import Evidence, History
+
+
+def check(evidence: Evidence) -> Iterator[str]:
+    for history in evidence.histories:
+        yield from _order(history)
+        yield from _bases(evidence, history)
+    yield from _once_each(evidence)
+    yield from _final_views(evidence)
+
+
+def _order(history: History) -> Iterator[str]:
+    for earlier, later in pairwise(history.versions):
+        if later.number <= earlier.number or later.time_s < earlier.time_s:
+            yield f"{later} is listed after {earlier}"
+
+
+def _bases(evidence: Evidence, history: History) -> Iterator[str]:
+    for replaced, version in pairwise(history.current):
+        save = evidence.saves.get(content.author_save(version.content or ""))
+        if save and version.kind == "saved" and replaced.content:
+            base = save.arguments["base"]
+            if base != replaced.content:
+                yield f"silent overwrite: {version} was made from {base}, and replaced {replaced}"
+    if history.path.startswith("private/"):
+        for version in history.versions:
+            if version.kind == "side":
+                yield f"false conflict: {version} is in a file with one writer"
+
+
+def _once_each(evidence: Evidence) -> Iterator[str]:
+    landed = Counter(v.content for v in evidence.versions if v.kind in ("saved", "side"))
+    for name, save in evidence.saves.items():
+        if landed[name] > 1:
+            yield f"save {name} of {save.path} landed {landed[name]} times"
+
+
+def _final_views(evidence: Evidence) -> Iterator[str]:
+    heads = {h.path: h.current[-1].content for h in evidence.histories if h.live and h.current}
+    for call in evidence.calls:
+        if call.action == "final-read" and call.succeeded:
+            shown, head = call.result["content"], heads.get(call.path)
+            if shown != head:
+                yield f"{call.machine} ends with {shown} at {call.path}; its history with {head}"
+        if call.action == "open-conflicted" and call.error != "EBUSY":
+            yield f"{call.id}: opening conflicted {call.path} to write gave {call.error}"

@@ -1,0 +1,75 @@
+"""A read is one whole save, committed or the reader's own, and no older than any seen before."""
+
+from collections.abc import Iterator
+
+import content
+import files
+from evidence import READS, Evidence, Version
+from record import Call
+
+# A name that stays empty for two seconds is a deletion.
+REFILL_S = 2.0
+
+
+def check(evidence: Evidence) -> Iterator[str]:
+    yield from _partial_versions(evidence)
+    vacated = {save.path for save in evidence.saves.values() if _may_have_vacated(save)}
+    for log in evidence.logs:
+        yield from _reads(evidence, log, vacated)
+
+
+def _may_have_vacated(save: Call) -> bool:
+    if save.arguments["style"] not in files.VACATING_STYLES or save.error == "EBUSY":
+        return False
+    return not save.succeeded or (save.ended_s or 0) - save.started_s >= REFILL_S
+
+
+def _partial_versions(evidence: Evidence) -> Iterator[str]:
+    """Only an interrupted save that overwrote in place, or made a new file, may land in part."""
+    interrupted = [save for save in evidence.saves.values() if not save.succeeded]
+    for history in evidence.histories:
+        had_content = False
+        for version in history.versions:
+            found = version.content or ""
+            if content.is_partial(found) and version.kind in ("saved", "side"):
+                styles = {
+                    save.arguments["style"]
+                    for save in interrupted
+                    if save.machine == version.machine
+                    and version.path.startswith(save.path)
+                    and content.author_save(found) in (save.id, "")
+                }
+                if not (styles & {"overwrite", files.CREATE} if had_content else styles):
+                    yield f"{version} is not a whole save"
+            if version.became_current:
+                had_content = bool(content.author_save(found))
+
+
+def _reads(evidence: Evidence, log: list[Call], vacated: set[str]) -> Iterator[str]:
+    seen: dict[str, Version] = {}
+    for call in log:
+        if not call.succeeded or call.action not in (*READS, "save"):
+            continue
+        found = call.id if call.action == "save" else call.result["content"]
+        newest = seen.get(call.path)
+        if found is None:
+            if newest and call.path not in vacated:
+                yield f"{call.id}: {call.path} was missing, after {newest}"
+            continue
+        save = evidence.saves.get(content.author_save(found))
+        versions = evidence.versions_with[found]
+        places = sorted((v for v in versions if v.became_current), key=lambda v: v.place)
+        own = save is not None and (save.machine, save.disk) == (call.machine, call.disk)
+        if save and save.path != call.path:
+            yield f"{call.id}: {call.path} gave {found}, a save of {save.path}"
+        elif content.is_partial(found) and not any(v.kind != "unfinished" for v in versions):
+            yield f"{call.id}: {call.path} gave {found}, which is no whole version"
+        elif own and not any(version.kind == "saved" for version in versions):
+            # The reader's own queued save, which then lost: it has no place in the order.
+            continue
+        elif not places:
+            yield f"{call.id}: {call.path} gave {found}, which was never its current version"
+        elif newest and places[-1].place < newest.place:
+            yield f"{call.id}: {call.action} went back to {places[-1]}, after {newest}"
+        else:
+            seen[call.path] = next(v for v in places if not newest or v.place >= newest.place)

@@ -1,0 +1,119 @@
+"""The logs and the survey of one run, indexed for the checks."""
+
+import json
+from collections import defaultdict
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+
+import layout
+import record
+from record import Call, Json
+
+READS = ("read", "held-read", "final-read")
+
+
+def hub_seconds(text: str) -> float:
+    """A time in the hub's log. There is one such clock, and it never goes back."""
+    return datetime.fromisoformat(text).timestamp()
+
+
+@dataclass(frozen=True)
+class Version:
+    path: str
+    number: int
+    kind: str
+    machine: str
+    time_s: float
+    content: str | None
+    error: str | None = None
+
+    @property
+    def became_current(self) -> bool:
+        return self.kind not in ("side", "unfinished")
+
+    @property
+    def place(self) -> tuple[float, int]:
+        """Orders the versions at a name, even those of successive files."""
+        return self.time_s, self.number
+
+    def __str__(self) -> str:
+        return f"{self.path} version {self.number} ({self.kind} by {self.machine}: {self.content})"
+
+
+@dataclass
+class History:
+    path: str
+    live: bool
+    versions: list[Version]
+
+    @property
+    def current(self) -> list[Version]:
+        return [version for version in self.versions if version.became_current]
+
+    @property
+    def contents(self) -> list[str]:
+        return [version.content for version in self.versions if version.content]
+
+
+class Evidence:
+    def __init__(self, logs: list[list[Call]], survey: Json, verification: Json) -> None:
+        self.logs = [log for log in logs if log]
+        self.calls = [call for log in logs for call in log]
+        self.saves = {call.id: call for call in self.calls if call.action == "save"}
+        self.open_sides: list[Json] = survey["open_sides"]
+        self.verification = verification
+        self.all_histories = [_history(history) for history in survey["histories"]]
+        self.histories = _without_copies(self.all_histories)
+        self.versions = [version for history in self.histories for version in history.versions]
+        self.versions_with: dict[str | None, list[Version]] = defaultdict(list)
+        for version in self.versions:
+            self.versions_with[version.content].append(version)
+
+    @classmethod
+    def load(cls, records: Path) -> "Evidence":
+        logs = [record.load(path) for path in sorted(records.glob("*.jsonl"))]
+        survey = json.loads((records / "survey.json").read_text())
+        return cls(logs, survey, json.loads((records / "verify.json").read_text()))
+
+    def was_wiped(self, log: list[Call]) -> bool:
+        first = log[0]
+        return any(o[0].machine == first.machine and o[0].disk > first.disk for o in self.logs)
+
+
+def _history(found: Json) -> History:
+    versions = [
+        Version(
+            found["path"],
+            version["version"],
+            version["kind"],
+            version["workstation"],
+            hub_seconds(version["time"]),
+            version["content"],
+            version.get("error"),
+        )
+        for version in found["versions"]
+    ]
+    return History(found["path"], found["live"], versions)
+
+
+def _without_copies(histories: list[History]) -> list[History]:
+    """Leaves out temporary files and backups, which would give a save a second place.
+
+    A file that was renamed away for good has a backup's name too, and is kept: its content was
+    there first.
+    """
+    named = [h for h in histories if not h.path.endswith(layout.TEMPORARY_SUFFIX)]
+
+    def is_copy(history: History) -> bool:
+        if not history.path.endswith(layout.BACKUP_SUFFIX) or len(history.contents) != 1:
+            return False
+        first = history.versions[0]
+        return any(
+            version.content == first.content and version.time_s <= first.time_s
+            for other in named
+            if other is not history
+            for version in other.versions
+        )
+
+    return [history for history in named if not is_copy(history)]

@@ -1,0 +1,57 @@
+"""The faults of one round. All are healed by the end."""
+
+import random
+import time
+
+from studio import HUBS, MACHINES, OFFICES, STORE, Studio, eventually, machines_of
+
+UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
+
+
+def inflict(studio: Studio, seconds: float, chance: random.Random) -> None:
+    """Outages throughout, with one loss of two office disks and one of a hub's disk among them."""
+    start_s = time.monotonic()
+    losses = [(chance.uniform(0.2, 0.8) * seconds, loss) for loss in (_lose_two, _lose_hub)]
+    while (elapsed_s := time.monotonic() - start_s) < seconds or losses:
+        time.sleep(chance.uniform(0.5, 2))
+        if due := [loss for loss in losses if loss[0] <= elapsed_s]:
+            losses.remove(due[0])
+            due[0][1](studio, chance)
+        else:
+            _outages(studio, chance)
+
+
+def _outages(studio: Studio, chance: random.Random) -> None:
+    groups = [
+        chance.sample(MACHINES, chance.randint(1, 3)),
+        chance.sample(HUBS, chance.choice([1, 1, 3])),
+        [STORE],
+    ]
+    faults = [(chance.choice(list(UNDO)), nodes) for nodes in groups if chance.random() < 0.6]
+    if chance.random() < 0.25 or not faults:
+        faults.append(("cut", [chance.choice(list(OFFICES))]))
+    for verb, nodes in faults:
+        studio.lab(verb, *nodes)
+    time.sleep(chance.uniform(0.3, 4))
+    for verb, nodes in reversed(faults):
+        studio.lab(UNDO[verb], *nodes)
+
+
+def _lose_two(studio: Studio, chance: random.Random) -> None:
+    """The store goes first, so that the large saves committed meanwhile are only in the office."""
+    machines = chance.sample(machines_of("soho"), 2)
+    studio.lab("kill", STORE)
+    time.sleep(3)
+    studio.wipe(machines)
+    studio.lab("start", STORE)
+    eventually(lambda: studio.lab("start", *machines))
+    for machine in machines:
+        studio.start_recorder(machine)
+
+
+def _lose_hub(studio: Studio, chance: random.Random) -> None:
+    hub = chance.choice(HUBS)
+    studio.await_hub()
+    studio.lab("wipe", hub)
+    eventually(lambda: studio.lab("start", hub))
+    studio.await_hub()

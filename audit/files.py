@@ -1,0 +1,74 @@
+"""The system calls of a read, and of each style of save."""
+
+import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from layout import BACKUP_SUFFIX, TEMPORARY_SUFFIX
+
+STYLES = ["overwrite", "truncate", "rename-over", "rename-away", "unlink"]
+# These leave the name empty for a moment.
+VACATING_STYLES = ["rename-away", "unlink"]
+CREATE = "create"
+WRITE_BYTES = 1 << 20
+
+
+@contextmanager
+def closing(descriptor: int) -> Iterator[int]:
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def open_to_read(path: Path) -> int | None:
+    """None if the drive says that there is no such file, as opposed to not being mounted."""
+    with closing(os.open(path.parent, os.O_PATH)) as folder:
+        try:
+            return os.open(path.name, os.O_RDONLY, dir_fd=folder)
+        except FileNotFoundError:
+            return None
+
+
+def read_rest(descriptor: int) -> bytes:
+    return b"".join(iter(lambda: os.read(descriptor, WRITE_BYTES), b""))
+
+
+def save(path: Path, style: str, name: str, data: bytes, finish: Callable[[int], None]) -> None:
+    """Returns once `path` has `data`. `finish` gets the written file just before it is closed."""
+
+    def write(target: Path, flags: int) -> None:
+        with closing(os.open(target, os.O_WRONLY | flags, 0o644)) as descriptor:
+            offset = 0
+            while offset < len(data):
+                offset += os.write(descriptor, data[offset : offset + WRITE_BYTES])
+            if flags == 0:
+                os.ftruncate(descriptor, len(data))
+            finish(descriptor)
+
+    new = os.O_CREAT | os.O_EXCL
+    match style:
+        case "overwrite":
+            write(path, 0)
+        case "truncate":
+            write(path, os.O_TRUNC)
+        case "rename-over":
+            temporary = path.with_name(f"{path.name}.{name}{TEMPORARY_SUFFIX}")
+            write(temporary, new)
+            try:
+                temporary.rename(path)
+            finally:
+                temporary.unlink(missing_ok=True)
+        case "rename-away":
+            path.rename(backup_of(path, name))
+            write(path, new)
+        case "unlink":
+            path.unlink()
+            write(path, new)
+        case _:
+            write(path, new)
+
+
+def backup_of(path: Path, name: str) -> Path:
+    return path.with_name(f"{path.name}.{name}{BACKUP_SUFFIX}")

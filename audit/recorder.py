@@ -1,0 +1,172 @@
+"""One artist on one workstation: works through the mount until SIGTERM, and logs every call.
+
+It has one thread, so the order of its log is the order of what it saw. It outlives crashes of its
+workstation, and goes on saving from what it had read before, as an editor would.
+"""
+
+import argparse
+import os
+import random
+import signal
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import content
+import files
+import layout
+from command import report, rushes
+from record import Call, Log
+
+TERM_S = 4
+COMMAND_TIMEOUT_S = 5
+MAX_HELD_HANDLES = 3
+# Large saves are over the size at which an office's own receipts can commit them.
+SIZES = {(100, 4_000): 70, (60_000, 200_000): 20, (1 << 20, 3 << 20): 6, (9 << 20, 13 << 20): 4}
+
+
+class Recorder:
+    def __init__(self, project: Path, log: Log, seed: str) -> None:
+        self.project, self.log = project, log
+        self.random = random.Random(seed)
+        self.own = layout.private(log.machine)
+        # What this process last read or saved at each name; None is "no file". A name is missing
+        # when a failed call has left that uncertain.
+        self.bases: dict[str, str | None] = {}
+        self.handles: list[tuple[Call, int, bytes]] = []
+
+    def run(self, stop: threading.Event) -> None:
+        steps = {
+            lambda: self.read(self.any_path()): 30,
+            lambda: self.edit(self.random.choice(layout.SHARED + layout.BOOKED)): 16,
+            lambda: self.edit(self.random.choice(self.own)): 16,
+            self.hold: 5,
+            self.sync: 2,
+            self.book: 1,
+        }
+        mean_pause_s = self.random.choice([0.02, 0.05, 0.15])
+        while not stop.wait(self.random.expovariate(1 / mean_pause_s)):
+            self.random.choices(list(steps), list(steps.values()))[0]()
+        while self.handles:
+            self.finish_held_read()
+
+    def any_path(self) -> str:
+        paths = layout.SHARED + layout.BOOKED + self.own
+        with suppress(OSError):
+            if self.random.random() < 0.2:
+                paths = [f"private/{p.name}" for p in self.project.glob("private/*.f?.dat")]
+        return self.random.choice(paths or self.own)
+
+    def read(self, path: str, action: str = "read") -> None:
+        self.bases.pop(path, None)
+        with self.log.ending(self.log.begin(action, path)) as call:
+            found = None
+            if (descriptor := files.open_to_read(self.project / path)) is not None:
+                with files.closing(descriptor):
+                    found = content.identify(files.read_rest(descriptor))
+            call.result["content"] = self.bases[path] = found
+
+    def hold(self) -> None:
+        """Reads the start of a file now, and the rest many saves later."""
+        if len(self.handles) == MAX_HELD_HANDLES:
+            self.finish_held_read()
+        path = self.any_path()
+        self.bases.pop(path, None)
+        call = self.log.begin("held-read", path)
+        with suppress(OSError):
+            descriptor = os.open(self.project / path, os.O_RDONLY)
+            try:
+                self.handles.append((call, descriptor, os.read(descriptor, content.HEADER_BYTES)))
+            except OSError:
+                os.close(descriptor)
+
+    def finish_held_read(self) -> None:
+        call, descriptor, start = self.handles.pop(0)
+        with self.log.ending(call), files.closing(descriptor):
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            call.result["content"] = content.identify(start + files.read_rest(descriptor))
+
+    def edit(self, path: str) -> None:
+        """Saves, sometimes from a read that was long ago."""
+        if self.bases.get(path) is None or self.random.random() < 0.8:
+            self.read(path)
+        if path in self.bases and self.save(path).error == "EBUSY" and self.random.random() < 0.5:
+            keep = self.random.choice(["current", "mine"])
+            self.command("resolve", path, "--keep", keep)
+
+    def save(self, path: str, close_at_s: float = 0, style: str | None = None) -> Call:
+        base = self.bases.pop(path)
+        style = files.CREATE if base is None else style or self.random.choice(files.STYLES)
+        size = self.random.randint(*self.random.choices(list(SIZES), list(SIZES.values()))[0])
+        call = self.log.begin("save", path, style=style, base=base, size=size)
+        data = content.make(call.id, size)
+
+        def finish(descriptor: int) -> None:
+            call.result["written_s"] = time.monotonic()
+            time.sleep(max(0, close_at_s - time.monotonic()))
+            if self.random.random() < 0.3:
+                os.fsync(descriptor)
+
+        with self.log.ending(call):
+            files.save(self.project / path, style, call.id, data, finish)
+            self.bases[path] = call.id
+        if call.succeeded and style == "rename-away":
+            with suppress(OSError):
+                files.backup_of(self.project / path, call.id).unlink()
+        return call
+
+    def sync(self) -> None:
+        with self.log.ending(self.log.begin("sync", "")):
+            rushes("sync", self.project, "--timeout", "1s", timeout_s=COMMAND_TIMEOUT_S)
+
+    def book(self) -> None:
+        """Reserves, edits in the scope, and then releases, or saves after the end."""
+        scope = self.random.choice(layout.SCOPES)
+        if not self.reserve(scope):
+            return
+        end_s = time.monotonic() + TERM_S
+        paths = [path for path in layout.BOOKED if layout.within(path, scope)]
+        for path in self.random.choices(paths, k=3):
+            self.edit(path)
+            time.sleep(self.random.random() / 2)
+        if self.random.random() < 0.7:
+            # The extension shows a hub time up to which the reservation surely lasted.
+            self.reserve(scope)
+            self.command("release", scope)
+            return
+        self.read(paths[0])
+        if paths[0] in self.bases:
+            self.save(paths[0], close_at_s=end_s + 0.5, style="truncate")
+
+    def reserve(self, scope: str) -> bool:
+        return self.command("reserve", scope, "--for", f"{TERM_S}s", term_s=TERM_S).succeeded
+
+    def command(self, action: str, path: str, *flags: str, **arguments: object) -> Call:
+        with self.log.ending(self.log.begin(action, path, flags=flags, **arguments)) as call:
+            answer = report(action, self.project / path, *flags, timeout_s=COMMAND_TIMEOUT_S)
+            call.result["answer"] = answer
+        return call
+
+
+def parser(description: str | None) -> argparse.ArgumentParser:
+    flags = argparse.ArgumentParser(description=description)
+    flags.add_argument("project", type=Path, help="the project's folder in this machine's mount")
+    flags.add_argument("records", type=Path, help="a folder on a disk that no fault touches")
+    flags.add_argument("machine", help="the workstation's name in the studio")
+    flags.add_argument("--disk", type=int, default=0, help="how often its disk has been wiped")
+    return flags
+
+
+def main() -> None:
+    flags = parser(__doc__)
+    flags.add_argument("--seed", default="0")
+    given = flags.parse_args()
+    stop = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
+    log = Log(given.records, given.machine, given.disk)
+    Recorder(given.project, log, f"{given.seed} {given.machine} {given.disk} {log.calls}").run(stop)
+
+
+if __name__ == "__main__":
+    main()

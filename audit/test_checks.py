@@ -1,0 +1,177 @@
+"""Each test doctors a correct record in one way, and the right promise, alone, must fail."""
+
+import tempfile
+import unittest
+from datetime import UTC, datetime
+from pathlib import Path
+
+import content
+import record
+from check import violations
+from evidence import Evidence
+from record import Call, Json
+
+PATH = "booked/a/f0.dat"
+
+
+def hub_time(seconds: float) -> str:
+    return datetime.fromtimestamp(seconds, UTC).isoformat()
+
+
+class DoctoredRecords(unittest.TestCase):
+    """Ann saves twice. Ben saves from her first version, which is a conflict, and reads."""
+
+    def setUp(self) -> None:
+        self.logs: dict[tuple[str, int], list[Call]] = {}
+        self.versions: list[Json] = []
+        self.verification = {"unarchived": 0, "damaged": 0}
+        self.first = self.commit(self.save("ann", None), "saved", 10)
+        self.read("ben", self.first)
+        self.second = self.commit(self.save("ann", self.first), "saved", 20)
+        self.side = self.commit(self.save("ben", self.first), "side", 30)
+        self.read("ben", self.side)
+        self.read("ben", self.second)
+
+    def call(self, machine: str, action: str, path: str = PATH, disk: int = 0) -> Call:
+        log = self.logs.setdefault((machine, disk), [])
+        log.append(Call(f"{machine}.{disk}.{len(log)}", machine, disk, action, path, ended_s=0))
+        return log[-1]
+
+    def save(self, machine: str, base: str | None) -> Call:
+        call = self.call(machine, "save")
+        call.arguments = {"style": "truncate", "base": base}
+        call.result = {"written_s": 0}
+        return call
+
+    def read(self, machine: str, found: str | None, action: str = "read") -> None:
+        self.call(machine, action).result["content"] = found
+
+    def commit(self, save: Call, kind: str, at_s: float) -> str:
+        version = {"version": len(self.versions) + 1, "kind": kind, "time": hub_time(at_s)}
+        self.versions.append(version | {"workstation": save.machine, "content": save.id})
+        return save.id
+
+    def reserve(self, machine: str, scope: str, number: int, at_s: float) -> None:
+        call = self.call(machine, "reserve", scope)
+        call.arguments["term_s"] = 10
+        times = {"since": hub_time(at_s), "until": hub_time(at_s + 10)}
+        call.result["answer"] = times | {"number": number}
+
+    def expect(self, *promises: str) -> None:
+        history = {"path": PATH, "live": True, "versions": self.versions}
+        survey = {"histories": [history], "open_sides": []}
+        found = violations(Evidence(list(self.logs.values()), survey, self.verification))
+        self.assertEqual(set(found), set(promises), found)
+
+    def test_the_correct_record_passes(self) -> None:
+        self.expect()
+
+    def test_a_dropped_save(self) -> None:
+        self.save("ann", self.second)
+        self.expect("never-dropped")
+
+    def test_a_save_kept_only_as_unfinished(self) -> None:
+        self.commit(self.save("ann", self.second), "unfinished", 40)
+        self.expect("never-dropped")
+
+    def test_a_wipe_excuses_only_what_had_not_synced(self) -> None:
+        self.save("ann", self.second)
+        self.call("ann", "sync", disk=1)
+        self.expect()
+        self.call("ann", "sync")
+        self.expect("never-dropped")
+
+    def test_a_silent_overwrite(self) -> None:
+        self.commit(self.save("cat", self.first), "saved", 40)
+        self.expect("one-order")
+
+    def test_a_save_that_lands_twice(self) -> None:
+        self.commit(self.logs["ann", 0][-1], "side", 40)
+        self.expect("one-order")
+
+    def test_a_workstation_that_never_catches_up(self) -> None:
+        self.read("cat", self.first, "final-read")
+        self.expect("one-order")
+
+    def test_a_conflict_that_does_not_freeze_its_file(self) -> None:
+        self.call("cat", "open-conflicted")
+        self.expect("one-order")
+
+    def test_a_read_that_goes_back(self) -> None:
+        self.read("ben", self.first)
+        self.expect("whole-reads")
+
+    def test_a_read_from_before_ones_own_save(self) -> None:
+        self.read("ann", self.first, "held-read")
+        self.expect("whole-reads")
+
+    def test_a_read_of_someone_elses_uncommitted_save(self) -> None:
+        self.read("cat", self.side)
+        self.expect("whole-reads")
+
+    def test_a_file_that_goes_missing(self) -> None:
+        self.read("ben", None)
+        self.expect("whole-reads")
+
+    def test_a_read_that_mixes_two_versions(self) -> None:
+        mixed = content.make(self.first, 200)[:100] + content.make(self.second, 200)[100:]
+        self.read("cat", content.identify(mixed))
+        self.expect("whole-reads")
+
+    def test_an_interrupted_rewrite_that_becomes_the_version(self) -> None:
+        save = self.save("ann", self.second)
+        save.ended_s = None
+        self.commit(save, "saved", 40)
+        self.versions[-1]["content"] = content.identify(content.make(save.id, 200)[:100])
+        self.expect("whole-reads")
+
+    def test_nested_reservations(self) -> None:
+        self.reserve("ann", "booked/a", 1, 100)
+        self.reserve("ben", "booked/a-old", 2, 100)
+        self.reserve("ben", "booked/a", 3, 110)
+        self.expect()
+        self.reserve("cat", "booked", 4, 115)
+        self.expect("exclusive-reservations")
+
+    def test_a_commit_in_someone_elses_reservation(self) -> None:
+        self.reserve("ben", "booked", 1, 15)
+        self.expect("exclusive-reservations")
+        self.call("ben", "release", "booked")
+        self.expect()
+
+    def test_a_late_save_that_is_no_conflict(self) -> None:
+        self.reserve("ann", "booked", 1, 40)
+        self.commit(self.save("ann", self.second), "saved", 51)
+        self.expect("exclusive-reservations")
+
+    def test_a_hub_that_believes_a_wrong_clock(self) -> None:
+        self.reserve("ann", "booked", 1, 100)
+        self.reserve("ann", "booked", 2, 100 + 86_400)
+        self.expect("exclusive-reservations")
+
+    def test_an_unreadable_version(self) -> None:
+        self.versions.append(self.versions[-1] | {"version": 4, "content": None, "error": "EIO"})
+        self.expect("two-losses")
+
+    def test_a_version_that_is_never_archived(self) -> None:
+        self.verification["unarchived"] = 1
+        self.expect("two-losses")
+
+
+class Records(unittest.TestCase):
+    def test_a_log_goes_on_after_a_torn_line(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            for _ in range(2):
+                log = record.Log(Path(folder), "ann", 0)
+                log.begin("save", PATH)
+                with log.file as file:
+                    file.write('{"id": "ann.0')
+            calls = record.load(Path(folder, "ann.0.jsonl"))
+        self.assertEqual([c.id for c in calls], ["ann.0.1", "ann.0.2"])
+        self.assertFalse(any(call.succeeded for call in calls))
+
+    def test_only_a_whole_content_names_its_save(self) -> None:
+        whole = content.make("ann.0.1", 500)
+        self.assertEqual(content.identify(whole), "ann.0.1")
+        for other in (b"", whole[:-1], whole + b"\0", whole[:-8] + bytes(8)):
+            self.assertTrue(content.is_partial(content.identify(other)))
