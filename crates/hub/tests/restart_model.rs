@@ -410,6 +410,11 @@ impl Model for Scenario {
             Step::Lose(id) => hub.replicas[id].role = Role::Lost,
             _ => self.waiting_step(&mut hub, step)?,
         }
+        for replica in &mut hub.replicas {
+            if replica.floor.allows_candidate(replica.last_log_id()) {
+                replica.floor.last_log_id = None;
+            }
+        }
         Some(hub)
     }
 
@@ -534,6 +539,18 @@ fn five_replicas_with_two_old_disks_need_two_rounds() {
 #[test]
 fn five_replicas_survive_two_old_disks_through_the_leader() {
     assert_holds(Scenario { old_disks: set(&[1, 2]), surveys: Answers::Never, ..five() });
+}
+
+#[test]
+fn five_replicas_survive_two_old_disks_that_return_by_different_paths() {
+    let surveys = Answers::HighestIdFirst;
+    assert_holds(Scenario {
+        old_disks: set(&[1, 2]),
+        candidates: set(&[4]),
+        writes: 0,
+        surveys,
+        ..five()
+    });
 }
 
 #[test]

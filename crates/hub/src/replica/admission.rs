@@ -63,6 +63,8 @@ pub async fn run(shared: Arc<Shared>) -> Result<()> {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
+    // Its own log speaks for it now, and may be cut back by a later leader as any follower's is.
+    *shared.floor.lock() = Some(Floor { last_log_id: None, ..floor });
     raft.runtime_config().elect(true);
 
     let mut committed = None;

@@ -61,6 +61,7 @@ impl Replica {
 /// Commits an entry that `id` cannot have acknowledged, since it is waiting, and returns its floor.
 pub async fn admit(shared: &Shared, raft: &Raft, id: ReplicaId, seat: Seat) -> Result<Floor> {
     ensure!(id != shared.id, "two processes are running from copies of one replica's folder");
+    ensure!(is_enrolled(shared, id), "that replica was removed; join again into an empty folder");
     let written = match shared.membership().get_node(&id) {
         Some(known) if known.address == seat.address => raft.write_blank().await?,
         _ => {
@@ -81,10 +82,6 @@ pub async fn reconcile(shared: &Shared, raft: &Raft) -> Result<()> {
     if membership.get_joint_config().len() > 1 {
         return set_voters(shared, raft, voters).await;
     }
-    let view = shared.state.view();
-    let is_revoked = |id| {
-        rushes_ledger::member(&view, MachineId(id)).is_none_or(|member| member.revoked.is_some())
-    };
 
     let replaced: BTreeSet<_> =
         membership.nodes().filter_map(|(_, seat)| Some(seat.replaces?.0)).collect();
@@ -109,7 +106,7 @@ pub async fn reconcile(shared: &Shared, raft: &Raft) -> Result<()> {
             } else if membership.get_node(&predecessor).is_some() {
                 raft.change_membership(ChangeMembers::RemoveNodes([predecessor].into()), false)
                     .await?;
-            } else if !is_revoked(predecessor) {
+            } else if is_enrolled(shared, predecessor) {
                 let action = Action::Revoke(MachineId(predecessor));
                 proposer::propose(
                     shared,
@@ -158,6 +155,11 @@ pub async fn hand_over(
         .metrics(|now| now.current_leader.is_some_and(|id| id != shared.id), "hand-over")
         .await;
     true
+}
+
+fn is_enrolled(shared: &Shared, id: ReplicaId) -> bool {
+    rushes_ledger::member(&shared.state.view(), MachineId(id))
+        .is_some_and(|member| member.revoked.is_none())
 }
 
 fn goal_voters(membership: &Membership) -> BTreeSet<ReplicaId> {

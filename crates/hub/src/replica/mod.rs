@@ -253,7 +253,7 @@ impl Replica {
             background.abort();
             drop(background.await);
         }
-        shared.set_starting(Some("this replica to be started again".into()));
+        shared.starting.send_replace(Some("this replica to be started again".into()));
         if let Some(raft) = shared.raft.get() {
             drop(raft.shutdown().await);
         }
