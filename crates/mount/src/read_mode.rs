@@ -1,6 +1,6 @@
 //! Whether a file is read through the kernel's page cache, or straight into the program's memory.
 //!
-//! Reading straight takes a third of the CPU for large reads, and shows the reader exactly what
+//! Reading straight saves a copy and the kernel's page handling, and shows the reader exactly what
 //! the program asked for. But every read is then a request, so small ones are several times
 //! slower. The choice must be made at `open`, so it goes by how the program has read lately.
 
@@ -15,13 +15,15 @@ use parking_lot::Mutex;
 const MAX_ALWAYS_CACHED_BYTES: u64 = 1 << 20;
 
 /// Below this, a request costs more than the copy that it saves.
-const SMALL_READ_BYTES: u32 = 32 << 10;
+const SMALL_READ_BYTES: u32 = 128 << 10;
 
 /// More small reads in a row than parsing a header takes.
-const SMALL_READS_IN_A_HABIT: u32 = 256;
+const SMALL_READS_IN_A_HABIT: u32 = 32;
 
-/// Reads through the cache hide their sizes, so a habit is forgotten in order to be checked.
+/// Reads through the cache hide their sizes, so a habit is checked again once it is this old, on
+/// a file that is small enough for a wrong guess to cost little.
 const HABIT_TIME: Duration = Duration::from_secs(600);
+const MAX_TRIAL_FILE_BYTES: u64 = 64 << 20;
 const MAX_HABITS: usize = 256;
 
 /// Samba opens a file by reopening a descriptor, so it cannot be led to another inode to write.
@@ -53,13 +55,10 @@ impl DirectReads {
 impl ReadModes {
     /// `None` means through the cache.
     pub fn choose(&self, program: &str, file_bytes: u64) -> Option<DirectReads> {
-        let has_small_reads = || {
-            self.small_readers.lock().get(program).is_some_and(|seen| seen.elapsed() < HABIT_TIME)
-        };
         let is_direct = program == SAMBA
             || (file_bytes > MAX_ALWAYS_CACHED_BYTES
                 && self.can_bypass_cache.get().is_some()
-                && !has_small_reads());
+                && !self.has_small_reads(program, file_bytes));
         is_direct.then(|| DirectReads { program: program.into(), small_in_a_row: 0.into() })
     }
 
@@ -73,6 +72,15 @@ impl ReadModes {
             }
             small_readers.insert(reads.program.clone(), Instant::now());
         }
+    }
+
+    fn has_small_reads(&self, program: &str, file_bytes: u64) -> bool {
+        let mut small_readers = self.small_readers.lock();
+        let is_old = small_readers.get(program).is_some_and(|seen| seen.elapsed() > HABIT_TIME);
+        if is_old && file_bytes <= MAX_TRIAL_FILE_BYTES {
+            small_readers.remove(program);
+        }
+        small_readers.contains_key(program)
     }
 }
 
