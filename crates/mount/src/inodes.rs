@@ -303,3 +303,60 @@ impl Inode {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rushes_staging::Snapshot;
+
+    use super::*;
+    use crate::volume::Owner;
+
+    const FILE: NodeId = NodeId(7);
+    const ST_INO: INodeNo = INodeNo(70);
+    const THREAD: u32 = 1;
+
+    fn version(sequence: u64) -> Shows {
+        Shows::Version(OpId { incarnation: 1, sequence })
+    }
+
+    /// A table in which someone is reading the file's first version.
+    fn with_a_reader() -> (Inodes, FileAttr) {
+        let root = Owner::of_this_process().root_attributes();
+        let (mut inodes, attributes) = (Inodes::new(root), FileAttr { ino: ST_INO, ..root });
+        assert_eq!(inodes.look_up(FILE, version(1), attributes), ST_INO);
+        inodes.opened(ST_INO, &Body::Version(Snapshot::default()));
+        (inodes, attributes)
+    }
+
+    #[test]
+    fn each_version_has_one_inode_until_the_kernel_forgets_it() {
+        let (mut inodes, attributes) = with_a_reader();
+        let second = inodes.look_up(FILE, version(2), attributes);
+        assert_ne!(second, ST_INO);
+        assert_eq!(inodes.look_up(FILE, version(2), attributes), second);
+
+        inodes.forget(second, 2);
+        inodes.forget(ST_INO, 1);
+        assert_eq!(inodes.of_node(FILE), [ST_INO]);
+        inodes.released(ST_INO);
+        assert_eq!(inodes.of_node(FILE), []);
+    }
+
+    #[test]
+    fn an_inode_set_aside_for_a_writer_goes_to_no_reader_and_to_every_other_writer() {
+        let (mut inodes, attributes) = with_a_reader();
+        assert!(!inodes.is_free_for_writer(ST_INO));
+        inodes.refuse(THREAD, Intent::Write, ST_INO);
+        assert_eq!(inodes.attempt(THREAD, ST_INO), Attempt::Reopened);
+
+        let given = inodes.look_up_for_writer(FILE, version(2), attributes);
+        inodes.direct(THREAD, given, None);
+        assert_eq!(inodes.attempt(THREAD, given), Attempt::Directed);
+        assert_eq!(inodes.look_up_for_writer(FILE, version(2), attributes), given);
+        let readers = inodes.look_up(FILE, version(2), attributes);
+        assert!(inodes.is_free_for_writer(given) && !inodes.is_free_for_writer(readers));
+
+        inodes.end_retry(THREAD);
+        assert!(inodes.is_free_for_writer(readers));
+    }
+}

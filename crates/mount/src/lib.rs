@@ -8,6 +8,7 @@
 //! has one kernel inode for each open version.
 
 mod body;
+mod capabilities;
 mod failure;
 mod inodes;
 mod invalidation;

@@ -25,7 +25,7 @@ const PREFERRED_IO_BYTES: u32 = 64 << 10;
 const XATTR_NAMESPACE: &[u8] = b"user.";
 
 #[derive(Clone, Copy)]
-pub(super) struct Owner {
+pub(crate) struct Owner {
     uid: u32,
     gid: u32,
 }

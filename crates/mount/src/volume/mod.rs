@@ -22,7 +22,7 @@ use rushes_ledger::OpId;
 use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 
-use self::attributes::Owner;
+pub(crate) use self::attributes::Owner;
 use self::listing::Cursor;
 pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;

@@ -1,0 +1,35 @@
+//! What the mount asks of the kernel when it starts.
+
+use std::io;
+
+use fuser::{InitFlags, KernelConfig};
+
+use crate::read_mode::ReadModes;
+
+/// What the drive cannot be right without. Linux has had all of it since 3.9.
+const REQUIRED: InitFlags = InitFlags::FUSE_ATOMIC_O_TRUNC
+    .union(InitFlags::FUSE_POSIX_LOCKS)
+    .union(InitFlags::FUSE_FLOCK_LOCKS)
+    .union(InitFlags::FUSE_DO_READDIRPLUS);
+
+/// Without `KILLPRIV_V2` every write costs a second request. The duty that comes with it is void,
+/// as the mount is `nosuid` and stores no file capabilities.
+const WANTED: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS.union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+
+/// Reads wait in this many slots, and so do releases. With the default of 16, a few programs
+/// waiting on the network would hold up everyone's.
+const MAX_BACKGROUND_REQUESTS: u16 = 256;
+
+const MAX_WRITE_BYTES: u32 = 1 << 20;
+
+pub(crate) fn negotiate(config: &mut KernelConfig, read_modes: &ReadModes) -> io::Result<()> {
+    config.add_capabilities(REQUIRED | (WANTED & config.capabilities())).map_err(|missing| {
+        io::Error::other(format!("this kernel's FUSE lacks {missing:?}; upgrade Linux"))
+    })?;
+    if config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok() {
+        read_modes.can_bypass_cache.get_or_init(|| ());
+    }
+    config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("it is above zero");
+    config.set_max_write(MAX_WRITE_BYTES).expect("it is within fuser's buffer");
+    Ok(())
+}
