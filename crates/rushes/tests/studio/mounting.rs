@@ -63,7 +63,11 @@ fn a_mount_that_cannot_be_made_says_why() {
     assert!(mount_on(scratch.join("file")).contains("choose another"));
 
     let (mount, data) = (a.mount.display(), a.data.display());
-    let script = format!("mount -t tmpfs none /dev; {RUSHES} mount {mount} --data {data}");
+    // An empty /dev, but for /dev/shm, where the studio may be.
+    let script = format!(
+        "mount --rbind /dev/shm /mnt; mount -t tmpfs none /dev; mkdir /dev/shm
+         mount --rbind /mnt /dev/shm; {RUSHES} mount {mount} --data {data}"
+    );
     let complaint = fail(&mut in_own_namespace(&script));
     assert!(complaint.contains("/dev/fuse") && complaint.contains("modprobe"), "{complaint}");
 }
