@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 
 use rushes_wire::{Priority, RoundTrip};
 
-use super::window::{SHORT_ROUND_TRIP, Window};
+use super::window::Window;
 
 const MIN_PIECE_BYTES: u64 = 128 * 1024;
 /// Finer pieces cost messages, and coarser ones make the window move in jerks.
 const PIECES_PER_WINDOW: u64 = 8;
 /// Even a cold connection is given this much, so that a small file needs one grant.
 const MIN_ALLOWANCE_BYTES: u64 = 128 * 1024;
+/// Over so short a link a cold connection warms up too quickly to matter.
+const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// How far the pace may be caught up after a late timer.
 const MAX_BURST: Duration = Duration::from_millis(4);
 
@@ -276,8 +278,9 @@ mod tests {
     }
 
     /// Sends 20 s worth of blocks over a model link. Returns its use, and its last queue.
-    fn run_link(bytes_per_s: f64, base: Duration) -> (f64, Duration) {
-        let mut schedule = Schedule::new(Grain::Pieces, base);
+    fn run_link(bytes_per_s: f64, minimum: Duration, foreign: Duration) -> (f64, Duration) {
+        let base = minimum + foreign;
+        let mut schedule = Schedule::new(Grain::Pieces, minimum);
         let blocks = (bytes_per_s * 20.0) as u64 / MIB;
         (0..blocks).for_each(|_| _ = schedule.handle_request(None, WARM, Priority::ReadAhead, MIB));
         let start = Instant::now();
@@ -300,7 +303,7 @@ mod tests {
                 now,
                 ticket,
                 bytes,
-                RoundTrip { smoothed, minimum: base, window_bytes: 1 << 30 },
+                RoundTrip { smoothed, minimum, window_bytes: 1 << 30 },
             );
         }
         ((blocks * MIB) as f64 / bytes_per_s / (now - start).as_secs_f64(), queue)
@@ -310,9 +313,21 @@ mod tests {
     fn any_link_stays_full_with_a_short_queue() {
         for bytes_per_s in [12.5e6, 31e6, 125e6, 1250e6] {
             for base_ms in [0, 20, 80] {
-                let (used, queue) = run_link(bytes_per_s, Duration::from_millis(base_ms));
+                let (used, queue) =
+                    run_link(bytes_per_s, Duration::from_millis(base_ms), Duration::ZERO);
                 let link = format!("{bytes_per_s} B/s, {base_ms} ms: {used}, {queue:?}");
                 assert!(used > 0.97 && queue < Duration::from_millis(40), "{link}");
+            }
+        }
+    }
+
+    #[test]
+    fn delay_that_is_not_its_own_does_not_starve_an_office() {
+        for bytes_per_s in [25e6, 125e6] {
+            for (minimum_ms, foreign_ms) in [(1, 20), (20, 30), (20, 100)] {
+                let [minimum, foreign] = [minimum_ms, foreign_ms].map(Duration::from_millis);
+                let (used, _) = run_link(bytes_per_s, minimum, foreign);
+                assert!(used > 0.85, "{bytes_per_s} B/s, {minimum:?} + {foreign:?}: {used}");
             }
         }
     }

@@ -20,19 +20,27 @@ const HEADROOM: f64 = 0.15;
 const FIRST_HEADROOM: f64 = 0.6;
 /// How much slower to send while the queue is too long.
 const MIN_GAIN: f64 = 0.9;
+/// The most that one sample lowers the rate. A queue that outlasts such a fall is somebody else's.
+const BACKED_OFF: f64 = 0.88;
+/// What is left, after one sample, of what was learnt about the link.
+const FADING: f64 = 0.99;
 const FIRST_RATE_SAMPLE_TIME: Duration = Duration::from_millis(40);
 const RATE_SAMPLE_TIME: Duration = Duration::from_millis(100);
 /// After a loss, a round trip's deliveries are reported at once. Shorter samples took that for speed.
 const RATE_SAMPLE_ROUND_TRIPS: u32 = 4;
 
-/// Over so short a link, a whole window fits in the link's queue and nothing needs pacing.
-pub const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
+/// Up to this round trip, a whole window fits in a usual link's queue and nothing needs pacing.
+const UNPACED_ROUND_TRIP: Duration = Duration::from_millis(30);
 
 pub struct Window {
     bytes: f64,
     base_delay: Duration,
     /// A moving average over all connections.
     queue: Duration,
+    /// Delay that stays however little is sent: other traffic, jitter, or a route that has lengthened.
+    foreign_delay: Duration,
+    /// The best recent rate. Falling well short of it shows that this office is not filling the link.
+    best_bytes_per_s: f64,
     has_been_full: bool,
     rate_bytes_per_s: f64,
     sample: Option<(Instant, u64)>,
@@ -44,6 +52,8 @@ impl Window {
             bytes: 0.0,
             base_delay,
             queue: Duration::ZERO,
+            foreign_delay: Duration::ZERO,
+            best_bytes_per_s: 0.0,
             has_been_full: false,
             rate_bytes_per_s: FIRST_RATE_BYTES_PER_S,
             sample: None,
@@ -59,7 +69,7 @@ impl Window {
     /// How long to wait after sending `bytes`. Many connections, each paced by TCP as if it were
     /// alone, would otherwise put a whole window into the queue at once and overflow it.
     pub fn pause_after(&self, bytes: u64) -> Duration {
-        if self.base_delay <= SHORT_ROUND_TRIP {
+        if self.base_delay <= UNPACED_ROUND_TRIP {
             return Duration::ZERO;
         }
         // A link that has outrun 1 Gbit/s without a queue is probably ten times as fast.
@@ -78,8 +88,8 @@ impl Window {
         path: RoundTrip,
         backlogged: bool,
     ) {
-        let queue = path.smoothed.saturating_sub(path.minimum);
-        self.base_delay = path.minimum;
+        self.base_delay = path.minimum + self.foreign_delay;
+        let queue = path.smoothed.saturating_sub(self.base_delay);
         self.queue = (self.queue * 7 + queue) / 8;
         self.sample_rate(now, bytes);
         if queue > TARGET_QUEUE {
@@ -102,20 +112,32 @@ impl Window {
         let (start, sum) = self.sample.map_or((now, 0), |(start, sum)| (start, sum + bytes));
         self.sample = Some((start, sum));
         let elapsed = now - start;
-        let settled_time = RATE_SAMPLE_TIME.max(self.base_delay * RATE_SAMPLE_ROUND_TRIPS);
+        let settled_time =
+            RATE_SAMPLE_TIME.max((self.base_delay + self.queue) * RATE_SAMPLE_ROUND_TRIPS);
         let sample_time = if self.has_been_full { settled_time } else { FIRST_RATE_SAMPLE_TIME };
         if elapsed < sample_time {
             return;
         }
         self.sample = Some((now, 0));
         let rate = sum as f64 / elapsed.as_secs_f64();
-        // A slow delivery says that the link is slow only if it was busy and had a queue.
-        if self.queue > TARGET_QUEUE * 2 / 3 && elapsed < sample_time * 2 {
-            self.has_been_full = true;
-            self.rate_bytes_per_s = self.rate_bytes_per_s.midpoint(rate).max(MIN_RATE_BYTES_PER_S);
-        } else {
-            self.rate_bytes_per_s = self.rate_bytes_per_s.max(rate);
+        // A slow delivery says something about the link only if it was busy and had a queue.
+        let had_queue = self.queue > TARGET_QUEUE * 2 / 3 && elapsed < settled_time * 2;
+        // The first, short samples are too coarse to judge later ones by.
+        self.best_bytes_per_s =
+            if self.has_been_full { rate.max(self.best_bytes_per_s * FADING) } else { 0.0 };
+        if self.has_been_full {
+            self.foreign_delay = self.foreign_delay.mul_f64(FADING);
         }
+        let mut floor = self.rate_bytes_per_s;
+        if had_queue && !self.has_been_full {
+            self.has_been_full = true;
+        } else if had_queue && rate < self.best_bytes_per_s * BACKED_OFF {
+            self.foreign_delay += std::mem::take(&mut self.queue);
+            self.has_been_full = false;
+        } else if had_queue {
+            floor = MIN_RATE_BYTES_PER_S.max(floor * BACKED_OFF);
+        }
+        self.rate_bytes_per_s = rate.max(floor);
     }
 }
 
