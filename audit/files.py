@@ -1,6 +1,7 @@
 """The system calls of a read, and of each style of save."""
 
 import os
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -35,14 +36,22 @@ def read_rest(descriptor: int) -> bytes:
     return b"".join(iter(lambda: os.read(descriptor, WRITE_BYTES), b""))
 
 
-def save(path: Path, style: str, name: str, data: bytes, finish: Callable[[int], None]) -> None:
-    """Returns once `path` has `data`. `finish` gets the written file just before it is closed."""
+def save(
+    path: Path, style: str, name: str, data: bytes, pause_s: float, finish: Callable[[int], None]
+) -> None:
+    """Returns once `path` has `data`. `finish` gets the written file just before it is closed.
+
+    The pauses between steps are where a fault can find a save half done.
+    """
+    write_bytes = min(WRITE_BYTES, len(data) // 2)
 
     def write(target: Path, flags: int) -> None:
+        time.sleep(pause_s)
         with closing(os.open(target, os.O_WRONLY | flags, 0o644)) as descriptor:
-            offset = 0
+            offset = os.write(descriptor, data[:write_bytes])
+            time.sleep(pause_s)
             while offset < len(data):
-                offset += os.write(descriptor, data[offset : offset + WRITE_BYTES])
+                offset += os.write(descriptor, data[offset : offset + write_bytes])
             if flags == 0:
                 os.ftruncate(descriptor, len(data))
             finish(descriptor)
@@ -56,6 +65,7 @@ def save(path: Path, style: str, name: str, data: bytes, finish: Callable[[int],
         case "rename-over":
             temporary = path.with_name(f"{path.name}.{name}{TEMPORARY_SUFFIX}")
             write(temporary, new)
+            time.sleep(pause_s)
             try:
                 temporary.rename(path)
             finally:

@@ -22,6 +22,7 @@ from record import Call, Log
 TERM_S = 4
 COMMAND_TIMEOUT_S = 5
 MAX_HELD_HANDLES = 3
+MAX_PAUSE_S = 0.4
 # Large saves are over the size at which an office's own receipts can commit them.
 SIZES = {(100, 4_000): 70, (60_000, 200_000): 20, (1 << 20, 3 << 20): 6, (9 << 20, 13 << 20): 4}
 
@@ -101,6 +102,7 @@ class Recorder:
         size = self.random.randint(*self.random.choices(list(SIZES), list(SIZES.values()))[0])
         call = self.log.begin("save", path, style=style, base=base, size=size)
         data = content.make(call.id, size)
+        pause_s = self.random.uniform(0, MAX_PAUSE_S) if self.random.random() < 0.25 else 0
 
         def finish(descriptor: int) -> None:
             call.result["written_s"] = time.monotonic()
@@ -109,7 +111,7 @@ class Recorder:
                 os.fsync(descriptor)
 
         with self.log.ending(call):
-            files.save(self.project / path, style, call.id, data, finish)
+            files.save(self.project / path, style, call.id, data, pause_s, finish)
             self.bases[path] = call.id
         if call.succeeded and style == "rename-away":
             with suppress(OSError):
