@@ -37,17 +37,17 @@ most one write besides leaders' own entries, and one restart for each replica.
 
 | Scenario | States |
 |---|---|
-| Three replicas, a follower's or the leader's old disk | 60,000 each |
-| Three, all restart, any one old disk | 740,000 to 940,000 |
-| Three, two restart, the third declared lost | 1.1 to 1.3 million |
-| Five, one old disk | 450,000 |
-| Five, two old disks, by survey or by leader | 680,000 and 880,000 |
-| Replacing one of three, any one old disk | 190,000 to 2.5 million |
-| Growing from three to five, one old disk | 4.9 million |
+| Three replicas, a follower's or the leader's old disk | 57,000 each |
+| Three, all restart, any one old disk | 650,000 to 810,000 |
+| Three, two restart, the third declared lost | 1.0 to 1.1 million |
+| Five, one old disk | 440,000 |
+| Five, two old disks, by survey, by leader, or by either | 650,000, 790,000 and 89,000 |
+| Replacing one of three, any one old disk | 180,000 to 2.4 million |
+| Growing from three to five, one old disk | 4.7 million |
 
 With answers in any order, the searches with two old disks or a membership change had not ended
-after 37 s, so those fix the order. The model does not cover snapshots, leadership transfer, a
-replica that restarts twice, or two old disks that take different paths back. For liveness it shows
+after 37 s, so those fix the order; some also fix who may stand. The model does not cover snapshots, leadership transfer, or a
+replica that restarts twice. For liveness it shows
 only that recovery is reachable; `hub_faults.rs` tests it with real processes.
 
 ## Choices in the code

@@ -40,6 +40,9 @@ struct State {
     floor: u64,
     recent: VecDeque<(Arc<Applied>, usize)>,
     recent_bytes: usize,
+    /// The events of `recent` by [`topic`]. When a leader dies every follower resumes at once, and
+    /// none may have to read everyone else's news.
+    recent_by_topic: HashMap<Option<FileId>, VecDeque<(Arc<Applied>, usize)>>,
     subscribers: HashMap<SubscriberId, Subscriber>,
     watchers: HashMap<FileId, HashSet<SubscriberId>>,
     next_id: u64,
@@ -107,10 +110,15 @@ impl Fanout {
         }
         let resume_from = resume_from.filter(|index| *index >= state.floor);
         if let Some(index) = resume_from {
-            let missed = state.recent.partition_point(|(old, _)| old.position.index <= index);
-            for (applied, _) in state.recent.range(missed..) {
-                (0..applied.events.len()).for_each(|number| subscriber.offer(applied, number));
-            }
+            let topics = subscriber.watched.iter().copied().map(Some).chain([None]);
+            let mut missed: Vec<_> = topics
+                .filter_map(|topic| state.recent_by_topic.get(&topic))
+                .flat_map(|events| {
+                    events.iter().rev().take_while(|(old, _)| old.position.index > index)
+                })
+                .collect();
+            missed.sort_unstable_by_key(|(applied, number)| (applied.position.index, *number));
+            missed.into_iter().for_each(|(applied, number)| subscriber.offer(applied, *number));
         }
         state.subscribers.insert(id, subscriber);
         Ok((id, resume_from.is_none().then_some(state.position)))
@@ -180,12 +188,25 @@ impl State {
     fn remember(&mut self, applied: Arc<Applied>) {
         let bytes = applied.events.iter().map(estimated_bytes).sum();
         self.recent_bytes += bytes;
+        for (number, event) in applied.events.iter().enumerate() {
+            self.recent_by_topic
+                .entry(topic(event))
+                .or_default()
+                .push_back((applied.clone(), number));
+        }
         self.recent.push_back((applied, bytes));
         while self.recent_bytes > MAX_RECENT_BYTES
             && let Some((oldest, bytes)) = self.recent.pop_front()
         {
             self.recent_bytes -= bytes;
             self.floor = oldest.position.index;
+            for topic in oldest.events.iter().map(topic) {
+                let events = self.recent_by_topic.get_mut(&topic).expect("remembered above");
+                events.pop_front();
+                if events.is_empty() {
+                    self.recent_by_topic.remove(&topic);
+                }
+            }
         }
     }
 
@@ -204,8 +225,8 @@ impl State {
                     behind.push(id);
                 }
             };
-            if let News::File(update) = &event.news {
-                for id in self.watchers.get(&update.folder()).into_iter().flatten() {
+            if let Some(folder) = topic(event) {
+                for id in self.watchers.get(&folder).into_iter().flatten() {
                     offer(*id, self.subscribers.get_mut(id).expect("watchers are subscribers"));
                 }
             } else {
@@ -235,14 +256,19 @@ impl State {
 impl Subscriber {
     fn offer(&mut self, applied: &Arc<Applied>, number: usize) {
         let event = &applied.events[number];
-        let is_wanted = match &event.news {
-            News::File(update) => self.watched.contains(&update.folder()),
-            _ => true,
-        };
+        let is_wanted = topic(event).is_none_or(|folder| self.watched.contains(&folder));
         if is_wanted && self.rights.admits(&event.audience) {
             self.queue.push_back((applied.clone(), number));
             self.wake.notify_one();
         }
+    }
+}
+
+/// The folder whose watchers want the event, or `None` if it is for everyone.
+fn topic(event: &Event) -> Option<FileId> {
+    match &event.news {
+        News::File(update) => Some(update.folder()),
+        _ => None,
     }
 }
 
