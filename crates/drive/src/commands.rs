@@ -156,7 +156,8 @@ impl Drive {
             }
             _ => return Err(Errno::Invalid.because("only programs make that kind of change")),
         };
-        self.hurry(now, file);
+        // Delays are waited out: cutting one short could split a slow program's save in two.
+        self.send_marks_under(now, file);
         if let Some((turn, _)) = self.queue.last_of(file)
             && let stuck = self.queue.behind_holds()
             && let QueuedState::Held(why) = self.describe(turn, &stuck).state

@@ -7,6 +7,7 @@ mod outcomes;
 use rushes_ledger::{Entry, Place, Position, Update};
 
 use crate::state::Slot;
+use crate::state::queue::Action;
 use crate::{Drive, Now, Task, side_name};
 
 impl Drive {
@@ -44,7 +45,7 @@ impl Drive {
         for update in updates {
             match update {
                 Update::Present(entry) => {
-                    self.make_way_for(&entry);
+                    self.make_way_for(&entry, index);
                     self.mirror.present(*entry, index, Some(now.wall_ns));
                 }
                 Update::Absent { folder, file } => {
@@ -65,13 +66,15 @@ impl Drive {
 
     /// News of a name's next owner can come before news of the queued rename that freed the name.
     /// The renamed file must not vanish in between.
-    fn make_way_for(&mut self, entry: &Entry) {
+    fn make_way_for(&mut self, entry: &Entry, index: u64) {
         if let Some(former) = self.mirror.at(&Slot::new(entry.parent, &entry.name))
             && former != entry.id
-            && self.queue.index.placements.last(&former).is_some()
-            && let Some(to) = self.place_of(former)
+            && let Some(turn) = self.queue.index.placements.all(&former).next()
+            && let op = &self.queue.ops[&turn]
+            && let Action::Rename { to, .. } = &op.action
+            && !op.progress.never_sent
         {
-            self.mirror.relocate(former, to);
+            self.mirror.relocate(former, to.clone(), index);
         }
     }
 

@@ -134,9 +134,9 @@ impl Mirror {
         self.entries.insert(entry.id, Box::new(Mirrored { entry, changed_ns, as_of: index }));
     }
 
-    /// Moves an entry, with no claim to know more about it than before.
-    pub fn relocate(&mut self, file: FileId, to: Place) {
-        if let Some(known) = self.entries.get(&file) {
+    /// Moves an entry that is no newer than log index `index`, with no claim to know more about it.
+    pub fn relocate(&mut self, file: FileId, to: Place, index: u64) {
+        if let Some(known) = self.entries.get(&file).filter(|known| known.as_of <= index) {
             let entry = Entry { parent: to.folder, name: to.name, ..known.entry.clone() };
             self.present(entry, known.as_of, Some(known.changed_ns));
         }
