@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// Kept in SQLite's `user_version`.
 const FORMAT_VERSION: u32 = 1;
 
+const MIN_FREE_PAGES: i64 = 4096;
+const MAX_COPIED_PAGES: i64 = 8192;
+
 const SCHEMA: &str = "
     CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER NOT NULL)
         WITHOUT ROWID;
@@ -65,7 +68,7 @@ impl Database {
         let connection = Connection::open(path)?;
         // Under WAL, anything less than FULL can lose the last commits in a power cut.
         connection.execute_batch(
-            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA auto_vacuum = FULL;
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY;
              PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
              PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 4194304;",
         )?;
@@ -120,6 +123,19 @@ impl Database {
             }?;
         }
         transaction.commit()
+    }
+
+    /// Gives back the space of a long queue that has been sent. Shrinking copies the pages still in
+    /// use through memory and SQLite's own log, so it waits until they are few.
+    pub fn shrink_if_mostly_free(&self) -> rusqlite::Result<()> {
+        let pages = |name| self.0.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
+        let free = pages("freelist_count")?;
+        let used = pages("page_count")? - free;
+        if free > MIN_FREE_PAGES.max(4 * used) && used < MAX_COPIED_PAGES {
+            self.0.execute_batch("VACUUM")?;
+            self.0.pragma_query(None, "wal_checkpoint", |_| Ok(()))?;
+        }
+        Ok(())
     }
 
     /// In key order.
@@ -180,6 +196,23 @@ mod tests {
         let damage = "UPDATE rows SET value = x'00'; UPDATE snapshots SET record = x'00'";
         database.0.execute_batch(damage).unwrap();
         assert!(database.rows(Table::Pins).is_err() && database.snapshot(7).is_err());
+    }
+
+    #[test]
+    fn sending_a_long_queue_needs_little_space_and_then_gives_it_back() {
+        let (folder, mut database) = with_one_of_each();
+        let bytes = |name| std::fs::metadata(folder.path().join(name)).unwrap().len();
+        for id in 0..400 {
+            let write = Write::PutSnapshot { id, spooled: false, record: vec![1; 100_000] };
+            database.fold(&[write], id).unwrap();
+        }
+        for sent in [0..200, 200..390] {
+            database.fold(&sent.map(Write::DeleteSnapshot).collect::<Vec<_>>(), 400).unwrap();
+            database.shrink_if_mostly_free().unwrap();
+            assert!(bytes("queue.db-wal") < 6 << 20);
+        }
+        assert!(bytes("queue.db") < 2 << 20);
+        assert_eq!(database.snapshot(399).unwrap().unwrap().len(), 100_000);
     }
 
     #[test]

@@ -108,7 +108,10 @@ impl Disk {
             database.fold(&writes, last)?;
             self.folded.store(last, SeqCst);
         }
-        Ok(())
+        match database.shrink_if_mostly_free().map_err(anyhow::Error::from) {
+            Err(error) if is_full(&error) => Ok(()),
+            shrunk => shrunk,
+        }
     }
 
     /// Waits out a full disk.

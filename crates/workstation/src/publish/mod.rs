@@ -142,8 +142,7 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> (FileRef, Receipt)
             news.await;
         }
         let news = way_changes(parts);
-        // Boxed, so that a save which is only waiting takes little memory.
-        match Box::pin(attempt(parts, source, size)).await {
+        match attempt(parts, source, size).await {
             Ok(published) => {
                 parts.publisher.problem.lock().take();
                 return published;
@@ -186,11 +185,17 @@ async fn attempt(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRe
 
     let snapshot = load()?;
     let publication = shared.take().unwrap_or_else(|| parts.swarm.publication(work_bytes));
-    let sealing = async {
-        let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
-        let mut sink = Sink { publication: &publication, publisher };
-        let file = snapshot.seal(&publisher.sealer, &fetcher, &mut sink).await?;
-        Ok((file, publication.finish(file.root).await.map_err(io::Error::other)?))
-    };
-    sealing.await.inspect_err(|_| snapshot.forget_sealed())
+    // Boxed, so that a save which is still waiting for its lane takes little memory.
+    Box::pin(seal(parts, &snapshot, publication)).await.inspect_err(|_| snapshot.forget_sealed())
+}
+
+async fn seal(
+    parts: &Parts,
+    snapshot: &Snapshot,
+    publication: Publication,
+) -> io::Result<(FileRef, Receipt)> {
+    let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
+    let mut sink = Sink { publication: &publication, publisher };
+    let file = snapshot.seal(&publisher.sealer, &fetcher, &mut sink).await?;
+    Ok((file, publication.finish(file.root).await.map_err(io::Error::other)?))
 }
