@@ -1,6 +1,6 @@
 //! One episode: a fresh project, load and faults together, a recovery, and a reading of the result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -191,8 +191,15 @@ impl<'a> Episode<'a> {
         let histories = self.histories(&self.project, random)?;
         let final_reads = parallel::each(&self.desks, |desk| {
             let project = self.project_on(&desk.name)?;
-            let files = (0..SHARED_FILES).map(shared_file);
-            let reads = files.map(|file| (file.clone(), digest_of(&project.join(file))));
+            // Temporary files and backups count too, and so does a name that only one machine shows.
+            let live = histories
+                .iter()
+                .filter(|(_, history)| is_live(history))
+                .map(|(file, _)| file.clone());
+            let files = live.chain(names_of(listing(&project)?, &project));
+            let reads = BTreeSet::from_iter(files)
+                .into_iter()
+                .map(|file| (file.clone(), digest_of(&project.join(file))));
             Ok((desk.name.clone(), reads.collect()))
         })?;
         Ok(Record {
@@ -202,29 +209,43 @@ impl<'a> Episode<'a> {
         })
     }
 
-    /// Every name in the project or its trash, except the views of conflicts' sides.
+    /// Every name in the project or its trash.
     fn files_in(&self, project: &Path) -> Result<Vec<String>> {
         let trash = self.lab.report("trash", project)?;
         let trashed =
             trash.as_array().into_iter().flatten().filter_map(|item| item["path"].as_str());
-        let mut paths: Vec<PathBuf> = trashed.map(PathBuf::from).collect();
-        for folder in FOLDERS {
-            for entry in fs::read_dir(project.join(folder))? {
-                paths.push(entry?.path());
-            }
-        }
-        let marker = format!("/{}/", project.file_name().unwrap_or_default().display());
-        let names =
-            paths.iter().filter_map(|path| Some(path.to_str()?.rsplit_once(&marker)?.1.to_owned()));
-        let mut names: Vec<String> = names.filter(|name| !name.contains("(conflict")).collect();
-        names.sort();
-        names.dedup();
-        Ok(names)
+        Ok(names_of(trashed.map(PathBuf::from).chain(listing(project)?), project))
     }
+}
+
+fn listing(project: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for folder in FOLDERS {
+        for entry in fs::read_dir(project.join(folder))? {
+            paths.push(entry?.path());
+        }
+    }
+    Ok(paths)
+}
+
+fn is_live(history: &[Version]) -> bool {
+    history.iter().rfind(|version| version.took_effect()).is_some_and(|last| last.content.is_some())
 }
 
 fn digest_of(path: &Path) -> Result<Digest, String> {
     fs::read(path)
         .map(|bytes| digest(&bytes))
         .map_err(|error| format!("{}: {error}", path.display()))
+}
+
+/// Paths as the record names them, without the views of conflicts' sides.
+fn names_of(paths: impl IntoIterator<Item = PathBuf>, project: &Path) -> Vec<String> {
+    let paths = Vec::from_iter(paths);
+    let marker = format!("/{}/", project.file_name().unwrap_or_default().display());
+    let names =
+        paths.iter().filter_map(|path| Some(path.to_str()?.rsplit_once(&marker)?.1.to_owned()));
+    let mut names: Vec<String> = names.filter(|name| !name.contains("(conflict")).collect();
+    names.sort();
+    names.dedup();
+    names
 }
