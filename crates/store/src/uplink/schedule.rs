@@ -7,15 +7,13 @@ use std::time::{Duration, Instant};
 
 use rushes_wire::{Priority, RoundTrip};
 
-use super::window::Window;
+use super::window::{SHORT_ROUND_TRIP, Window};
 
 const MIN_PIECE_BYTES: u64 = 128 * 1024;
 /// Finer pieces cost messages, and coarser ones make the window move in jerks.
 const PIECES_PER_WINDOW: u64 = 8;
 /// Even a cold connection is given this much, so that a small file needs one grant.
 const MIN_ALLOWANCE_BYTES: u64 = 128 * 1024;
-/// Over so short a link a cold connection warms up too quickly to matter.
-const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// How far the pace may be caught up after a late timer.
 const MAX_BURST: Duration = Duration::from_millis(4);
 
@@ -103,7 +101,7 @@ impl Schedule {
     }
 
     pub fn handle_delivered(&mut self, now: Instant, ticket: Ticket, bytes: u64, path: RoundTrip) {
-        let backlogged = self.in_flight_bytes >= self.window.bytes() && !self.ready.is_empty();
+        let backlogged = !self.ready.is_empty();
         let mut delivered = 0;
         self.update(ticket, |transfer| {
             delivered = bytes.min(transfer.in_flight_bytes);
@@ -330,5 +328,17 @@ mod tests {
                 assert!(used > 0.85, "{bytes_per_s} B/s, {minimum:?} + {foreign:?}: {used}");
             }
         }
+    }
+
+    #[test]
+    fn a_queue_that_goes_unreported_stays_bounded() {
+        let minimum = Duration::from_millis(20);
+        let stale = RoundTrip { smoothed: minimum, minimum, window_bytes: 1 << 30 };
+        let (mut window, mut now) = (Window::new(minimum), Instant::now());
+        for _ in 0..2000 {
+            now += Duration::from_millis(5);
+            window.handle_delivered(now, 125_000, stale, true);
+        }
+        assert!(window.bytes() < 25_000_000 / 5, "{} bytes at 25 MB/s", window.bytes());
     }
 }

@@ -11,7 +11,11 @@ use rushes_wire::RoundTrip;
 /// The queue that the window aims for. It also covers the time both ends take to be scheduled.
 const TARGET_QUEUE: Duration = Duration::from_millis(15);
 const MIN_WINDOW_BYTES: f64 = 256.0 * 1024.0;
-const MAX_WINDOW_BYTES: f64 = 128.0 * 1024.0 * 1024.0;
+const MAX_FLOOR_BYTES: f64 = 128.0 * 1024.0 * 1024.0;
+/// A connection that is seldom used reports a queue late. Unchecked, the window would meanwhile
+/// fill a deep buffer for seconds, and the office would take the store for dead.
+const MAX_OVER_FLOOR: f64 = 2.0;
+const MAX_FOREIGN_DELAY: Duration = Duration::from_millis(100);
 /// Assumed until the link has been measured: low enough not to flood a slow one.
 const FIRST_RATE_BYTES_PER_S: f64 = 40e6;
 const MIN_RATE_BYTES_PER_S: f64 = 4e6;
@@ -29,8 +33,8 @@ const RATE_SAMPLE_TIME: Duration = Duration::from_millis(100);
 /// After a loss, a round trip's deliveries are reported at once. Shorter samples took that for speed.
 const RATE_SAMPLE_ROUND_TRIPS: u32 = 4;
 
-/// Up to this round trip, a whole window fits in a usual link's queue and nothing needs pacing.
-const UNPACED_ROUND_TRIP: Duration = Duration::from_millis(30);
+/// Over so short a link nothing needs pacing, and a cold connection warms up at once.
+pub const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 pub struct Window {
     bytes: f64,
@@ -69,7 +73,7 @@ impl Window {
     /// How long to wait after sending `bytes`. Many connections, each paced by TCP as if it were
     /// alone, would otherwise put a whole window into the queue at once and overflow it.
     pub fn pause_after(&self, bytes: u64) -> Duration {
-        if self.base_delay <= UNPACED_ROUND_TRIP {
+        if self.base_delay <= SHORT_ROUND_TRIP {
             return Duration::ZERO;
         }
         // A link that has outrun 1 Gbit/s without a queue is probably ten times as fast.
@@ -79,7 +83,7 @@ impl Window {
         Duration::from_secs_f64(bytes as f64 / (self.rate_bytes_per_s * gain))
     }
 
-    /// `backlogged` says that transfers were waiting for the window. Only then does a short queue
+    /// `backlogged` says that transfers were waiting for their turn. Only then does a short queue
     /// prove that the link has room.
     pub fn handle_delivered(
         &mut self,
@@ -91,24 +95,24 @@ impl Window {
         self.base_delay = path.minimum + self.foreign_delay;
         let queue = path.smoothed.saturating_sub(self.base_delay);
         self.queue = (self.queue * 7 + queue) / 8;
-        self.sample_rate(now, bytes);
+        self.sample_rate(now, bytes, backlogged);
         if queue > TARGET_QUEUE {
             let excess = (queue - TARGET_QUEUE).as_secs_f64() / path.smoothed.as_secs_f64();
             self.bytes -= bytes as f64 * (excess * 2.0).min(0.5);
         } else if backlogged {
             self.bytes += bytes as f64 * spare(queue);
         }
-        self.bytes = self.bytes.clamp(self.floor_bytes(), MAX_WINDOW_BYTES);
+        self.bytes = self.bytes.clamp(self.floor_bytes(), self.floor_bytes() * MAX_OVER_FLOOR);
     }
 
     /// Traffic in the other direction lengthens round trips too. The floor stops it from starving
     /// this direction.
     fn floor_bytes(&self) -> f64 {
         (self.rate_bytes_per_s * (self.base_delay + TARGET_QUEUE).as_secs_f64())
-            .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+            .clamp(MIN_WINDOW_BYTES, MAX_FLOOR_BYTES)
     }
 
-    fn sample_rate(&mut self, now: Instant, bytes: u64) {
+    fn sample_rate(&mut self, now: Instant, bytes: u64, backlogged: bool) {
         let (start, sum) = self.sample.map_or((now, 0), |(start, sum)| (start, sum + bytes));
         self.sample = Some((start, sum));
         let elapsed = now - start;
@@ -121,7 +125,8 @@ impl Window {
         self.sample = Some((now, 0));
         let rate = sum as f64 / elapsed.as_secs_f64();
         // A slow delivery says something about the link only if it was busy and had a queue.
-        let had_queue = self.queue > TARGET_QUEUE * 2 / 3 && elapsed < settled_time * 2;
+        let had_queue =
+            backlogged && self.queue > TARGET_QUEUE * 2 / 3 && elapsed < settled_time * 2;
         // The first, short samples are too coarse to judge later ones by.
         self.best_bytes_per_s =
             if self.has_been_full { rate.max(self.best_bytes_per_s * FADING) } else { 0.0 };
@@ -132,7 +137,8 @@ impl Window {
         if had_queue && !self.has_been_full {
             self.has_been_full = true;
         } else if had_queue && rate < self.best_bytes_per_s * BACKED_OFF {
-            self.foreign_delay += std::mem::take(&mut self.queue);
+            self.foreign_delay =
+                MAX_FOREIGN_DELAY.min(self.foreign_delay + std::mem::take(&mut self.queue));
             self.has_been_full = false;
         } else if had_queue {
             floor = MIN_RATE_BYTES_PER_S.max(floor * BACKED_OFF);
