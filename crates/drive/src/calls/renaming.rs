@@ -109,6 +109,7 @@ impl Drive {
         occupant: Option<FileId>,
     ) {
         if occupant.is_none() && self.undo_rename(now, file, &to) {
+            self.bases.retire(&Slot::of(&from), Some(caller));
             return self.touch(from.folder, now.wall_ns);
         }
         let moving = self.lift(now, file, from, &to);
