@@ -43,7 +43,8 @@ Each checker has unit tests on planted records. Three bugs were also planted in 
 
 The third was expected to show as never-dropped. It did not in that episode: an online workstation
 commits within milliseconds, so a kill seldom finds anything queued. Faults on one target never
-overlapped then. A kill now often follows a cut of the same machine, which fills its queue first.
+overlapped then. A kill now often follows a cut of the same machine, which fills its queue first. With that,
+the same plant failed four seeds out of four within two episodes, three of them as never-dropped.
 
 ## What it found
 
@@ -55,3 +56,9 @@ process had read, and a resolve forgot what the user had read. Each was reasonab
 bases are now stored.
 
 Four earlier runs of eight minutes, 77 episodes in all, had missed it.
+
+With five replicas, a delayed uplink and ten workstations, the reread of an old project disagreed with
+the first reading: on one workstation, Blender's temporary name `scene-0.nk@` had led to the history of
+`scene-0.nk`. A file whose inode had gone to another by a rename had one spare inode, and this one had
+lost both. The check that caught it did so by luck of which workstation it asked, so temporary files and
+backups are now read on every workstation after every episode.
