@@ -31,6 +31,9 @@ def coverage(evidence: Evidence) -> Counter[str]:
     counts.update(f"version {version.kind}" for version in evidence.versions)
     saves = [save for save in evidence.saves.values() if save.succeeded]
     counts["large save"] = sum(save.arguments["size"] > LARGE_BYTES for save in saves)
+    counts["render committed"] = sum(
+        call.action == "sync" and call.succeeded and call.path != "" for call in evidence.calls
+    )
     return counts
 
 

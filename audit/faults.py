@@ -3,6 +3,7 @@
 import random
 import time
 
+from render import commit_render
 from studio import HUBS, MACHINES, OFFICES, STORE, Studio, eventually, machines_of
 
 UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
@@ -30,6 +31,10 @@ def _outages(studio: Studio, chance: random.Random) -> None:
     faults = [(chance.choice(list(UNDO)), nodes) for nodes in groups if chance.random() < 0.6]
     if chance.random() < 0.25 or not faults:
         faults.append(("cut", [chance.choice(list(OFFICES))]))
+    if chance.random() < 0.5:
+        machine = chance.choice(MACHINES)
+        studio.kill_recorder(machine)
+        studio.start_recorder(machine)
     for verb, nodes in faults:
         studio.lab(verb, *nodes)
     time.sleep(chance.uniform(0.3, 4))
@@ -38,10 +43,11 @@ def _outages(studio: Studio, chance: random.Random) -> None:
 
 
 def _lose_two(studio: Studio, chance: random.Random) -> None:
-    """The store goes first, so that the large saves committed meanwhile are only in the office."""
+    """The store goes first, so that a render is only in the office when its author goes."""
     machines = chance.sample(machines_of("soho"), 2)
     studio.lab("kill", STORE)
-    time.sleep(3)
+    studio.kill_recorder(machines[0])
+    commit_render(studio.project(machines[0]), studio.log(machines[0]))
     studio.wipe(machines)
     studio.lab("start", STORE)
     eventually(lambda: studio.lab("start", *machines))

@@ -96,10 +96,14 @@ class Recorder:
             keep = self.random.choice(["current", "mine"])
             self.command("resolve", path, "--keep", keep)
 
-    def save(self, path: str, close_at_s: float = 0, style: str | None = None) -> Call:
+    def save(
+        self, path: str, close_at_s: float = 0, style: str | None = None, size: int = 0
+    ) -> Call:
         base = self.bases.pop(path)
         style = files.CREATE if base is None else style or self.random.choice(files.STYLES)
-        size = self.random.randint(*self.random.choices(list(SIZES), list(SIZES.values()))[0])
+        size = size or self.random.randint(
+            *self.random.choices(list(SIZES), list(SIZES.values()))[0]
+        )
         call = self.log.begin("save", path, style=style, base=base, size=size)
         data = content.make(call.id, size)
         pause_s = self.random.uniform(0, MAX_PAUSE_S) if self.random.random() < 0.25 else 0
@@ -118,9 +122,15 @@ class Recorder:
                 files.backup_of(self.project / path, call.id).unlink()
         return call
 
-    def sync(self) -> None:
-        with self.log.ending(self.log.begin("sync", "")):
-            rushes("sync", self.project, "--timeout", "1s", timeout_s=COMMAND_TIMEOUT_S)
+    def sync(self, path: str = "", timeout_s: int = 1) -> None:
+        with self.log.ending(self.log.begin("sync", path)):
+            rushes(
+                "sync",
+                self.project / path,
+                "--timeout",
+                f"{timeout_s}s",
+                timeout_s=COMMAND_TIMEOUT_S,
+            )
 
     def book(self) -> None:
         """Reserves, edits in the scope, and then releases, or saves after the end."""

@@ -92,10 +92,15 @@ class Studio:
     def wipe(self, machines: list[str]) -> None:
         self.lab("wipe", *machines)
         for machine in machines:
-            recorder = self.recorders.pop(machine)
-            recorder.kill()
-            recorder.wait()
+            self.kill_recorder(machine)
             self.disks[machine] += 1
+
+    def kill_recorder(self, machine: str) -> None:
+        self.recorders[machine].kill()
+        self.recorders[machine].wait()
+
+    def log(self, machine: str) -> Log:
+        return Log(self.records, machine, self.disks[machine])
 
     def finish(self) -> None:
         """Stops the load, lets every queue drain, and gathers the rest of the evidence."""
@@ -107,7 +112,7 @@ class Studio:
         for machine in MACHINES:
             self.drain(machine)
         for machine in MACHINES:
-            record_view(self.project(machine), Log(self.records, machine, self.disks[machine]))
+            record_view(self.project(machine), self.log(machine))
         write_survey(self.project(MACHINES[-1]), self.records)
         verification = report("admin", "verify", "--data", self.data(HUBS[0]))
         (self.records / "verify.json").write_text(json.dumps(verification))

@@ -3,14 +3,20 @@
 from collections.abc import Iterator
 
 from evidence import Evidence
+from layout import within
 from record import Call
 
 
 def owed(evidence: Evidence, log: list[Call]) -> list[Call]:
-    if evidence.was_wiped(log):
-        syncs = [at for at, call in enumerate(log) if call.action == "sync" and call.succeeded]
-        log = log[: max(syncs, default=0)]
-    return [call for call in log if call.action == "save" and call.succeeded]
+    """The saves that returned, and that a later sync or the disk itself has made safe."""
+    safe_scopes = set() if evidence.was_wiped(log) else {""}
+    saves = []
+    for call in reversed(log):
+        if call.succeeded and call.action == "sync":
+            safe_scopes.add(call.path)
+        if call.succeeded and call.action == "save":
+            saves += [call] if any(within(call.path, scope) for scope in safe_scopes) else []
+    return saves
 
 
 def check(evidence: Evidence) -> Iterator[str]:
