@@ -76,6 +76,19 @@ class Evidence:
         survey = json.loads((records / "survey.json").read_text())
         return cls(logs, survey, json.loads((records / "verify.json").read_text()))
 
+    def is_late_creation(self, save: Call) -> bool:
+        """Such a save is both its file's first version and a side, which needs a file to be by."""
+        landed = [v for v in self.versions_with[save.id] if v.kind in ("saved", "side")]
+        if [(v.number, v.kind) for v in landed] != [(1, "saved"), (2, "side")]:
+            return False
+        return landed[0].time_s == landed[1].time_s and any(
+            (call.machine, call.action) == (save.machine, "reserve")
+            and call.succeeded
+            and call.started_s < save.started_s
+            and layout.within(save.path, call.path)
+            for call in self.calls
+        )
+
     def was_wiped(self, log: list[Call]) -> bool:
         first = log[0]
         return any(o[0].machine == first.machine and o[0].disk > first.disk for o in self.logs)

@@ -89,6 +89,18 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(self.logs["ann", 0][-1], "side", 40)
         self.expect("one-order")
 
+    def test_only_a_late_creation_may_be_its_own_side(self) -> None:
+        self.logs.clear()
+        self.versions.clear()
+        self.reserve("ann", "booked", 1, 0)
+        save = self.save("ann", None)
+        save.started_s = 1
+        self.commit(save, "saved", 11)
+        self.commit(save, "side", 11)
+        self.expect()
+        del self.logs["ann", 0][0]
+        self.expect("one-order")
+
     def test_a_workstation_that_never_catches_up(self) -> None:
         self.read("cat", self.first, "final-read")
         self.expect("one-order")

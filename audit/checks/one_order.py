@@ -38,7 +38,7 @@ def _bases(evidence: Evidence, history: History) -> Iterator[str]:
 def _once_each(evidence: Evidence) -> Iterator[str]:
     landed = Counter(v.content for v in evidence.versions if v.kind in ("saved", "side"))
     for name, save in evidence.saves.items():
-        if landed[name] > 1:
+        if landed[name] > 1 and not evidence.is_late_creation(save):
             yield f"save {name} of {save.path} landed {landed[name]} times"
 
 
