@@ -47,6 +47,10 @@ pub(crate) struct DirectReads {
 }
 
 impl DirectReads {
+    fn by(program: &str) -> Self {
+        Self { program: program.into(), small_in_a_row: 0.into() }
+    }
+
     pub fn is_samba(&self) -> bool {
         self.program == SAMBA
     }
@@ -59,7 +63,13 @@ impl ReadModes {
             || (file_bytes > MAX_ALWAYS_CACHED_BYTES
                 && self.can_bypass_cache.get().is_some()
                 && !self.has_small_reads(program, file_bytes));
-        is_direct.then(|| DirectReads { program: program.into(), small_in_a_row: 0.into() })
+        is_direct.then(|| DirectReads::by(program))
+    }
+
+    pub fn choose_for_writer(&self, program: &str, can_read: bool) -> Option<DirectReads> {
+        // A draft may grow to any size.
+        let wants_cache = can_read && self.has_small_reads(program, u64::MAX);
+        (self.can_bypass_cache.get().is_some() && !wants_cache).then(|| DirectReads::by(program))
     }
 
     pub fn note_read(&self, reads: &DirectReads, len: u32) {

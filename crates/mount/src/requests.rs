@@ -304,7 +304,13 @@ impl Filesystem for Requests {
         let sender = (!origin.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| sender(request));
         let appends = sender.is_some() && flags.0 & libc::O_APPEND != 0;
         let written = self.volume.write(sender, handle, (!appends).then_some(offset), data);
-        answer!(reply, written, () => reply.written(data.len() as u32));
+        let len = data.len() as u32;
+        // After a write that bypasses its cache the kernel sends no `fsync`, even for `O_SYNC`.
+        if written.is_ok() && sender.is_some() && flags.0 & libc::O_DSYNC != 0 {
+            self.run(async move |volume| answer!(reply, volume.sync(handle).await, () => reply.written(len)));
+        } else {
+            answer!(reply, written, () => reply.written(len));
+        }
     }
 
     fn fallocate(

@@ -80,6 +80,10 @@ impl Workstation {
         self.0.local.invalidations()
     }
 
+    pub fn is_online(&self) -> bool {
+        self.0.hub.is_online()
+    }
+
     pub fn readers(&self) -> &Readers {
         &self.0.readers
     }

@@ -62,7 +62,7 @@ struct Handle {
     node: NodeId,
     reader: BodyReader,
     writer: Option<Writer>,
-    /// Set if the handle only reads, and bypasses the page cache.
+    /// Set if the handle bypasses the page cache.
     direct_reads: OnceLock<DirectReads>,
     /// Who opened which version to read, until the drive has been told.
     unnoted_read: Mutex<Option<(Arc<Caller>, OpId)>>,

@@ -81,8 +81,13 @@ impl Volume {
             && let Some(file) = snapshot.as_stored()
         {
             let place = stat.as_ref().map(|(stat, _)| self.place(stat));
-            if let Err(errno) = handle.reader.reader(self.workstation.readers(), file, place).await
-            {
+            let readers = self.workstation.readers();
+            let mut opened = handle.reader.reader(readers, file, place).await.map(drop);
+            // The hub's silence is noticed first, as an idle link to the store is not probed.
+            if opened.is_ok() && !self.workstation.is_online() {
+                opened = handle.reader.read(readers, 0, 1).await.map(drop);
+            }
+            if let Err(errno) = opened {
                 self.release(handle_number).await;
                 return Err(errno);
             }
@@ -156,7 +161,7 @@ impl Volume {
                 ))
             })
             .await?;
-        Ok((handle, self.writer_flags(flags)))
+        Ok((handle, self.writer_flags(handle, caller, flags)))
     }
 
     pub async fn create(
@@ -203,7 +208,11 @@ impl Volume {
             let number = locked.inodes.look_up(stat.node, shows, attributes);
             let body = Body::Draft(writer.draft.clone());
             let handle = self.add_handle(locked, number, stat.node, body, Some(writer));
-            Ok((Entry::new(number, attributes, false), handle, self.writer_flags(flags)))
+            Ok((
+                Entry::new(number, attributes, false),
+                handle,
+                self.writer_flags(handle, &caller, flags),
+            ))
         })
         .await
     }
@@ -276,7 +285,9 @@ impl Volume {
     fn can_be_reopened(&self, number: INodeNo) -> bool {
         let handles = self.handles.read();
         let mut here = handles.values().filter(|handle| handle.inode == number);
-        here.all(|handle| handle.direct_reads.get().is_some_and(DirectReads::is_samba))
+        here.all(|handle| {
+            handle.writer.is_none() && handle.direct_reads.get().is_some_and(DirectReads::is_samba)
+        })
     }
 
     /// Turns an inode that nobody has open into a new draft's.
@@ -294,12 +305,17 @@ impl Volume {
         Ok(())
     }
 
-    /// A handle that cannot read or map has no use for the page cache. Any other starts with it
-    /// empty, so that its first read is seen: reading is what gives a program its base.
-    fn writer_flags(&self, flags: i32) -> FopenFlags {
-        match self.read_modes.can_bypass_cache.get() {
-            Some(()) if flags & libc::O_ACCMODE == libc::O_WRONLY => FopenFlags::FOPEN_DIRECT_IO,
-            _ => FopenFlags::empty(),
+    /// Reading is what gives a program its base, so a writer's first read must not be answered
+    /// from the page cache. It bypasses the cache, or else starts with the cache empty.
+    fn writer_flags(&self, number: FileHandle, caller: &Caller, flags: i32) -> FopenFlags {
+        let can_read = flags & libc::O_ACCMODE != libc::O_WRONLY;
+        let reads = self.read_modes.choose_for_writer(&caller.program, can_read);
+        match reads.zip(self.handle(number).ok()) {
+            Some((reads, handle)) => {
+                handle.direct_reads.get_or_init(|| reads);
+                FopenFlags::FOPEN_DIRECT_IO
+            }
+            None => FopenFlags::empty(),
         }
     }
 

@@ -135,6 +135,37 @@ fn r2_writers_share_a_draft_and_others_read_the_last_save() {
     assert_no_conflicts(&[&a, &b]);
 }
 
+/// The second program's read must count even if the first has just read the same page.
+#[test]
+fn r2_a_read_of_a_shared_draft_is_a_base() {
+    let (studio, a, b) = Studio::pair();
+    let (path, mut first, mut second) = (a.path("p/f"), studio.program(), studio.program());
+    a.write("p/f", "one");
+    second.read(&path).unwrap();
+    sync(&a, &b);
+    b.write("p/f", "two");
+    sync(&b, &a);
+
+    let [looking, editing] = [&mut first, &mut second].map(|it| it.open(&path, O_RDWR).unwrap());
+    first.read_at(looking, 0, 3).unwrap();
+    assert_eq!(second.read_at(editing, 0, 3).unwrap(), b"two");
+    second.write_at(editing, 0, "TWO").unwrap();
+    second.close(editing).unwrap();
+    first.close(looking).unwrap();
+    sync(&a, &b);
+    assert_eq!(b.text("p/f"), "TWO");
+}
+
+#[test]
+fn r4_offline_an_uncached_file_fails_at_open() {
+    let (studio, a, b) = Studio::pair();
+    b.write("p/f", "not on A");
+    sync(&b, &a);
+    assert_eq!(names_in(a.path("p")), ["f"]);
+    studio.go_offline(&a);
+    assert_eq!(errno(File::open(a.path("p/f"))), libc::EIO);
+}
+
 #[test]
 fn r2_a_draft_of_an_outdated_version_is_not_shared() {
     let (studio, a, b) = Studio::pair();

@@ -88,6 +88,22 @@ fn s2_a_save_survives_a_crash_straight_after_close_or_fsync() {
 }
 
 #[test]
+fn s2_a_synchronous_write_survives_a_crash_with_its_file_still_open() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let (a, mut program) = (studio.workstation("soho-1"), studio.program());
+    let modes =
+        [O_WRONLY | libc::O_DSYNC, O_WRONLY | libc::O_SYNC | O_APPEND, O_RDWR | libc::O_SYNC];
+    let names = modes.map(|flags| flags.to_string());
+    names.iter().for_each(|name| a.write(name, "old"));
+    for (name, flags) in names.iter().zip(modes) {
+        let file = program.open(a.path(name), flags).unwrap();
+        program.write(file, "new").unwrap();
+    }
+    studio.crash_and_restart(&a.name);
+    assert_eq!(names.map(|name| a.text(name)), ["new", "oldnew", "new"]);
+}
+
+#[test]
 fn s3_early_closes_make_no_empty_or_half_version() {
     let (_studio, a, b) = Studio::pair();
     a.shell(
