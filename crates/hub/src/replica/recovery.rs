@@ -102,6 +102,13 @@ pub fn open_files(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
         dir.display()
     );
     let state = State::open(&state_path).with_context(|| describe(&state_path))?;
+    // openraft checks this too, but an override reads the files without it.
+    ensure!(
+        state.view().progress.applied >= log.header().purged,
+        "{} is missing or older than the log beside it; replace this replica with \
+         `rushes invite --role hub --replace NAME`, or see `rushes hub restore --help`",
+        state_path.display()
+    );
     state::remove_if_present(&files::incoming(dir))?;
     state::sync_folder_of(&log_path)?;
     Ok((log, state))

@@ -58,6 +58,20 @@ fn a_folder_is_founded_once_and_opens_only_for_its_owner() {
 }
 
 #[test]
+fn an_override_refuses_a_state_that_is_older_than_its_log() {
+    let (dir, id) = (tempfile::tempdir().unwrap(), MachineId(1));
+    found_hub(dir.path());
+    let old_state = std::fs::read(files::state(dir.path())).unwrap();
+    Replica::continue_alone(dir.path(), id, Seat::default()).unwrap();
+
+    for state in [old_state, Vec::new()] {
+        std::fs::write(files::state(dir.path()), state).unwrap();
+        let refusal = Replica::continue_alone(dir.path(), id, Seat::default()).unwrap_err();
+        assert!(refusal.to_string().contains("older than the log"), "{refusal:#}");
+    }
+}
+
+#[test]
 #[should_panic = "is damaged; replace this replica"]
 fn a_damaged_row_stops_the_replica() {
     let dir = tempfile::tempdir().unwrap();
