@@ -1,7 +1,7 @@
 //! What joining leaves in a machine's data folder, which only its owner may enter.
 //!
-//! `enrolment` holds the keys and is synced whenever it is replaced. `roster` holds what the hub
-//! last said, for starting offline; a crash may lose it, which costs only its freshness.
+//! `enrolment` holds the keys. `roster` holds what the hub last said, without which an offline
+//! start knows no store and no revocation. A crash leaves each one whole, old or new.
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
@@ -126,7 +126,7 @@ impl Enrolment {
     }
 
     pub fn save(&self) -> Result<()> {
-        self.replace_file(ENROLMENT_FILE, &codec::encode(self), File::sync_all)
+        self.replace_file(ENROLMENT_FILE, &codec::encode(self))
     }
 
     /// Call this once in a process and share the result, so that a revocation or a renewal
@@ -146,10 +146,8 @@ impl Enrolment {
         codec::decode(&bytes).unwrap_or_default()
     }
 
-    /// `durably` is for a change that an offline start cannot do without.
-    pub fn save_roster(&self, roster: &Roster, durably: bool) -> Result<()> {
-        let sync = |file: &File| if durably { file.sync_all() } else { Ok(()) };
-        self.replace_file(ROSTER_FILE, &codec::encode(roster), sync)
+    pub fn save_roster(&self, roster: &Roster) -> Result<()> {
+        self.replace_file(ROSTER_FILE, &codec::encode(roster))
     }
 
     /// The replicas in `roster`, then any others that were known at joining.
@@ -167,19 +165,14 @@ impl Enrolment {
             .or_else(|error| self.member.address.clone().ok_or(error))
     }
 
-    fn replace_file(
-        &self,
-        name: &str,
-        bytes: &[u8],
-        sync: impl Fn(&File) -> io::Result<()>,
-    ) -> Result<()> {
+    fn replace_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let path = self.folder.join(name);
         let replace = || {
             let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
             file.write_all(bytes)?;
-            sync(file.as_file())?;
+            file.as_file().sync_all()?;
             file.persist(&path)?;
-            sync(&File::open(&self.folder)?)
+            File::open(&self.folder)?.sync_all()
         };
         replace().map_err(|cause| EnrolmentError::Disk { path: path.clone(), cause })
     }

@@ -105,7 +105,7 @@ pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinEr
     let hubs = token.hubs.clone();
     let mut enrolment = Enrolment { folder, member, credentials, secrets, hubs, listen, advertise };
     enrolment.hubs = enrolment.hub_addresses(&roster);
-    enrolment.save_roster(&roster, true)?;
+    enrolment.save_roster(&roster)?;
     enrolment.save()?;
     Ok(enrolment)
 }

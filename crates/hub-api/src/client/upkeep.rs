@@ -44,12 +44,9 @@ async fn save_rosters(hub: &HubClient, enrolment: &Enrolment) {
     let mut saved = enrolment.last_roster();
     while rosters.wait_for(|roster| **roster != saved).await.is_ok() {
         let roster = Roster::clone(&rosters.borrow());
-        let durably = differ_beyond_peers(&roster, &saved);
         saved = roster.clone();
         let enrolment = enrolment.clone();
-        if let Ok(Err(error)) =
-            spawn_blocking(move || enrolment.save_roster(&roster, durably)).await
-        {
+        if let Ok(Err(error)) = spawn_blocking(move || enrolment.save_roster(&roster)).await {
             tracing::warn!(%error, "cannot save the roster");
         }
         let urgent = rosters.wait_for(|roster| differ_beyond_peers(roster, &saved));
