@@ -7,8 +7,6 @@ mod recovery;
 mod session;
 mod store;
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
-
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a new studio, with this machine as its first hub replica
@@ -30,9 +28,7 @@ pub enum Command {
 pub fn run(command: Command) -> anyhow::Result<()> {
     let mut runtime = match command {
         Command::Hub(_) | Command::Store(_) => {
-            // Every machine of the studio connects, and the usual soft limit is 1,024 descriptors.
-            let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
-            setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?;
+            rushes_terminal::raise_open_file_limit()?;
             tokio::runtime::Builder::new_multi_thread()
         }
         _ => tokio::runtime::Builder::new_current_thread(),

@@ -10,9 +10,9 @@ use rushes_format::Role;
 use rushes_hub::backup::{self, Manifest, Recovery, RecoveryKey};
 use rushes_hub::replica::Replica;
 use rushes_hub::service::{replica_folder, seat_of};
+use rushes_terminal::{DataFolder, print};
 
 use crate::enrol::Addresses;
-use rushes_terminal::DataFolder;
 
 const MAX_KEY_FILE_BYTES: u64 = 64 << 10;
 
@@ -107,8 +107,7 @@ impl Restore {
             self.store
         );
         if self.list {
-            backups.iter().for_each(|backup| println!("{}", describe(backup)));
-            return Ok(());
+            return print(&String::from_iter(backups.iter().map(|backup| describe(backup) + "\n")));
         }
         let is_chosen =
             |backup: &Manifest| self.backup.is_none_or(|number| number == backup.number);

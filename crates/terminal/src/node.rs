@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use rushes_format::Role;
 use rushes_hub_api::{Enrolment, default_data_folder};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -22,6 +23,12 @@ impl DataFolder {
     pub fn load(&self, role: Role) -> Result<Enrolment> {
         Ok(Enrolment::load_as(role, self.data.as_deref())?)
     }
+}
+
+/// A node keeps a connection to hundreds of machines, and the usual soft limit is 1,024.
+pub fn raise_open_file_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
 /// Starts listening for SIGTERM and SIGINT at once; the future returns at the first.

@@ -154,11 +154,6 @@ impl<P: Protocol> Responder<P> {
         self.control.cancelled.is_cancelled()
     }
 
-    /// Cancelled when the connection that this request came on ends.
-    pub fn connection_closed(&self) -> CancellationToken {
-        self.link.closed.child_token()
-    }
-
     /// `None` once the connection has ended.
     pub fn round_trip(&self) -> Option<RoundTrip> {
         self.link.gauge.round_trip()
