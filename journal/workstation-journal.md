@@ -57,3 +57,7 @@ Programs ignore errors from `close`, so it must not be the first to meet a full 
 space at each write leaves a gap for anything else to fill. Instead a 4 MiB file is set aside. When
 the journal meets a full disk it deletes that file, finishes its saves, and has new writes refused
 until the file can be made again. If even that is not enough, `close` waits for space.
+
+Filling a 24 MiB disk with small saves showed a trap. They were all sent, but their deletion sat in the
+log, which is folded only when more is written, and writes were refused. The disk stayed full for good.
+Now the log is also folded while the disk is full, and when a long queue has emptied.

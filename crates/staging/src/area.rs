@@ -86,6 +86,13 @@ impl Staging {
         Ok(recovered.map(|(extents, revision)| Draft::new(&self.folder, id, extents, revision)))
     }
 
+    /// Keeps every spool found at the start, for when a record cannot say which are its own.
+    pub fn keep_all_found(&self) {
+        for spool in &self.found.lock().spools {
+            spool.retained.fetch_add(1, SeqCst);
+        }
+    }
+
     /// Deletes every file that no snapshot or draft has claimed since [`open`](Self::open).
     pub fn finish_recovery(&self) -> io::Result<()> {
         self.folder.may_delete.store(true, SeqCst);

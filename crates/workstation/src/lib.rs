@@ -18,6 +18,7 @@ mod network;
 mod publish;
 mod report;
 mod scopes;
+mod space;
 mod staged;
 mod submit;
 

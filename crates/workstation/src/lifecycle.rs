@@ -20,7 +20,7 @@ use crate::local::{Errand, Local};
 use crate::publish::archive::{self, Archive};
 use crate::publish::{self, Publisher};
 use crate::scopes::{self, Scopes};
-use crate::{Parts, Workstation, control, desktop, network, report, submit};
+use crate::{Parts, Workstation, control, desktop, network, report, space, submit};
 
 /// In the data folder. The process that is using the folder holds it locked.
 pub const LOCK_FILE: &str = "lock";
@@ -82,6 +82,7 @@ impl Workstation {
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));
         parts.spawn(report::run(parts.clone()));
+        parts.spawn(space::run(parts.clone()));
         parts.spawn(desktop::run(notice_receiver));
         parts.spawn(control::server::serve(parts.clone(), listener));
         let timed = parts.clone();

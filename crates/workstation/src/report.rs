@@ -42,13 +42,6 @@ pub(crate) async fn run(parts: Arc<Parts>) {
             .set(report.oldest_unsent_s.unwrap_or(0) as f64);
         metrics::gauge!("rushes_unarchived_saves").set(parts.archive.committed().len() as f64);
         parts.hub.report(report);
-
-        // A program whose writes were refused may have no further open to notice the free space.
-        if parts.local.journal.headroom().is_spent()
-            && parts.local.journal.headroom().ensure().is_ok()
-        {
-            tracing::info!("the disk has room again");
-        }
         sleep(REPORT_INTERVAL).await;
     }
 }

@@ -65,9 +65,18 @@ impl Staged {
         };
         let mut snapshots = staged.snapshots.lock();
         for (id, spooled) in recorded {
-            // A damaged save must not keep the others from being sent. Publishing reports it.
-            let snapshot = spooled.then(|| staged.read_back(SnapshotId(id)).ok()).flatten();
-            let retained = snapshot.map(|snapshot| snapshot.retain()).unwrap_or_default();
+            // A damaged save must not keep the others from being sent, nor lose what is left of it.
+            let retained = match spooled.then(|| staged.read_back(SnapshotId(id))) {
+                Some(Ok(snapshot)) => snapshot.retain(),
+                Some(Err(error)) => {
+                    tracing::error!(
+                        "a queued save cannot be read: {error}; keeping every staged file"
+                    );
+                    staged.staging.keep_all_found();
+                    Retained::default()
+                }
+                None => Retained::default(),
+            };
             snapshots.by_id.insert(SnapshotId(id), Recorded { retained, ..Recorded::default() });
             snapshots.next_id = snapshots.next_id.max(id + 1);
         }
@@ -143,6 +152,10 @@ impl Staged {
             .unwrap_or_default()
     }
 
+    pub fn snapshot_count(&self) -> usize {
+        self.snapshots.lock().by_id.len()
+    }
+
     pub fn snapshot_ids(&self) -> Vec<SnapshotId> {
         self.snapshots.lock().by_id.keys().copied().collect()
     }
@@ -168,5 +181,38 @@ impl Snapshots {
         {
             self.resident_bytes -= bytes;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_save_that_cannot_be_read_at_the_start_keeps_the_rest_of_its_bytes() {
+        let data = tempfile::tempdir().unwrap();
+        let start = || {
+            let staging = Arc::new(Staging::open(&data.path().join("staging")).unwrap());
+            let journal = Journal::open(data.path(), staging.clone()).unwrap();
+            let staged = Staged::load(staging, journal).unwrap();
+            staged.staging.finish_recovery().unwrap();
+            staged
+        };
+        let staged = start();
+        let draft = staged.staging.draft(1, &Snapshot::default());
+        draft.write(0, &[1; 2 << 20]).unwrap();
+        draft.snapshot().unwrap();
+        draft.write(0, &[2; 1 << 20]).unwrap();
+        staged.record(&draft.into()).unwrap();
+        staged.journal.close();
+        let journal = Arc::downgrade(&staged.journal);
+        drop(staged);
+        while journal.strong_count() > 0 {
+            std::thread::yield_now();
+        }
+
+        std::fs::remove_file(data.path().join("staging/1-1.spool")).unwrap();
+        assert!(start().snapshot(SnapshotId(0)).is_err());
+        assert!(data.path().join("staging/1-0.spool").exists());
     }
 }

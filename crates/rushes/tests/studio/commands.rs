@@ -302,6 +302,34 @@ fn a_render_moves_while_it_is_written_and_leaves_nothing_staged() {
 }
 
 #[test]
+fn s8_small_saves_that_fill_the_disk_fail_at_write_and_give_the_space_back_once_sent() {
+    let spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    let studio = Studio::up_after(&spec, |lab| lab.limit_disk("soho-1", 32 * MIB));
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    a.write("p/first", "one");
+    studio.go_offline(&a);
+    let save = |number: u64| {
+        let file = fs::File::create(a.path(format!("p/{number}")))?;
+        file.write_all_at(&random_bytes(number, 100_000), 0)?;
+        file.sync_all().expect("a save that was written can be finished");
+        std::io::Result::Ok(())
+    };
+    let (saved, error) = (0..).find_map(|number| Some((number, save(number).err()?))).unwrap();
+    assert!(saved > 100 && error.raw_os_error() == Some(libc::ENOSPC), "{saved}: {error}");
+
+    studio.crash_and_restart("soho-1");
+    studio.go_online(&a);
+    a.sync();
+    b.sync();
+    assert!(
+        (0..saved).all(|number| b.read(format!("p/{number}")) == random_bytes(number, 100_000))
+    );
+    let queue = data_of(&studio, "soho-1").join("queue.db");
+    wait_until("the queue has shrunk", || fs::metadata(&queue).unwrap().len() < 2 * MIB);
+    wait_until("saves work again", || save(saved).is_ok());
+}
+
+#[test]
 fn n3_hostile_names_stay_text_in_every_report() {
     let (studio, a, b) = Studio::pair();
     let file = "p/-x\x1b]0;owned\x07\n\u{9b}2J\u{202e}<script>";

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Kept in SQLite's `user_version`.
 const FORMAT_VERSION: u32 = 1;
 
-const MIN_FREE_PAGES: i64 = 4096;
+const MIN_FREE_PAGES: i64 = 512;
 const MAX_COPIED_PAGES: i64 = 8192;
 
 const SCHEMA: &str = "
@@ -70,7 +70,7 @@ impl Database {
         connection.execute_batch(
             "PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY;
              PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-             PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 4194304;",
+             PRAGMA cache_size = -1024;",
         )?;
         let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
         if version == 0 {
@@ -125,17 +125,16 @@ impl Database {
         transaction.commit()
     }
 
-    /// Gives back the space of a long queue that has been sent. Shrinking copies the pages still in
+    /// Empties SQLite's own log, and shrinks the file after a long queue. Shrinking copies the pages still in
     /// use through memory and SQLite's own log, so it waits until they are few.
-    pub fn shrink_if_mostly_free(&self) -> rusqlite::Result<()> {
+    pub fn give_back_space(&self) -> rusqlite::Result<()> {
         let pages = |name| self.0.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
         let free = pages("freelist_count")?;
         let used = pages("page_count")? - free;
         if free > MIN_FREE_PAGES.max(4 * used) && used < MAX_COPIED_PAGES {
             self.0.execute_batch("VACUUM")?;
-            self.0.pragma_query(None, "wal_checkpoint", |_| Ok(()))?;
         }
-        Ok(())
+        self.0.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))
     }
 
     /// In key order.
@@ -205,11 +204,12 @@ mod tests {
         for id in 0..400 {
             let write = Write::PutSnapshot { id, spooled: false, record: vec![1; 100_000] };
             database.fold(&[write], id).unwrap();
+            database.give_back_space().unwrap();
         }
         for sent in [0..200, 200..390] {
             database.fold(&sent.map(Write::DeleteSnapshot).collect::<Vec<_>>(), 400).unwrap();
-            database.shrink_if_mostly_free().unwrap();
-            assert!(bytes("queue.db-wal") < 6 << 20);
+            assert!(bytes("queue.db-wal") < 1 << 20);
+            database.give_back_space().unwrap();
         }
         assert!(bytes("queue.db") < 2 << 20);
         assert_eq!(database.snapshot(399).unwrap().unwrap().len(), 100_000);

@@ -1,7 +1,7 @@
 //! Moves writes through the log into the database, and decides what each disk error means.
 
 use std::fmt::Display;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 
 use super::Write;
@@ -37,6 +37,10 @@ pub(super) struct Disk {
 impl Disk {
     pub fn open(folder: &Path, headroom: Headroom) -> anyhow::Result<(Self, Log)> {
         let open = || {
+            // Starting afresh would disown the log and every staged file, and so delete them.
+            let has_bytes = |name| fs::metadata(folder.join(name)).is_ok_and(|file| file.len() > 0);
+            let was_used = has_bytes("queue.log0") || has_bytes("queue.log1");
+            ensure!(has_bytes("queue.db") || !was_used, "queue.db is missing or empty");
             let database = Database::open(&folder.join("queue.db"))?;
             let (salt, folded) = database.log_state()?;
             let logs = LogFiles::create(folder, salt)?;
@@ -97,6 +101,15 @@ impl Disk {
         log.sync().unwrap_or_else(|error| self.stop(error));
     }
 
+    /// Folds the log that is in use too, so that the saves which it says were sent give up their space.
+    pub fn reclaim(&self, log: &mut Log) {
+        match self.try_fold_through(log.generation) {
+            Ok(()) => *log = self.persist(|| Ok(self.logs.start(log.generation + 1)?)),
+            Err(error) if is_full(&error) => _ = self.headroom.spend(),
+            Err(error) => self.stop(error),
+        }
+    }
+
     fn try_fold_through(&self, last: u64) -> anyhow::Result<()> {
         let mut database = self.database.lock();
         let mut writes = Vec::new();
@@ -108,7 +121,7 @@ impl Disk {
             database.fold(&writes, last)?;
             self.folded.store(last, SeqCst);
         }
-        match database.shrink_if_mostly_free().map_err(anyhow::Error::from) {
+        match database.give_back_space().map_err(anyhow::Error::from) {
             Err(error) if is_full(&error) => Ok(()),
             shrunk => shrunk,
         }

@@ -51,7 +51,10 @@ impl Headroom {
     pub(super) fn spend(&self) -> bool {
         let mut is_set_aside = self.is_set_aside.lock();
         if !self.is_spent() {
-            tracing::error!("the disk of {} is full; free some space", self.path.display());
+            tracing::error!(
+                "the disk of {} is full; free some space",
+                self.path.with_file_name("").display()
+            );
         }
         self.staging.set_full(true);
         *is_set_aside = false;

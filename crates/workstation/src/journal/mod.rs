@@ -133,6 +133,13 @@ impl Journal {
         }
     }
 
+    /// Frees the disk space of what has been deleted. It blocks, and holds commits up meanwhile.
+    pub fn reclaim(&self) {
+        if let Some(mut log) = self.log.try_lock_for(MAX_LAZY_DELAY).filter(|log| log.len > 0) {
+            self.disk.reclaim(&mut log);
+        }
+    }
+
     pub fn close(&self) {
         self.pending.lock().is_closed = true;
         self.wake_committer.notify_one();

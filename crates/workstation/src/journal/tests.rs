@@ -55,6 +55,9 @@ fn whatever_was_durable_is_there_after_any_crash_and_any_number_of_folds() {
             }
         };
         journal.durable_blocking(journal.append([write]));
+        if rng.random_ratio(1, 80) {
+            journal.reclaim();
+        }
         if rng.random_ratio(1, 100) {
             let copy = crashed(&journal, folder.path());
             journal.close();
@@ -113,6 +116,16 @@ fn a_torn_last_commit_is_dropped_and_damage_before_it_is_an_error() {
     assert!(
         format!("{:#}", with_damage_to(b"first").unwrap_err()).contains("is damaged at byte 0")
     );
+}
+
+#[test]
+fn a_lost_database_is_not_taken_for_a_first_start() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    journal.durable_blocking(journal.append([put(1, b"queued")]));
+    let copy = crashed(&journal, folder.path());
+    fs::remove_file(copy.path().join("queue.db")).unwrap();
+    assert!(format!("{:#}", open(copy.path()).err().unwrap()).contains("queue.db is missing"));
 }
 
 #[test]
