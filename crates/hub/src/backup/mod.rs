@@ -53,6 +53,7 @@ pub struct Backups {
     identity: Identity,
     key: RecoveryKey,
     one_at_a_time: tokio::sync::Mutex<()>,
+    /// How the last attempt went, so that a lasting failure is logged once.
     latest: Mutex<Option<Result<Manifest, String>>>,
 }
 
@@ -74,11 +75,6 @@ impl Backups {
             one_at_a_time: Default::default(),
             latest: Mutex::default(),
         })
-    }
-
-    /// How this replica's last attempt went. Only the leader makes attempts by itself.
-    pub fn latest(&self) -> Option<Result<Manifest, String>> {
-        self.latest.lock().clone()
     }
 
     pub fn add_to(self: &Arc<Self>, server: Server) -> Server {

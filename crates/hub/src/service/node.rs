@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
@@ -23,7 +22,6 @@ pub struct Hub {
     pub identity: Identity,
     /// Attached to the leader, wherever that is, with every right.
     pub client: HubClient,
-    pub backups: Arc<Backups>,
     listener: Listener,
     _backups: AbortOnDropHandle<()>,
     _service: AbortOnDropHandle<()>,
@@ -116,8 +114,7 @@ impl Hub {
         let server = replica.add_to(service.add_to(server));
         Ok(Self {
             _service: AbortOnDropHandle::new(tokio::spawn(service.run(identity.clone()))),
-            _backups: AbortOnDropHandle::new(tokio::spawn(backups.clone().run())),
-            backups,
+            _backups: AbortOnDropHandle::new(tokio::spawn(backups.run())),
             listener: server.start(),
             client: HubClient::for_node(&enrolment, &identity),
             replica,

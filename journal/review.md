@@ -1,0 +1,71 @@
+# Reading the code against what it relies on
+
+Tests that kill a process cannot see a missing sync, and no test covers a call that nobody thought
+of. So the paths of one save and one read were read through, looking for three things: a lost
+acknowledged save, a wrong read, and a silent overwrite. Every finding below came from reading. No
+power was cut.
+
+## What was compared with what
+
+| Assumption | Source opened | Result |
+|---|---|---|
+| A synchronous write reaches the mount as a write and an `fsync` | Linux `fs/fuse/file.c`: `fuse_direct_write_iter`, `fuse_write_flags` | **False** for handles that bypass the page cache |
+| An interrupt cannot overtake the lock request that it names | fuser 0.23.0, `Filesystem::interrupt` | Holds: fuser calls again once the handler has returned |
+| The log is purged only behind a synced state | openraft 0.10.2, `engine/command.rs` | Holds: a purge waits for the snapshot |
+| A state older than the purged log is refused | openraft, `storage/helper.rs` | Only when Raft starts; **an override went round it** |
+| The state may be ahead of the log after a crash | the same | Holds: openraft purges up to it, and the log store accepts that |
+| A block in a folder is synced with its name, and with any new parent | object_store 0.14.3, `local.rs` | Holds |
+| A failing S3 service gives an error soon | object_store, `client/retry.rs`, `client/mod.rs` | **False**: ten retries within three minutes |
+
+The uses of redb, SQLite, foca, rustls and rcgen were read too, and nothing was found, but those
+libraries' sources were not opened for it. Also read with no finding: the order of syncs in staging,
+the journal's log and the cache; LAN-first receipts and archiving; the feed. The console, the lab,
+the simulator, locks, and the ledger's rules for reservations and members were not read.
+
+## Fixed
+
+- **`O_SYNC` and `O_DSYNC` writes were not durable** on a write-only handle. For such a handle the
+  kernel sends no `fsync`; it only sets a flag on the write. The mount now acts on that flag.
+- **A start deleted the bytes of a save whose record it could not read.** One bad checksum, or one
+  missing file of several, made the rest look unclaimed. Now nothing found is deleted in that case.
+- **A missing or empty `queue.db` passed for a first start,** which disowned the log and deleted
+  every staged file. It is now refused.
+- **`rushes hub override --alone` accepted a state file older than its log.** It applied what was left
+  of the log over the gap, and began a new generation without the commits in between. Opening a
+  replica's files now checks this. The test failed before the change.
+- **An unsynced roster replaced a synced one,** so a power cut could lose the stores' addresses and
+  the revocations that an offline start needs. It is now always synced. This has no test.
+
+Three of these are one kind: a file that could not be read was taken for one that had never existed.
+
+## Left
+
+- Staged files have no checksum until they are sealed. If the disk alters a large save while it
+  waits in the queue, the altered bytes are committed.
+- Damage to the last frame of the journal's log looks like a torn write, so that one commit is
+  dropped without a word.
+- `fsync` through a read-only descriptor does not save what another descriptor has written and not
+  yet closed. POSIX says that it should.
+- When someone deletes a folder, files in it that exist only on one workstation go with it. That
+  includes a save that the hub refused outright, which is kept nowhere else.
+- A file renamed to a name with the same stem, while its old name is refilled within two seconds,
+  is taken for a backup. Renumbering frames fits that. If a colleague has just taken the new name,
+  the backup is dropped silently; its content stays in the old name's history.
+- `--new-bucket`, if left in a service file, accepts an unmounted and therefore empty folder at every
+  start.
+- A block that arrives just as a reader finds it missing stays listed as damaged until it is sent
+  again. That delays its receipt and loses nothing.
+- Failing backups show only in the hub's log and its metrics.
+
+## Design
+
+A search for repeated runs of lines found little but field lists and FUSE signatures. Raising the
+limit on open files was written three times, and now has one home in `terminal`. Unused functions
+and one unused dependency went.
+
+A file's tree is still walked in two places, `reader/src/tree.rs` and `staging/src/stored.rs`. The
+second exists so that a small edit starts no read-ahead. Moving the pure walk into `format` would
+serve both.
+
+Two files pass 500 lines, `mount/src/requests.rs` and `hub/tests/restart_model.rs`. Each has one job,
+so neither was split.
