@@ -86,6 +86,11 @@ pub fn run(command: Command) -> Result<()> {
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     match command {
         Command::Up { lab, spec, json } => describe(&Lab::up(&lab.dir, &spec)?, json),
+        // `up` may have died before it made anything, and a script cleans up regardless.
+        Command::Down(lab) if !Lab::exists(&lab.dir) => {
+            eprintln!("There is no lab in {}, so nothing to take down.", lab.dir.display());
+            Ok(())
+        }
         Command::Down(lab) => Lab::open(&lab.dir)?.down(),
         Command::Kill(nodes) => nodes.apply(Lab::kill),
         Command::Stop(nodes) => nodes.apply(Lab::stop),

@@ -56,6 +56,10 @@ impl Lab {
         }
     }
 
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(state::FILE).exists()
+    }
+
     pub fn open(dir: &Path) -> Result<Lab> {
         State::load(dir)?;
         Ok(Lab { dir: dir.canonicalize()? })
@@ -67,7 +71,7 @@ impl Lab {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir = dir.canonicalize()?;
         let _lock = state::Lock::take(&dir)?;
-        let reused = dir.join(state::FILE).exists();
+        let reused = Lab::exists(&dir);
         ensure!(
             !reused || !State::load(&dir)?.up,
             "a lab is already up in {0}: run `rushes lab down --dir {0}` first",

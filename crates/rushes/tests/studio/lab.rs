@@ -180,6 +180,7 @@ fn bad_settings_are_refused_by_name() {
         assert!(complaint.contains(named), "{flag}: {complaint}");
     }
     assert!(names_in(dir.path()).is_empty());
+    succeed(rushes(&["lab", "down", "--dir"]).arg(dir.path()));
 }
 
 #[test]
