@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use rustix::process::{Resource, Rlimit};
 
 use crate::studio::{Lab, Spec, delay_line, temporary};
 use crate::{bench, chaos, demo, load};
@@ -82,8 +81,7 @@ impl Nodes {
 
 pub fn run(command: Command) -> Result<()> {
     // A large lab holds a descriptor for each node.
-    let limit = rustix::process::getrlimit(Resource::Nofile);
-    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    rushes_terminal::raise_open_file_limit()?;
     match command {
         Command::Up { lab, spec, json } => describe(&Lab::up(&lab.dir, &spec)?, json),
         // `up` may have died before it made anything, and a script cleans up regardless.

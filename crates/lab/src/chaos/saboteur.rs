@@ -164,12 +164,9 @@ impl Fault {
                 lab.cut(&target)?;
                 wait();
                 lab.kill(&target)?;
-                // A store does not listen until it has reached the hub.
-                if desk.is_some() {
-                    restart()?;
-                    thread::sleep(OFFLINE_AFTER_RESTART);
-                }
-                lab.heal(&target).and_then(|()| restart())
+                restart()?;
+                thread::sleep(OFFLINE_AFTER_RESTART);
+                lab.heal(&target)
             }
             Kind::Stop => lab.stop(&target).inspect(|()| wait()).and_then(|()| restart()),
             Kind::Freeze => {

@@ -35,7 +35,6 @@ enum Request {
     Write(Handle, ByteBuf),
     WriteAt(Handle, u64, ByteBuf),
     Size(Handle),
-    SetSize(Handle, u64),
     Sync(Handle),
     TryLock(Handle),
     Unlock(Handle),
@@ -134,10 +133,6 @@ impl Program {
         self.call(Request::Size(file))
     }
 
-    pub fn set_size(&mut self, file: Handle, size: u64) -> io::Result<()> {
-        self.call(Request::SetSize(file, size))
-    }
-
     pub fn sync(&mut self, file: Handle) -> io::Result<()> {
         self.call(Request::Sync(file))
     }
@@ -198,9 +193,6 @@ pub(crate) fn serve() -> Result<()> {
             }
             Request::Size(handle) => {
                 reply(files.get(handle).and_then(File::metadata).map(|status| status.len()))
-            }
-            Request::SetSize(handle, size) => {
-                reply(files.get(handle).and_then(|file| file.set_len(size)))
             }
             Request::Sync(handle) => reply(files.get(handle).and_then(File::sync_all)),
             Request::TryLock(handle) => reply(files.get(handle).and_then(|file| {
