@@ -73,3 +73,8 @@ been saying "no such attribute". Saying the former made it 0.17 s.
 
 The kernel's write-back cache makes 4 KiB writes twenty times faster, but reports a full disk only at
 `close`, where six of eight programs tried ignored errors. It is off.
+
+Writers bypass the page cache too. That had two consequences, both found late. The kernel sends no
+`fsync` after such a write even for `O_SYNC`, so the mount must sync it. And while handles that could
+also read still used the cache, one program's read could be answered from a page that another had
+fetched; the drive never learnt of it, and the first program's save was a false conflict.
