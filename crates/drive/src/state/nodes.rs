@@ -4,50 +4,49 @@
 //! POSIX says that the temporary file's inode now has the name, while the hub must see a new
 //! version of the target. Those exceptions are kept here, until the process ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_ledger::FileId;
 
 use crate::NodeId;
 
-/// Set in the node of a file whose own has gone to another.
-const SPARE: u128 = 1 << 127;
+/// Spare nodes count up from here, where only one random incarnation in 2^64 has its files.
+const FIRST_SPARE: u128 = u128::MAX << 64;
 
 #[derive(Default)]
 pub(crate) struct Nodes {
     file_of: BTreeMap<NodeId, FileId>,
     node_of: BTreeMap<FileId, NodeId>,
+    /// Nodes that stand in for a file's own while another file has that. A replaced temporary file
+    /// needs one, because a colleague's edit can bring it back.
+    spares: BTreeSet<NodeId>,
+    spares_made: u128,
     /// Nodes of files that the hub merged into others, which a program may still be standing in.
     merged: BTreeMap<NodeId, FileId>,
 }
 
 impl Nodes {
     pub fn node(&self, file: FileId) -> NodeId {
-        let own = NodeId::from(file);
-        match self.node_of.get(&file) {
-            Some(bound) => *bound,
-            None if self.file_of.contains_key(&own) => NodeId(own.0 ^ SPARE),
-            None => own,
-        }
+        self.node_of.get(&file).copied().unwrap_or(file.into())
     }
 
     /// `None` if another node has taken its file.
     pub fn file(&self, node: NodeId) -> Option<FileId> {
-        if let Some(file) = self.merged.get(&node).or_else(|| self.file_of.get(&node)) {
-            return Some(*file);
-        }
-        let is_spare = self.file_of.contains_key(&NodeId(node.0 ^ SPARE));
-        let file = FileId((if is_spare { node.0 ^ SPARE } else { node.0 }).to_be_bytes());
-        (!self.node_of.contains_key(&file)).then_some(file)
+        let bound = self.merged.get(&node).or_else(|| self.file_of.get(&node)).copied();
+        bound.or_else(|| Some(owner(node)).filter(|file| !self.node_of.contains_key(file)))
     }
 
     /// From now on `node`, and no other, shows `file`.
     pub fn bind(&mut self, node: NodeId, file: FileId) {
-        self.forget(file);
-        if let Some(previous) = self.file_of.insert(node, file) {
-            self.node_of.remove(&previous);
-        }
+        let released = self.unbind(file);
+        self.spares.remove(&node);
+        let previous = self.file_of.insert(node, file);
+        previous.inspect(|previous| _ = self.node_of.remove(previous));
         self.node_of.insert(file, node);
+        [Some(owner(node)), previous, released.map(owner)]
+            .into_iter()
+            .flatten()
+            .for_each(|file| self.settle(file));
     }
 
     pub fn merge(&mut self, from: FileId, into: FileId) {
@@ -64,8 +63,85 @@ impl Nodes {
     }
 
     pub fn forget(&mut self, file: FileId) {
-        if let Some(node) = self.node_of.remove(&file) {
-            self.file_of.remove(&node);
+        if let Some(released) = self.unbind(file) {
+            self.settle(file);
+            self.settle(owner(released));
         }
+    }
+
+    fn unbind(&mut self, file: FileId) -> Option<NodeId> {
+        let node = self.node_of.remove(&file)?;
+        self.file_of.remove(&node);
+        self.spares.remove(&node);
+        Some(node)
+    }
+
+    /// Gives `file` a spare node if its own is taken, and takes the spare back once it is not.
+    fn settle(&mut self, file: FileId) {
+        let own = NodeId::from(file);
+        let is_taken = !is_spare(own) && self.file_of.contains_key(&own);
+        match self.node_of.get(&file) {
+            None if is_taken => {
+                let spare = NodeId(FIRST_SPARE + self.spares_made);
+                self.spares_made += 1;
+                self.spares.insert(spare);
+                self.file_of.insert(spare, file);
+                self.node_of.insert(file, spare);
+            }
+            Some(node) if !is_taken && self.spares.contains(node) => _ = self.unbind(file),
+            _ => {}
+        }
+    }
+}
+
+/// The file whose own node this is.
+fn owner(node: NodeId) -> FileId {
+    FileId(node.0.to_be_bytes())
+}
+
+fn is_spare(node: NodeId) -> bool {
+    node.0 >= FIRST_SPARE
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn files() -> [FileId; 4] {
+        [1, 2, 3, 4].map(|byte| FileId([byte; 16]))
+    }
+
+    /// Tries every series of renames and deletions, up to this many steps.
+    fn explore(steps: &mut Vec<(FileId, FileId)>, steps_left: usize) {
+        let mut nodes = Nodes::default();
+        for &(from, onto) in steps.iter() {
+            match from == onto {
+                true => nodes.forget(from),
+                false => nodes.bind(nodes.node(from), onto),
+            }
+        }
+        for file in files() {
+            assert_eq!(nodes.file(nodes.node(file)), Some(file), "after {steps:?}");
+        }
+        let pairs = files().into_iter().flat_map(|from| files().map(|onto| (from, onto)));
+        for step in pairs.filter(|_| steps_left > 0) {
+            steps.push(step);
+            explore(steps, steps_left - 1);
+            steps.pop();
+        }
+    }
+
+    #[test]
+    fn every_file_keeps_a_node_that_shows_no_other() {
+        explore(&mut Vec::new(), 4);
+    }
+
+    #[test]
+    fn saving_by_rename_again_and_again_takes_no_more_room() {
+        let mut nodes = Nodes::default();
+        for save in 0..1000 {
+            nodes.bind(nodes.node(FileId::new(7, save)), files()[0]);
+        }
+        assert_eq!((nodes.file_of.len(), nodes.node_of.len(), nodes.spares.len()), (2, 2, 1));
     }
 }
