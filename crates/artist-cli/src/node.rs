@@ -9,7 +9,6 @@ use rushes_hub_api::Enrolment;
 use rushes_mount::{Mount, MountOptions};
 use rushes_terminal::{DataFolder, stop_signal};
 use rushes_workstation::{Config, Workstation};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::settings::Settings;
 
@@ -62,9 +61,7 @@ impl Node {
         let options = mount.map(|(_, allow_other)| MountOptions { allow_other, threads });
         let config = config(enrolment, settings, folder)?;
 
-        // A machine keeps a connection to most of its office, and the usual soft limit is 1,024.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        rushes_terminal::raise_open_file_limit()?;
 
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_ledger::Submission;
+use rushes_hub_api::{Answered, HubError};
+use rushes_ledger::{OpId, Outcome, Submission};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -45,19 +46,79 @@ async fn send(parts: Arc<Parts>, batch: Vec<Submission>) {
     let Parts { local, hub, .. } = &*parts;
     // An operation that the hub may have seen must come back unaltered after a crash.
     local.journal.durable(local.journal.mark()).await;
-    let ids: Vec<_> = batch.iter().map(|submission| submission.operation.id).collect();
-    match hub.submit(batch, local.peek(|drive| drive.position())).await {
-        Ok(answered) => {
-            metrics::counter!("rushes_operations_submitted_total").increment(ids.len() as u64);
-            let outcomes = ids.into_iter().zip(answered.value);
-            local.with_drive(|drive, now| drive.handle_outcomes(now, answered.position, outcomes));
-        }
-        Err(error) => {
-            if !error.is_transient() {
-                tracing::warn!(%error, "the hub did not take this machine's changes");
+    let submit =
+        |part: &[Submission]| hub.submit(part.to_vec(), local.peek(|drive| drive.position()));
+    let deliver = |part: &[Submission], answered: Answered<Vec<Outcome>>| {
+        metrics::counter!("rushes_operations_submitted_total").increment(part.len() as u64);
+        let outcomes = ids(part).zip(answered.value);
+        local.with_drive(|drive, now| drive.handle_outcomes(now, answered.position, outcomes));
+    };
+    let unanswered = send_in_parts(&batch, submit, deliver).await;
+    if !unanswered.is_empty() {
+        sleep(RETRY_DELAY).await;
+        local.with_drive(|drive, now| drive.handle_unanswered(now, ids(unanswered)));
+    }
+}
+
+/// Sends all of `batch` at once, unless it or its answer is too large: every outcome carries its
+/// file's entry, with all its sides and attributes. Returns what has not been answered.
+async fn send_in_parts<T, F: Future<Output = Result<Answered<Vec<Outcome>>, HubError>>>(
+    mut batch: &[T],
+    submit: impl Fn(&[T]) -> F,
+    mut deliver: impl FnMut(&[T], Answered<Vec<Outcome>>),
+) -> &[T] {
+    let mut part_len = batch.len();
+    while !batch.is_empty() {
+        let (part, rest) = batch.split_at(part_len.min(batch.len()));
+        match submit(part).await {
+            Ok(answered) => {
+                let is_held =
+                    answered.value.iter().any(|outcome| matches!(outcome, Outcome::Held(_)));
+                deliver(part, answered);
+                batch = rest;
+                // Only within one request does the hub keep later operations behind a held one.
+                if is_held {
+                    break;
+                }
             }
-            sleep(RETRY_DELAY).await;
-            local.with_drive(|drive, now| drive.handle_unanswered(now, ids));
+            Err(HubError::TooLarge) if part.len() > 1 => part_len = part.len() / 2,
+            Err(error) => {
+                if !error.is_transient() {
+                    tracing::warn!(%error, "the hub did not take this machine's changes");
+                }
+                break;
+            }
         }
+    }
+    batch
+}
+
+fn ids(batch: &[Submission]) -> impl Iterator<Item = OpId> {
+    batch.iter().map(|submission| submission.operation.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use rushes_ledger::{Hold, Position, Verdict};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_batch_that_is_too_large_goes_in_order_and_nothing_overtakes_a_held_operation() {
+        let outcome = |&number: &u8| match number {
+            7 => Outcome::Held(Hold::NoReceipt),
+            _ => Outcome::Decided { verdict: Verdict::Done, updates: Vec::new() },
+        };
+        let submit = |part: &[u8]| {
+            let answered = Answered {
+                position: Position::default(),
+                value: part.iter().map(outcome).collect(),
+            };
+            std::future::ready(if part.len() > 3 { Err(HubError::TooLarge) } else { Ok(answered) })
+        };
+        let (batch, mut delivered) = (Vec::from_iter(0..12), Vec::new());
+        let unanswered =
+            send_in_parts(&batch, submit, |part, _| delivered.extend_from_slice(part)).await;
+        assert_eq!((&delivered[..], unanswered), batch.split_at(9));
     }
 }

@@ -43,6 +43,9 @@ impl Disk {
             ensure!(has_bytes("queue.db") || !was_used, "queue.db is missing or empty");
             let database = Database::open(&folder.join("queue.db"))?;
             let (salt, folded) = database.log_state()?;
+            let has_logs =
+                ["queue.log0", "queue.log1"].iter().all(|name| folder.join(name).exists());
+            ensure!(has_logs || folded == 0, "queue.log0 or queue.log1 is missing");
             let logs = LogFiles::create(folder, salt)?;
             // A new journal or staging folder must keep its name through a power cut.
             File::open(folder)?.sync_all()?;

@@ -119,13 +119,16 @@ fn a_torn_last_commit_is_dropped_and_damage_before_it_is_an_error() {
 }
 
 #[test]
-fn a_lost_database_is_not_taken_for_a_first_start() {
+fn a_lost_file_is_not_taken_for_a_first_start() {
     let folder = TempDir::new().unwrap();
     let journal = open(folder.path()).unwrap();
     journal.durable_blocking(journal.append([put(1, b"queued")]));
-    let copy = crashed(&journal, folder.path());
-    fs::remove_file(copy.path().join("queue.db")).unwrap();
-    assert!(format!("{:#}", open(copy.path()).err().unwrap()).contains("queue.db is missing"));
+    for name in ["queue.db", "queue.log1"] {
+        let copy = crashed(&journal, folder.path());
+        fs::remove_file(copy.path().join(name)).unwrap();
+        let error = format!("{:#}", open(copy.path()).err().unwrap());
+        assert!(error.contains(&format!("{name} is missing")), "{error}");
+    }
 }
 
 #[test]
