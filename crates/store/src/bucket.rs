@@ -10,6 +10,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use futures::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, VerifiedBlock};
@@ -25,6 +26,9 @@ use rushes_format::{BlockId, MAX_BLOCK_BYTES, VerifiedBlock};
 /// Spares a receipt from asking the bucket about blocks that were written a moment ago.
 const BLOCKS_REMEMBERED: usize = 1 << 20;
 const MAX_DAMAGED_REMEMBERED: usize = 100_000;
+/// The library's own limits would leave a program's read hanging for three minutes with S3 down.
+const S3_TIMEOUT: Duration = Duration::from_secs(15);
+const S3_RETRIES: usize = 5;
 const MAX_OBJECT_NAME_BYTES: usize = 200;
 
 pub enum Backend {
@@ -120,8 +124,15 @@ impl Bucket {
         !is_unsynced && !self.damaged.lock().contains(&id)
     }
 
+    /// Asks the offices for a block that a reader did not find, unless it has just been stored.
+    pub fn record_absent(&self, id: BlockId) {
+        if !self.present.contains_key(&id) {
+            self.record_health(id, false);
+        }
+    }
+
     /// Remembers that a sound copy exists, or that one is needed.
-    pub fn record_health(&self, id: BlockId, is_sound: bool) {
+    fn record_health(&self, id: BlockId, is_sound: bool) {
         let mut damaged = self.damaged.lock();
         if is_sound {
             damaged.remove(&id);
@@ -189,7 +200,8 @@ fn open_s3(settings: &S3Settings) -> Result<Arc<dyn ObjectStore>> {
     let builder = AmazonS3Builder::new()
         .with_endpoint(&settings.endpoint)
         // Blocks are encrypted, so a bucket on the studio's own network may speak plain HTTP.
-        .with_allow_http(true)
+        .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout(S3_TIMEOUT))
+ .with_retry(RetryConfig { max_retries: S3_RETRIES, retry_timeout: S3_TIMEOUT, ..Default::default() })
         .with_bucket_name(&settings.bucket)
         .with_region(&settings.region)
         .with_access_key_id(&settings.access_key)

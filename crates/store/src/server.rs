@@ -217,7 +217,7 @@ impl Service {
         }
         let want = self.wanted.add(id, progress.borrow().priority);
         // It may have been lost and not merely be on its way, so every office is asked for it.
-        self.bucket.record_health(id, false);
+        self.bucket.record_absent(id);
         let arrival = async {
             loop {
                 let arrived = self.wanted.arrivals.notified();
@@ -277,17 +277,17 @@ impl Transfer<'_> {
         // Pieces stay in one lane of the connection, so that they arrive in order.
         let lane = self.priority().min(Priority::Streaming);
         while delivered_bytes < total_bytes {
+ let patience = max_silence + 4 * delay.smoothed;
             tokio::select! {
                 biased;
                 bytes = turn.granted() => {
                     let (response, payload) = reply(bytes);
-                    let sending = self.responder.send(response, payload, lane);
-                    let mut sending = std::pin::pin!(sending);
-                    if let Ok(sent) = tokio::time::timeout(max_silence + 4 * delay.smoothed, &mut sending).await {
-                        sent?;
-                    } else {
-                        turn.silent();
-                        sending.await?;
+                    let mut sending = std::pin::pin!(self.responder.send(response, payload, lane));
+                    loop {
+                        match tokio::time::timeout(patience, &mut sending).await {
+                            Ok(sent) => break sent?,
+                            Err(_) => turn.silent(patience),
+                        }
                     }
                 }
                 changed = self.progress.changed() => {
@@ -300,7 +300,7 @@ impl Transfer<'_> {
                         delivered_bytes = progress.delivered_bytes;
                     }
                 }
-                () = tokio::time::sleep(max_silence + 4 * delay.smoothed) => turn.silent(),
+                () = tokio::time::sleep(patience) => turn.silent(patience),
             }
         }
         Ok(())

@@ -119,8 +119,9 @@ impl Turn<'_> {
         self.direction.update(|schedule| schedule.handle_delivered(now, self.ticket, bytes, delay));
     }
 
-    pub fn silent(&self) {
-        self.direction.update(|schedule| schedule.handle_silence(self.ticket));
+    pub fn silent(&self, time: Duration) {
+ let since = Instant::now() - time;
+        self.direction.update(|schedule| schedule.handle_silence(self.ticket, since));
     }
 }
 

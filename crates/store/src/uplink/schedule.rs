@@ -36,6 +36,7 @@ struct Transfer {
     ungranted_bytes: u64,
     in_flight_bytes: u64,
     stalled: bool,
+    last_grant: u64,
 }
 
 #[derive(Default)]
@@ -56,6 +57,9 @@ pub struct Schedule {
     in_flight_bytes: u64,
     tickets_issued: u64,
     paused_until: Option<Instant>,
+    grants: u64,
+    newest_delivered_grant: u64,
+    delivered_at: Option<Instant>,
 }
 
 impl Schedule {
@@ -69,6 +73,9 @@ impl Schedule {
             in_flight_bytes: 0,
             tickets_issued: 0,
             paused_until: None,
+ grants: 0,
+ newest_delivered_grant: 0,
+ delivered_at: None,
         }
     }
 
@@ -89,7 +96,7 @@ impl Schedule {
                 priority,
                 ungranted_bytes: bytes,
                 in_flight_bytes: 0,
-                stalled: false,
+                stalled: false, last_grant: 0,
             },
         );
         self.measure(ticket, path);
@@ -102,19 +109,29 @@ impl Schedule {
 
     pub fn handle_delivered(&mut self, now: Instant, ticket: Ticket, bytes: u64, path: RoundTrip) {
         let backlogged = !self.ready.is_empty();
-        let mut delivered = 0;
+        let (mut delivered, mut grant) = (0, 0);
         self.update(ticket, |transfer| {
             delivered = bytes.min(transfer.in_flight_bytes);
             transfer.in_flight_bytes -= delivered;
             transfer.stalled = false;
+ grant = if transfer.in_flight_bytes == 0 { transfer.last_grant } else { 0 };
         });
+ self.newest_delivered_grant = self.newest_delivered_grant.max(grant);
+ self.delivered_at = Some(now);
         self.measure(ticket, path);
         self.window.handle_delivered(now, delivered, path, backlogged);
     }
 
-    /// A frozen machine must not hold the window that the rest of its office needs.
-    pub fn handle_silence(&mut self, ticket: Ticket) {
-        self.update(ticket, |transfer| transfer.stalled = transfer.in_flight_bytes > 0);
+    /// A frozen machine must not hold the window that the rest of its office needs. But silence alone
+    /// may be a long queue, and sending more would lengthen it. So it counts only if later bytes have
+    /// arrived first, or if the link has carried nothing at all `since` it began.
+    pub fn handle_silence(&mut self, ticket: Ticket, since: Instant) {
+        let is_link_idle = self.delivered_at.is_none_or(|delivered_at| delivered_at < since);
+        let newest_delivered_grant = self.newest_delivered_grant;
+        self.update(ticket, |transfer| {
+            let is_overtaken = newest_delivered_grant > transfer.last_grant;
+            transfer.stalled |= transfer.in_flight_bytes > 0 && (is_overtaken || is_link_idle);
+        });
     }
 
     pub fn handle_end(&mut self, ticket: Ticket) {
@@ -151,7 +168,10 @@ impl Schedule {
         (has_room && is_due).then(|| {
             let from = self.paused_until.unwrap_or(now).max(now - MAX_BURST);
             self.paused_until = Some(from + self.window.pause_after(granted));
+            self.grants += 1;
+ let grant = self.grants;
             self.update(ticket, |transfer| {
+ transfer.last_grant = grant;
                 transfer.ungranted_bytes -= granted;
                 transfer.in_flight_bytes += granted;
             });
@@ -254,9 +274,21 @@ mod tests {
     #[test]
     fn a_frozen_machine_gives_up_the_window() {
         let (mut schedule, crowd) = crowded();
-        schedule.handle_silence(crowd[0]);
+        schedule.handle_silence(crowd[0], Instant::now());
         let next = grants(&mut schedule);
         assert!(!next.is_empty() && next.iter().all(|(ticket, _)| *ticket == crowd[1]));
+    }
+
+    #[test]
+    fn waiting_behind_a_moving_queue_is_not_a_stall() {
+        let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
+        let mut request = || schedule.handle_request(None, WARM, Priority::ReadAhead, MIN_PIECE_BYTES);
+        let (crowd, now): (Vec<_>, _) = ((0..64).map(|_| request()).collect(), Instant::now());
+        grants(&mut schedule);
+        schedule.handle_delivered(now, crowd[0], MIN_PIECE_BYTES, WARM);
+        grants(&mut schedule);
+        crowd.iter().for_each(|ticket| schedule.handle_silence(*ticket, now));
+        assert_eq!(grants(&mut schedule), []);
     }
 
     #[test]
