@@ -30,8 +30,10 @@ const LISTEN_BACKLOG: u32 = 8192;
 pub struct RoundTrip {
     pub smoothed: Duration,
     pub minimum: Duration,
-    /// How much TCP will send in one round trip, by its congestion window and its pacing.
+    /// How much TCP will send in one round trip, by both ends' windows and its pacing.
     pub window_bytes: u64,
+    /// Since the connection opened.
+    pub resent_segments: u32,
 }
 
 pub(crate) struct Socket {
@@ -190,9 +192,12 @@ impl Gauge {
         const SEGMENT_BYTES_WORD: usize = 4;
         const RTT_WORD: usize = 17;
         const WINDOW_SEGMENTS_WORD: usize = 20;
+        const RESENT_WORD: usize = 25;
         const PACING_RATE_WORD: usize = 26;
         const MIN_RTT_WORD: usize = 37;
-        let mut info = [0_u32; MIN_RTT_WORD + 1];
+        const RECEIVER_WINDOW_WORD: usize = 57;
+        // An older kernel leaves the last words alone, which then limit nothing.
+        let mut info = [u32::MAX; RECEIVER_WINDOW_WORD + 1];
         let mut length = size_of_val(&info) as libc::socklen_t;
         // SAFETY: `stream` keeps the descriptor open, and the kernel writes at most `length`
         // bytes into `info`, for which any bit pattern is valid.
@@ -207,8 +212,10 @@ impl Gauge {
         (status == 0).then(|| RoundTrip {
             smoothed: micros(RTT_WORD),
             minimum: micros(MIN_RTT_WORD),
+            resent_segments: info[RESENT_WORD],
             window_bytes: paced_bytes
-                .min(2 * word(WINDOW_SEGMENTS_WORD) * word(SEGMENT_BYTES_WORD)),
+                .min(2 * word(WINDOW_SEGMENTS_WORD) * word(SEGMENT_BYTES_WORD))
+                .min(word(RECEIVER_WINDOW_WORD)),
         })
     }
 }

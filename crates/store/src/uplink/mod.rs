@@ -72,7 +72,7 @@ impl Direction {
         let (sender, grants) = mpsc::unbounded_channel();
         let ticket = {
             let Queue { schedule, senders, .. } = &mut *self.0.lock();
-            let ticket = schedule.handle_request(connection, path, priority, bytes);
+            let ticket = schedule.handle_request(Instant::now(), connection, path, priority, bytes);
             senders.insert(ticket, sender);
             ticket
         };
@@ -120,7 +120,7 @@ impl Turn<'_> {
     }
 
     pub fn silent(&self, time: Duration) {
- let since = Instant::now() - time;
+        let since = Instant::now() - time;
         self.direction.update(|schedule| schedule.handle_silence(self.ticket, since));
     }
 }

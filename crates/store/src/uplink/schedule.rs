@@ -42,6 +42,7 @@ struct Transfer {
 #[derive(Default)]
 struct Connection {
     transfers: usize,
+    resent_segments: u32,
     in_flight_bytes: u64,
     /// Bytes beyond what TCP will send soon would wait in a socket, filling the window while the link
     /// idles, and then arrive all at once.
@@ -73,14 +74,15 @@ impl Schedule {
             in_flight_bytes: 0,
             tickets_issued: 0,
             paused_until: None,
- grants: 0,
- newest_delivered_grant: 0,
- delivered_at: None,
+            grants: 0,
+            newest_delivered_grant: 0,
+            delivered_at: None,
         }
     }
 
     pub fn handle_request(
         &mut self,
+        now: Instant,
         connection: ConnectionId,
         path: RoundTrip,
         priority: Priority,
@@ -88,7 +90,9 @@ impl Schedule {
     ) -> Ticket {
         self.tickets_issued += 1;
         let ticket = Ticket(self.tickets_issued);
-        self.connections.entry(connection).or_default().transfers += 1;
+        self.window.handle_request(now, path);
+        let new = || Connection { resent_segments: path.resent_segments, ..Connection::default() };
+        self.connections.entry(connection).or_insert_with(new).transfers += 1;
         self.insert(
             ticket,
             Transfer {
@@ -96,7 +100,8 @@ impl Schedule {
                 priority,
                 ungranted_bytes: bytes,
                 in_flight_bytes: 0,
-                stalled: false, last_grant: 0,
+                stalled: false,
+                last_grant: 0,
             },
         );
         self.measure(ticket, path);
@@ -114,12 +119,17 @@ impl Schedule {
             delivered = bytes.min(transfer.in_flight_bytes);
             transfer.in_flight_bytes -= delivered;
             transfer.stalled = false;
- grant = if transfer.in_flight_bytes == 0 { transfer.last_grant } else { 0 };
+            grant = if transfer.in_flight_bytes == 0 { transfer.last_grant } else { 0 };
         });
- self.newest_delivered_grant = self.newest_delivered_grant.max(grant);
- self.delivered_at = Some(now);
+        self.newest_delivered_grant = self.newest_delivered_grant.max(grant);
+        self.delivered_at = Some(now);
         self.measure(ticket, path);
-        self.window.handle_delivered(now, delivered, path, backlogged);
+        let lost =
+            self.transfers.get(&ticket).map(|transfer| transfer.connection).is_some_and(|id| {
+                let resent = &mut self.connection(id).resent_segments;
+                std::mem::replace(resent, path.resent_segments) != path.resent_segments
+            });
+        self.window.handle_delivered(now, delivered, path, lost, backlogged);
     }
 
     /// A frozen machine must not hold the window that the rest of its office needs. But silence alone
@@ -169,9 +179,9 @@ impl Schedule {
             let from = self.paused_until.unwrap_or(now).max(now - MAX_BURST);
             self.paused_until = Some(from + self.window.pause_after(granted));
             self.grants += 1;
- let grant = self.grants;
+            let grant = self.grants;
             self.update(ticket, |transfer| {
- transfer.last_grant = grant;
+                transfer.last_grant = grant;
                 transfer.ungranted_bytes -= granted;
                 transfer.in_flight_bytes += granted;
             });
@@ -235,8 +245,12 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
-    const WARM: RoundTrip =
-        RoundTrip { smoothed: Duration::ZERO, minimum: Duration::ZERO, window_bytes: MIB };
+    const WARM: RoundTrip = RoundTrip {
+        smoothed: Duration::ZERO,
+        minimum: Duration::ZERO,
+        window_bytes: MIB,
+        resent_segments: 0,
+    };
 
     fn grants(schedule: &mut Schedule) -> Vec<(Ticket, u64)> {
         let mut now = Instant::now();
@@ -250,7 +264,7 @@ mod tests {
     fn crowded() -> (Schedule, Vec<Ticket>) {
         let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
         let crowd = (0..32)
-            .map(|_| schedule.handle_request(None, WARM, Priority::ReadAhead, MIB))
+            .map(|_| schedule.handle_request(Instant::now(), None, WARM, Priority::ReadAhead, MIB))
             .collect();
         grants(&mut schedule);
         (schedule, crowd)
@@ -259,7 +273,8 @@ mod tests {
     #[test]
     fn a_waiting_program_overtakes_a_crowd() {
         let (mut schedule, _) = crowded();
-        let bystander = schedule.handle_request(None, WARM, Priority::Waiting, 100_000);
+        let bystander =
+            schedule.handle_request(Instant::now(), None, WARM, Priority::Waiting, 100_000);
         assert_eq!(grants(&mut schedule), [(bystander, 100_000)]);
     }
 
@@ -282,7 +297,15 @@ mod tests {
     #[test]
     fn waiting_behind_a_moving_queue_is_not_a_stall() {
         let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
-        let mut request = || schedule.handle_request(None, WARM, Priority::ReadAhead, MIN_PIECE_BYTES);
+        let mut request = || {
+            schedule.handle_request(
+                Instant::now(),
+                None,
+                WARM,
+                Priority::ReadAhead,
+                MIN_PIECE_BYTES,
+            )
+        };
         let (crowd, now): (Vec<_>, _) = ((0..64).map(|_| request()).collect(), Instant::now());
         grants(&mut schedule);
         schedule.handle_delivered(now, crowd[0], MIN_PIECE_BYTES, WARM);
@@ -294,12 +317,18 @@ mod tests {
     #[test]
     fn cold_connections_on_a_long_link_share_the_window() {
         let minimum = Duration::from_millis(80);
-        let cold = RoundTrip { smoothed: minimum, minimum, window_bytes: 14_480 };
+        let cold = RoundTrip { smoothed: minimum, minimum, window_bytes: 14_480, ..WARM };
         let mut schedule = Schedule::new(Grain::Pieces, minimum);
         let connection = |port| Some(([127, 0, 0, 1], port).into());
         let crowd = (0..16).map(|port| {
             (
-                schedule.handle_request(connection(port), cold, Priority::ReadAhead, MIB),
+                schedule.handle_request(
+                    Instant::now(),
+                    connection(port),
+                    cold,
+                    Priority::ReadAhead,
+                    MIB,
+                ),
                 MIN_ALLOWANCE_BYTES,
             )
         });
@@ -311,8 +340,11 @@ mod tests {
     fn run_link(bytes_per_s: f64, minimum: Duration, foreign: Duration) -> (f64, Duration) {
         let base = minimum + foreign;
         let mut schedule = Schedule::new(Grain::Pieces, minimum);
+        let idle = RoundTrip { smoothed: base, minimum, window_bytes: 1 << 30, ..WARM };
         let blocks = (bytes_per_s * 20.0) as u64 / MIB;
-        (0..blocks).for_each(|_| _ = schedule.handle_request(None, WARM, Priority::ReadAhead, MIB));
+        (0..blocks).for_each(|_| {
+            _ = schedule.handle_request(Instant::now(), None, idle, Priority::ReadAhead, MIB)
+        });
         let start = Instant::now();
         let (mut now, mut link_free, mut queue) = (start, start, Duration::ZERO);
         let mut flying = VecDeque::new();
@@ -333,7 +365,7 @@ mod tests {
                 now,
                 ticket,
                 bytes,
-                RoundTrip { smoothed, minimum, window_bytes: 1 << 30 },
+                RoundTrip { smoothed, minimum, window_bytes: 1 << 30, ..WARM },
             );
         }
         ((blocks * MIB) as f64 / bytes_per_s / (now - start).as_secs_f64(), queue)
@@ -365,12 +397,24 @@ mod tests {
     #[test]
     fn a_queue_that_goes_unreported_stays_bounded() {
         let minimum = Duration::from_millis(20);
-        let stale = RoundTrip { smoothed: minimum, minimum, window_bytes: 1 << 30 };
+        let stale = RoundTrip { smoothed: minimum, minimum, window_bytes: 1 << 30, ..WARM };
         let (mut window, mut now) = (Window::new(minimum), Instant::now());
         for _ in 0..2000 {
             now += Duration::from_millis(5);
-            window.handle_delivered(now, 125_000, stale, true);
+            window.handle_delivered(now, 125_000, stale, false, true);
         }
         assert!(window.bytes() < 25_000_000 / 5, "{} bytes at 25 MB/s", window.bytes());
+    }
+
+    #[test]
+    fn losses_slow_the_pace_when_the_buffer_is_too_shallow_to_show_a_queue() {
+        let minimum = Duration::from_millis(20);
+        let path = RoundTrip { smoothed: minimum, minimum, ..WARM };
+        let (mut window, mut now) = (Window::new(minimum), Instant::now());
+        for _ in 0..200 {
+            now += Duration::from_millis(5);
+            window.handle_delivered(now, 125_000, path, true, true);
+        }
+        assert!(window.pause_after(25_000_000) >= Duration::from_secs(1));
     }
 }

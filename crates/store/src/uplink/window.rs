@@ -12,9 +12,10 @@ use rushes_wire::RoundTrip;
 const TARGET_QUEUE: Duration = Duration::from_millis(15);
 const MIN_WINDOW_BYTES: f64 = 256.0 * 1024.0;
 const MAX_FLOOR_BYTES: f64 = 128.0 * 1024.0 * 1024.0;
-/// A connection that is seldom used reports a queue late. Unchecked, the window would meanwhile
-/// fill a deep buffer for seconds, and the office would take the store for dead.
+/// A connection that is seldom used reports a queue late, and the window grows meanwhile.
 const MAX_OVER_FLOOR: f64 = 2.0;
+/// After this long, pings have flushed the last transfer's queue out of the smoothed round trip.
+const IDLE_TIME: Duration = Duration::from_secs(20);
 const MAX_FOREIGN_DELAY: Duration = Duration::from_millis(100);
 /// Assumed until the link has been measured: low enough not to flood a slow one.
 const FIRST_RATE_BYTES_PER_S: f64 = 40e6;
@@ -24,16 +25,12 @@ const HEADROOM: f64 = 0.15;
 const FIRST_HEADROOM: f64 = 0.6;
 /// How much slower to send while the queue is too long.
 const MIN_GAIN: f64 = 0.9;
-/// The most that one sample lowers the rate. A queue that outlasts such a fall is somebody else's.
-const BACKED_OFF: f64 = 0.88;
-/// What is left, after one sample, of what was learnt about the link.
-const FADING: f64 = 0.99;
 const FIRST_RATE_SAMPLE_TIME: Duration = Duration::from_millis(40);
 const RATE_SAMPLE_TIME: Duration = Duration::from_millis(100);
 /// After a loss, a round trip's deliveries are reported at once. Shorter samples took that for speed.
 const RATE_SAMPLE_ROUND_TRIPS: u32 = 4;
 
-/// Over so short a link nothing needs pacing, and a cold connection warms up at once.
+/// Over so short a link, a whole window fits in the link's queue and nothing needs pacing.
 pub const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 pub struct Window {
@@ -41,10 +38,8 @@ pub struct Window {
     base_delay: Duration,
     /// A moving average over all connections.
     queue: Duration,
-    /// Delay that stays however little is sent: other traffic, jitter, or a route that has lengthened.
+    /// Delay that an idle link shows: other traffic, or a route that has lengthened.
     foreign_delay: Duration,
-    /// The best recent rate. Falling well short of it shows that this office is not filling the link.
-    best_bytes_per_s: f64,
     has_been_full: bool,
     rate_bytes_per_s: f64,
     sample: Option<(Instant, u64)>,
@@ -57,7 +52,6 @@ impl Window {
             base_delay,
             queue: Duration::ZERO,
             foreign_delay: Duration::ZERO,
-            best_bytes_per_s: 0.0,
             has_been_full: false,
             rate_bytes_per_s: FIRST_RATE_BYTES_PER_S,
             sample: None,
@@ -83,6 +77,16 @@ impl Window {
         Duration::from_secs_f64(bytes as f64 / (self.rate_bytes_per_s * gain))
     }
 
+    /// Delay is put down to others only while this office is idle. Under load it cannot be told from
+    /// the office's own, and a wrong guess would send ever more.
+    pub fn handle_request(&mut self, now: Instant, path: RoundTrip) {
+        if self.sample.is_none_or(|(start, _)| now - start > IDLE_TIME) {
+            self.foreign_delay = MAX_FOREIGN_DELAY.min(path.smoothed.saturating_sub(path.minimum));
+            self.sample = Some((now, 0));
+        }
+    }
+
+    /// `lost` says that packets were sent again, which is all that a full, shallow buffer shows.
     /// `backlogged` says that transfers were waiting for their turn. Only then does a short queue
     /// prove that the link has room.
     pub fn handle_delivered(
@@ -90,14 +94,18 @@ impl Window {
         now: Instant,
         bytes: u64,
         path: RoundTrip,
+        lost: bool,
         backlogged: bool,
     ) {
+        self.foreign_delay = self.foreign_delay.min(path.smoothed.saturating_sub(path.minimum));
         self.base_delay = path.minimum + self.foreign_delay;
-        let queue = path.smoothed.saturating_sub(self.base_delay);
+        let least_queue = if lost { TARGET_QUEUE * 2 } else { Duration::ZERO };
+        let queue = least_queue.max(path.smoothed.saturating_sub(self.base_delay));
         self.queue = (self.queue * 7 + queue) / 8;
-        self.sample_rate(now, bytes, backlogged);
+        self.sample_rate(now, bytes);
         if queue > TARGET_QUEUE {
-            let excess = (queue - TARGET_QUEUE).as_secs_f64() / path.smoothed.as_secs_f64();
+            let excess =
+                (queue - TARGET_QUEUE).as_secs_f64() / (self.base_delay + queue).as_secs_f64();
             self.bytes -= bytes as f64 * (excess * 2.0).min(0.5);
         } else if backlogged {
             self.bytes += bytes as f64 * spare(queue);
@@ -112,38 +120,27 @@ impl Window {
             .clamp(MIN_WINDOW_BYTES, MAX_FLOOR_BYTES)
     }
 
-    fn sample_rate(&mut self, now: Instant, bytes: u64, backlogged: bool) {
+    fn sample_rate(&mut self, now: Instant, bytes: u64) {
         let (start, sum) = self.sample.map_or((now, 0), |(start, sum)| (start, sum + bytes));
         self.sample = Some((start, sum));
         let elapsed = now - start;
-        let settled_time =
-            RATE_SAMPLE_TIME.max((self.base_delay + self.queue) * RATE_SAMPLE_ROUND_TRIPS);
+        let settled_time = RATE_SAMPLE_TIME.max(self.base_delay * RATE_SAMPLE_ROUND_TRIPS);
         let sample_time = if self.has_been_full { settled_time } else { FIRST_RATE_SAMPLE_TIME };
         if elapsed < sample_time {
             return;
         }
         self.sample = Some((now, 0));
         let rate = sum as f64 / elapsed.as_secs_f64();
-        // A slow delivery says something about the link only if it was busy and had a queue.
-        let had_queue =
-            backlogged && self.queue > TARGET_QUEUE * 2 / 3 && elapsed < settled_time * 2;
-        // The first, short samples are too coarse to judge later ones by.
-        self.best_bytes_per_s =
-            if self.has_been_full { rate.max(self.best_bytes_per_s * FADING) } else { 0.0 };
-        if self.has_been_full {
-            self.foreign_delay = self.foreign_delay.mul_f64(FADING);
+        // A slow delivery says that the link is slow only if it was busy and had a queue.
+        if self.queue > TARGET_QUEUE * 2 / 3 && elapsed < sample_time * 2 {
+            // The first samples are too short to lower the rate by.
+            if std::mem::replace(&mut self.has_been_full, true) {
+                self.rate_bytes_per_s =
+                    self.rate_bytes_per_s.midpoint(rate).max(MIN_RATE_BYTES_PER_S);
+            }
+        } else {
+            self.rate_bytes_per_s = self.rate_bytes_per_s.max(rate);
         }
-        let mut floor = self.rate_bytes_per_s;
-        if had_queue && !self.has_been_full {
-            self.has_been_full = true;
-        } else if had_queue && rate < self.best_bytes_per_s * BACKED_OFF {
-            self.foreign_delay =
-                MAX_FOREIGN_DELAY.min(self.foreign_delay + std::mem::take(&mut self.queue));
-            self.has_been_full = false;
-        } else if had_queue {
-            floor = MIN_RATE_BYTES_PER_S.max(floor * BACKED_OFF);
-        }
-        self.rate_bytes_per_s = rate.max(floor);
     }
 }
 
