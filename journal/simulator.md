@@ -35,8 +35,27 @@ rest were these. All were in the drive.
 | An entry that lost its name to a newer file was dropped from a slow listing | whole-reads | 16e2c01 |
 | A save made on top of a backup was thrown away with it | never-dropped | cfe6613 |
 | A folder merge replaced the bases known in the surviving folder | one-order | cfe6613 |
+| `status` and `sync` missed changes in a folder that had moved out of sight | progress | 5862cd3 |
+| A renamed file vanished until its reply came, if its old name was reused first | never-dropped | 5862cd3 |
+| That fix also moved files on old news, and before their rename was sent | never-dropped | 477b47c |
+| A save lost its base when a colleague moved the open file | one-order | 5862cd3 |
+| `reserve` still split a slow save in its own scope | whole-reads | 477b47c |
+| A name that a file had only visited remembered it, and contested its deletion | never-dropped | f4a7fd9 |
 
-The last few showed about once in several thousand seeds.
+The last six took runs of 100,000 seeds to show. Those runs failed 20 seeds, then 8, and none at
+f4a7fd9, with 10.5 million acknowledged saves. Most of the 20 were faults of the simulator itself: two
+listings of one folder at once, and reads that spanned a hub restore.
+
+## Open
+
+Those seeds had been used to find the bugs, so 50,000 fresh ones were run at f4a7fd9, from 1,000,000.
+Three fail, and are not fixed. The causes given are from reading the traces, and are not confirmed.
+
+| Seed | What happens | Likely cause |
+|---|---|---|
+| 1010232 | A save opened under a reservation commits after its end, on a current base | Unknown |
+| 1018537 | A committed file is missing from its author's view, though the hub has it | Its reply is dropped as older than a listing that then fails half way. The runtime hands over whole listings, so only the simulator's pages should reach this |
+| 1034225 | A program's save replaces its own earlier queued save, although it had since read an older version | The earlier save was hidden by a rename that was later taken back. Both are in history |
 
 ## A checker that could not fail
 
