@@ -29,12 +29,14 @@ the simulator, locks, and the ledger's rules for reservations and members were n
 - **A start deleted the bytes of a save whose record it could not read.** One bad checksum, or one
   missing file of several, made the rest look unclaimed. Now nothing found is deleted in that case.
 - **A missing or empty `queue.db` passed for a first start,** which disowned the log and deleted
-  every staged file. It is now refused.
+  every staged file. It is now refused, and so is a missing log file, which was made again empty.
 - **`rushes hub override --alone` accepted a state file older than its log.** It applied what was left
   of the log over the gap, and began a new generation without the commits in between. Opening a
   replica's files now checks this. The test failed before the change.
 - **An unsynced roster replaced a synced one,** so a power cut could lose the stores' addresses and
   the revocations that an offline start needs. It is now always synced. This has no test.
+- **With S3 down, a read could wait three minutes,** because the store itself still answered. Its
+  retries and their time now have named, shorter bounds.
 
 Three of these are one kind: a file that could not be read was taken for one that had never existed.
 
@@ -60,8 +62,8 @@ Three of these are one kind: a file that could not be read was taken for one tha
 ## Design
 
 A search for repeated runs of lines found little but field lists and FUSE signatures. Raising the
-limit on open files was written three times, and now has one home in `terminal`. Unused functions
-and one unused dependency went.
+limit on open files was written three times, and now has one home in `terminal`. Some unused
+functions and one unused dependency went.
 
 A file's tree is still walked in two places, `reader/src/tree.rs` and `staging/src/stored.rs`. The
 second exists so that a small edit starts no read-ahead. Moving the pure walk into `format` would
