@@ -50,7 +50,7 @@ impl FileReader {
         if priority != Priority::Waiting {
             self.open_ahead(range.end);
         }
-        let parts = self.blocks.parts(self.file, &range, |_| true, priority).await?;
+        let parts = self.blocks.parts(self.file, &range, priority).await?;
         let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, &range, priority));
         Ok(futures::future::try_join_all(pieces).await?.concat())
     }
@@ -76,9 +76,7 @@ impl FileReader {
             return;
         }
         let range = offset..(offset + OPENED_AHEAD_BYTES).min(self.file.size);
-        for (_, part) in
-            tree::parts(self.file, &range, |_| true, |node| self.blocks.cached_index(node))
-        {
+        for (_, part) in tree::parts(self.file, &range, |node| self.blocks.cached_index(node)) {
             if let Part::Entry(entry @ Entry { target: Target::Data { id, key }, length }) = part
                 && self.blocks.opened.lock().get(&(key, length)).is_none()
                 && self.blocks.swarm.has_arrived(id)

@@ -79,22 +79,6 @@ impl Readers {
         Ok(FileReader::new(self.blocks.clone(), file, frame))
     }
 
-    /// The fewest entries that cover `range`, less the head, each with its offset. A subtree that
-    /// lies wholly inside is returned unread; the first and last entry may reach outside.
-    pub async fn entries(
-        &self,
-        file: FileRef,
-        range: Range<u64>,
-    ) -> Result<Vec<(u64, Entry)>, ReadError> {
-        let straddles = |span: &Range<u64>| span.start < range.start || span.end > range.end;
-        let parts = self.blocks.parts(file, &range, straddles, Priority::Waiting).await?;
-        let entries = parts.into_iter().filter_map(|(offset, part)| match part {
-            Part::Entry(entry) => Some((offset, entry)),
-            Part::Head(_) | Part::Unread(_) => None,
-        });
-        Ok(entries.collect())
-    }
-
     /// Every block of the file: its index blocks from the root down, then its data in file order.
     /// Fetches only the index blocks.
     pub async fn blocks(
@@ -149,19 +133,19 @@ impl Blocks {
         futures::stream::iter(nodes).map(open).buffered(INDEXES_FETCHED_AT_ONCE).try_collect().await
     }
 
-    /// What makes up `range`, entering the subtrees that `enter` accepts. None is left unread.
+    /// What makes up `range`. Nothing is left unread.
     async fn parts(
         &self,
         file: FileRef,
         range: &Range<u64>,
-        enter: impl Fn(&Range<u64>) -> bool,
+
         priority: Priority,
     ) -> Result<Vec<(u64, Part)>, ReadError> {
         let mut fetched = HashMap::new();
         loop {
             let lookup =
                 |node: &Node| fetched.get(node).cloned().or_else(|| self.cached_index(node));
-            let parts = tree::parts(file, range, &enter, lookup);
+            let parts = tree::parts(file, range, lookup);
             let unread: Vec<Node> = parts.iter().filter_map(|(_, part)| part.unread()).collect();
             if unread.is_empty() {
                 return Ok(parts);

@@ -169,7 +169,7 @@ impl Held {
                 });
                 if let HeldIndex::Open(index) = held { Some(index.clone()) } else { None }
             };
-            for (offset, part) in tree::parts(*file, &reach, |_| true, lookup) {
+            for (offset, part) in tree::parts(*file, &reach, lookup) {
                 let Part::Entry(Entry { length, target: Target::Data { id, .. } }) = part else {
                     continue;
                 };

@@ -38,7 +38,7 @@ impl Node {
 
 pub enum Part {
     Head(Bytes),
-    /// A hole, a data block, or a subtree that was not entered.
+    /// A hole or a data block.
     Entry(Entry),
     /// An index block that must be fetched before more can be said.
     Unread(Node),
@@ -54,7 +54,7 @@ impl Part {
 pub fn parts(
     file: FileRef,
     range: &Range<u64>,
-    enter: impl Fn(&Range<u64>) -> bool,
+
     mut lookup: impl FnMut(&Node) -> Option<Arc<Index>>,
 ) -> Vec<(u64, Part)> {
     let mut found = Vec::new();
@@ -71,7 +71,7 @@ pub fn parts(
         for (offset, entry) in index.located() {
             let span = base + offset..base + offset + entry.length;
             if span.start < range.end && range.start < span.end {
-                let subtree = Node::subtree(entry).filter(|_| enter(&span));
+                let subtree = Node::subtree(entry);
                 pending.push((span.start, subtree.map_or(Part::Entry(*entry), Part::Unread)));
             }
         }

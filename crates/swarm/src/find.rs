@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::Slot;
 use rushes_wire::Priority;
@@ -29,23 +30,38 @@ const CANVASS_TIMEOUT: Duration = Duration::from_millis(400);
 /// Enough to fill a port. More would only slow the block that a program needs first.
 const PATIENT_GETS_AT_ONCE: usize = 6;
 
+/// How long a keeper that was overdue is not asked. One that can receive but hardly send would go on
+/// pulling blocks that somebody else must then pull again.
+const PASS_OVER_TIME: Duration = Duration::from_secs(5);
+
 /// What all of a machine's searches share.
 pub(crate) struct Transfers {
     patient_turns: Semaphore,
     /// A moving average of how long a `Get` takes.
     usual_micros: AtomicU64,
+    overdue_at: Mutex<HashMap<MachineId, Instant>>,
 }
 
 impl Default for Transfers {
     fn default() -> Self {
         let usual_micros = AtomicU64::new(0);
-        Self { patient_turns: Semaphore::new(PATIENT_GETS_AT_ONCE), usual_micros }
+        Self {
+            patient_turns: Semaphore::new(PATIENT_GETS_AT_ONCE),
+            usual_micros,
+            overdue_at: Mutex::default(),
+        }
     }
 }
 
 impl Transfers {
     fn usual(&self) -> Duration {
         Duration::from_micros(self.usual_micros.load(Relaxed))
+    }
+
+    fn is_passed_over(&self, peer: MachineId) -> bool {
+        let mut overdue_at = self.overdue_at.lock();
+        overdue_at.retain(|_, at| at.elapsed() < PASS_OVER_TIME);
+        overdue_at.contains_key(&peer)
     }
 
     fn record(&self, took: Duration) {
@@ -91,6 +107,7 @@ impl<'a> Finder<'a> {
     fn new(swarm: &'a Swarm, id: BlockId, urgency: watch::Receiver<Priority>) -> Self {
         let (me, roster, slot) = (swarm.id(), swarm.0.office.roster(), Slot::of(id));
         let above = roster.ranked(slot).take(KEEPERS_ASKED).take_while(|member| member.id != me);
+        let above = above.filter(|keeper| !swarm.0.transfers.is_passed_over(keeper.id));
         let above: Vec<Contact> = above.map(Contact::from).collect();
         let holders = swarm.0.upkeep.holders(id).into_iter().filter(|holder| *holder != me);
         let mut listed: Vec<Contact> =
@@ -155,6 +172,9 @@ impl<'a> Finder<'a> {
             if let Attempt::Get(peer) | Attempt::Ask(peer) = slow {
                 links.shun(peer);
             }
+        }
+        for peer in self.search.overdue() {
+            self.swarm.0.transfers.overdue_at.lock().insert(peer, Instant::now());
         }
     }
 

@@ -77,6 +77,14 @@ impl Search {
         &self.tried
     }
 
+    /// The peers that this search no longer counts on.
+    pub fn overdue(&self) -> impl Iterator<Item = MachineId> {
+        self.running.iter().filter_map(|entry| match entry {
+            (Attempt::Ask(peer) | Attempt::Get(peer), (_, Pace::Overdue)) => Some(*peer),
+            _ => None,
+        })
+    }
+
     /// An `Ask` or a `Canvass` found a source. If that fails, the same question is put again.
     pub fn handle_named(&mut self, attempt: Attempt, source: MachineId) {
         self.running.remove(&attempt);
