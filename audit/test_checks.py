@@ -85,6 +85,16 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(self.save("cat", self.first), "saved", 40)
         self.expect("one-order")
 
+    def test_a_creation_replaces_only_what_its_author_had_moved_away(self) -> None:
+        interrupted = self.save("ann", self.second)
+        interrupted.ended_s = None
+        self.commit(self.save("ann", None), "saved", 40)
+        self.expect("one-order")
+        interrupted.arguments["style"] = "rename-away"
+        self.expect()
+        interrupted.arguments["base"] = self.first
+        self.expect("one-order")
+
     def test_a_save_that_lands_twice(self) -> None:
         self.commit(self.logs["ann", 0][-1], "side", 40)
         self.expect("one-order")

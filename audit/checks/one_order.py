@@ -5,7 +5,9 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 import content
+import files
 from evidence import Evidence, History
+from record import Call
 
 
 def check(evidence: Evidence) -> Iterator[str]:
@@ -26,13 +28,25 @@ def _bases(evidence: Evidence, history: History) -> Iterator[str]:
     for replaced, version in pairwise(history.current):
         save = evidence.saves.get(content.author_save(version.content or ""))
         if save and version.kind == "saved" and replaced.content:
-            base = save.arguments["base"]
+            base = save.arguments["base"] or _vacated_base(evidence, save)
             if base != replaced.content:
                 yield f"silent overwrite: {version} was made from {base}, and replaced {replaced}"
     if history.path.startswith("private/"):
         for version in history.versions:
             if version.kind == "side":
                 yield f"false conflict: {version} is in a file with one writer"
+
+
+def _vacated_base(evidence: Evidence, create: Call) -> str | None:
+    """Refilling a name that one's own interrupted save had emptied finishes that save."""
+    log = next(log for log in evidence.logs if create in log)
+    earlier = [c for c in log[: log.index(create)] if (c.action, c.path) == ("save", create.path)]
+    for save in reversed(earlier):
+        if save.succeeded:
+            break
+        if save.arguments["style"] in files.VACATING_STYLES:
+            return str(save.arguments["base"])
+    return None
 
 
 def _once_each(evidence: Evidence) -> Iterator[str]:
