@@ -21,14 +21,18 @@ pub fn mutate(input: &mut Vec<u8>, rng: &mut impl Rng) {
         1 => drop(input.drain(at..end)),
         2 => drop(input.splice(at..at, input[at..end].to_vec())),
         3 => input[at..end].fill(if rng.random() { 0 } else { 0xff }),
-        _ => input.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1 << rng.random_range(0..8)),
+        _ => {
+            input.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1 << rng.random_range(0..8))
+        }
     }
 }
 
 /// Returns false if `bytes` is not a record.
 fn mutate_record(bytes: &mut Vec<u8>, rng: &mut impl Rng) -> bool {
     let Some(mut body) = bytes.strip_prefix(&[RECORD_VERSION]) else { return false };
-    let Ok(mut record) = rmpv::decode::read_value_with_max_depth(&mut body, 64) else { return false };
+    let Ok(mut record) = rmpv::decode::read_value_with_max_depth(&mut body, 64) else {
+        return false;
+    };
     if !body.is_empty() {
         return false;
     }

@@ -37,7 +37,8 @@ fn no_mutation_of_a_valid_input_panics() {
             let mut input = seeds.choose(&mut rng).unwrap().clone();
             (0..rng.random_range(1..4)).for_each(|_| mutate(&mut input, &mut rng));
             let run = catch_unwind(|| (target.run)(&input));
-            accepted += u64::from(run.unwrap_or_else(|_| panic!("{name} fails on mutant {number}")));
+            accepted +=
+                u64::from(run.unwrap_or_else(|_| panic!("{name} fails on mutant {number}")));
         }
         let telling = MUTANTS_PER_TARGET / 50..MUTANTS_PER_TARGET;
         assert!(telling.contains(&accepted), "{name} accepted {accepted} mutants");

@@ -201,7 +201,11 @@ fn open_s3(settings: &S3Settings) -> Result<Arc<dyn ObjectStore>> {
         .with_endpoint(&settings.endpoint)
         // Blocks are encrypted, so a bucket on the studio's own network may speak plain HTTP.
         .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout(S3_TIMEOUT))
- .with_retry(RetryConfig { max_retries: S3_RETRIES, retry_timeout: S3_TIMEOUT, ..Default::default() })
+        .with_retry(RetryConfig {
+            max_retries: S3_RETRIES,
+            retry_timeout: S3_TIMEOUT,
+            ..Default::default()
+        })
         .with_bucket_name(&settings.bucket)
         .with_region(&settings.region)
         .with_access_key_id(&settings.access_key)

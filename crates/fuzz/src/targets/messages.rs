@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use rushes_format::{Role, codec};
-use rushes_hub_api::protocol::{HubProtocol, Leader, Packing, Pulse, Reply, Response, pack, unpack};
+use rushes_hub_api::protocol::{
+    HubProtocol, Leader, Packing, Pulse, Reply, Response, pack, unpack,
+};
 use rushes_hub_api::{InvitationSecret, Roster, Token, pasteable};
 use rushes_wire::testing::{frames_of, requests_in};
 use rushes_wire::{Fingerprint, Message};
@@ -26,8 +28,10 @@ pub const FRAMES: Target = Target {
 pub const REPLIES: Target = Target {
     name: "replies",
     seeds: || {
-        let pulse = Pulse { leader: Leader::At("hub:7700".into()), roster: Some(Roster::default()) };
-        let responses = commands::answer(commands::requests()).into_iter().chain([Response::Pulse(pulse)]);
+        let pulse =
+            Pulse { leader: Leader::At("hub:7700".into()), roster: Some(Roster::default()) };
+        let responses =
+            commands::answer(commands::requests()).into_iter().chain([Response::Pulse(pulse)]);
         let both_ways = |reply: Reply| [codec::encode(&reply), pack(&reply).1.into()];
         responses.map(Ok).flat_map(both_ways).collect()
     },
@@ -43,7 +47,8 @@ pub const TOKENS: Target = Target {
     name: "tokens",
     seeds: || {
         let (authority, secret) = (Fingerprint([1; 32]), InvitationSecret([2; 16]));
-        let text = Token { role: Role::Store, authority, secret, hubs: vec!["a:1".into()] }.to_string();
+        let text =
+            Token { role: Role::Store, authority, secret, hubs: vec!["a:1".into()] }.to_string();
         vec![pasteable::decode(TOKEN_PREFIX, &text).unwrap(), text.into()]
     },
     run: |input| {

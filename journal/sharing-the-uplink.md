@@ -1,0 +1,53 @@
+# Sharing the uplink
+
+## The problem
+
+The uplink must be full, or the crowd misses the floor. Its queue must be short, or a bystander's
+small file waits behind the crowd, and a late ping makes the store look dead. Eighty keepers each
+have their own TCP connection, so no single congestion controller sees the whole.
+
+The store does, so it grants pieces of blocks by priority within one window for each office. With no
+added round trip the first version met the goal at once (`baseline.md`). Everything below is about
+long links, and took far longer than the rest of the read path.
+
+## Long links in the lab
+
+16 machines, 1 GiB, 1 Gbit/s, 80 ms; one plain stream takes 9.8 s. Single runs, on quiet virtual
+machines. From the second row on there is one reader, so that only the uplink is at work.
+
+| Version | Seconds | What the trace of the window showed |
+|---|---|---|
+| One connection a machine, window grown on the kernel's round trip, 56 MiB read ahead (`baseline`) | 18.2 | |
+| Several connections; bytes limited to what each can send; 74 MiB read ahead | 18.2 | The link idle for 1 to 2 s at a time, with three transfers left, all on connections that had lost packets. Then 24 MB granted at once, and more loss |
+| Paced at the measured rate; 350 MiB read ahead, the far part into the disk cache | 11.4 | Rate overestimated up to twofold: after a loss, a round trip's deliveries are reported at once |
+| Rate sampled over four round trips | 10.3 to 10.8 | Full link after 1.2 s |
+
+The same last version under CUBIC instead of BBR took 12.5 s: its idle connections restart slowly.
+
+Not built: one gateway machine for each office, pulling over one connection as the floor does. Stock
+socket buffers hold one connection to about 290 Mbit/s at 80 ms, and the gateway would upload the
+sequence once more than everyone else.
+
+## Then 80 real machines broke it three times
+
+200 Mbit/s, 20 ms, 256 MiB; one plain stream takes 11.03 s.
+
+| Version | Result | Cause |
+|---|---|---|
+| `1145e29` | 33.9 s | The delay was added after the connections had opened. The kernel's minimum stayed at 1 ms, so the route read as a standing queue and the office yielded for ever. With fresh connections: 14.0 and 11.7 s |
+| `7dccefb`: delay that outlasts a fall in throughput is somebody else's | 79 of 80 readers got EIO | Throughput also falls when the office's own packets are lost. Each loss raised the allowance for foreign delay, and the store sent over twice what the link carried. Pings were lost, so the store looked dead |
+| `c6c6366`: window capped at twice the measured rate | 27 to 77 got EIO | Wrong guess: a deep buffer and a runaway window |
+| A silent transfer gives up its share only if overtaken | 2 and 59 got EIO | A second wrong guess, though the feedback loop that it closes is real |
+| Foreign delay judged only while the office is idle; a retransmission counts as a queue | 13.9, 11.1, 11.0 s | The first run has cold connections, whose receivers' windows are tiny |
+| `b47d24e`: the receiver's window limits a connection's share too | 11.1 s, cold | |
+
+The sender's byte counter and `ss -ti` showed the retransmissions in one look. Two rounds were lost by
+reasoning from the code before looking. The model link in the unit tests never drops a packet, so it
+passed every one of the broken versions.
+
+## What is left
+
+Delay from other traffic that begins in the middle of a crowd is taken for the office's own, so the
+office yields to it until it has been idle for 20 s. A link that loses 1% of its packets at random
+would read as full. Neither has been measured. Both would be closed by a controller that probes for
+rate in cycles, tested against a model link with a finite buffer.
