@@ -137,7 +137,7 @@ impl Cache {
 
     /// Whether one more block could be protected, so that none is fetched only to be refused.
     pub fn has_room_to_protect(&self) -> bool {
-        self.limit_bytes().is_ok_and(|limit| self.inventory().may_protect(*DATA_BLOCK_BYTES, limit))
+        self.limit_bytes().is_ok_and(|limit| self.inventory().may_protect(DATA_BLOCK_BYTES, limit))
     }
 
     /// The copies with ids in `range`, in order, up to `limit`. Does no I/O.

@@ -1,7 +1,6 @@
 //! Zstandard, for the blocks that it shrinks enough to be worth every reader's time.
 
 use std::cell::RefCell;
-use std::sync::LazyLock;
 
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -15,10 +14,6 @@ const MIN_INPUT_BYTES: usize = 256;
 const SAMPLE_COUNT: usize = 4;
 const SAMPLE_BYTES: usize = 4 << 10;
 
-/// On trial: `off` never compresses, and `always` does so with no sample and for any gain.
-static TRIAL: LazyLock<String> =
-    LazyLock::new(|| std::env::var("RUSHES_TRIAL_COMPRESSION").unwrap_or_default());
-
 thread_local! {
     // Making a context costs more than compressing a sample.
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -27,12 +22,8 @@ thread_local! {
 }
 
 pub(crate) fn compress_if_it_pays(plain: &[u8]) -> Option<Vec<u8>> {
-    if plain.len() < MIN_INPUT_BYTES || *TRIAL == "off" {
+    if plain.len() < MIN_INPUT_BYTES {
         return None;
-    }
-    if *TRIAL == "always" {
-        let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain));
-        return compressed.ok().filter(|compressed| compressed.len() < plain.len());
     }
     if plain.len() > 2 * SAMPLE_COUNT * SAMPLE_BYTES {
         // From the middle of each part, since a file's own header says little about the rest.

@@ -1,17 +1,9 @@
 //! Where writers cut a file into blocks. Readers accept any cutting, so this may change freely.
 
 use std::ops::Range;
-use std::sync::LazyLock;
 
 /// Data blocks end on multiples of this, so an edit in place disturbs only the blocks it touches.
-/// On trial: `RUSHES_TRIAL_BLOCK_KIB` chooses it.
-pub static DATA_BLOCK_BYTES: LazyLock<u64> =
-    LazyLock::new(|| match std::env::var("RUSHES_TRIAL_BLOCK_KIB").as_deref() {
-        Ok("256") => 256 << 10,
-        Ok("1024") | Err(_) => 1 << 20,
-        Ok("4096") => 4 << 20,
-        Ok(other) => panic!("RUSHES_TRIAL_BLOCK_KIB is {other:?}: use 256, 1024 or 4096"),
-    });
+pub const DATA_BLOCK_BYTES: u64 = 1 << 20;
 
 /// What the root holds of a larger file: enough for a frame's header.
 pub const HEAD_BYTES: u64 = 64 << 10;
@@ -26,8 +18,8 @@ pub fn head_length(file_size: u64) -> u64 {
 
 /// The data block that holds `offset`, which lies past the head and before the end of the file.
 pub fn block_range(offset: u64, file_size: u64) -> Range<u64> {
-    let aligned = offset - offset % *DATA_BLOCK_BYTES;
-    aligned.max(head_length(file_size))..file_size.min(aligned + *DATA_BLOCK_BYTES)
+    let aligned = offset - offset % DATA_BLOCK_BYTES;
+    aligned.max(head_length(file_size))..file_size.min(aligned + DATA_BLOCK_BYTES)
 }
 
 /// Every data block of a file of this size, in order.

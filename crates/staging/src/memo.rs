@@ -53,14 +53,14 @@ impl Memo {
 
     pub fn sealed(&self, range: &Range<u64>, revision: u64) -> Option<Entry> {
         let blocks = self.0.lock();
-        let block = blocks.by_number.get(&(range.start / *DATA_BLOCK_BYTES))?;
+        let block = blocks.by_number.get(&(range.start / DATA_BLOCK_BYTES))?;
         let (start, entry) = block.sealed.filter(|_| block.changed_at <= revision)?;
         (*range == (start..start + entry.length)).then_some(entry)
     }
 
     /// Returns false, remembering nothing, if the block has changed since `revision`.
     pub fn remember(&self, start: u64, entry: Entry, revision: u64) -> bool {
-        let (blocks, number) = (&mut *self.0.lock(), start / *DATA_BLOCK_BYTES);
+        let (blocks, number) = (&mut *self.0.lock(), start / DATA_BLOCK_BYTES);
         let Some(block) = blocks.by_number.get_mut(&number).filter(|b| b.changed_at <= revision)
         else {
             return false;
@@ -75,10 +75,10 @@ impl Memo {
         let Blocks { by_number, never_sealed } = &mut *self.0.lock();
         let is_settled =
             |number: &u64| by_number.get(number).is_none_or(|b| b.changed_at <= revision);
-        never_sealed.extract_if(.., is_settled).take(limit).map(|n| n * *DATA_BLOCK_BYTES).collect()
+        never_sealed.extract_if(.., is_settled).take(limit).map(|n| n * DATA_BLOCK_BYTES).collect()
     }
 }
 
 fn numbers(range: &Range<u64>) -> Range<u64> {
-    range.start / *DATA_BLOCK_BYTES..range.end.div_ceil(*DATA_BLOCK_BYTES)
+    range.start / DATA_BLOCK_BYTES..range.end.div_ceil(DATA_BLOCK_BYTES)
 }

@@ -10,9 +10,7 @@ use crate::extents::{Extents, Source};
 use crate::stored::{BlockSource, StoredFiles};
 
 /// A shorter block is resealed with its neighbours, or each append would leave a sliver.
-fn min_reused_bytes() -> u64 {
-    *DATA_BLOCK_BYTES / 2
-}
+const MIN_REUSED_BYTES: u64 = DATA_BLOCK_BYTES / 2;
 
 pub(crate) enum Part {
     Known(Entry),
@@ -43,8 +41,7 @@ pub(crate) async fn parts<S: BlockSource>(
             let span = start..start + entry.length;
             if entry.target == Target::Hole {
                 plan.hole(place(span.start)..place(span.end));
-            } else if is_inside(&span) && (entry.length >= min_reused_bytes() || stays_last(&span))
-            {
+            } else if is_inside(&span) && (entry.length >= MIN_REUSED_BYTES || stays_last(&span)) {
                 plan.known.push((place(start), entry));
             }
         }
@@ -62,11 +59,11 @@ struct Plan {
 impl Plan {
     /// Only whole blocks become holes; the zeros around them are sealed with their neighbours.
     fn hole(&mut self, range: Range<u64>) {
-        let start = range.start.next_multiple_of(*DATA_BLOCK_BYTES);
+        let start = range.start.next_multiple_of(DATA_BLOCK_BYTES);
         let end = if range.end == self.size {
             range.end
         } else {
-            range.end - range.end % *DATA_BLOCK_BYTES
+            range.end - range.end % DATA_BLOCK_BYTES
         };
         if start < end {
             self.known.push((start, Entry::hole(end - start)));
@@ -82,7 +79,7 @@ impl Plan {
                 return Some(Part::Known(entry));
             }
             let limit = known.peek().map_or(self.size, |(offset, _)| *offset);
-            position = limit.min((start + 1).next_multiple_of(*DATA_BLOCK_BYTES));
+            position = limit.min((start + 1).next_multiple_of(DATA_BLOCK_BYTES));
             (start < position).then_some(Part::Fresh(start..position))
         })
     }

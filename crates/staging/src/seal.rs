@@ -3,7 +3,6 @@
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::LazyLock;
 
 use futures::{StreamExt, stream};
 use rushes_format::cut::{self, DATA_BLOCK_BYTES, HEAD_BYTES};
@@ -19,10 +18,6 @@ const BLOCKS_IN_FLIGHT: usize = 4;
 
 /// Bounds one call of [`Draft::seal_settled`].
 const MAX_SETTLED_BLOCKS: usize = 64;
-
-/// On trial: cut by content. Nothing is then sealed while the program is still writing.
-static CUT_BY_CONTENT: LazyLock<bool> =
-    LazyLock::new(|| std::env::var("RUSHES_TRIAL_CUTS").is_ok_and(|value| value == "content"));
 
 pub trait BlockSink: Send {
     /// Waiting here slows the sealing down.
@@ -45,10 +40,6 @@ impl Snapshot {
         }
         let stored = &StoredFiles::new(source);
         let parts = plan::parts(&self.extents, stored).await?;
-        let parts: Box<dyn Iterator<Item = Part> + Send> = match *CUT_BY_CONTENT {
-            true => Box::new(self.recut(parts.collect(), stored).await?.into_iter()),
-            false => Box::new(parts),
-        };
         let sealing = stream::iter(parts).map(|part| self.seal_part(part, sealer, stored));
         let mut sealing = pin!(sealing.buffered(BLOCKS_IN_FLIGHT));
         let mut tree = TreeBuilder::new(sealer.clone());
@@ -72,51 +63,12 @@ impl Snapshot {
     /// they share with stored ones.
     pub fn bytes_to_seal(&self) -> u64 {
         let staged = self.extents.iter().filter(|e| !matches!(e.source, Source::Stored { .. }));
-        staged.map(|extent| extent.len.next_multiple_of(*DATA_BLOCK_BYTES)).sum()
+        staged.map(|extent| extent.len.next_multiple_of(DATA_BLOCK_BYTES)).sum()
     }
 
     /// Makes the next [`seal`](Self::seal) start afresh, for when a sink has lost blocks.
     pub fn forget_sealed(&self) {
         self.memo.iter().for_each(|memo| memo.forget_sealed());
-    }
-
-    /// Reads each run of fresh parts once more, to cut it where its content says.
-    async fn recut(
-        &self,
-        parts: Vec<Part>,
-        stored: &StoredFiles<'_, impl BlockSource>,
-    ) -> io::Result<Vec<Part>> {
-        const MAX_BYTES: usize = rushes_format::MAX_PLAIN_BYTES;
-        let (mut recut, mut parts) = (Vec::new(), parts.into_iter().peekable());
-        while let Some(part) = parts.next() {
-            let Part::Fresh(mut run) = part else {
-                recut.push(part);
-                continue;
-            };
-            while let Some(Part::Fresh(next)) = parts.next_if(|next| matches!(next, Part::Fresh(_)))
-            {
-                run.end = next.end;
-            }
-            while !run.is_empty() {
-                let left = run.end - run.start;
-                let slice = self.extents.slice(run.start, left.min(4 * MAX_BYTES as u64));
-                let buffer = read_stored(&slice, stored).await?;
-                let lengths = tokio::task::spawn_blocking(move || {
-                    let bytes = read_staged(&slice, buffer)?;
-                    let chunks =
-                        fastcdc::v2020::FastCDC::new(&bytes, 256 << 10, 1 << 20, MAX_BYTES);
-                    let mut lengths: Vec<u64> = chunks.map(|chunk| chunk.length as u64).collect();
-                    // The window's end is no cut.
-                    lengths.truncate(lengths.len() - usize::from(slice.len() < left));
-                    io::Result::Ok(lengths)
-                });
-                for length in lengths.await?? {
-                    recut.push(Part::Fresh(run.start..run.start + length));
-                    run.start += length;
-                }
-            }
-        }
-        Ok(recut)
     }
 
     async fn seal_part(
@@ -129,7 +81,7 @@ impl Snapshot {
             Part::Known(entry) => return Ok((None, entry)),
             Part::Fresh(range) => range,
         };
-        let memo = self.memo.as_deref().filter(|_| !*CUT_BY_CONTENT);
+        let memo = self.memo.as_deref();
         if let Some(entry) = memo.and_then(|memo| memo.sealed(&range, self.revision)) {
             return Ok((None, entry));
         }
@@ -155,13 +107,10 @@ impl Draft {
         sealer: &Sealer,
         sink: &mut impl BlockSink,
     ) -> io::Result<bool> {
-        if *CUT_BY_CONTENT {
-            return Ok(false);
-        }
         let offsets = self.memo().take_settled(revision, MAX_SETTLED_BLOCKS);
         let more = offsets.len() == MAX_SETTLED_BLOCKS;
         let sealing = stream::iter(offsets).map(|offset| {
-            self.seal_if_whole(offset.max(HEAD_BYTES)..offset + *DATA_BLOCK_BYTES, revision, sealer)
+            self.seal_if_whole(offset.max(HEAD_BYTES)..offset + DATA_BLOCK_BYTES, revision, sealer)
         });
         let mut sealing = pin!(sealing.buffered(BLOCKS_IN_FLIGHT));
         while let Some(block) = sealing.next().await {

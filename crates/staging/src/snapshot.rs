@@ -65,8 +65,8 @@ impl Snapshot {
     pub async fn write_to(&self, copy: &File, source: &impl BlockSource) -> io::Result<u64> {
         let (stored, mut missing_bytes) = (StoredFiles::new(source), 0);
         copy.set_len(self.len())?;
-        for block in (0..self.len()).step_by(*DATA_BLOCK_BYTES as usize) {
-            for extent in self.extents.within(block..block + *DATA_BLOCK_BYTES) {
+        for block in (0..self.len()).step_by(DATA_BLOCK_BYTES as usize) {
+            for extent in self.extents.within(block..block + DATA_BLOCK_BYTES) {
                 match extent.read()? {
                     Piece::Bytes(bytes) => copy.write_all_at(&bytes, extent.start)?,
                     Piece::Zeros(_) => {}

@@ -121,10 +121,6 @@ impl Search {
             let (silent_for, transferring_for) = match *attempt {
                 // A keeper that answers probes is pulling, however long the uplink takes.
                 Attempt::Ask(keeper) => (silence(keeper), Duration::ZERO),
-                // A keeper that serves the whole room is slow by design.
-                Attempt::Get(source) if *super::spread::KEEPER_SERVES_ALL => {
-                    (silence(source), Duration::ZERO)
-                }
                 Attempt::Get(source) => (silence(source), now - *started),
                 Attempt::Canvass | Attempt::Pull => return true,
             };

@@ -8,7 +8,6 @@
 //! Pure. After any `handle_*` call, call `poll_step` until it returns nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use rushes_format::{BlockId, MachineId};
@@ -21,10 +20,6 @@ const FAIR_SERVES: u32 = 3;
 const SMALL_BLOCK_BYTES: usize = 160 * 1024;
 /// A reader has a block in memory for about this long. After that it counts only if it is listed.
 const UNLISTED_TIME: Duration = Duration::from_secs(2);
-
-/// On trial: the keeper serves every reader at once, and names a peer only to one that it has failed.
-pub(super) static KEEPER_SERVES_ALL: LazyLock<bool> =
-    LazyLock::new(|| std::env::var("RUSHES_TRIAL_PASS_ON").is_ok_and(|value| value == "off"));
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
@@ -117,16 +112,13 @@ impl Spread {
             return None;
         };
         let reader = key.1;
-        let only_keeper =
-            *KEEPER_SERVES_ALL && reader != self.keeper && !tried.contains(&self.keeper);
         let usable = || {
-            let sources =
-                self.sources.iter().filter(|(machine, _)| !only_keeper || **machine == self.keeper);
+            let sources = self.sources.iter();
             sources.filter(|(machine, source)| !source.failed && !tried.contains(machine))
         };
         let step = if usable().next().is_some() {
             let (&machine, _) = usable()
-                .filter(|(_, source)| only_keeper || self.is_free(source))
+                .filter(|(_, source)| self.is_free(source))
                 .min_by_key(|(machine, source)| (source.served, lot(self.block, **machine)))?;
             let source = self.sources.entry(machine).or_default();
             source.serving += 1;

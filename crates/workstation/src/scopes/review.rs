@@ -296,7 +296,7 @@ impl Reviewer {
 
 /// Before compression, and leaving out holes.
 fn stored_bytes(file: &FileRef, blocks: &[BlockId]) -> u64 {
-    file.size.min(blocks.len() as u64 * *DATA_BLOCK_BYTES)
+    file.size.min(blocks.len() as u64 * DATA_BLOCK_BYTES)
 }
 
 /// Each block with an equal share of its file's size, which is near enough for progress.
