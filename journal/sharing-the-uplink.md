@@ -51,3 +51,11 @@ Delay from other traffic that begins in the middle of a crowd is taken for the o
 office yields to it until it has been idle for 20 s. A link that loses 1% of its packets at random
 would read as full. Neither has been measured. Both would be closed by a controller that probes for
 rate in cycles, tested against a model link with a finite buffer.
+
+## A crowd beside an upload
+
+Acknowledgements of pulls wait behind the office's own uploads, so the pulls yielded: a crowd beside
+a store-first 1 GiB save took 1.77 floors (`bench handoff --crowd`). Pulls now discount the queue that
+the uploads in flight must be making. At 512 MiB, one run on a busy machine: 1.03 floors, and the save
+took 9.0 s where the link needs 4.5. Uploads make no such allowance, because two directions that each
+made room for the other would lengthen both queues without end. A one-way delay would serve both.

@@ -23,7 +23,12 @@ pub struct Uplink {
 }
 
 #[derive(Clone)]
-pub struct Direction(Arc<Mutex<Queue>>);
+pub struct Direction {
+    queue: Arc<Mutex<Queue>>,
+    /// Acknowledgements wait in the other direction's queue, which must not be taken for this one's.
+    /// Only pulls make the allowance: if both did, each would keep making room for the other.
+    opposite: Option<Arc<Mutex<Queue>>>,
+}
 
 struct Queue {
     schedule: Schedule,
@@ -41,17 +46,14 @@ pub struct Turn<'a> {
 
 impl Uplink {
     pub fn new(base_delay: Duration) -> Self {
-        let direction = |grain| {
+        let queue = |grain| {
             let schedule = Schedule::new(grain, base_delay);
-            Direction(Arc::new(Mutex::new(Queue {
-                schedule,
-                senders: HashMap::new(),
-                has_timer: false,
-            })))
+            Arc::new(Mutex::new(Queue { schedule, senders: HashMap::new(), has_timer: false }))
         };
+        let up = queue(Grain::Whole);
         Self {
-            down: direction(Grain::Pieces),
-            up: direction(Grain::Whole),
+            down: Direction { queue: queue(Grain::Pieces), opposite: Some(up.clone()) },
+            up: Direction { queue: up, opposite: None },
             loading: Priority::ALL.map(|_| Semaphore::new(MAX_LOADED_BLOCKS)),
         }
     }
@@ -71,7 +73,7 @@ impl Direction {
     ) -> Turn<'_> {
         let (sender, grants) = mpsc::unbounded_channel();
         let ticket = {
-            let Queue { schedule, senders, .. } = &mut *self.0.lock();
+            let Queue { schedule, senders, .. } = &mut *self.queue.lock();
             let ticket = schedule.handle_request(Instant::now(), connection, path, priority, bytes);
             senders.insert(ticket, sender);
             ticket
@@ -81,7 +83,7 @@ impl Direction {
     }
 
     fn update(&self, change: impl FnOnce(&mut Schedule)) {
-        let mut queue = self.0.lock();
+        let mut queue = self.queue.lock();
         change(&mut queue.schedule);
         self.grant(&mut queue);
     }
@@ -96,7 +98,7 @@ impl Direction {
             let direction = self.clone();
             tokio::spawn(async move {
                 tokio::time::sleep_until(wake.into()).await;
-                let mut queue = direction.0.lock();
+                let mut queue = direction.queue.lock();
                 queue.has_timer = false;
                 direction.grant(&mut queue);
             });
@@ -114,7 +116,10 @@ impl Turn<'_> {
         self.direction.update(|schedule| schedule.handle_raise(self.ticket, priority));
     }
 
-    pub fn delivered(&self, bytes: u64, delay: RoundTrip) {
+    pub fn delivered(&self, bytes: u64, mut delay: RoundTrip) {
+        if let Some(opposite) = &self.direction.opposite {
+            delay.minimum += opposite.lock().schedule.queue();
+        }
         let now = Instant::now();
         self.direction.update(|schedule| schedule.handle_delivered(now, self.ticket, bytes, delay));
     }
@@ -128,6 +133,6 @@ impl Turn<'_> {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         self.direction.update(|schedule| schedule.handle_end(self.ticket));
-        self.direction.0.lock().senders.remove(&self.ticket);
+        self.direction.queue.lock().senders.remove(&self.ticket);
     }
 }

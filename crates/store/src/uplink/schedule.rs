@@ -189,6 +189,11 @@ impl Schedule {
         })
     }
 
+    /// What this direction's transfers add to every round trip.
+    pub fn queue(&self) -> Duration {
+        self.window.queue_made_by(self.in_flight_bytes)
+    }
+
     /// When to call `poll_grant` again if nothing else has happened.
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
         self.paused_until.filter(|until| *until > now && !self.ready.is_empty())

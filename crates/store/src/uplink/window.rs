@@ -64,6 +64,12 @@ impl Window {
         self.bytes as u64
     }
 
+    /// How long a queue this many bytes in flight make, if the link is full.
+    pub fn queue_made_by(&self, bytes: u64) -> Duration {
+        let time = Duration::from_secs_f64(bytes as f64 / self.rate_bytes_per_s);
+        time.saturating_sub(self.base_delay).min(MAX_FOREIGN_DELAY)
+    }
+
     /// How long to wait after sending `bytes`. Many connections, each paced by TCP as if it were
     /// alone, would otherwise put a whole window into the queue at once and overflow it.
     pub fn pause_after(&self, bytes: u64) -> Duration {
@@ -113,8 +119,7 @@ impl Window {
         self.bytes = self.bytes.clamp(self.floor_bytes(), self.floor_bytes() * MAX_OVER_FLOOR);
     }
 
-    /// Traffic in the other direction lengthens round trips too. The floor stops it from starving
-    /// this direction.
+    /// What keeps the link full with the queue at its target.
     fn floor_bytes(&self) -> f64 {
         (self.rate_bytes_per_s * (self.base_delay + TARGET_QUEUE).as_secs_f64())
             .clamp(MIN_WINDOW_BYTES, MAX_FLOOR_BYTES)
