@@ -185,7 +185,7 @@ fn c8_a_stranger_and_an_append_are_based_on_what_they_open() {
     for content in ["v1", "v2"] {
         by_style("p").for_each(|(_, file)| a.write(file, content));
         sync(&a, &b);
-        by_style("p").for_each(|(_, file)| drop(fs::metadata(b.path(file)).unwrap()));
+        by_style("p").for_each(|(_, file)| _ = fs::metadata(b.path(file)).unwrap());
     }
     save_all(&b, "bob");
     sync(&b, &a);
