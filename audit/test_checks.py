@@ -161,6 +161,13 @@ class DoctoredRecords(unittest.TestCase):
         self.call("ben", "release", "booked")
         self.expect()
 
+    def test_only_the_holder_may_choose_a_side(self) -> None:
+        self.reserve("ann", "booked", 1, 40)
+        self.commit(self.logs["ben", 0][1], "chosen", 45)
+        self.expect("exclusive-reservations")
+        self.call("ann", "resolve")
+        self.expect()
+
     def test_a_late_save_that_is_no_conflict(self) -> None:
         self.reserve("ann", "booked", 1, 40)
         self.commit(self.save("ann", self.second), "saved", 51)

@@ -33,6 +33,7 @@ class Hold:
     local_end_s: float = 0.0
     maybe_extended: bool = False
     saves: list[Call] = field(default_factory=list)
+    resolved_paths: set[str] = field(default_factory=set)
 
     def __str__(self) -> str:
         return f"reservation {self.number} of {self.scope} by {self.machine}"
@@ -63,6 +64,8 @@ def holds(evidence: Evidence, log: list[Call]) -> list[Hold]:
             for hold in found.values():
                 hold.certain_until_s = min(hold.certain_until_s, latest.granted_s)
                 hold.local_end_s = 0.0
+        elif call.action == "resolve" and latest and (call.succeeded or unanswered):
+            latest.resolved_paths.add(call.path)
         elif call.action == "save" and call.succeeded and latest:
             in_time = call.result["written_s"] < latest.local_end_s - END_MARGIN_S
             if in_time and within(call.path, latest.scope):
@@ -87,7 +90,9 @@ def check(evidence: Evidence) -> Iterator[str]:
 def _commits(evidence: Evidence, hold: Hold) -> Iterator[str]:
     for version in evidence.versions:
         during = hold.since_s < version.time_s < hold.certain_until_s
-        foreign = version.machine != hold.machine
+        # A chosen version names the side's author, not whoever resolved the conflict.
+        chosen_by_holder = version.kind == "chosen" and version.path in hold.resolved_paths
+        foreign = version.machine != hold.machine and not chosen_by_holder
         if during and foreign and version.became_current and within(version.path, hold.scope):
             yield f"{version} was committed during {hold}"
     for save in [] if hold.maybe_extended else hold.saves:
