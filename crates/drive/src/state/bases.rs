@@ -199,8 +199,16 @@ impl Bases {
         Some(memory)
     }
 
+    /// Undoes [`Self::retire`]. Emptying a name can uncover a colleague's file, and what has been
+    /// read of that since is newer than `memory`.
     pub fn put_back(&mut self, slot: &Slot, memory: Memory) {
-        self.update(slot, |empty| *empty = memory);
+        self.update(slot, |known| {
+            let since = std::mem::replace(known, memory);
+            since.users.into_iter().for_each(|(uid, base)| known.set_user(uid, base));
+            for record in since.processes.into_iter().filter(|it| !it.is_retired) {
+                known.set_process(record.process, record.base, record.origin);
+            }
+        });
     }
 
     pub fn merge_folder(&mut self, from: FileId, into: FileId) {
