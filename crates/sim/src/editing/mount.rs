@@ -214,9 +214,11 @@ impl Process {
                 *draft = start;
             }
             let is_own = |holder| holder == self.run.machine.id;
-            let held = drive.reservations().filter(|it| {
-                is_own(it.holder.machine) && [at.folder, opened.node].contains(&it.scope.into())
-            });
+            // A node's number is not its file's id: it passes from file to file as programs save.
+            let scopes = [at.folder, opened.node].map(|node| drive.file_id(node));
+            let held = drive
+                .reservations()
+                .filter(|it| is_own(it.holder.machine) && scopes.contains(&Some(it.scope)));
             let held = held.max_by_key(|it| it.id);
             Ok(File { present, reservation: held.map(|it| it.id), opened })
         })
