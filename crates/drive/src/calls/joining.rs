@@ -217,7 +217,8 @@ impl Drive {
     /// A backup may be dropped if it collides, so a name that a person chose must not pass for one.
     fn is_backup_name(&self, name: &Name, of: &Name) -> bool {
         let stem = |name: &Name| name.as_bytes().split(|&byte| byte == b'.').next().map(Vec::from);
-        self.is_scratch_for(name, of) || stem(name) == stem(of)
+        let is_alike = self.is_scratch_for(name, of) || stem(name) == stem(of);
+        self.settings.is_temporary(name) || (is_alike && !is_same_sort(name, of))
     }
 
     /// The turns of a file's saves, if they are all that it consists of and none has left.
@@ -238,6 +239,19 @@ impl Drive {
             None => self.queue.last_of(file).is_some_and(|(_, op)| op.is_local()),
         }
     }
+}
+
+/// A backup gets a new ending, as in `shot.blend1` or `plan.bak`. A renumbered frame keeps its
+/// extension, or has only a number for one.
+fn is_same_sort(one: &Name, other: &Name) -> bool {
+    fn ending(name: &Name) -> &[u8] {
+        name.as_bytes().rsplit(|&byte| byte == b'.').next().unwrap_or_default()
+    }
+    let is_numbered = |name: &Name| match name.as_bytes().contains(&b'.') {
+        true => ending(name).iter().all(u8::is_ascii_digit),
+        false => name.as_bytes().last().is_some_and(u8::is_ascii_digit),
+    };
+    ending(one).eq_ignore_ascii_case(ending(other)) || (is_numbered(one) && is_numbered(other))
 }
 
 pub(super) fn delay(op: &mut Op, now: Now) {

@@ -336,3 +336,26 @@ fn a_program_does_not_overwrite_the_successor_of_the_file_that_it_loaded() {
     a.sync();
     assert_eq!((a.peek("p/f"), hub.conflicts().len()), ("bob".into(), 1));
 }
+
+#[test]
+fn a_renumbered_frame_is_no_backup_and_is_never_dropped() {
+    for (from, to) in [
+        ("p/shot.1001.exr", "p/shot.1002.exr"),
+        ("p/1.exr", "p/11.exr"),
+        ("p/scan.0001", "p/scan.0002"),
+        ("p/frame1", "p/frame10"),
+        ("p/shot.exr", "shot.exr"),
+    ] {
+        let (hub, mut a, mut b) = pair();
+        a.write(&process(), from, "frame");
+        sync(&mut a, &mut b);
+        a.disconnect();
+        a.rename(&process(), from, to).unwrap();
+        a.write(&process(), from, "next");
+        b.write(&process(), to, "bob");
+        b.sync();
+        a.connect();
+        a.sync();
+        assert_eq!(hub.history(to), ["bob", "side:frame"], "{to}");
+    }
+}
