@@ -117,7 +117,8 @@ impl Drive {
         let begun_at = *asked.begun_at.get_or_insert(position.index);
         self.reach(position);
         let was_shown = self.mirror.listings[&folder].complete;
-        if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
+        // Only a whole listing says what is absent, and this one may yet fail.
+        if last && let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
             listing.listed_at = begun_at;
         }
         for entry in entries {

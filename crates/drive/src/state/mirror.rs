@@ -42,7 +42,7 @@ pub(crate) struct Listing {
     pub complete: bool,
     #[serde(skip)]
     pub freshness: Freshness,
-    /// The log index of its latest listing's first page.
+    /// The log index of its latest whole listing's first page.
     #[serde(skip)]
     pub listed_at: u64,
     /// `None` if no program has used it since the start.

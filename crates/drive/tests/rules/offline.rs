@@ -91,3 +91,22 @@ fn a_hub_that_lost_history_is_sent_it_again() {
     assert_eq!([a.names("p"), b.names("p")], [["bobs", "g"], ["bobs", "g"]]);
     assert_eq!(b.peek("p/bobs/new"), "ann");
 }
+
+#[test]
+fn a_listing_that_fails_half_way_does_not_hide_a_commit() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.divert_next_batch = true;
+    a.write(&process(), "p/new", "work");
+    let (id, submissions) = (a.diverted[0].operation.id, a.diverted.clone());
+    let actor = rushes_format::MachineId(1).into();
+    let reply = hub.run(rushes_ledger::Command::Submit { actor, submissions });
+    let rushes_ledger::Reply::Outcomes(outcomes) = reply else { panic!("{reply:?}") };
+    let (committed_at, folder, now) = (hub.position(), hub.entry("p").id, a.now());
+    b.write(&process(), "p/f", "v2");
+    a.connect();
+    a.drive.handle_page(now, folder, hub.position(), vec![hub.entry("p/f")], false);
+    a.drive.handle_outcomes(now, committed_at, [(id, outcomes[0].clone())]);
+    a.drive.handle_listing_failed(now, folder, None);
+    a.disconnect();
+    assert_eq!(a.peek("p/new"), "work");
+}

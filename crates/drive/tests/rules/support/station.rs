@@ -28,6 +28,9 @@ pub struct Station {
     /// Contents this large or larger are not published.
     pub stall_uploads_from: u64,
     pub lose_next_reply: bool,
+    /// The next batch goes to `diverted` and stays in flight, for the test to answer.
+    pub divert_next_batch: bool,
+    pub diverted: Vec<ledger::Submission>,
     /// The feed's news is not delivered until the drive asks for it.
     pub is_lagging: bool,
     pub(super) hub: Hub,
@@ -55,6 +58,8 @@ impl Station {
             invalidations: Vec::new(),
             stall_uploads_from: u64::MAX,
             lose_next_reply: false,
+            divert_next_batch: false,
+            diverted: Vec::new(),
             is_lagging: false,
             hub: hub.clone(),
             machine,
@@ -235,7 +240,9 @@ impl Station {
         let (now, had_batch) = (self.now(), self.drive.has_batch());
         let submissions = self.drive.poll_batch(now);
         let ids: Vec<_> = submissions.iter().map(|it| it.operation.id).collect();
-        if !ids.is_empty() {
+        if !ids.is_empty() && std::mem::take(&mut self.divert_next_batch) {
+            self.diverted = submissions;
+        } else if !ids.is_empty() {
             let reply = self.hub.run(Command::Submit { actor: self.machine.into(), submissions });
             let Reply::Outcomes(outcomes) = reply else { panic!("{reply:?}") };
             if std::mem::take(&mut self.lose_next_reply) {
