@@ -231,7 +231,9 @@ impl Drive {
         let listings = &self.mirror.listings;
         let parents = listings.keys().filter_map(|id| self.mirror.entry(*id)).map(|it| it.parent);
         let open = self.drafts.all.values().map(|draft| draft.place.folder);
-        let needed: BTreeSet<_> = parents.chain(open).chain([FileId::ROOT, in_use]).collect();
+        let refused = self.refused_saves().map(|(_, place)| place.folder);
+        let needed: BTreeSet<_> =
+            parents.chain(open).chain(refused).chain([FileId::ROOT, in_use]).collect();
         let is_spare = |folder: &FileId| {
             !needed.contains(folder)
                 && !self.kept_folders.contains(folder)

@@ -3,6 +3,7 @@
 mod feed;
 pub(crate) mod listings;
 mod outcomes;
+mod refused;
 
 use rushes_ledger::{Entry, Place, Position, Update};
 
@@ -41,7 +42,7 @@ impl Drive {
 
     /// Takes in the state of some files at log index `index`.
     fn apply_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
-        let mut departed = Vec::new();
+        let (mut departed, mut has_lost_folder) = (Vec::new(), false);
         for update in updates {
             match update {
                 Update::Present(entry) => {
@@ -49,10 +50,14 @@ impl Drive {
                     self.mirror.present(*entry, index, Some(now.wall_ns));
                 }
                 Update::Absent { folder, file } => {
+                    has_lost_folder |= self.is_folder(file);
                     self.mirror.absent(folder, file, index);
                     departed.push(file);
                 }
             }
+        }
+        if has_lost_folder {
+            self.rescue_refused_saves(now);
         }
         for folder in departed {
             if self.mirror.is_deserted(folder) && self.queue.index.under.last(&folder).is_none() {

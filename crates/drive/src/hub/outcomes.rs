@@ -186,6 +186,7 @@ impl Drive {
                     drive.queue.push(op)
                 });
                 self.tell(now, path, text);
+                self.rescue_refused_saves(now);
             }
             // The hub itself tells people of refused moves and of folders that were kept.
             Action::Rename { .. } => {}

@@ -76,3 +76,36 @@ fn folders_follow_posix() {
     sync(&mut a, &mut b);
     assert_eq!((b.names("p"), b.names("p/b")), (vec!["b".into(), "f".into()], vec!["a".into()]));
 }
+
+#[test]
+fn a_refused_save_outlives_its_folder() {
+    for is_away in [false, true] {
+        let (hub, mut a, mut b) = pair();
+        a.mkdir("p/d").unwrap();
+        a.mkdir("p/d/e").unwrap();
+        sync(&mut a, &mut b);
+        a.write(&process(), "p/d/e/.DS_Store", "icons");
+        a.divert_next_batch = true;
+        a.write(&process(), "p/d/e/f", "work");
+        let verdict = Verdict::Refused(rushes_ledger::Refusal::NameTaken);
+        let outcome = rushes_ledger::Outcome::Decided { verdict, updates: Vec::new() };
+        a.drive.handle_outcomes(a.now(), hub.position(), [(a.diverted[0].operation.id, outcome)]);
+        let name = a.names("p/d/e").pop().unwrap();
+        assert!(name.starts_with("f (refused"));
+        if is_away {
+            a.disconnect();
+            a.restart();
+        }
+        b.rmdir("p/d/e").unwrap();
+        b.rmdir("p/d").unwrap();
+        b.sync();
+        if is_away {
+            a.connect();
+        }
+        a.sync();
+        assert!(a.names("p").is_empty() && a.was_told("top of the drive"));
+        a.restart();
+        assert_eq!(a.names(""), [&name, "p"]);
+        assert_eq!(a.peek(&name), "work");
+    }
+}

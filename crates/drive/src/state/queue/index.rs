@@ -33,6 +33,10 @@ impl<K: Ord + Clone> Index<K> {
         self.all(key).next_back()
     }
 
+    pub fn turns(&self) -> impl Iterator<Item = Turn> + use<'_, K> {
+        self.0.iter().map(|(_, turn)| *turn)
+    }
+
     pub fn set(&mut self, key: K, turn: Turn, present: bool) {
         if present {
             self.0.insert((key, turn));
