@@ -37,6 +37,11 @@ the simulator, locks, and the ledger's rules for reservations and members were n
   the revocations that an offline start needs. It is now always synced. This has no test.
 - **With S3 down, a read could wait three minutes,** because the store itself still answered. Its
   retries and their time now have named, shorter bounds.
+- **Deleting a folder took with it a save that the hub had refused,** which is kept nowhere else. Such
+  a file now moves to the top of the drive, and its author is told.
+- **Renumbering frames was taken for making a backup,** which is dropped silently if a colleague has
+  just taken its name. A name that keeps its extension, or only changes its number, is now an
+  ordinary file, so a collision is a conflict.
 
 Three of these are one kind: a file that could not be read was taken for one that had never existed.
 
@@ -48,11 +53,8 @@ Three of these are one kind: a file that could not be read was taken for one tha
   dropped without a word.
 - `fsync` through a read-only descriptor does not save what another descriptor has written and not
   yet closed. POSIX says that it should.
-- When someone deletes a folder, files in it that exist only on one workstation go with it. That
-  includes a save that the hub refused outright, which is kept nowhere else.
-- A file renamed to a name with the same stem, while its old name is refilled within two seconds,
-  is taken for a backup. Renumbering frames fits that. If a colleague has just taken the new name,
-  the backup is dropped silently; its content stays in the old name's history.
+- When someone deletes a folder, files in it whose names keep them on one workstation go with it.
+  Most are caches, but vim's swap files are among them.
 - `--new-bucket`, if left in a service file, accepts an unmounted and therefore empty folder at every
   start.
 - A block that arrives just as a reader finds it missing stays listed as damaged until it is sent

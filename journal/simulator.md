@@ -46,16 +46,24 @@ The last six took runs of 100,000 seeds to show. Those runs failed 20 seeds, the
 f4a7fd9, with 10.5 million acknowledged saves. Most of the 20 were faults of the simulator itself: two
 listings of one folder at once, and reads that spanned a hub restore.
 
-## Open
+## Fresh seeds
 
 Those seeds had been used to find the bugs, so 50,000 fresh ones were run at f4a7fd9, from 1,000,000.
-Three fail, and are not fixed. The causes given are from reading the traces, and are not confirmed.
+Three failed. With the fixes, each trace is the same up to its fault, and then passes.
 
-| Seed | What happens | Likely cause |
-|---|---|---|
-| 1010232 | A save opened under a reservation commits after its end, on a current base | Unknown |
-| 1018537 | A committed file is missing from its author's view, though the hub has it | Its reply is dropped as older than a listing that then fails half way. The runtime hands over whole listings, so only the simulator's pages should reach this |
-| 1034225 | A program's save replaces its own earlier queued save, although it had since read an older version | The earlier save was hidden by a rename that was later taken back. Both are in history |
+| Seed | What happened | Cause | Fixed in |
+|---|---|---|---|
+| 1034225 | A program's save replaced its own earlier queued save, although it had since read a colleague's version | Renaming its file away uncovered the colleague's. Taking the rename back restored the old bases over that read | 54754bb |
+| 1010232 | A save seemed to commit after its reservation had ended | The simulator's record was wrong, and the drive right. It took a node's number for a file's id. The reserved file had been renamed and its name refilled, so that node now showed a new file outside the scope. The same mistake hid from the checker any reserved file whose node had changed | 699c9a6 |
+| 1018537 | A committed file was missing from its author's view | Its reply was dropped as older than a listing that then failed half way. The runtime hands over whole listings, so only the simulator's pages reached this | 13b12d7 |
+
+Another 18,000 fresh seeds, from 2,000,000, were run with the changes up to de3b5dd. None failed, with
+1.9 million acknowledged saves. That is weak evidence: at the earlier rate, a run of that size would
+pass one time in three.
+
+Seed 1034225 also shows a needless refusal, which remains. If a program renames its unsent new file
+away, and that uncovers a colleague's conflicted file, opening the name to refill it gives EBUSY.
+The earlier save is kept.
 
 ## A checker that could not fail
 
