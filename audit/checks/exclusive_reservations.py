@@ -91,7 +91,9 @@ def _commits(evidence: Evidence, hold: Hold) -> Iterator[str]:
     for version in evidence.versions:
         during = hold.since_s < version.time_s < hold.certain_until_s
         # A chosen version names the side's author, not whoever resolved the conflict.
-        chosen_by_holder = version.kind == "chosen" and version.path in hold.resolved_paths
+        # A crash in mid-save can leave the whole history under its backup's name.
+        resolved = version.path.startswith(tuple(hold.resolved_paths))
+        chosen_by_holder = version.kind == "chosen" and resolved
         foreign = version.machine != hold.machine and not chosen_by_holder
         if during and foreign and version.became_current and within(version.path, hold.scope):
             yield f"{version} was committed during {hold}"
