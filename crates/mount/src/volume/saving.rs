@@ -1,10 +1,11 @@
 //! `close`, `fsync` and the last release. The drive says which of them is a save; this takes the
 //! snapshot, and answers only once it is on disk.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner};
-use rushes_drive::{Drive, Flush, HandleId, Now, ProcessId, SnapshotTicket};
+use rushes_drive::{Drive, Flush, HandleId, NodeId, Now, ProcessId, SnapshotTicket};
 
 use super::{Handle, Locked, Volume, Writer};
 use crate::body::OpenDraft;
@@ -39,10 +40,23 @@ impl Volume {
         }
     }
 
+    /// `fsync` covers the whole file, even through a descriptor that cannot write.
     pub async fn sync(&self, number: FileHandle) -> Result<()> {
-        self.publish(&*self.handle(number)?).await?;
+        let handle = self.handle(number)?;
+        let writers = match handle.writer {
+            Some(_) => vec![handle],
+            None => self.writers_of(handle.node),
+        };
+        for writer in writers {
+            self.publish(&writer).await?;
+        }
         self.workstation.durable().await;
         Ok(())
+    }
+
+    fn writers_of(&self, node: NodeId) -> Vec<Arc<Handle>> {
+        let handles = self.handles.read();
+        handles.values().filter(|it| it.node == node && it.writer.is_some()).cloned().collect()
     }
 
     /// Makes what has been written through the handle a version.

@@ -104,6 +104,23 @@ fn s2_a_synchronous_write_survives_a_crash_with_its_file_still_open() {
 }
 
 #[test]
+fn s2_fsync_through_a_read_only_descriptor_saves_what_another_has_written() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let (a, mut writer) = (studio.workstation("soho-1"), studio.program());
+    let names = ["synced by its writer", "synced by another", "not synced"];
+    for name in names {
+        a.write(name, "old");
+        let file = writer.open(a.path(name), O_WRONLY).unwrap();
+        writer.write(file, "new").unwrap();
+    }
+    let read_only = writer.open(a.path(names[0]), libc::O_RDONLY).unwrap();
+    writer.sync(read_only).unwrap();
+    File::open(a.path(names[1])).unwrap().sync_all().unwrap();
+    studio.crash_and_restart(&a.name);
+    assert_eq!(names.map(|name| a.text(name)), ["new", "new", "old"]);
+}
+
+#[test]
 fn s3_early_closes_make_no_empty_or_half_version() {
     let (_studio, a, b) = Studio::pair();
     a.shell(
