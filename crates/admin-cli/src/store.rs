@@ -39,10 +39,10 @@ pub struct Run {
     /// The bucket's region
     #[arg(long, value_name = "REGION", default_value = "us-east-1")]
     s3_region: String,
-    /// Make this the studio's bucket although it had another. Files whose blocks are only in the
-    /// old one become unreadable
-    #[arg(long)]
-    new_bucket: bool,
+    /// Make the bucket with this id the studio's although it had another; a start without this
+    /// shows the id. Files whose blocks are only in the old one become unreadable
+    #[arg(long, value_name = "ID")]
+    new_bucket: Option<String>,
 }
 
 impl StoreCommand {
@@ -66,9 +66,11 @@ impl Run {
 
         // A bucket that the hub has accepted before may be served while the hub is away.
         let (accepted, id) = (enrolment.folder.join(ACCEPTED_BUCKET_FILE), bucket.id().to_owned());
-        if self.new_bucket || !fs::read_to_string(&accepted).is_ok_and(|known| known == id) {
+        // Left in a service file, the option must not also accept an unmounted, empty folder.
+        let replace = self.new_bucket.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(&id));
+        if !fs::read_to_string(&accepted).is_ok_and(|known| known == id) {
             tracing::info!("asking the hub whether this is the studio's bucket");
-            claim_bucket(&hub, &id, self.new_bucket).await?;
+            claim_bucket(&hub, &id, replace).await?;
             let recorded = File::create(&accepted)
                 .and_then(|mut file| file.write_all(id.as_bytes()).and_then(|()| file.sync_all()));
             recorded.with_context(|| format!("cannot write {}", accepted.display()))?;
@@ -77,7 +79,7 @@ impl Run {
         let server = Server::bind(enrolment.listen, &identity)?;
         let _listener = rushes_store::serve(server, bucket, receipts).start();
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the store is running");
-        claim_bucket(&hub, &id, false).await?;
+        claim_bucket(&hub, &id, replace).await?;
         std::future::pending().await
     }
 
@@ -110,7 +112,7 @@ async fn claim_bucket(hub: &HubClient, id: &str, replace: bool) -> Result<()> {
             Err(error) if error.is_transient() => tokio::time::sleep(CLAIM_RETRY_DELAY).await,
             Err(error @ HubError::Refused(_)) => bail!(
                 "cannot serve this bucket: {error}. Check --folder or --s3-bucket, and that its \
-                 disk is mounted; or pass --new-bucket to give up the old one"
+                 disk is mounted; or pass --new-bucket {id} to give up the old one"
             ),
             Err(error) => return Err(error.into()),
         }

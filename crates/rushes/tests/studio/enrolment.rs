@@ -190,13 +190,28 @@ fn workstations_find_a_store_that_has_moved() {
 }
 
 #[test]
-fn a_store_refuses_a_bucket_that_is_not_the_studios() {
+fn a_store_refuses_a_bucket_that_is_not_the_studios_unless_told_its_id() {
     let studio = Studio::with_offices(&[("soho", 1)]);
     studio.stop(&["store-1"]).unwrap();
-    let mut store = rushes(&["store", "run", "--folder"]);
-    store.arg(studio.scratch()).arg("--data").arg(studio.node("store-1").unwrap().data);
-    let complaint = fail(&mut store);
-    assert!(complaint.contains("--new-bucket"), "{complaint}");
+    let (node, scratch) = (studio.node("store-1").unwrap(), studio.scratch());
+    let store = |folder: &str| {
+        let mut store = rushes(&["store", "run", "--folder"]);
+        fs::create_dir_all(scratch.join(folder)).unwrap();
+        store.arg(scratch.join(folder)).arg("--data").arg(&node.data);
+        store
+    };
+    let complaint = fail(&mut store("new"));
+    let (_, advice) = complaint.split_once("--new-bucket ").expect(&complaint);
+    let option = ["--new-bucket", advice.split(' ').next().unwrap()];
+
+    let mut replaced = studio.spawn_on(&node, store("new").args(option), "new-store").unwrap();
+    let a = studio.workstation("soho-1");
+    a.write("film/cut", "one");
+    a.sync();
+    replaced.kill().and_then(|()| replaced.wait()).unwrap();
+
+    let complaint = fail(store("unmounted").args(option));
+    assert!(complaint.contains(&format!("its blocks in bucket {}", option[1])), "{complaint}");
 }
 
 #[test]
