@@ -10,6 +10,7 @@ use rushes_format::FileRef;
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
+use crate::checksums::RunRecord;
 use crate::spool::{Spool, SpoolName};
 
 /// One stretch of a read.
@@ -51,6 +52,8 @@ pub(crate) struct Extents {
 pub(crate) struct ExtentsRecord {
     len: u64,
     extents: Vec<Extent<SpoolName>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    checksums: Vec<(SpoolName, Vec<RunRecord>)>,
 }
 
 impl Extent {
@@ -141,6 +144,9 @@ impl ExtentsRecord {
                 Some(extent) => extents.put(extent),
                 None => complete = false,
             }
+        }
+        for (name, runs) in &self.checksums {
+            folder.spool(*name).inspect(|spool| spool.restore_checksums(runs));
         }
         extents.set_len(self.len.min(crate::MAX_FILE_BYTES));
         (extents, complete)
@@ -235,7 +241,20 @@ impl Extents {
         Ok(pieces)
     }
 
+    /// Each once.
+    pub fn spools(&self) -> impl Iterator<Item = &Arc<Spool>> {
+        let spools = self.iter().filter_map(|extent| match &extent.source {
+            Source::Spooled { spool, .. } => Some((spool.name, spool)),
+            _ => None,
+        });
+        spools.collect::<BTreeMap<_, _>>().into_values()
+    }
+
     pub fn to_record(&self) -> ExtentsRecord {
-        ExtentsRecord { len: self.len, extents: self.iter().map(Extent::to_record).collect() }
+        ExtentsRecord {
+            len: self.len,
+            extents: self.iter().map(Extent::to_record).collect(),
+            checksums: self.spools().map(|spool| (spool.name, spool.durable_checksums())).collect(),
+        }
     }
 }

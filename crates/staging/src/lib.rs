@@ -8,6 +8,7 @@
 
 mod area;
 mod change_log;
+mod checksums;
 mod draft;
 mod extents;
 mod memo;

@@ -162,7 +162,7 @@ fn read_staged(slice: &Extents, mut buffer: Vec<u8>) -> io::Result<Vec<u8>> {
         match &extent.source {
             Source::Stored { .. } => {}
             Source::Inline(bytes) => part.copy_from_slice(bytes),
-            Source::Spooled { spool, offset } => spool.read(*offset, part)?,
+            Source::Spooled { spool, offset } => spool.read_checked(*offset, part)?,
         }
     }
     Ok(buffer)

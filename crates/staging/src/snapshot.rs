@@ -1,6 +1,5 @@
 //! One immutable content, its stored record, and its claim on spools.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -115,11 +114,7 @@ impl Snapshot {
     }
 
     pub fn retain(&self) -> Retained {
-        let spools = self.extents.iter().filter_map(|extent| match &extent.source {
-            Source::Spooled { spool, .. } => Some((spool.name, spool.clone())),
-            _ => None,
-        });
-        let spools: Vec<_> = spools.collect::<BTreeMap<_, _>>().into_values().collect();
+        let spools: Vec<_> = self.extents.spools().cloned().collect();
         for spool in &spools {
             spool.retained.fetch_add(1, SeqCst);
         }

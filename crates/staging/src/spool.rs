@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
+use crate::checksums::{Checksums, RunRecord};
 use crate::draft::MAX_INLINE_BYTES;
 
 /// The disk starts on a large write this early, so that `close` waits only for the tail.
@@ -22,6 +23,8 @@ const WRITEBACK_BYTES: u64 = 8 << 20;
 
 /// Deleting more than this takes long enough to stall whoever dropped the last reference.
 const INLINE_DELETE_BYTES: u64 = 16 << 20;
+
+const CHECK_BUFFER_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SpoolName {
@@ -46,6 +49,9 @@ pub(crate) struct Spool {
     durable_below: AtomicU64,
     unflushed_bytes: AtomicU64,
     flushing: AtomicBool,
+    checksums: Mutex<Checksums>,
+    /// Held while runs are checked, so that those who need the same one read it once.
+    checking: Mutex<()>,
     pub retained: AtomicUsize,
 }
 
@@ -59,6 +65,8 @@ impl Spool {
             durable_below: 0.into(),
             unflushed_bytes: 0.into(),
             flushing: false.into(),
+            checksums: Mutex::default(),
+            checking: Mutex::default(),
             retained: 0.into(),
         })
     }
@@ -78,7 +86,9 @@ impl Spool {
     }
 
     pub fn write(self: &Arc<Self>, file: &Arc<File>, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.checksums.lock().forget(offset..offset + data.len() as u64);
         file.write_all_at(data, offset)?;
+        self.checksums.lock().add(offset, data);
         self.len.fetch_max(offset + data.len() as u64, SeqCst);
         let unflushed_bytes = self.unflushed_bytes.fetch_add(data.len() as u64, SeqCst);
         if unflushed_bytes >= WRITEBACK_BYTES && !self.flushing.swap(true, SeqCst) {
@@ -98,6 +108,51 @@ impl Spool {
 
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.open()?.read_exact_at(buffer, offset)
+    }
+
+    /// As [`read`](Self::read), but fails if the disk has altered saved bytes in or near the range.
+    pub fn read_checked(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let checking = self.checking.lock();
+        // First, as only a run that had already stopped changing can be compared with the file.
+        let durable_below = self.durable_below.load(SeqCst);
+        let doubted = self.checksums.lock().doubted(offset..offset + buffer.len() as u64);
+        for run in doubted.into_iter().filter(|&RunRecord(_, end, _)| end <= durable_below) {
+            self.check(run)?;
+        }
+        drop(checking);
+        self.read(offset, buffer)
+    }
+
+    fn check(&self, RunRecord(start, end, expected): RunRecord) -> io::Result<()> {
+        let (file, mut hasher) = (self.open()?, crc32fast::Hasher::new());
+        let mut buffer = vec![0; CHECK_BUFFER_BYTES.min(end - start) as usize];
+        for offset in (start..end).step_by(CHECK_BUFFER_BYTES as usize) {
+            let part = &mut buffer[..CHECK_BUFFER_BYTES.min(end - offset) as usize];
+            file.read_exact_at(part, offset)?;
+            hasher.update(part);
+        }
+        if hasher.finalize() != expected {
+            let problem = format!(
+                "the disk has altered {} between bytes {start} and {end}, so that save will not be \
+                 sent; check the disk, and save the work again under another name",
+                path_of(&self.folder, self.name).display()
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
+        }
+        self.checksums.lock().note_sound(start);
+        Ok(())
+    }
+
+    /// Those of the bytes that will never change.
+    pub fn durable_checksums(&self) -> Vec<RunRecord> {
+        let durable_below = self.durable_below.load(SeqCst);
+        self.checksums.lock().records_below(durable_below)
+    }
+
+    pub fn restore_checksums(&self, runs: &[RunRecord]) {
+        let mut checksums = self.checksums.lock();
+        let fits = |RunRecord(start, end, _): &&RunRecord| start < end && *end <= self.len();
+        runs.iter().filter(fits).for_each(|run| checksums.restore(*run));
     }
 
     pub fn is_durable_below(&self, end: u64) -> bool {

@@ -167,7 +167,8 @@ async fn check_random_edits(seed: u64) {
     for (snapshot, model) in &saves {
         let decoded = restarted.decode(&snapshot.encode()).unwrap();
         let sealed = Snapshot::stored(store.seal(snapshot).await);
-        for form in [snapshot, &decoded, &sealed] {
+        let checked = Snapshot::stored(store.seal(&decoded).await);
+        for form in [snapshot, &decoded, &sealed, &checked] {
             assert!(store.content(form).await == *model, "seed {seed}");
         }
     }
@@ -221,6 +222,28 @@ async fn blocks_sealed_while_writing_are_not_sealed_again_unless_they_change() {
     overwrite(&mut content, 3 * MIB, b"patch");
     assert_eq!(store.seal(&draft.snapshot().unwrap()).await, sealer().seal_file(&content).0);
     assert!(store.traffic().0 < MIB * 5 / 4);
+}
+
+#[tokio::test]
+async fn a_save_that_the_disk_has_altered_is_not_sealed() {
+    let ((folder, staging), store) = (started(), Store::default());
+    let draft = staging.draft(1, &Snapshot::default());
+    for chunk in noise(&mut StdRng::seed_from_u64(4), 6 * MIB).chunks(100_000) {
+        draft.write(draft.len(), chunk).unwrap();
+    }
+    draft.write(8, b"a patched header").unwrap();
+    let record = draft.snapshot().unwrap().encode();
+    let path = folder.path().join("1-0.spool");
+    let sound = std::fs::read(&path).unwrap();
+    for altered in [None, Some(9), Some(MIB), Some(6 * MIB - 1)] {
+        let mut bytes = sound.clone();
+        altered.inspect(|&at| bytes[at as usize] ^= 1);
+        std::fs::write(&path, bytes).unwrap();
+        let queued = Staging::open(folder.path()).unwrap().decode(&record).unwrap();
+        let sealed = queued.seal(&sealer(), &store, &mut store.clone()).await;
+        let failure = sealed.err().map(|error| error.kind());
+        assert_eq!(failure, altered.and(Some(io::ErrorKind::InvalidData)), "{altered:?}");
+    }
 }
 
 #[test]
