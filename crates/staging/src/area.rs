@@ -1,6 +1,6 @@
 //! The staging folder: what start-up finds in it, and when its files may be deleted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::change_log;
 use crate::spares::{self, Spares};
 use crate::spool::{Spool, SpoolName};
-use crate::{Draft, Snapshot};
+use crate::{Draft, Retained, Snapshot};
 
 /// One workstation's staged bytes.
 ///
@@ -91,6 +91,19 @@ impl Staging {
         for spool in &self.found.lock().spools {
             spool.retained.fetch_add(1, SeqCst);
         }
+    }
+
+    /// Moves into `folder` every spool found at the start that none of `kept` needs. Call it only
+    /// when the rest would otherwise be deleted.
+    pub fn set_aside<'a>(
+        &self,
+        kept: impl Iterator<Item = &'a Retained>,
+        folder: &Path,
+    ) -> io::Result<()> {
+        let kept: BTreeSet<_> = kept.flat_map(|it| &it.spools).map(|spool| spool.name).collect();
+        let found = self.found.lock();
+        let mut others = found.spools.iter().filter(|spool| !kept.contains(&spool.name));
+        others.try_for_each(|spool| spool.move_into(folder))
     }
 
     /// Deletes every file that no snapshot or draft has claimed since [`open`](Self::open).

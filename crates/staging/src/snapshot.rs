@@ -27,7 +27,7 @@ pub struct Snapshot {
 /// only [`release`](Self::release) lets them go.
 #[derive(Default)]
 pub struct Retained {
-    spools: Vec<Arc<Spool>>,
+    pub(crate) spools: Vec<Arc<Spool>>,
     revision: u64,
     memo: Option<Arc<Memo>>,
 }

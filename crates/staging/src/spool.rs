@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -171,6 +171,11 @@ impl Spool {
 
     pub fn assume_durable_below(&self, end: u64) {
         self.durable_below.fetch_max(end, SeqCst);
+    }
+
+    pub fn move_into(&self, folder: &Path) -> io::Result<()> {
+        let path = path_of(&self.folder, self.name);
+        fs::rename(&path, folder.join(path.file_name().expect("a spool has a name")))
     }
 
     /// After a failed sync the kernel calls the pages clean, so a retry would report success for

@@ -94,11 +94,7 @@ impl Local {
             self.with_drive(|drive, now| drive.handle_snapshot(now, ticket, content));
         }
         let queued: BTreeSet<_> = self.peek(|drive| drive.snapshots().collect());
-        for id in self.staged.snapshot_ids() {
-            if !queued.contains(&id) && !also_kept.contains(&id) {
-                self.staged.drop_snapshot(id);
-            }
-        }
+        self.staged.drop_all_but(|id| queued.contains(id) || also_kept.contains(id));
         self.journal.durable_blocking(self.journal.mark());
         Ok(self.staged.staging.finish_recovery()?)
     }

@@ -156,7 +156,7 @@ impl Staged {
         self.snapshots.lock().by_id.len()
     }
 
-    pub fn snapshot_ids(&self) -> Vec<SnapshotId> {
+    fn snapshot_ids(&self) -> Vec<SnapshotId> {
         self.snapshots.lock().by_id.keys().copied().collect()
     }
 
@@ -167,6 +167,22 @@ impl Staged {
         drop(snapshots);
         self.journal.append([Write::DeleteSnapshot(id.0)]);
         self.journal.afterwards(move || recorded.retained.release());
+    }
+
+    /// At the start, drops the snapshots that nothing refers to. If a broken commit may have been
+    /// what referred to them, their files and all other unclaimed ones are set aside first.
+    pub fn drop_all_but(&self, is_kept: impl Fn(&SnapshotId) -> bool) {
+        if let Some(folder) = self.journal.set_aside_folder() {
+            let snapshots = self.snapshots.lock();
+            let kept = snapshots.by_id.iter().filter(|(id, _)| is_kept(id));
+            if let Err(error) = self.staging.set_aside(kept.map(|(_, it)| &it.retained), folder) {
+                tracing::error!("cannot move files into {}: {error}", folder.display());
+                self.staging.keep_all_found();
+            }
+        }
+        for id in self.snapshot_ids().into_iter().filter(|id| !is_kept(id)) {
+            self.drop_snapshot(id);
+        }
     }
 
     fn read_back(&self, id: SnapshotId) -> io::Result<Snapshot> {
@@ -186,33 +202,76 @@ impl Snapshots {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::fs;
+    use std::path::Path;
 
-    #[test]
-    fn a_save_that_cannot_be_read_at_the_start_keeps_the_rest_of_its_bytes() {
-        let data = tempfile::tempdir().unwrap();
-        let start = || {
-            let staging = Arc::new(Staging::open(&data.path().join("staging")).unwrap());
-            let journal = Journal::open(data.path(), staging.clone()).unwrap();
-            let staged = Staged::load(staging, journal).unwrap();
-            staged.staging.finish_recovery().unwrap();
-            staged
-        };
-        let staged = start();
-        let draft = staged.staging.draft(1, &Snapshot::default());
-        draft.write(0, &[1; 2 << 20]).unwrap();
-        draft.snapshot().unwrap();
-        draft.write(0, &[2; 1 << 20]).unwrap();
-        staged.record(&draft.into()).unwrap();
+    use super::*;
+    use crate::journal::set_aside;
+
+    fn start(data: &Path) -> Staged {
+        let staging = Arc::new(Staging::open(&data.join("staging")).unwrap());
+        let journal = Journal::open(data, staging.clone()).unwrap();
+        let staged = Staged::load(staging, journal).unwrap();
+        staged.drop_all_but(|_| true);
+        staged.staging.finish_recovery().unwrap();
+        staged
+    }
+
+    fn stop(staged: Staged) {
         staged.journal.close();
         let journal = Arc::downgrade(&staged.journal);
         drop(staged);
         while journal.strong_count() > 0 {
             std::thread::yield_now();
         }
+    }
 
-        std::fs::remove_file(data.path().join("staging/1-1.spool")).unwrap();
-        assert!(start().snapshot(SnapshotId(0)).is_err());
+    #[test]
+    fn a_save_that_cannot_be_read_at_the_start_keeps_the_rest_of_its_bytes() {
+        let data = tempfile::tempdir().unwrap();
+        let staged = start(data.path());
+        let draft = staged.staging.draft(1, &Snapshot::default());
+        draft.write(0, &[1; 2 << 20]).unwrap();
+        draft.snapshot().unwrap();
+        draft.write(0, &[2; 1 << 20]).unwrap();
+        staged.record(&draft.into()).unwrap();
+        stop(staged);
+
+        fs::remove_file(data.path().join("staging/1-1.spool")).unwrap();
+        assert!(start(data.path()).snapshot(SnapshotId(0)).is_err());
         assert!(data.path().join("staging/1-0.spool").exists());
+    }
+
+    #[test]
+    fn a_save_whose_commit_was_last_and_is_damaged_is_set_aside() {
+        for is_damage_in_header in [false, true] {
+            let data = tempfile::tempdir().unwrap();
+            let (log_path, aside) =
+                (data.path().join("queue.log1"), data.path().join(set_aside::FOLDER));
+            let staged = start(data.path());
+            let mut logs = Vec::new();
+            for id in [1, 2] {
+                let draft = staged.staging.draft(id, &Snapshot::default());
+                draft.write(0, &vec![id as u8; 1 << 20]).unwrap();
+                staged.record(&draft.into()).unwrap();
+                staged.journal.durable_blocking(staged.journal.mark());
+                logs.push(fs::read(&log_path).unwrap());
+            }
+            stop(staged);
+            assert!(!aside.exists());
+
+            let mut log = logs.pop().unwrap();
+            let last_frame = log.iter().zip(&logs[0]).position(|(now, was)| now != was).unwrap();
+            log[last_frame + if is_damage_in_header { 0 } else { 40 }] ^= 1;
+            fs::write(&log_path, &log).unwrap();
+            for _restart in 0..2 {
+                let staged = start(data.path());
+                assert!(staged.snapshot(SnapshotId(0)).unwrap().read(0, 1).is_ok());
+                assert!(fs::read(aside.join("3/2-0.spool")).unwrap() == vec![2; 1 << 20]);
+                assert!(fs::read(aside.join("3/log")).unwrap() == log);
+                assert_eq!(fs::read_dir(&aside).unwrap().count(), 1);
+                stop(staged);
+            }
+        }
     }
 }

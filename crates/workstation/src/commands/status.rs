@@ -1,5 +1,6 @@
 //! `rushes status`: what is where, and whether this machine may be switched off.
 
+use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -9,6 +10,7 @@ use tokio::time::timeout;
 
 use super::{Context, conflicts, keeping};
 use crate::control::reports::{Change, Notice, Scope, Status, count};
+use crate::journal::set_aside;
 use crate::scopes::{Owner, Standing};
 
 /// Status must be quick most of all when the hub is not, so it then counts from the local view.
@@ -80,8 +82,18 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
                 path: context.absolute(&n.path),
                 text: n.text,
             })
+            .chain(set_aside_notice(&parts.data))
             .collect(),
     }
+}
+
+fn set_aside_notice(data: &Path) -> Option<Notice> {
+    let folder = data.join(set_aside::FOLDER);
+    Some(Notice {
+        time: folder.metadata().and_then(|it| it.modified()).ok()?.try_into().ok()?,
+        path: folder.to_string_lossy().into_owned(),
+        text: set_aside::EXPLANATION.into(),
+    })
 }
 
 fn change(context: &Context<'_>, queued: QueuedChange) -> Change {

@@ -12,10 +12,10 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 
-use super::Write;
 use super::database::Database;
 use super::headroom::Headroom;
 use super::log::{Log, LogFiles};
+use super::{Write, set_aside};
 
 /// Bounds what a start must replay, and what a fold holds in memory.
 const FOLD_AT_BYTES: u64 = 2 << 20;
@@ -32,6 +32,7 @@ pub(super) struct Disk {
     /// The last generation of the log that the database holds.
     folded: AtomicU64,
     pub headroom: Headroom,
+    pub set_aside_folder: Option<PathBuf>,
 }
 
 impl Disk {
@@ -49,12 +50,19 @@ impl Disk {
             let logs = LogFiles::create(folder, salt)?;
             // A new journal or staging folder must keep its name through a power cut.
             File::open(folder)?.sync_all()?;
+            let mut set_aside_folder = None;
+            for generation in folded + 1..=folded + 2 {
+                if let Some(log) = logs.with_broken_end(generation)? {
+                    set_aside_folder = Some(set_aside::keep_log(folder, generation, &log));
+                }
+            }
             let disk = Self {
                 folder: folder.into(),
                 logs,
                 database: database.into(),
                 folded: folded.into(),
                 headroom,
+                set_aside_folder,
             };
             // Both files may be in use, and a torn frame must never be written after.
             while let Err(error) = disk.try_fold_through(folded + 2) {

@@ -77,9 +77,26 @@ impl LogFiles {
         Ok(writes)
     }
 
+    /// The file, if the generation ends in a frame that was begun and is not sound. Nothing tells
+    /// whether a crash tore that frame, or the disk damaged it after its commit.
+    pub fn with_broken_end(&self, generation: u64) -> io::Result<Option<Vec<u8>>> {
+        let (bytes, mut offset) = (fs::read(self.path(generation))?, 0);
+        while let Some(body) = self.frame_at(&bytes, offset, generation) {
+            offset += HEADER_BYTES + body.len();
+        }
+        let was_begun = bytes[offset..].starts_with(&generation.to_le_bytes())
+            || self.body_at(&bytes, offset, generation).is_some();
+        Ok(was_begun.then_some(bytes))
+    }
+
     fn frame_at<'a>(&self, bytes: &'a [u8], offset: usize, generation: u64) -> Option<&'a [u8]> {
-        let rest = bytes.get(offset..)?.strip_prefix(&generation.to_le_bytes())?;
-        let (len, rest) = rest.split_first_chunk()?;
+        bytes.get(offset..)?.strip_prefix(&generation.to_le_bytes())?;
+        self.body_at(bytes, offset, generation)
+    }
+
+    /// Goes by the checksum alone, whichever generation the frame names.
+    fn body_at<'a>(&self, bytes: &'a [u8], offset: usize, generation: u64) -> Option<&'a [u8]> {
+        let (len, rest) = bytes.get(offset + size_of_val(&generation)..)?.split_first_chunk()?;
         let (expected, rest) = rest.split_first_chunk()?;
         let body = rest.get(..u64::from_le_bytes(*len) as usize)?;
         (frame_checksum(self.salt, generation, offset as u64, body) == *expected).then_some(body)

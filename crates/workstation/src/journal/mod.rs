@@ -8,6 +8,7 @@ mod database;
 mod disk;
 mod headroom;
 mod log;
+pub(crate) mod set_aside;
 #[cfg(test)]
 mod tests;
 
@@ -67,6 +68,11 @@ impl Journal {
 
     pub fn headroom(&self) -> &Headroom {
         &self.disk.headroom
+    }
+
+    /// Set if this start dropped a broken commit: where the files that nothing claims must go.
+    pub fn set_aside_folder(&self) -> Option<&Path> {
+        self.disk.set_aside_folder.as_deref()
     }
 
     /// As the last run left them. For start-up only.
