@@ -42,21 +42,30 @@ the simulator, locks, and the ledger's rules for reservations and members were n
 - **Renumbering frames was taken for making a backup,** which is dropped silently if a colleague has
   just taken its name. A name that keeps its extension, or only changes its number, is now an
   ordinary file, so a collision is a conflict.
+- **`fsync` through a read-only descriptor saved nothing.** It now saves what the file's open writers
+  have written, as their own `fsync` would.
+- **`--new-bucket`, left in a service file, accepted an unmounted folder at every start.** It now
+  takes the id of the one bucket to accept.
+- **A large save that the disk altered in the queue was committed.** Each run of consecutive writes
+  now has a CRC-32, kept in the snapshot's record. Sealing checks a run unless it was written in the
+  last 30 seconds, so a prompt save is not read twice. One checksum for each block would have put
+  200,000 of them into the record at every `fsync` of a 200 GB file, so runs lengthen with their offset.
+- **Damage to the last frame of the journal's log dropped that commit silently.** It still cannot be
+  told from a torn write, so both are now reported, in the log and by `rushes status`. The log file
+  and every staged file that nothing claims are kept in `set-aside`.
 
 Three of these are one kind: a file that could not be read was taken for one that had never existed.
 
 ## Left
 
-- Staged files have no checksum until they are sealed. If the disk alters a large save while it
-  waits in the queue, the altered bytes are committed.
-- Damage to the last frame of the journal's log looks like a torn write, so that one commit is
-  dropped without a word.
-- `fsync` through a read-only descriptor does not save what another descriptor has written and not
-  yet closed. POSIX says that it should.
+- Staged checksums have gaps: the rest of a run that was partly rewritten before the save, anything
+  past 4,096 runs in one staged file, and a draft recovered after a crash. Only sealing checks them,
+  so this workstation's own programs can read altered bytes. A save that fails the check stays queued,
+  and no command discards it.
+- A last frame whose whole header is wiped looks like the end of the log, and is dropped silently.
+  What is set aside has to be put back by hand.
 - When someone deletes a folder, files in it whose names keep them on one workstation go with it.
   Most are caches, but vim's swap files are among them.
-- `--new-bucket`, if left in a service file, accepts an unmounted and therefore empty folder at every
-  start.
 - A block that arrives just as a reader finds it missing stays listed as damaged until it is sent
   again. That delays its receipt and loses nothing.
 - Failing backups show only in the hub's log and its metrics.

@@ -121,6 +121,27 @@ fn s2_fsync_through_a_read_only_descriptor_saves_what_another_has_written() {
 }
 
 #[test]
+fn s2_damage_to_the_queues_last_commit_is_reported_and_spares_earlier_saves() {
+    let (studio, a, b) = Studio::pair();
+    a.write("p/earlier", "old");
+    a.sync();
+    studio.go_offline(&a);
+    a.write("p/earlier", random_bytes(1, MIB));
+    a.write("p/last", random_bytes(2, MIB));
+    studio.kill(&[&a.name]).unwrap();
+    let path = studio.node(&a.name).unwrap().data.join("queue.log1");
+    let mut log = fs::read(&path).unwrap();
+    *log.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
+    fs::write(path, log).unwrap();
+    studio.heal(&[&a.name]).unwrap();
+    studio.start(&[&a.name]).unwrap();
+
+    assert_told(&a, "a crash cut short or the disk damaged");
+    sync(&a, &b);
+    assert!(b.read("p/earlier") == random_bytes(1, MIB));
+}
+
+#[test]
 fn s3_early_closes_make_no_empty_or_half_version() {
     let (_studio, a, b) = Studio::pair();
     a.shell(
