@@ -172,13 +172,9 @@ impl Hub {
         let hubs = self.nodes.iter().map(|node| node.seat.address.clone()).collect::<Vec<_>>();
         let node = &mut self.nodes[node];
         let identity = self.studio.identity(node.id, Role::Hub, "");
-        // The last task of a stopped replica may still hold its files.
-        let replica = eventually("the files to close", async || {
-            let (dir, seat) = (node.dir.path().to_owned(), node.seat.clone());
-            let options = Options { dir, identity: identity.clone(), seat, hubs: hubs.clone() };
-            Replica::open_keeping(options, KEPT_LOG_BYTES).await.ok()
-        })
-        .await;
+        let (dir, seat) = (node.dir.path().to_owned(), node.seat.clone());
+        let options = Options { dir, identity: identity.clone(), seat, hubs };
+        let replica = Replica::open_keeping(options, KEPT_LOG_BYTES).await.unwrap();
         let server = replica.add_to(Server::bind(node.listen, &identity).unwrap());
         node.running = Some((replica, server.start()));
     }
@@ -192,6 +188,15 @@ impl Hub {
         drop(replica);
         eventually("the replica's tasks to end", async || {
             (shared.strong_count() == 0).then_some(())
+        })
+        .await;
+        // A killed process writes nothing more, but a database here writes as it closes, which
+        // would tear a disk that is being copied or put back.
+        let dir = self.nodes[node].dir.path();
+        eventually("the files to close", async || {
+            let open = std::fs::read_dir("/proc/self/fd").unwrap();
+            let mut paths = open.filter_map(|fd| fd.ok()?.path().read_link().ok());
+            (!paths.any(|path| path.starts_with(dir))).then_some(())
         })
         .await;
     }

@@ -211,6 +211,8 @@ async fn l7_an_idle_hub_ends_a_reservation_on_time_across_a_change_of_leader() {
     assert!(deadline(&hub, leader).is_some());
     hub.kill(leader).await;
     let leader = hub.leader().await;
+    // Until it has applied the grant, the new leader has no deadline either.
+    eventually("the grant to be applied", async || hub.replica(leader).catch_up().await.ok()).await;
     eventually("the reservation to end", async || deadline(&hub, leader).is_none().then_some(()))
         .await;
     assert!(asked.elapsed() >= term - Duration::from_millis(50));
