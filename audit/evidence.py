@@ -114,7 +114,7 @@ def _without_copies(histories: list[History]) -> list[History]:
     """Leaves out temporary files and backups, which would give a save a second place.
 
     A file that was renamed away for good has a backup's name too, and is kept: its content was
-    there first.
+    there first. Only the backup of a side can be earlier than its original, being another file's.
     """
     named = [h for h in histories if not h.path.endswith(layout.TEMPORARY_SUFFIX)]
 
@@ -123,7 +123,8 @@ def _without_copies(histories: list[History]) -> list[History]:
             return False
         first = history.versions[0]
         return any(
-            version.content == first.content and version.time_s <= first.time_s
+            version.content == first.content
+            and (version.time_s <= first.time_s or version.kind == "side")
             for other in named
             if other is not history
             for version in other.versions
