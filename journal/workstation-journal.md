@@ -54,10 +54,15 @@ torn commit. Damage to the last frame itself cannot be told from that.
 ## A full disk
 
 Programs ignore errors from `close`, so it must not be the first to meet a full disk. Checking free
-space at each write leaves a gap for anything else to fill. Instead a 4 MiB file is set aside. When
+space at each write leaves a gap for anything else to fill. Instead a 10 MiB file is set aside. When
 the journal meets a full disk it deletes that file, finishes its saves, and has new writes refused
 until the file can be made again. If even that is not enough, `close` waits for space.
 
 Filling a 24 MiB disk with small saves showed a trap. They were all sent, but their deletion sat in the
 log, which is folded only when more is written, and writes were refused. The disk stayed full for good.
 Now the log is also folded while the disk is full, and when a long queue has emptied.
+
+The file was 4 MiB at first, and the log could run 64 MiB ahead of a slow fold. On a busy machine that
+left more in the log than there was room to fold: the mount could not restart, or never got its space
+back (one run in ten with 10 MiB alone). Commits now wait for a fold that is one generation behind, so
+the room needed has a bound.

@@ -14,7 +14,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const LONG_QUEUE_SAVES: usize = 64;
 
 pub(crate) async fn run(parts: Arc<Parts>) {
-    let (journal, mut was_long) = (&parts.local.journal, false);
+    let journal = &parts.local.journal;
+    // A queue that was recovered may be sent before the first check.
+    let mut was_long = parts.local.staged.snapshot_count() >= LONG_QUEUE_SAVES;
     loop {
         sleep(CHECK_INTERVAL).await;
         let saves = parts.local.staged.snapshot_count();
@@ -24,11 +26,11 @@ pub(crate) async fn run(parts: Arc<Parts>) {
             journal.durable(journal.mark()).await;
             let journal = journal.clone();
             // A program whose writes were refused may have no further open to notice the room.
-            let has_room = spawn_blocking(move || {
-                journal.reclaim();
-                journal.headroom().ensure().is_ok()
-            });
-            if has_room.await.unwrap_or(false) && is_full {
+            let work =
+                spawn_blocking(move || (journal.reclaim(), journal.headroom().ensure().is_ok()));
+            let (has_reclaimed, has_room) = work.await.unwrap_or_default();
+            was_long |= has_emptied && !has_reclaimed;
+            if has_room && is_full {
                 tracing::info!("the disk has room again");
             }
         }

@@ -20,8 +20,9 @@ use super::{Write, set_aside};
 /// Bounds what a start must replay, and what a fold holds in memory.
 const FOLD_AT_BYTES: u64 = 2 << 20;
 
-/// If folding falls this far behind, commits wait for it.
-const MAX_LOG_BYTES: u64 = 64 << 20;
+/// If folding falls this far behind, commits wait for it. The headroom is sized by this: larger
+/// generations could fill the disk with no room left to fold them.
+const MAX_LOG_BYTES: u64 = FOLD_AT_BYTES + (256 << 10);
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 
@@ -66,9 +67,13 @@ impl Disk {
             };
             // Both files may be in use, and a torn frame must never be written after.
             while let Err(error) = disk.try_fold_through(folded + 2) {
-                if !(is_full(&error) && disk.headroom.spend()) {
+                if !is_full(&error) {
                     return Err(error);
                 }
+                ensure!(
+                    disk.headroom.spend(),
+                    "the disk is full: free some space, and start again"
+                );
             }
             let log = disk.logs.start(folded + 3)?;
             anyhow::Ok((disk, log))

@@ -12,8 +12,10 @@ use parking_lot::Mutex;
 use rushes_staging::Staging;
 use rustix::fs::{FallocateFlags, fallocate};
 
-/// Room for a dozen of the largest saves that ride in the journal, being closed at once.
-const HEADROOM_BYTES: u64 = 4 << 20;
+/// When the disk fills, three generations of the log may not have reached the database's main file:
+/// one in SQLite's own log, one being folded, and one being written. This is room for all three,
+/// for one more in SQLite's log, and for the saves that are being closed.
+const HEADROOM_BYTES: u64 = 10 << 20;
 
 pub(crate) struct Headroom {
     path: PathBuf,

@@ -140,10 +140,13 @@ impl Journal {
     }
 
     /// Frees the disk space of what has been deleted. It blocks, and holds commits up meanwhile.
-    pub fn reclaim(&self) {
-        if let Some(mut log) = self.log.try_lock_for(MAX_LAZY_DELAY).filter(|log| log.len > 0) {
+    /// Returns false if a commit was in the way.
+    pub fn reclaim(&self) -> bool {
+        let Some(mut log) = self.log.try_lock_for(MAX_LAZY_DELAY) else { return false };
+        if log.len > 0 {
             self.disk.reclaim(&mut log);
         }
+        true
     }
 
     pub fn close(&self) {
