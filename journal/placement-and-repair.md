@@ -35,6 +35,12 @@ in the three seconds before its dead keeper was convicted. The holders saw an or
 the newcomer had never heard of the dead machine. Holders now remember a displaced keeper for ten
 seconds, and a displaced keeper goes on repairing for as long.
 
+One seed in 2,000 found a rarer fault. A fresh protected copy was damaged and fetched again as an
+ordinary one, and the keeper read that as the holder letting go, so it stopped keeping four. Only a
+plain change of standing now means that. One in 4,000 found another: a keeper that had been cut off
+still counted a copy that was lost meanwhile. It now empties its directory when it rejoins. And one
+in 6,000, the same for a slot that came back to an earlier keeper, whose old records had not yet been dropped.
+
 ## How copies are made
 
 One message does it all: *hold this block, in this class, and here is who has it*. Seeding a save,
@@ -47,6 +53,11 @@ After a loss it first promotes a copy that somebody merely read, which moves no 
 
 No read failed, but one hung for 35 s. When a frozen peer left the roster its link was dropped without
 being closed, and a call already waiting on it was no longer watched for silence.
+
+The full run left one block in 10,409 with two kept copies, and one cold read waited 2.5 s. Both were
+explained by reading the code, not reproduced. An author that placed past a silent holder left a spare
+where the third copy should be. And a holder asked for a wanted block waited for a frozen
+better-ranked one to be convicted; it now waits a quarter of a second.
 
 Repair time is nearly all detection: see [office-membership.md](office-membership.md). The benchmark's
 machines hold a few blocks each, so it does not measure copying. A departed machine with a full 1 TB

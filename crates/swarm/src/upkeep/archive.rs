@@ -15,7 +15,7 @@ use rushes_office::Slot;
 use rushes_store::{Reach, StoreError};
 use rushes_wire::Priority;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::Questions;
 use super::placement::archivers_before;
@@ -28,6 +28,8 @@ const MAX_PASS_TIME: Duration = Duration::from_secs(5);
 const MAX_BLOCKS_PER_PASS: usize = 16_384;
 /// A pass that finds nothing to do rests in proportion to the questions that it asked.
 const REST_PER_BLOCK: Duration = Duration::from_micros(300);
+/// With a reader waiting, a silent better-ranked holder is passed over before gossip convicts it.
+const WANTED_PATIENCE: Duration = Duration::from_millis(250);
 /// Every holder gets the store's whole list of wanted blocks, so a large office asks less often.
 const WANTED_REST_PER_MACHINE: Duration = Duration::from_millis(1);
 
@@ -120,7 +122,7 @@ impl Swarm {
             let at_once = (OFFICE_UPLOADS_AT_ONCE / machine_count)
                 .clamp(MIN_UPLOADS_AT_ONCE, MAX_UPLOADS_AT_ONCE);
             let rest = REST_PER_BLOCK * ids.len() as u32;
-            let mine = self.mine_to_archive(ids).await;
+            let mine = self.mine_to_archive(ids, MAX_PASS_TIME).await;
             if mine.is_empty() {
                 sleep(rest).await;
             }
@@ -147,7 +149,7 @@ impl Swarm {
                     uploads.lock().get(&id).is_some_and(|priority| *priority.borrow() == WANTED);
                 !is_begun && self.protects(id)
             });
-            for id in self.mine_to_archive(ids).await {
+            for id in self.mine_to_archive(ids, WANTED_PATIENCE).await {
                 if let Some(upload) = self.begin_upload(id, WANTED) {
                     self.spawn(upload);
                 }
@@ -157,7 +159,7 @@ impl Swarm {
     }
 
     /// Those of `ids` that no better-ranked machine is able to archive, in the same order.
-    async fn mine_to_archive(&self, mut ids: Vec<BlockId>) -> Vec<BlockId> {
+    async fn mine_to_archive(&self, mut ids: Vec<BlockId>, patience: Duration) -> Vec<BlockId> {
         ids.retain(|&id| self.0.upkeep.holding.lent(id).is_none());
         let (roster, mut questions) = (self.0.office.roster(), Questions::new());
         for &id in &ids {
@@ -166,10 +168,10 @@ impl Swarm {
             }
         }
         let mut theirs = BTreeSet::new();
-        self.check(questions, |id, standing, _, machine| {
+        let asking = self.check(questions, |id, standing, _, machine| {
             theirs.extend((standing.protected && machine.reaches_store).then_some(id));
-        })
-        .await;
+        });
+        let _ = timeout(patience, asking).await;
         ids.retain(|id| !theirs.contains(id));
         ids
     }

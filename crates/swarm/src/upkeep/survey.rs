@@ -113,7 +113,12 @@ impl Swarm {
             let copies = vec![(id, cache.standing(id), placement::Cause::Routine)];
             self.take_announcement(
                 self.id(),
-                &Announcement { generation, whole_slots: Vec::new(), copies },
+                &Announcement {
+                    generation,
+                    keeper_generation: generation,
+                    whole_slots: Vec::new(),
+                    copies,
+                },
             );
         }
         self.fill(id).await;

@@ -62,6 +62,7 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     let offices: Vec<_> = OFFICES.into_iter().enumerate().map(share).collect();
     let spec = arguments.settings.apply(Spec {
         cache_bytes: arguments.cache_bytes,
+        node_metrics: true,
         links: Links { uplink: Some(Rate::mbit(1000)), ..Links::default() },
         ..Spec::new(&offices)
     });
@@ -100,6 +101,9 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     report.add_section("idle", measure_bystanders(&idle, || thread::sleep(IDLE_TIME)).1);
 
     eprintln!("machines are leaving for {}", humantime::format_duration(arguments.duration));
+    let blocks_pulled =
+        || lab.metric("store-1", "rushes_store_sent_bytes_total").map(|bytes| bytes as u64);
+    let blocks_pulled_before = blocks_pulled()?;
     let pulled =
         || OFFICES.iter().map(|office| Ok(lab.traffic(office)?.rx_bytes)).sum::<Result<u64>>();
     let (load, pulled_before, is_over) =
@@ -117,6 +121,8 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     report.add_section("idle_under_churn", under_churn);
     report.add("machine_busy_fraction", load.busy_fraction_since()?);
     report.add("uplink_in_bytes", pulled()? - pulled_before);
+    // Beyond `cold_bytes_read`, this is what losses made the offices pull again.
+    report.add("blocks_pulled_bytes", blocks_pulled()? - blocks_pulled_before);
     report.add_section("repair", repairs::report(repairs));
     crew.finish(&mut report)?;
     Ok(report)

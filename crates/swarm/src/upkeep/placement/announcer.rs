@@ -37,6 +37,8 @@ pub enum Cause {
 pub struct Announcement {
     /// The sender's.
     pub generation: u64,
+    /// The keeper's, as the sender knows it.
+    pub keeper_generation: u64,
     /// Slots of which `copies` lists all that the sender has.
     pub whole_slots: Vec<Slot>,
     pub copies: Vec<(BlockId, Option<Standing>, Cause)>,
@@ -118,8 +120,12 @@ impl Announcer {
             let copies = untold.entries(slot, &held);
             // Saying that a slot is empty would cost a connection to every keeper in the office.
             if !copies.is_empty() {
-                let empty =
-                    Announcement { generation, whole_slots: Vec::new(), copies: Vec::new() };
+                let empty = Announcement {
+                    generation,
+                    keeper_generation: keeper.generation,
+                    whole_slots: Vec::new(),
+                    copies: Vec::new(),
+                };
                 let (_, announcement) = outgoing.entry(keeper.id).or_insert((*keeper, empty));
                 announcement.whole_slots.extend(untold.whole.map(|_| slot));
                 announcement.copies.extend(copies);

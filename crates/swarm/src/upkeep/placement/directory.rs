@@ -73,12 +73,14 @@ struct Job {
 /// returns nothing, and answer each order with [`Self::handle_outcome`].
 pub struct Directory {
     me: MachineId,
+    generation: u64,
     roster: Arc<Roster>,
     records: BTreeMap<BlockId, Record>,
     /// The generation in which each machine announced its copies.
     generations: BTreeMap<MachineId, u64>,
     /// Slots that have just been ours, or may be about to be, and when to forget them.
     foreign_slots: BTreeMap<Slot, Duration>,
+    /// Until then this machine has only just joined, and may not have heard from every holder.
     informed_at: Duration,
     jobs: BTreeMap<BlockId, Job>,
     delayed: BTreeSet<(Duration, BlockId)>,
@@ -91,6 +93,7 @@ impl Directory {
     pub fn new(me: MachineId, roster: Arc<Roster>, now: Duration) -> Self {
         Self {
             me,
+            generation: roster.member(me).map_or(0, |me| me.generation),
             roster,
             records: BTreeMap::new(),
             generations: BTreeMap::new(),
@@ -108,11 +111,6 @@ impl Directory {
     pub fn copies(&self, id: BlockId) -> Vec<(MachineId, Standing)> {
         let copies = self.records.get(&id).into_iter().flat_map(|record| &record.copies);
         copies.filter(|(machine, _)| self.roster.member(*machine).is_some()).copied().collect()
-    }
-
-    /// Until then this machine has only just joined, and may not have heard from every holder.
-    pub fn informed_at(&self) -> Duration {
-        self.informed_at
     }
 
     pub fn is_working_on(&self, id: BlockId) -> bool {
@@ -143,6 +141,11 @@ impl Directory {
     }
 
     pub fn handle_announcement(&mut self, from: MachineId, news: &Announcement, now: Duration) {
+        self.begin_generation(news.keeper_generation);
+        if news.keeper_generation < self.generation {
+            return;
+        }
+        self.drop_expired_slots(now);
         match self.generations.get(&from) {
             Some(&known) if known > news.generation => return,
             Some(&known) if known < news.generation => self.forget(&[from], RETELLING_TIME, now),
@@ -155,6 +158,7 @@ impl Directory {
             self.set_copy(id, from, None);
         }
         for &(id, standing, cause) in &news.copies {
+            self.note_meaning(id, from, standing, cause);
             self.set_copy(id, from, standing);
             let slot = Slot::of(id);
             if self.roster.rank(slot, self.me) != Some(0) {
@@ -163,7 +167,8 @@ impl Directory {
             let (goal, delay) = match cause {
                 Cause::Loss if standing.is_none() => (Goal::Repair, Duration::ZERO),
                 Cause::Loss => (Goal::Repair, RETELLING_TIME),
-                _ if self.situation(id).is_unarchived => (Goal::Regrade, PLACING_TIME),
+                // An author that placed round a silent machine leaves a spare where a third should be.
+                _ if self.situation(id).is_unarchived => (Goal::Repair, PLACING_TIME),
                 Cause::Written => (Goal::Fill, self.informed_at.saturating_sub(now)),
                 Cause::Read => (Goal::Fill, FILL_DELAY),
                 Cause::Routine => (Goal::Regrade, FILL_DELAY),
@@ -174,6 +179,8 @@ impl Directory {
 
     pub fn handle_roster(&mut self, roster: Arc<Roster>, now: Duration) {
         let old = std::mem::replace(&mut self.roster, roster.clone());
+        self.begin_generation(roster.member(self.me).map_or(0, |me| me.generation));
+        self.drop_expired_slots(now);
         self.track_slots(&old, now);
 
         let was_told_by =
@@ -241,7 +248,9 @@ impl Directory {
             return;
         };
         self.ordered_count -= 1;
-        if outcome == Outcome::Held && self.roster.member(machine).is_some() {
+        let is_still_there =
+            self.roster.member(machine).is_some() && !job.passed_over.contains(&machine);
+        if outcome == Outcome::Held && is_still_there {
             let is_repair = job.goal == Goal::Repair;
             self.repair_count +=
                 u64::from(is_repair && self.copies(id).iter().all(|copy| copy.0 != machine));
@@ -259,13 +268,27 @@ impl Directory {
         self.make_ready(id);
     }
 
-    fn track_slots(&mut self, old: &Roster, now: Duration) {
-        let is_mine =
-            |roster: &Roster, slot| roster.keeper(slot).is_some_and(|keeper| keeper.id == self.me);
+    /// A keeper that was given up for dead has missed news, and holders retell only what they
+    /// still have. So it starts again from nothing, as soon as anyone names its new generation.
+    fn begin_generation(&mut self, generation: u64) {
+        if generation > self.generation {
+            self.generation = generation;
+            self.records.clear();
+            self.generations.clear();
+        }
+    }
+
+    /// What is left of a slot would be out of date if the slot came back.
+    fn drop_expired_slots(&mut self, now: Duration) {
         let expired = self.foreign_slots.extract_if(.., |_, forget_at| *forget_at <= now);
         for (slot, _) in expired {
             self.records.extract_if(slot.ids(), |_, _| true).for_each(drop);
         }
+    }
+
+    fn track_slots(&mut self, old: &Roster, now: Duration) {
+        let is_mine =
+            |roster: &Roster, slot| roster.keeper(slot).is_some_and(|keeper| keeper.id == self.me);
         for slot in Slot::all() {
             match (is_mine(old, slot), is_mine(&self.roster, slot)) {
                 (true, false) => self.foreign_slots.insert(slot, now + HAND_OVER_TIME),
@@ -292,6 +315,29 @@ impl Directory {
         harmed.into_iter().for_each(|id| self.schedule(id, Goal::Repair, now + delay));
     }
 
+    /// What a change to a machine's copy says beyond the copy itself.
+    fn note_meaning(
+        &mut self,
+        id: BlockId,
+        machine: MachineId,
+        new: Option<Standing>,
+        cause: Cause,
+    ) {
+        // A protected copy that was damaged and then fetched again was not let go.
+        if let Some(record) = self.records.get_mut(&id).filter(|_| cause == Cause::Routine) {
+            let was_protected =
+                record.copies.iter().any(|copy| copy.0 == machine && copy.1.protected);
+            record.is_archived |= was_protected && new.is_some_and(|new| !new.protected);
+        }
+        // The news may have overtaken the answer to the very order that made the copy.
+        if let Some(job) = self.jobs.get_mut(&id).filter(|_| new.is_none())
+            && matches!(job.stage, Stage::Ordered)
+        {
+            job.passed_over.push(machine);
+            job.has_failed |= cause == Cause::Loss;
+        }
+    }
+
     fn set_copy(&mut self, id: BlockId, machine: MachineId, standing: Option<Standing>) {
         if !self.records.contains_key(&id)
             && (standing.is_none() || self.records.len() >= MAX_BLOCKS)
@@ -300,10 +346,7 @@ impl Directory {
         }
         let record = self.records.entry(id).or_default();
         match (record.copies.iter_mut().find(|copy| copy.0 == machine), standing) {
-            (Some((_, old)), Some(new)) => {
-                record.is_archived |= old.protected && !new.protected;
-                *old = new;
-            }
+            (Some((_, old)), Some(new)) => *old = new,
             (None, Some(new)) => record.copies.push((machine, new)),
             (_, None) => record.copies.retain(|copy| copy.0 != machine),
         }

@@ -240,6 +240,20 @@ fn unarchived_blocks_stay_at_four_copies_until_a_holder_lets_go() {
 }
 
 #[test]
+fn blocks_placed_past_a_silent_holder_still_end_with_three_kept_copies() {
+    let mut office = Office::of(4);
+    for (number, class) in
+        [(1, Class::Second), (2, Class::Third), (3, Class::Read), (4, Class::Read)]
+    {
+        ids(0..50).for_each(|id| {
+            office.set(number, id, Some(Standing { class, ..PROTECTED }), Cause::Read)
+        });
+    }
+    assert_eq!(office.settle(), 0);
+    office.assert_kept(0..50, THREE);
+}
+
+#[test]
 fn repair_takes_unarchived_blocks_first_then_those_with_fewest_copies() {
     let mut office = Office::of(8);
     let roster = Roster::new(office.members.clone());
@@ -254,7 +268,12 @@ fn repair_takes_unarchived_blocks_first_then_those_with_fewest_copies() {
     {
         for holder in holders {
             let copies = vec![(id, Some(standing), Cause::Routine)];
-            let news = Announcement { generation: 0, whole_slots: Vec::new(), copies };
+            let news = Announcement {
+                generation: 0,
+                keeper_generation: 0,
+                whole_slots: Vec::new(),
+                copies,
+            };
             directory.handle_announcement(MachineId(holder), &news, now);
         }
     }
