@@ -4,8 +4,7 @@ use super::folders::Site;
 use super::{Op, Step, Stop};
 use crate::tree::{Node, Tree};
 use crate::{
-    Access, ConflictReason, FileId, Hold, NoticeKind, Place, Refusal, TablesMut, Verdict, Version,
-    VersionKind,
+    Access, FileId, Hold, NoticeKind, Place, Refusal, TablesMut, Verdict, Version, VersionKind,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -103,6 +102,6 @@ impl<T: TablesMut> Step<'_, T> {
         // Under the source's own operation, so that saves based on it carry this side on.
         let item = Version { op: source.entry.made_by, ..item };
         self.trash(op, source, Some(other.entry.id));
-        Ok(self.add_side(op, other, None, item, ConflictReason::BothCreated))
+        Ok(self.save_over(op, other, None, item))
     }
 }

@@ -80,7 +80,20 @@ impl<T: TablesMut> Step<'_, T> {
         Verdict::Committed { file: save.file }
     }
 
-    fn save_over(&mut self, op: &Op, old: &Node, base: Option<OpId>, item: Version) -> Verdict {
+    pub(super) fn save_over(
+        &mut self,
+        op: &Op,
+        old: &Node,
+        base: Option<OpId>,
+        item: Version,
+    ) -> Verdict {
+        // Programs that name read-only files after their content, as git does, may create the same
+        // one on two machines at once. There is nothing for anyone to choose between.
+        let is_read_only = |attributes: &Attributes| attributes.mode & 0o222 == 0;
+        let is_twin = item.content.as_ref() == Some(&old.entry.content)
+            && is_read_only(&item.attributes)
+            && is_read_only(&old.entry.attributes);
+        let base = base.or(is_twin.then_some(old.entry.made_by));
         let outdated = match base {
             Some(_) => ConflictReason::OutdatedBase,
             None => ConflictReason::BothCreated,

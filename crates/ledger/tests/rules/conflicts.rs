@@ -120,6 +120,21 @@ fn c14_files_conflict_and_folders_merge_and_later_work_follows() {
 }
 
 #[test]
+fn c14_only_identical_read_only_files_are_created_twice_without_a_conflict() {
+    for (mode, second, conflicts) in [(0o444, 1, false), (0o444, 2, true), (0o644, 1, true)] {
+        let mut studio = Studio::new();
+        let [first, second] = [1, second].map(|content| {
+            let mut creation = studio.creation(studio.project, "f", content);
+            creation.attributes.mode = mode;
+            creation
+        });
+        studio.commit(A, first);
+        let file = if conflicts { studio.conflict(B, second) } else { studio.commit(B, second) };
+        assert_eq!((file.is_conflicted(), file.content), (conflicts, bytes(1)));
+    }
+}
+
+#[test]
 fn a_file_and_a_folder_with_one_name_both_stay() {
     let (mut studio, _) = with_file();
     assert_eq!(studio.folder(B, studio.project, "f").name, name("f (bob)"));
