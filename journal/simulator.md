@@ -65,6 +65,17 @@ Seed 1034225 also shows a needless refusal, which remains. If a program renames 
 away, and that uncovers a colleague's conflicted file, opening the name to refill it gives EBUSY.
 The earlier save is kept.
 
+## A second fresh run
+
+100,000 fresh `editing` seeds, 3,000,000 to 3,099,999, were run on a release build of f83c6b9. Four failed.
+
+| Seed | Broke | The checker's report |
+|---|---|---|
+| 3052523 | one-order | A save of `/mixed/a/X` silently replaced a version |
+| 3096559 | one-order | A delete of `/mixed/A/x` silently replaced a version |
+| 3077275 | exclusive-reservations | A save opened under a reservation committed after its end |
+| 3005253 | whole-reads | `/steady/y` went missing in the middle of a save |
+
 ## A checker that could not fail
 
 Four of the five bugs planted in this scenario were caught within about ten seeds. Showing a version
