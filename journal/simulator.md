@@ -69,12 +69,21 @@ The earlier save is kept.
 
 100,000 fresh `editing` seeds, 3,000,000 to 3,099,999, were run on a release build of f83c6b9. Four failed.
 
-| Seed | Broke | The checker's report |
-|---|---|---|
-| 3052523 | one-order | A save of `/mixed/a/X` silently replaced a version |
-| 3096559 | one-order | A delete of `/mixed/A/x` silently replaced a version |
-| 3077275 | exclusive-reservations | A save opened under a reservation committed after its end |
-| 3005253 | whole-reads | `/steady/y` went missing in the middle of a save |
+Two were faults of the drive, and two of the simulator. One of each remains.
+
+| Seed | Broke | Cause | State |
+|---|---|---|---|
+| 3096559 | one-order | The drive. A disk was put back to when `x@` was still being written. The hub had had that file since, as `x`, with a later version. Unlinking `x@` withdrew the recovered save, and then based the delete on the hub's newest version, which had not been shown. So `x` went to the trash with no conflict | Fixed: saves of a file that the hub is known to have are not withdrawn, so the delete conflicts |
+| 3052523 | one-order | The simulator. The program replaced its own last save, made in a folder that the hub then merged into another. The record kept bases by the folder's node, and so expected an older save of that program in the surviving folder | Fixed: the record takes merged folders as one |
+| 3005253 | whole-reads | The drive. Two workstations created `y`. The second heard of the conflict from the feed, but lost the replies, so it still held its own `y` as another file. The conflict was resolved in its favour. Its program then unlinked `y` and created it again. The unlink uncovered the hub's `y`, so the program opened that, and the delete was not taken back. The hub knew both ids as one file, committed the delete, and made the saves a conflict | **Open.** Both saves are kept and the user is told, but the hub's history has a deletion in the middle of a save |
+| 3077275 | exclusive-reservations | The simulator. The late save did become a conflict. But the program had also moved the file out of the scope, onto another file, and that save committed first, as it may. `check_late_saves` finds a save by its bytes in any file, and took the move for the late save | **Open.** The seed still fails. The checker should follow the file and not the bytes |
+
+3005253 has the same root as the needless refusal above: emptying a name uncovers another file there
+while the step can still be taken back. The likely fix is to keep that file hidden until then. That
+changes every lookup, and has not been tried.
+
+With the two fixes the same 100,000 seeds were run again, and only the two open ones failed. They are
+no longer fresh, so that shows no regression, and no more.
 
 ## A checker that could not fail
 

@@ -110,7 +110,11 @@ impl Drive {
 
     pub(super) fn remove_file(&mut self, now: Now, file: FileId, place: &Place) {
         self.detach_drafts(now, file);
-        if let Some(turns) = self.unsent_creation(file).filter(|it| self.is_disposable(now, it)) {
+        // An old disk can hold as unsent a file that the hub has had since. Its saves must stay, or
+        // the delete would be based on a version that nobody here has been shown.
+        let unsent =
+            self.unsent_creation(file).filter(|_| !self.mirror.entries.contains_key(&file));
+        if let Some(turns) = unsent.filter(|it| self.is_disposable(now, it)) {
             turns.into_iter().for_each(|turn| drop(self.queue.remove(turn)));
             self.drafts.orphan(file);
         }

@@ -110,3 +110,28 @@ fn a_listing_that_fails_half_way_does_not_hide_a_commit() {
     a.disconnect();
     assert_eq!(a.peek("p/new"), "work");
 }
+
+#[test]
+fn removing_an_old_disks_temporary_file_spares_the_file_that_it_became() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (editor, colleague) = (process(), process());
+    let opened = a.open_empty(&editor, "p/new.tmp").unwrap();
+    a.put(&opened, "v1");
+    a.record();
+    let old_disk = a.disk.clone();
+    a.close(&editor, &opened);
+    a.rename(&editor, "p/new.tmp", "p/new").unwrap();
+    sync(&mut a, &mut b);
+    b.read(&colleague, "p/new");
+    b.write(&colleague, "p/new", "v2");
+    b.sync();
+
+    a.disk = old_disk;
+    a.start();
+    a.connect();
+    assert_eq!(a.peek("p/new.tmp"), "v1");
+    a.unlink("p/new.tmp").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/new"), "v2");
+    assert_eq!(hub.conflicts().len(), 1);
+}

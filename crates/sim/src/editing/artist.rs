@@ -34,7 +34,7 @@ impl Process {
             35..55 => self.read(&self.any_file().await?).await.map(drop),
             55..60 => {
                 let at = self.mixed_file().await?;
-                self.known.remove(&(at.folder, at.name.key()));
+                self.forget(&at);
                 self.unlink(&at).await
             }
             60..67 => self.relocate(&self.mixed_file().await?, &self.mixed_file().await?).await,
@@ -83,7 +83,7 @@ impl Process {
     async fn remove_tree(&mut self, top: Spot) -> Result<(), Errno> {
         let found = self.stat(&top).await?;
         if !found.is_folder() {
-            self.known.remove(&(top.folder, top.name.key()));
+            self.forget(&top);
             return self.unlink(&top).await;
         }
         for child in self.list(found.node).await? {

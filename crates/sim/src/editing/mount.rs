@@ -1,6 +1,5 @@
 //! One process's system calls, made on the drive as the mount makes them.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,7 +7,7 @@ use rushes_drive::{
     Caller, Content, DraftId, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Seen,
     Stat, Stop,
 };
-use rushes_ledger::{Change, DrivePath, LockMode, Name, NameKey, Outcome, ReservationId};
+use rushes_ledger::{Change, DrivePath, LockMode, Name, Outcome, ReservationId};
 
 use super::record::{Bytes, Intention};
 use super::workstation::Run;
@@ -57,15 +56,23 @@ pub struct Process {
     pub run: Rc<Run>,
     pub world: Rc<World>,
     caller: Caller,
-    /// What it last read or saved at each name: the base of its next save there.
-    pub known: BTreeMap<(NodeId, NameKey), Bytes>,
+    /// What it read or saved at each name, oldest first: the base of its next save there.
+    pub known: Vec<(Spot, Bytes)>,
 }
 
 impl Process {
     pub fn new(run: Rc<Run>, program: &str) -> Self {
         let process = ProcessId { pid: run.world.next_number(), started: 0 };
         let caller = Caller { uid: 1000, process, ancestors: Vec::new(), program: program.into() };
-        Self { world: run.world.clone(), run, caller, known: BTreeMap::new() }
+        Self { world: run.world.clone(), run, caller, known: Vec::new() }
+    }
+
+    /// Returns what it last knew at a name. Folders that the hub has merged are one folder.
+    pub fn forget(&mut self, at: &Spot) -> Option<Bytes> {
+        let drive = self.run.drive.borrow();
+        let folder = |spot: &Spot| drive.file_id(spot.folder).ok_or(spot.folder);
+        let is_same = |spot: &Spot| spot.name.key() == at.name.key() && folder(spot) == folder(at);
+        self.known.extract_if(.., |(spot, _)| is_same(spot)).last().map(|(_, bytes)| bytes)
     }
 
     pub fn label(&self) -> String {
@@ -157,7 +164,6 @@ impl Process {
 
     /// Fails with `Busy` for a new file that somebody is still writing.
     pub async fn read(&mut self, at: &Spot) -> Result<Bytes, Errno> {
-        let key = (at.folder, at.name.key());
         let found = self
             .call(|drive, now| {
                 let stat = drive.lookup(now, at.folder, &at.name)?;
@@ -178,12 +184,13 @@ impl Process {
             .await
             .flatten();
         trace!(self.world, "{} reads {}: {found:?}", self.label(), at.path);
-        let (bytes, read) = found.inspect_err(|_| _ = self.known.remove(&key))?;
+        self.forget(at);
+        let (bytes, read) = found?;
         self.world.count("reads");
         if let Some(read) = read {
             self.world.check(Promise::WholeReads, self.world.record.borrow_mut().seen.finish(read));
         }
-        self.known.insert(key, bytes.clone());
+        self.known.push((at.clone(), bytes.clone()));
         self.run.tempt_fate();
         Ok(bytes)
     }
@@ -364,7 +371,8 @@ impl Process {
 
     /// A rename that is no part of this process's own save: whatever moves may replace anything.
     pub async fn relocate(&mut self, from: &Spot, to: &Spot) -> Result<(), Errno> {
-        self.known.retain(|key, _| [from, to].iter().all(|at| *key != (at.folder, at.name.key())));
+        self.forget(from);
+        self.forget(to);
         self.change(format_args!("moves {} to {}", from.path, to.path), |drive, now| {
             if let Some(moving) = self.give_up(drive, now, from)? {
                 self.intend(Some(moving), None, None);

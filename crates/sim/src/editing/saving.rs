@@ -48,8 +48,7 @@ pub enum Ending {
 
 impl Process {
     pub async fn save(&mut self, at: &Spot, style: Style, mark: u32) -> Result<Ending, Errno> {
-        let key = (at.folder, at.name.key());
-        let base = self.known.remove(&key);
+        let base = self.forget(at);
         let started = self.world.now();
         let is_first_to_vacate = style.vacates_the_name()
             && self.world.record.borrow_mut().left_empty.insert(at.path.clone());
@@ -60,7 +59,7 @@ impl Process {
         if let Ending::Saved(bytes) = &ending {
             self.world.count("saves acknowledged");
             let mut record = self.world.record.borrow_mut();
-            self.known.extend((!record.is_mingled(bytes)).then(|| (key, bytes.clone())));
+            self.known.extend((!record.is_mingled(bytes)).then(|| (at.clone(), bytes.clone())));
             record.acknowledged.insert(bytes.clone(), self.run.machine.id);
             if is_first_to_vacate && self.world.now() - started < PROMPT_REFILL {
                 record.left_empty.remove(&at.path);
