@@ -7,12 +7,14 @@ it resolves the conflicts, and takes deleted files out of the trash one at a tim
 import argparse
 import errno
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import content
 from command import report, rushes
 from record import Json
+from recorder import TERM_S
 
 READERS = 8
 
@@ -31,6 +33,8 @@ def history(project: Path, path: Path, live: bool) -> Json:
 
 
 def survey(project: Path) -> Json:
+    # A recorder's last reservation would refuse the resolves below.
+    time.sleep(TERM_S + 1)
     rushes("sync", project)
     conflicts = report("conflicts", project)
     sides = [with_content(side) for conflict in conflicts for side in conflict["sides"]]

@@ -18,7 +18,7 @@ and the checker counts the hold only up to that extension. The moment between is
 
 | Where | Faults | Runs | Saves | Reads | Reservation grants |
 |---|---|---|---|---|---|
-| One machine, 9 workstations | Kills, freezes, cuts, wiped disks | 37 of 30 to 60 s | 37,908 | 92,021 | 889 |
+| One machine, 9 workstations | Kills, freezes, cuts, wiped disks | 37 of 30 to 60 s | 37,908 | 91,992 | 889 |
 | 15 separate virtual machines, 11 workstations | Power cuts, partitions, wrong clocks | 3 of 1 to 2 min | 9,353 | 23,031 | 250 |
 
 Power cuts dropped unsynced writes: on single workstations, whole offices, the store, all three
