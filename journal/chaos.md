@@ -62,3 +62,9 @@ the first reading: on one workstation, Blender's temporary name `scene-0.nk@` ha
 `scene-0.nk`. A file whose inode had gone to another by a rename had one spare inode, and this one had
 lost both. The check that caught it did so by luck of which workstation it asked, so temporary files and
 backups are now read on every workstation after every episode.
+
+## The hour
+
+`rushes lab chaos --seed 11` for 3,602 s, at `b8bb9e0`: 131 episodes, 1,653 faults, 34,851 acknowledged
+saves and 91,173 checked reads, with no violation. The drive and the queue changed after that commit,
+and only short runs have been made since.
