@@ -65,6 +65,8 @@ pub(super) async fn unwarm(context: &Context<'_>) -> anyhow::Result<()> {
 }
 
 pub(super) async fn reserve(context: &Context<'_>, term: Duration) -> anyhow::Result<Reserved> {
+    // A save that commits later changes the scope, which is then not ready after all.
+    sync::settle(context).await;
     let scope = context.file().await?;
     let Verdict::Reserved(granted) = context.request(Change::Reserve { scope, term }).await? else {
         bail!("the hub did not grant it; try again");
