@@ -84,6 +84,7 @@ struct Finder<'a> {
     contacts: HashMap<MachineId, Contact>,
     running: FuturesUnordered<BoxFuture<'a, (Attempt, Finding)>>,
     keepers_asked: Vec<MachineId>,
+    steps: Vec<(Instant, Attempt)>,
 }
 
 pub(crate) async fn find(
@@ -119,7 +120,16 @@ impl<'a> Finder<'a> {
         let search = Search::new(ids(&above), ids(&listed), swarm.0.tenure.is_settled(slot, me));
         let contacts = above.into_iter().chain(listed).map(|peer| (peer.id, peer)).collect();
         let running = FuturesUnordered::new();
-        Self { swarm, id, urgency, search, contacts, running, keepers_asked: Vec::new() }
+        Self {
+            swarm,
+            id,
+            urgency,
+            search,
+            contacts,
+            running,
+            keepers_asked: Vec::new(),
+            steps: Vec::new(),
+        }
     }
 
     async fn run(mut self) -> Result<VerifiedBlock, Cause> {
@@ -201,6 +211,7 @@ impl<'a> Finder<'a> {
             Attempt::Pull => pull(swarm, id, urgency).boxed(),
         };
         tracing::trace!(?id, ?attempt, ?priority, "searching");
+        self.steps.push((Instant::now(), attempt));
         self.running.push(finding.map(move |finding| (attempt, finding)).boxed());
     }
 
@@ -213,7 +224,25 @@ impl<'a> Finder<'a> {
         let total =
             if attempt == Attempt::Pull { &swarm.traffic.pulled } else { &swarm.traffic.received };
         total.add(block_bytes);
+        self.log_if_slow();
         block
+    }
+
+    fn log_if_slow(&self) {
+        let Some(&(began, _)) = self.steps.first() else { return };
+        let describe = |&(at, attempt): &(Instant, Attempt)| {
+            let at_ms = (at - began).as_millis();
+            match attempt {
+                Attempt::Ask(peer) => format!("{at_ms} ask {}", self.contacts[&peer].address),
+                Attempt::Get(peer) => format!("{at_ms} get {}", self.contacts[&peer].address),
+                _ => format!("{at_ms} {attempt:?}"),
+            }
+        };
+        if began.elapsed() > SLOW_SILENCE {
+            let steps = || self.steps.iter().map(describe).collect::<Vec<_>>().join(" ");
+            let took_ms = began.elapsed().as_millis();
+            tracing::debug!(id = ?self.id, took_ms, steps = %steps(), "slow search");
+        }
     }
 }
 

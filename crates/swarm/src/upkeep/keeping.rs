@@ -8,7 +8,7 @@ use rushes_format::{BlockId, MachineId};
 use rushes_office::Member;
 use rushes_wire::Priority;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::placement::{Announcement, Cause, Order};
 use super::{Request, Upkeep};
@@ -119,7 +119,7 @@ impl Swarm {
             }
             let mut directory = upkeep.directory.lock();
             while let Some((holder, order)) = directory.poll_order(upkeep.started.elapsed()) {
-                self.spawn(self.clone().deliver_order(holder.id, order));
+                self.spawn(self.clone().deliver_order(holder, order));
             }
             // Dropping a sender is what tells its waiter.
             upkeep.warming.lock().retain(|id, _| directory.is_working_on(*id));
@@ -127,10 +127,13 @@ impl Swarm {
         }
     }
 
-    async fn deliver_order(self, holder: MachineId, order: Order) {
+    async fn deliver_order(self, holder: Member, order: Order) {
         let priority = if order.standing.protected { Priority::Save } else { Priority::Repair };
-        let outcome = self.order(holder, order.clone(), priority).await;
-        self.0.upkeep.directory.lock().handle_outcome(holder, &order, outcome);
+        let began = Instant::now();
+        let outcome = self.order(holder.id, order.clone(), priority).await;
+        let (id, class, took_ms) = (order.id, order.standing.class, began.elapsed().as_millis());
+        tracing::debug!(?id, holder = %holder.address, ?class, ?outcome, took_ms, "order");
+        self.0.upkeep.directory.lock().handle_outcome(holder.id, &order, outcome);
         self.0.upkeep.has_work.notify_one();
     }
 }

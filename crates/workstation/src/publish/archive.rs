@@ -98,6 +98,7 @@ pub(super) fn note_published(parts: &Parts, source: Source, file: FileRef, recei
 
 pub(crate) fn note_committed(parts: &Parts, file: FileId, content: FileRef) {
     if parts.archive.0.borrow().contains_key(&content.root) {
+        metrics::counter!("rushes_lan_first_commits_total").increment(1);
         parts.archive.change(&parts.local.journal, content.root, |save| {
             save.iter_mut().for_each(|save| save.file = Some(file));
         });

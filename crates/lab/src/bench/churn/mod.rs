@@ -1,9 +1,11 @@
 //! `bench churn`: reads, saves and repair while machines keep leaving.
 //!
 //! A few machines of each office read and save throughout, and never leave; they are keepers and
-//! holders like any other. `lab chaos` is what harms a machine in the middle of its own work.
+//! holders like any other. Whoever leaves is drawn at random, but from the holders of unarchived
+//! blocks while there are any. `lab chaos` is what harms a machine in the middle of its own work.
 
 mod repairs;
+mod story;
 mod work;
 
 use std::sync::Mutex;
@@ -16,13 +18,15 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::repairs::Repairs;
+use self::story::Story;
 use self::work::{Crew, WORKING_MACHINES};
-use super::{Report, Settings, meters};
+use super::{Report, Settings, disks, meters};
 use crate::units::{MIB, Rate, parse_size};
 use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
 
 const OFFICES: [&str; 3] = ["soho", "leith", "digbeth"];
 const IDLE_TIME: Duration = Duration::from_secs(15);
+const ARCHIVING_PATIENCE: Duration = Duration::from_secs(30);
 const ABSENCE_SECONDS: std::ops::Range<f64> = 15.0..45.0;
 
 #[derive(clap::Args)]
@@ -46,7 +50,7 @@ pub struct Arguments {
     settings: Settings,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Departure {
     Killed,
     Wiped,
@@ -63,6 +67,7 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     let spec = arguments.settings.apply(Spec {
         cache_bytes: arguments.cache_bytes,
         node_metrics: true,
+        environment: vec![("RUSHES_LOG".into(), story::LOG_FILTER.into())],
         links: Links { uplink: Some(Rate::mbit(1000)), ..Links::default() },
         ..Spec::new(&offices)
     });
@@ -77,7 +82,9 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
             .saturating_add(arguments.machines as u64 * MIB),
     )?;
     eprintln!("starting {} workstations", arguments.machines);
+    let began = Instant::now();
     let lab = TemporaryLab::up(&spec)?;
+    eprintln!("they were up in {} s", began.elapsed().as_secs());
     arguments.settings.finish(&lab, measure(&lab, &arguments, seed))
 }
 
@@ -108,23 +115,36 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
         || OFFICES.iter().map(|office| Ok(lab.traffic(office)?.rx_bytes)).sum::<Result<u64>>();
     let (load, pulled_before, is_over) =
         (meters::MachineLoad::now()?, pulled()?, AtomicBool::new(false));
+    let story = Story::new(offices.concat());
     let (departures, under_churn) = measure_bystanders(&idle, || {
         thread::scope(|scope| {
             repairs.iter().for_each(|repairs| _ = scope.spawn(|| repairs.watch(&is_over)));
+            scope.spawn(|| story.watch_scheduler(&is_over));
             crew.start(scope, &is_over);
-            let departures = keep_leaving(lab, arguments, bystanders, &repairs, seed);
+            let departures = keep_leaving(lab, arguments, bystanders, &repairs, &story, seed);
             is_over.store(true, Ordering::Relaxed);
             departures
         })
     });
-    report.add("departures", departures?);
+    let departures = departures?;
+    report.add("departures", departures.len());
+    report.add("departures_with_unarchived_blocks", departures.iter().filter(|had| **had).count());
+    story.add_scheduler_lateness(&mut report);
     report.add_section("idle_under_churn", under_churn);
     report.add("machine_busy_fraction", load.busy_fraction_since()?);
     report.add("uplink_in_bytes", pulled()? - pulled_before);
-    // Beyond `cold_bytes_read`, this is what losses made the offices pull again.
-    report.add("blocks_pulled_bytes", blocks_pulled()? - blocks_pulled_before);
-    report.add_section("repair", repairs::report(repairs));
-    crew.finish(&mut report)?;
+    // All that losses made the offices pull again, for repair or for a reader.
+    let blocks_pulled_bytes = blocks_pulled()? - blocks_pulled_before;
+    report.add("cold_bytes_read", crew.cold_bytes());
+    report.add("pulled_beyond_cold_bytes", blocks_pulled_bytes.saturating_sub(crew.cold_bytes()));
+    report.add_section("repair", repairs::report(repairs, &story));
+    crew.finish(&mut report, &story)?;
+    let archived = parallel::retry(ARCHIVING_PATIENCE, || {
+        let left = disks::holders(&offices.concat(), |copy| copy.is_protected).len();
+        ensure!(left == 0, "{left} blocks are still protected after every save was archived");
+        Ok(())
+    });
+    archived.unwrap_or_else(|error| report.fail(format!("{error:#}")));
     Ok(report)
 }
 
@@ -145,15 +165,16 @@ fn measure_bystanders<T>(machines: &[Node], during: impl FnOnce() -> T) -> (T, R
     (outcome, report)
 }
 
-/// Returns how many left, once they are all back. The gaps between departures are exponential, as
-/// they are when machines fail independently.
+/// Returns, once they are all back, whether each machine that left had unarchived blocks. The gaps
+/// between departures are exponential, as they are when machines fail independently.
 fn keep_leaving(
     lab: &Lab,
     arguments: &Arguments,
     machines: Vec<(usize, Node)>,
     repairs: &[Repairs],
+    story: &Story,
     seed: u64,
-) -> Result<usize> {
+) -> Result<Vec<bool>> {
     let mean_gap_seconds = 60.0 * 100.0 / f64::from(arguments.percent) / arguments.machines as f64;
     let (mut random, present, began) =
         (StdRng::seed_from_u64(seed), Mutex::new(machines), Instant::now());
@@ -168,19 +189,20 @@ fn keep_leaving(
             let absence = Duration::from_secs_f64(random.random_range(ABSENCE_SECONDS));
             let mut machines = present();
             ensure!(!machines.is_empty(), "every machine is away: lower --percent");
-            let chosen = random.random_range(0..machines.len());
+            let drawn = random.random_range(0..machines.len());
+            let has_unarchived =
+                |&at: &usize| disks::copies(&machines[at].1).iter().any(|copy| copy.is_protected);
+            let holder = (drawn..machines.len()).chain(0..drawn).find(has_unarchived);
+            let chosen = holder.unwrap_or(drawn);
             let (office, node) = machines.swap_remove(chosen);
             absences.push(scope.spawn(move || {
-                leave_and_return(lab, &node, how, absence, &repairs[office])?;
+                leave_and_return(lab, &node, how, absence, &repairs[office], story)?;
                 present().push((office, node));
-                anyhow::Ok(())
+                anyhow::Ok(holder.is_some())
             }));
         }
-        let count = absences.len();
-        absences.into_iter().try_for_each(|absence| {
-            absence.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })?;
-        Ok(count)
+        let joined = absences.into_iter().map(|absence| absence.join());
+        joined.map(|ended| ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
     })
 }
 
@@ -190,9 +212,11 @@ fn leave_and_return(
     how: Departure,
     absence: Duration,
     repairs: &Repairs,
+    story: &Story,
 ) -> Result<()> {
     let name = &[&node.name];
     repairs.handle_departure(node);
+    story.handle_move(node, Some(how));
     match how {
         Departure::Killed => lab.kill(name),
         Departure::Wiped => lab.wipe(name),
@@ -200,6 +224,7 @@ fn leave_and_return(
         Departure::CutOff => lab.cut(name),
     }?;
     thread::sleep(absence);
+    story.handle_move(node, None);
     match how {
         Departure::Killed | Departure::Wiped => lab.start(name),
         Departure::Frozen => lab.resume(name),

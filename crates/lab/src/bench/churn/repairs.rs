@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use crate::bench::{Report, Samples, disks};
+use super::story::{Story, Wait};
+use crate::bench::{Report, disks};
 use crate::{Node, parallel};
 
 const COPIES: usize = 3;
@@ -28,16 +29,23 @@ struct State {
     away: BTreeSet<String>,
     /// By block.
     open: BTreeMap<String, Loss>,
-    times: Vec<Duration>,
+    times: Vec<Wait>,
     overtaken: usize,
     lost_every_copy: usize,
 }
 
 struct Loss {
     since: Instant,
+    machine: String,
     /// A loss that leaves three copies needs no repair, and is not a sample.
     was_short: bool,
     had_none: bool,
+}
+
+impl Loss {
+    fn wait(&self, id: &str) -> Wait {
+        Wait::ending_now(self.since.elapsed(), &self.machine, Some(id.to_owned()))
+    }
 }
 
 impl Repairs {
@@ -59,8 +67,9 @@ impl Repairs {
         let mut state = self.state();
         state.away.insert(node.name.clone());
         for id in blocks {
-            let loss =
-                state.open.entry(id).or_insert(Loss { since, was_short: false, had_none: false });
+            let machine = node.name.clone();
+            let new = Loss { since, machine, was_short: false, had_none: false };
+            let loss = state.open.entry(id).or_insert(new);
             state.overtaken += usize::from(loss.since != since);
         }
     }
@@ -87,7 +96,7 @@ impl Repairs {
                 *lost_every_copy += usize::from(count == 0 && !loss.had_none);
                 loss.had_none |= count == 0;
                 loss.was_short |= count < COPIES;
-                times.extend((count >= COPIES && loss.was_short).then(|| loss.since.elapsed()));
+                times.extend((count >= COPIES && loss.was_short).then(|| loss.wait(id)));
                 count < COPIES
             });
         }
@@ -98,19 +107,20 @@ impl Repairs {
     }
 }
 
-pub fn report(offices: Vec<Repairs>) -> Report {
+pub fn report(offices: Vec<Repairs>, story: &Story) -> Report {
     let states: Vec<_> = offices.iter().map(Repairs::state).collect();
     let total = |count: fn(&State) -> usize| states.iter().map(|state| count(state)).sum::<usize>();
-    let mut times = Samples::default();
-    states.iter().flat_map(|state| &state.times).for_each(|&time| times.push(time));
+    // One that never finished counts with its time so far.
+    let unfinished = states.iter().flat_map(|state| &state.open).map(|(id, loss)| loss.wait(id));
+    let times: Vec<Wait> =
+        states.iter().flat_map(|state| state.times.clone()).chain(unfinished).collect();
     let mut report = Report::default();
-    report.add("blocks", times.count());
-    report.add_latencies("back_to_three_copies", &times);
     report.add(
         "overtaken_percent",
-        100.0 * total(|state| state.overtaken) as f64 / times.count().max(1) as f64,
+        100.0 * total(|state| state.overtaken) as f64 / times.len().max(1) as f64,
     );
     report.add("lost_every_copy", total(|state| state.lost_every_copy));
     report.add("never_repaired", total(|state| state.open.len()));
+    story.add_waits(&mut report, "three_copies", times);
     report
 }

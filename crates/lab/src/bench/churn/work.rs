@@ -13,7 +13,8 @@ use anyhow::{Context, Result, ensure};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::bench::{Report, Samples};
+use super::story::{Story, Wait};
+use crate::bench::Report;
 use crate::load::{Content, SaveStyle, Sequence};
 use crate::units::{KIB, MIB};
 use crate::{Lab, Node, parallel};
@@ -45,10 +46,12 @@ pub struct Crew<'a> {
     lab: &'a Lab,
     offices: Vec<Office>,
     tally: Mutex<Tally>,
+    lan_first_commits_before: u64,
 }
 
 struct Office {
     project: String,
+    names: Vec<String>,
     mounts: Vec<PathBuf>,
     footage: Sequence,
     /// Numbers of the saves that have returned.
@@ -57,8 +60,8 @@ struct Office {
 
 #[derive(Default)]
 struct Tally {
-    warm_reads: Samples,
-    cold_reads: Samples,
+    warm_reads: Vec<Wait>,
+    cold_reads: Vec<Wait>,
     cold_bytes: u64,
     failures: Vec<String>,
 }
@@ -93,6 +96,7 @@ impl<'a> Crew<'a> {
         let offices = parallel::at_once(&numbered, |&(number, nodes)| {
             let office = Office {
                 project: format!("show-{number}"),
+                names: nodes[..WORKING_MACHINES].iter().map(|node| node.name.clone()).collect(),
                 mounts: nodes[..WORKING_MACHINES]
                     .iter()
                     .map(|node| lab.mount(&node.name))
@@ -113,7 +117,8 @@ impl<'a> Crew<'a> {
         })?;
         let mounts: Vec<_> = offices.iter().flat_map(|office| &office.mounts).collect();
         parallel::each(&mounts, |mount| lab.artist("sync", mount, &[]))?;
-        Ok(Self { lab, offices, tally: Mutex::default() })
+        let crew = Self { lab, offices, tally: Mutex::default(), lan_first_commits_before: 0 };
+        Ok(Self { lan_first_commits_before: crew.lan_first_commits()?, ..crew })
     }
 
     pub fn start<'scope>(
@@ -141,8 +146,12 @@ impl<'a> Crew<'a> {
         }
     }
 
+    pub fn cold_bytes(&self) -> u64 {
+        self.tally().cold_bytes
+    }
+
     /// Reads every save back in another office, and adds the figures.
-    pub fn finish(self, report: &mut Report) -> Result<()> {
+    pub fn finish(self, report: &mut Report, story: &Story) -> Result<()> {
         parallel::at_once(&self.offices, |office| {
             self.lab.artist("sync", &office.mounts[SAVER], &["--archived"])
         })?;
@@ -153,28 +162,33 @@ impl<'a> Crew<'a> {
                 let (path, content, size_bytes) = next.save(&office.mounts[VIEWER], number);
                 saves += 1;
                 lost.extend(
-                    read(&path, content, size_bytes)
+                    read(&office.names[VIEWER], &path, content, size_bytes)
                         .err()
                         .map(|error| format!("a lost save: {error:#}")),
                 );
             }
         }
         let tally = self.tally();
-        report.add("cold_bytes_read", tally.cold_bytes);
-        for (name, reads) in
-            [("read_in_office", &tally.warm_reads), ("cold_read", &tally.cold_reads)]
-        {
-            report.add(&format!("{name}_count"), reads.count());
-            report.add_latencies(name, reads);
-        }
+        story.add_waits(report, "read_in_office", tally.warm_reads.clone());
+        story.add_waits(report, "cold_read", tally.cold_reads.clone());
         report.add("failed_or_wrong_calls", tally.failures.len());
         report.add("saves", saves);
+        let renders = |office: &Office| {
+            lock(&office.saved).iter().filter(|n| n.is_multiple_of(SAVES_PER_RENDER)).count()
+        };
+        report.add("renders", self.offices.iter().map(renders).sum::<usize>());
+        report.add("lan_first_commits", self.lan_first_commits()? - self.lan_first_commits_before);
         report.add("lost_saves", lost.len());
         lost.iter()
             .chain(&tally.failures)
             .take(MAX_FAILURES_SHOWN)
             .for_each(|reason| report.fail(reason));
         Ok(())
+    }
+
+    fn lan_first_commits(&self) -> Result<u64> {
+        let savers = self.offices.iter().map(|office| &office.names[SAVER]);
+        savers.map(|name| Ok(self.lab.metric(name, "rushes_lan_first_commits_total")? as u64)).sum()
     }
 
     fn saver(&self, office: &Office) -> impl FnMut() -> Result<()> {
@@ -195,10 +209,10 @@ impl<'a> Crew<'a> {
             let (path, content, size_bytes) = author.save(&office.mounts[VIEWER], number);
             if path.try_exists()? {
                 number += SAVES_PER_RENDER;
-                let waits = read(&path, content, size_bytes)?;
+                let waits = read(&office.names[VIEWER], &path, content, size_bytes)?;
                 let mut tally = self.tally();
                 tally.cold_bytes += size_bytes;
-                waits.into_iter().for_each(|wait| tally.cold_reads.push(wait));
+                tally.cold_reads.extend(waits);
             }
             Ok(())
         }
@@ -215,9 +229,8 @@ impl<'a> Crew<'a> {
                 (index + 1) % frames
             };
             let frame = office.footage.frame(&folder, index);
-            let waits = read(&frame.path, frame.content, frame.size_bytes)?;
-            let mut tally = self.tally();
-            waits.into_iter().for_each(|wait| tally.warm_reads.push(wait));
+            let waits = read(&office.names[machine], &frame.path, frame.content, frame.size_bytes)?;
+            self.tally().warm_reads.extend(waits);
             Ok(())
         }
     }
@@ -236,7 +249,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 /// Reads and checks a whole file. Returns each read's wait; the first includes the `open`.
-fn read(path: &Path, content: Content, size_bytes: u64) -> Result<Vec<Duration>> {
+fn read(machine: &str, path: &Path, content: Content, size_bytes: u64) -> Result<Vec<Wait>> {
     let attempt = || {
         let mut began = Instant::now();
         let (file, mut buffer, mut waits) = (File::open(path)?, vec![0; MIB as usize], Vec::new());
@@ -244,7 +257,7 @@ fn read(path: &Path, content: Content, size_bytes: u64) -> Result<Vec<Duration>>
         for offset in (0..size_bytes).step_by(buffer.len()) {
             let buffer = &mut buffer[..(size_bytes - offset).min(MIB) as usize];
             file.read_exact_at(buffer, offset)?;
-            waits.push(began.elapsed());
+            waits.push(Wait::ending_now(began.elapsed(), machine, None));
             ensure!(
                 content.first_difference(offset, buffer).is_none(),
                 "wrong bytes after {offset}"
