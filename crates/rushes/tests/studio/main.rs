@@ -26,6 +26,7 @@ mod posix_suites;
 mod programs;
 mod random_calls;
 mod reading;
+mod released;
 mod reservations;
 mod s3;
 mod saving;
