@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_WRITE};
 
 use super::database::Database;
 use super::headroom::Headroom;
@@ -49,6 +50,10 @@ impl Disk {
                 ["queue.log0", "queue.log1"].iter().all(|name| folder.join(name).exists());
             ensure!(has_logs || folded == 0, "queue.log0 or queue.log1 is missing");
             let logs = LogFiles::create(folder, salt)?;
+            ensure!(
+                logs.newest_generation()? <= folded + 2,
+                "queue.db is older than its log; queue.db-wal may be lost or damaged"
+            );
             // A new journal or staging folder must keep its name through a power cut.
             File::open(folder)?.sync_all()?;
             let mut set_aside_folder = None;
@@ -166,10 +171,11 @@ impl Disk {
     }
 }
 
+/// SQLite reports a spent quota as any other failed write. Unlike a failed sync, that is safe to retry.
 fn is_full(error: &anyhow::Error) -> bool {
-    let in_database = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+    let in_database = error.downcast_ref().and_then(rusqlite::Error::sqlite_error);
     let in_log = error.downcast_ref().map(std::io::Error::kind);
-    in_database == Some(rusqlite::ErrorCode::DiskFull)
+    in_database.is_some_and(|it| matches!(it.extended_code.get(), SQLITE_FULL | SQLITE_IOERR_WRITE))
         || matches!(in_log, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
@@ -178,4 +184,18 @@ fn unreadable(folder: &Path) -> String {
         "cannot read the queue in {}; keep a copy of that folder, and check the disk",
         folder.display()
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use rusqlite::ffi::SQLITE_IOERR_FSYNC;
+
+    use super::*;
+
+    #[test]
+    fn a_write_past_a_quota_is_waited_out_and_a_failed_sync_is_not() {
+        let failure = |code| rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), None);
+        assert!(is_full(&failure(SQLITE_IOERR_WRITE).into()));
+        assert!(!is_full(&failure(SQLITE_IOERR_FSYNC).into()));
+    }
 }

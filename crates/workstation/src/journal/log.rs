@@ -89,6 +89,20 @@ impl LogFiles {
         Ok(was_begun.then_some(bytes))
     }
 
+    /// SQLite drops a damaged or missing part of its own log without a word. Only this shows that
+    /// the database has gone back, past generations that have since been overwritten.
+    pub fn newest_generation(&self) -> io::Result<u64> {
+        let mut newest = 0;
+        for file in 0..2 {
+            let bytes = fs::read(self.path(file))?;
+            let named = bytes.first_chunk().map_or(0, |start| u64::from_le_bytes(*start));
+            if self.frame_at(&bytes, 0, named).is_some() {
+                newest = newest.max(named);
+            }
+        }
+        Ok(newest)
+    }
+
     fn frame_at<'a>(&self, bytes: &'a [u8], offset: usize, generation: u64) -> Option<&'a [u8]> {
         bytes.get(offset..)?.strip_prefix(&generation.to_le_bytes())?;
         self.body_at(bytes, offset, generation)

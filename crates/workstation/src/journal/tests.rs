@@ -132,6 +132,21 @@ fn a_lost_file_is_not_taken_for_a_first_start() {
 }
 
 #[test]
+fn a_database_that_has_lost_commits_is_not_carried_on_from() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    let earlier = crashed(&journal, folder.path());
+    for key in 0..3 {
+        journal.reclaim();
+        journal.durable_blocking(journal.append([put(key, b"queued")]));
+    }
+    let copy = crashed(&journal, folder.path());
+    fs::copy(earlier.path().join("queue.db"), copy.path().join("queue.db")).unwrap();
+    let error = format!("{:#}", open(copy.path()).err().unwrap());
+    assert!(error.contains("queue.db is older than"), "{error}");
+}
+
+#[test]
 fn a_stored_log_still_reads() {
     let folder = TempDir::new().unwrap();
     let logs = LogFiles::create(folder.path(), 7).unwrap();
