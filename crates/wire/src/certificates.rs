@@ -66,6 +66,7 @@ impl Authority {
     pub fn sign(&self, peer: &Peer, key: &PublicKey, expires: SystemTime) -> Result<Certificate> {
         let mut params =
             CertificateParams::new([SERVER_NAME.into()]).map_err(Error::certificate)?;
+        params.not_before = SystemTime::UNIX_EPOCH.into();
         params.not_after = expires.into();
         params.distinguished_name = DistinguishedName::new();
         let subject = &mut params.distinguished_name;
@@ -178,5 +179,18 @@ fn parse(certificate: &[u8]) -> Result<X509Certificate<'_>> {
 impl fmt::Debug for MachineKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("MachineKey(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestStudio;
+
+    #[test]
+    fn a_clock_that_was_reset_finds_a_certificate_valid_already() {
+        let studio = TestStudio::new();
+        let certificate = studio.authority().issue(studio.hub().peer()).unwrap().certificate;
+        assert_eq!(parse(&certificate.0).unwrap().validity().not_before.timestamp(), 0);
     }
 }

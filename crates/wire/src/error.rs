@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rustls::{AlertDescription, CertificateError};
+use rustls::CertificateError;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -43,6 +43,7 @@ impl Error {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
+        use rustls::AlertDescription::*;
         use rustls::Error::{AlertReceived, InvalidCertificate};
 
         match error.get_ref().and_then(|inner| inner.downcast_ref()) {
@@ -52,15 +53,22 @@ impl From<io::Error> for Error {
             Some(InvalidCertificate(cause)) => Self::Untrusted(format!(
                 "the other machine is not enrolled in this studio ({cause}); check the address"
             )),
-            Some(AlertReceived(AlertDescription::CertificateExpired)) => Self::Refused(
+            Some(AlertReceived(CertificateExpired)) => Self::Refused(
                 "this machine's certificate has expired; check the clocks, or `rushes join` again"
                     .into(),
             ),
-            Some(AlertReceived(AlertDescription::NoApplicationProtocol)) => Self::Refused(
+            Some(AlertReceived(NoApplicationProtocol)) => Self::Refused(
                 "the other machine does not offer this service; check its address and release"
                     .into(),
             ),
-            Some(AlertReceived(alert)) => Self::Refused(format!(
+            // Other alerts, such as the one for a record damaged on the way, judge no certificate.
+            Some(AlertReceived(
+                alert @ (BadCertificate
+                | CertificateUnknown
+                | DecryptError
+                | UnknownCA
+                | UnsupportedCertificate),
+            )) => Self::Refused(format!(
                 "the other machine does not accept this one's certificate ({alert:?}); \
                  enrol with `rushes join`"
             )),

@@ -72,7 +72,12 @@ impl Identity {
         if certificates::subject(&credentials.certificate.0)? != self.shared.peer {
             return Err(Error::certificate("the renewed certificate names another machine"));
         }
-        *self.shared.tls.write() = Arc::new(Tls::new(credentials)?);
+        let renewed = Tls::new(credentials)?;
+        // One that has expired already would shut this machine out, and it could not ask again.
+        if renewed.expires < self.tls().expires {
+            return Err(Error::certificate("the renewal ends sooner; check the hub's clocks"));
+        }
+        *self.shared.tls.write() = Arc::new(renewed);
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 //! the only root of trust.
 
 use std::sync::{Arc, LazyLock};
+use std::time::SystemTime;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier};
@@ -31,6 +32,7 @@ const VERSIONS: &[&rustls::SupportedProtocolVersion] = &[&rustls::version::TLS13
 pub(crate) struct Tls {
     pub client: Arc<ClientConfig>,
     pub server: ServerConfig,
+    pub expires: SystemTime,
 }
 
 impl Tls {
@@ -60,7 +62,7 @@ impl Tls {
             .with_single_cert(chain, key())
             .map_err(Error::certificate)?;
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server })
+        Ok(Self { client: Arc::new(client), server, expires: credentials.certificate.expires()? })
     }
 }
 

@@ -9,7 +9,8 @@ use rushes_format::Role;
 use rushes_wire::testing::TestStudio;
 use rushes_wire::*;
 use serde::{Deserialize, Serialize};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
 const NOTHING: Bytes = Bytes::new();
@@ -208,6 +209,38 @@ async fn a_certificate_from_another_authority_or_past_its_time_is_refused() {
     identity.renew(&good).unwrap();
     let connection = rig.connect_as::<Toy>(&identity).await.unwrap();
     connection.ask(Ask::Echo, NOTHING, Priority::Waiting).await.unwrap();
+}
+
+#[test]
+fn a_renewal_from_a_slow_clock_does_not_replace_a_good_certificate() {
+    let studio = TestStudio::new();
+    let peer = studio.workstation("soho").peer().clone();
+    let good = studio.authority().issue(&peer).unwrap();
+    let long_ago = SystemTime::now() - Authority::CERTIFICATE_LIFE;
+    let certificate = studio.authority().sign(&peer, &good.key.public().unwrap(), long_ago);
+    let renewed = Credentials { certificate: certificate.unwrap(), ..good.clone() };
+    assert!(Identity::new(&good).unwrap().renew(&renewed).is_err());
+}
+
+#[tokio::test]
+async fn bytes_damaged_on_the_way_lose_the_connection_and_are_no_refusal() {
+    const PAST_THE_HANDSHAKE: u64 = 16 << 10;
+    let rig = Rig::new();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, server) = (relay.local_addr().unwrap(), rig.listener.local_addr());
+    tokio::spawn(async move {
+        let (mut from_caller, mut to_caller) = relay.accept().await?.0.into_split();
+        let (mut from_server, mut to_server) = TcpStream::connect(server).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_caller).await });
+        tokio::io::copy(&mut (&mut from_caller).take(PAST_THE_HANDSHAKE), &mut to_server).await?;
+        to_server.write_u8(!from_caller.read_u8().await?).await?;
+        tokio::io::copy(&mut from_caller, &mut to_server).await
+    });
+    let caller = rig.studio.workstation("soho");
+    let connection = Connection::<Toy>::connect(address, &caller, HUB).await.unwrap();
+    let payload = vec![0; PAST_THE_HANDSHAKE as usize].into();
+    let answer = connection.ask(Ask::Echo, payload, Priority::Waiting).await;
+    assert!(matches!(answer, Err(Error::Lost(_))), "{answer:?}");
 }
 
 #[tokio::test]

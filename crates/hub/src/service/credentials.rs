@@ -75,7 +75,9 @@ impl Service {
     fn certify(&self, member: &Member) -> Result<Certificate, HubError> {
         let key = member.public_key[..].try_into().ok().filter(|_| member.revoked.is_none());
         let key = PublicKey(key.ok_or(Refusal::NotEnrolled)?);
-        let expires = SystemTime::now() + Authority::CERTIFICATE_LIFE;
+        // One slow clock, even the leader's, must not make certificates that have expired already.
+        let agreed = SystemTime::UNIX_EPOCH + Duration::from_millis(self.replica.now_ms());
+        let expires = agreed.max(SystemTime::now()) + Authority::CERTIFICATE_LIFE;
         let signed = self.authority.sign(&peer_of(member), &key, expires);
         signed.map_err(|error| HubError::Failed(error.to_string()))
     }
