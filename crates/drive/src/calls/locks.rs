@@ -24,7 +24,8 @@ const MAX_CLAIMS: usize = 4096;
 #[derive(Default)]
 pub(crate) struct Locks {
     files: BTreeMap<FileId, Lock>,
-    /// The file that each locked node was showing when it was locked.
+    /// The file that each locked node was showing when it was locked. A save by renaming gives
+    /// a file another node, so several may share one lock.
     nodes: BTreeMap<NodeId, FileId>,
     /// Lock files that a process has asked the hub for.
     pub(super) claims: BTreeMap<Slot, (ProcessId, Base)>,
@@ -40,6 +41,8 @@ struct Lock {
     held: Option<LockMode>,
     asking: Option<OpId>,
     granted_by: Option<OpId>,
+    /// The last renewal made since the grant. An earlier one may have reached the hub before it.
+    renewed_by: Option<OpId>,
     /// The hub's answer, until the caller comes back for it.
     refusal: Option<Stop>,
     /// The lease is renewed until this is decided, since it may wait long for uploads.
@@ -115,6 +118,7 @@ impl Drive {
         {
             return Err(Need::Decision(grant).into());
         } else if held >= Some(mode) {
+            self.locks.nodes.insert(node, file);
             return Ok(());
         } else if let Some(asking) = asking {
             return Err(match self.awaits_decision(asking) {
@@ -161,6 +165,9 @@ impl Drive {
             self.send_marks(now, file);
         }
         let Some(file) = self.locks.nodes.remove(&node) else { return };
+        if self.locks.nodes.values().any(|locked| *locked == file) {
+            return;
+        }
         let Some(lock) = self.locks.files.get_mut(&file) else { return };
         let (held, asking) = (lock.held.take(), lock.asking.take());
         lock.refusal = None;
@@ -210,7 +217,11 @@ impl Drive {
             for files in leased.chunks(MAX_LISTED_IDS) {
                 let (renewal, nobody) =
                     (Change::RenewLocks { files: files.to_vec() }, self.new_file_id());
-                self.locks.renewal = Some(self.queue_request(now, nobody, renewal, None));
+                let id = self.queue_request(now, nobody, renewal, None);
+                self.locks.renewal = Some(id);
+                for file in files {
+                    self.locks.files.entry(*file).or_default().renewed_by = Some(id);
+                }
             }
         }
     }
@@ -228,7 +239,7 @@ impl Drive {
             _ => None,
         };
         if let Some(Verdict::Renewed { lost }) = verdict {
-            return lost.iter().for_each(|file| self.lose_lock(now, *file));
+            return lost.iter().for_each(|file| self.lose_lock(now, *file, id));
         }
         let (Change::Lock { file, .. } | Change::Unlock { file }) = change else { return };
         let Some(lock) = self.locks.files.get_mut(file) else { return };
@@ -239,11 +250,14 @@ impl Drive {
                 Some(Verdict::Refused(Refusal::Stale | Refusal::NotFound)) => {
                     lock.refusal = Some(stale())
                 }
+                Some(Verdict::Refused(why @ Refusal::Forbidden)) => {
+                    lock.refusal = Some(Errno::Forbidden.because(why.to_string()))
+                }
                 Some(Verdict::Refused(why)) => {
                     lock.refusal = Some(Errno::Locked.because(why.to_string()))
                 }
                 Some(_) => {
-                    (lock.held, lock.granted_by) = (Some(*mode), Some(id));
+                    (lock.held, lock.granted_by, lock.renewed_by) = (Some(*mode), Some(id), None);
                     self.locks.next_renewal.get_or_insert(now.steady + RENEWAL_INTERVAL);
                 }
                 None if outcome.is_some() => {
@@ -255,8 +269,9 @@ impl Drive {
         self.forget_idle_lock(*file);
     }
 
-    fn lose_lock(&mut self, now: Now, file: FileId) {
-        if self.locks.files.get_mut(&file).and_then(|lock| lock.held.take()).is_some() {
+    fn lose_lock(&mut self, now: Now, file: FileId, renewal: OpId) {
+        let lock = self.locks.files.get_mut(&file).filter(|it| it.renewed_by == Some(renewal));
+        if lock.and_then(|lock| lock.held.take()).is_some() {
             self.forget_idle_lock(file);
             let text = "is no longer locked: the lock lapsed while the hub was out of reach";
             self.tell(now, self.path_of(file), text);

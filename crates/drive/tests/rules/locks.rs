@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use rushes_ledger::{Access, Action, Command, Reply};
+
 use crate::support::*;
 
 fn lock(station: &mut Station, opened: &Opened, mode: LockMode) -> Result<(), Errno> {
@@ -127,4 +129,53 @@ fn l9_a_file_created_in_order_to_be_locked_is_locked_on_the_hub() {
     b.release(&bobs);
     sync(&mut a, &mut b);
     assert!(hub.conflicts().is_empty());
+}
+
+#[test]
+fn l9_a_file_replaced_under_its_lock_stays_locked_until_its_last_holder_here_lets_go() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let (editor, old) = (process(), open(&mut a, "p/f"));
+    lock(&mut a, &old, LockMode::Exclusive).unwrap();
+    a.write(&editor, "p/f.tmp", "v2");
+    a.rename(&editor, "p/f.tmp", "p/f").unwrap();
+    let new = open(&mut a, "p/f");
+    lock(&mut a, &new, LockMode::Exclusive).unwrap();
+    unlock(&mut a, &old);
+    sync(&mut a, &mut b);
+    let bobs = open(&mut b, "p/f");
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Locked));
+    unlock(&mut a, &new);
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
+}
+
+#[test]
+fn l9_a_late_answer_about_an_earlier_lock_does_not_end_a_later_one() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (anns, bobs) = (open(&mut a, "p/f"), open(&mut b, "p/f"));
+    lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+    hub.pass(Duration::from_secs(6));
+    a.divert_next_batch = true;
+    a.run();
+    unlock(&mut a, &anns);
+    let (renewal, submissions) = (a.diverted[0].operation.id, a.diverted.clone());
+    let actor = rushes_format::MachineId(1).into();
+    let Reply::Outcomes(lost) = hub.run(Command::Submit { actor, submissions }) else { panic!() };
+    let answered_at = hub.position();
+    lock(&mut a, &anns, LockMode::Exclusive).unwrap();
+    a.drive.handle_outcomes(a.now(), answered_at, [renewal].into_iter().zip(lost));
+    (0..20).for_each(|_| a.sync());
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Locked));
+    assert!(!a.was_told("no longer locked"));
+}
+
+#[test]
+fn l9_a_viewer_is_refused_an_exclusive_lock_instead_of_waiting_for_ever() {
+    let (hub, _a, mut b) = pair_with_file();
+    let (bobs, user) = (open(&mut b, "p/f"), || "bob".to_owned());
+    let (project, access) = (hub.entry("p").id, Some(Access::Viewer));
+    hub.manage(Action::Grant { user: user(), project, access });
+    hub.manage(Action::SetUser { user: user(), admin: None, all_projects: Some(false) });
+    b.sync();
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Forbidden));
+    assert_eq!(lock(&mut b, &bobs, LockMode::Shared), Ok(()));
 }

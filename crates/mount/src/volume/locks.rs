@@ -107,6 +107,10 @@ impl Volume {
         loop {
             let freed = file.freed.notified();
             let attempt = self.try_lock(&handle, &file, request.lock()).await?;
+            if !matches!(attempt, Attempt::Granted) && request.owner.family == Family::Flock {
+                // As on a local disk. Two that kept their shared locks would wait for each other.
+                self.unlock(&handle, request.owner, request.first, request.last, true).await?;
+            }
             match (&attempt, &interrupted) {
                 (Attempt::Granted, _) => return Ok(()),
                 (Attempt::HeldHere(obstacle), None)

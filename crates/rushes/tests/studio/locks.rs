@@ -173,3 +173,16 @@ fn l9_offline_locks_are_local_and_the_base_check_catches_the_rest() {
     converge(&a, &b);
     assert_conflict(&[&a, &b], "p/f", "bob", &["ann"]);
 }
+
+#[test]
+fn l9_two_holders_of_a_shared_flock_can_both_wait_to_make_it_exclusive() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    for pair in [[&a, &a], [&a, &b]] {
+        let files = pair.map(|workstation| File::open(workstation.path("p/f")).unwrap());
+        files.iter().for_each(|file| file.lock_shared().unwrap());
+        let upgrades = files.map(|file| std::thread::spawn(move || file.lock().unwrap()));
+        wait_until("each has had the lock", || upgrades.iter().all(|it| it.is_finished()));
+        upgrades.into_iter().for_each(|upgrade| upgrade.join().unwrap());
+    }
+}
