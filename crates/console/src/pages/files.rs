@@ -14,9 +14,7 @@ use crate::actions::Seen;
 use crate::error::PageResult;
 use crate::sessions::Visitor;
 use crate::view::layout::{Refresh, Section, form_token, page};
-use crate::view::parts::{
-    MAX_ROWS, author, cut_short, file_link, file_url, moment, size_of_content, table,
-};
+use crate::view::parts::{author, cut_short, file_link, file_url, moment, size_of_content, table};
 
 /// Of a longer history, the latest versions are found with `rushes history`.
 const MAX_VERSIONS_READ: usize = 100_000;
@@ -109,8 +107,8 @@ async fn history(visitor: &Visitor, entry: &Entry) -> PageResult {
     let query = |from| Query::History { file: entry.id, from };
     let mut versions: Vec<Version> = visitor.hub.query_pages(MAX_VERSIONS_READ, query).await?;
     versions.reverse();
-    let note = cut_short(&mut versions, "rushes history");
-    let rows = versions.iter().take(MAX_ROWS).map(|version| {
+    let note = cut_short(&mut versions, Some("rushes history"));
+    let rows = versions.iter().map(|version| {
         html! {
             tr {
                 td {

@@ -13,7 +13,7 @@ const AUDIT_ROWS: u64 = 200;
 pub async fn conflicts(visitor: Visitor) -> PageResult {
     let query = |from| Query::Conflicts { under: FileId::ROOT, from };
     let mut files: Vec<Located> = visitor.hub.query_pages(MAX_ROWS + 1, query).await?;
-    let note = cut_short(&mut files, "rushes conflicts");
+    let note = cut_short(&mut files, Some("rushes conflicts"));
     let rows = files.iter().filter_map(|Located { entry, path, .. }| {
         let latest = entry.sides.last()?;
         Some(html! {
@@ -37,7 +37,7 @@ pub async fn conflicts(visitor: Visitor) -> PageResult {
 pub async fn reservations(visitor: Visitor) -> PageResult {
     let query = |from| Query::Reservations { from };
     let mut active: Vec<Reservation> = visitor.hub.query_pages(MAX_ROWS + 1, query).await?;
-    let note = cut_short(&mut active, "rushes reservations");
+    let note = cut_short(&mut active, Some("rushes reservations"));
     let rows = active.iter().map(|reservation| {
         html! {
             tr {
@@ -54,8 +54,9 @@ pub async fn reservations(visitor: Visitor) -> PageResult {
 }
 
 pub async fn warming(visitor: Visitor) -> PageResult {
-    let orders: Vec<WarmOrder> =
-        visitor.hub.query_pages(MAX_ROWS, |from| Query::WarmOrders { from }).await?;
+    let mut orders: Vec<WarmOrder> =
+        visitor.hub.query_pages(MAX_ROWS + 1, |from| Query::WarmOrders { from }).await?;
+    let more_orders = cut_short(&mut orders, None);
     let orders = orders.iter().map(|order| {
         html! {
             tr {
@@ -66,9 +67,10 @@ pub async fn warming(visitor: Visitor) -> PageResult {
             }
         }
     });
-    let waiting: Vec<Unarchived> =
-        visitor.hub.query_pages(MAX_ROWS, |from| Query::Unarchived { from }).await?;
-    let waiting = waiting.iter().take(MAX_ROWS).map(|version| {
+    let mut waiting: Vec<Unarchived> =
+        visitor.hub.query_pages(MAX_ROWS + 1, |from| Query::Unarchived { from }).await?;
+    let more_waiting = cut_short(&mut waiting, None);
+    let waiting = waiting.iter().map(|version| {
         html! {
             tr {
                 td { (file_link(version.file, &format_args!("{:?}", version.root))) }
@@ -82,8 +84,10 @@ pub async fn warming(visitor: Visitor) -> PageResult {
     let content = html! {
         h1 { "Warming" }
         (table(&["Kept warm", "Office", "Ordered by", "From"], "No orders. A folder's page makes one.", orders))
+        (more_orders)
         h2 { "On its way from an office to the store" }
         (table(&["Version", "Office", "Saved by", "Committed", ">Size"], "Everything is archived.", waiting))
+        (more_waiting)
     };
     Ok(page(&visitor, Section::Warming, Refresh::Live, content))
 }

@@ -90,12 +90,15 @@ pub fn table(
 }
 
 /// Cuts `items` to [`MAX_ROWS`], with a note if any were left out.
-pub fn cut_short<T>(items: &mut Vec<T>, command_for_all: &str) -> Markup {
+pub fn cut_short<T>(items: &mut Vec<T>, command_for_all: Option<&str>) -> Markup {
     let was_longer = items.len() > MAX_ROWS;
     items.truncate(MAX_ROWS);
     html! {
         @if was_longer {
-            p.dim { "Only " (MAX_ROWS) " are shown; " code { (command_for_all) } " lists all." }
+            p.dim {
+                "Only " (MAX_ROWS) " are shown."
+                @if let Some(command) = command_for_all { " " code { (command) } " lists all." }
+            }
         }
     }
 }
