@@ -76,6 +76,10 @@ pub fn scope(file: FileId) -> Key {
     [b"s", &file.0[..]].concat()
 }
 
+pub fn scope_named(folder: FileId, name: &Name) -> Key {
+    [b"e", &folder.0[..], &name.key().0].concat()
+}
+
 pub fn scopes_below(folder: FileId) -> Key {
     [b"b", &folder.0[..]].concat()
 }
@@ -135,6 +139,11 @@ pub fn unarchived(root: BlockId) -> Key {
 /// People type names in either case.
 fn label(name: &str) -> Vec<u8> {
     caseless::default_case_fold_str(name).into_bytes()
+}
+
+/// Whether the hub takes what was typed for this name of a user, an office or a machine.
+pub fn is_same_label(typed: &str, name: &str) -> bool {
+    label(typed.trim()) == label(name)
 }
 
 /// The first key after all that start with `prefix`.

@@ -16,7 +16,8 @@ mod tables;
 mod tree;
 
 pub use access::{invitation_exists, member, rights};
-pub use apply::{apply, next_deadline};
+pub use apply::{apply, apply_under, next_deadline};
+pub use keys::is_same_label;
 pub use model::*;
 pub use query::query;
 pub use rows::{knows, position};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
-use rushes_ledger::{Access, Action, DrivePath, Entry, FileId, Query, User};
+use rushes_ledger::{Access, Action, DrivePath, Entry, FileId, Query, User, is_same_label};
 use serde_json::json;
 
 use super::output::Output;
@@ -60,7 +60,7 @@ impl Grant {
 
         // Only a studio admin may list the users, so for a project's admin there is no note.
         let wider = (users(session).await.unwrap_or_default().iter())
-            .find(|known| known.name == user)
+            .find(|known| is_same_label(&user, &known.name))
             .and_then(|known| known.access(project))
             .filter(|effective| Some(*effective) > access);
         if let Some(effective) = wider {

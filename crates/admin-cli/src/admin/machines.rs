@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use rushes_hub_api::Token;
-use rushes_ledger::{Action, Invitation, InvitationId, Query};
+use rushes_ledger::{Action, Invitation, InvitationId, Query, is_same_label};
 use serde_json::json;
 
 use super::output::Output;
@@ -32,9 +32,9 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
 pub async fn revoke(session: &Session, name: &str) -> Result<()> {
     let members = session.members().await?;
     // A hub that is being replaced shares its name with the newcomer, and is the one meant.
-    let named = members.iter().filter(|member| {
-        member.name.eq_ignore_ascii_case(name.trim()) || member.id.to_string() == name
-    });
+    let named = members
+        .iter()
+        .filter(|member| is_same_label(name, &member.name) || member.id.to_string() == name);
     let member = named.min_by_key(|member| member.joined);
     let member = member
         .with_context(|| format!("no machine is named {name:?}; see `rushes admin machines`"))?;

@@ -31,7 +31,7 @@ impl Drive {
         folder: Option<FileId>,
     ) -> Result<(), Stop> {
         let objection = if place.folder == FileId::ROOT {
-            self.project_objection(folder).or_else(|| self.reserved(&[FileId::ROOT]))
+            self.project_objection(folder).or_else(|| self.reserved_name(place))
         } else {
             self.objection(place, None)
         };
@@ -87,7 +87,7 @@ impl Drive {
         {
             return Some(forbidden());
         }
-        self.reserved(&lineage)
+        self.reserved(&lineage).or_else(|| self.reserved_name(place))
     }
 
     fn project_objection(&self, project: Option<FileId>) -> Option<Objection> {
@@ -101,6 +101,12 @@ impl Drive {
     fn reserved(&self, lineage: &[FileId]) -> Option<Objection> {
         let mut covering = self.reservations.covering(lineage);
         covering.find(|it| self.online && it.holder.machine != self.machine).map(busy)
+    }
+
+    /// A scope that its holder has deleted keeps its name.
+    fn reserved_name(&self, place: &Place) -> Option<Objection> {
+        let mut beside = self.others_reservations().filter(|it| it.folder() == place.folder);
+        beside.find(|it| it.name().is_some_and(|name| name.key() == place.name.key())).map(busy)
     }
 
     fn others_reservations(&self) -> impl Iterator<Item = &Reservation> {

@@ -42,6 +42,7 @@ impl Reservations {
             self.warned.remove(&id);
         }
         self.as_of.insert(id, index);
+        self.unindex(id);
         let newest = self.by_scope.entry(reservation.scope).or_insert(id);
         *newest = id.max(*newest);
         self.active.insert(id, reservation);
@@ -56,11 +57,16 @@ impl Reservations {
         self.as_of.remove(&id);
         self.warned.remove(&id);
         self.releasing.remove(&id);
-        let reservation = self.active.remove(&id)?;
-        if self.by_scope.get(&reservation.scope) == Some(&id) {
-            self.by_scope.remove(&reservation.scope);
+        self.unindex(id);
+        self.active.remove(&id)
+    }
+
+    fn unindex(&mut self, id: ReservationId) {
+        if let Some(Reservation { scope, .. }) = self.active.get(&id)
+            && self.by_scope.get(scope) == Some(&id)
+        {
+            self.by_scope.remove(scope);
         }
-        Some(reservation)
     }
 
     /// Those that a whole list taken at `index`, and already granted, did not mention.

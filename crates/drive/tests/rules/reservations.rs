@@ -148,3 +148,16 @@ fn a_reservation_stays_with_a_name_that_is_refilled_and_not_with_the_inode() {
     assert_eq!(hub.history("p/f"), ["v1", "v2", "side:late"]);
     assert_eq!(hub.history("p/copy"), ["v1", "late"]);
 }
+
+#[test]
+fn l2_a_scope_that_its_holder_deletes_and_later_makes_again_stays_reserved() {
+    let (hub, mut a, mut b) = pair_with_file();
+    reserve(&hub, &mut a, "p/f");
+    a.unlink("p/f").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.open_empty(&process(), "p/f"), Err(Errno::Busy));
+    assert_eq!(b.mkdir("p/f").err(), Some(Errno::Busy));
+    a.write(&process(), "p/f", "again");
+    sync(&mut a, &mut b);
+    assert_eq!(b.open_empty(&process(), "p/f"), Err(Errno::Busy));
+}

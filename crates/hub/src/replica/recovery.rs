@@ -173,7 +173,7 @@ fn begin_generation(
     let commands = commands.iter().map(|command| codec::encode(command).into()).collect();
     let payloads = [
         EntryPayload::Membership(membership),
-        EntryPayload::Normal(Batch { time_ms: wall_clock_ms(), commands }),
+        EntryPayload::Normal(Batch::new(wall_clock_ms(), commands)),
     ];
     let log_ids = (applied.next_index()..).map(|index| LogId::new(vote.leader_id, index));
     let entries: Vec<_> =

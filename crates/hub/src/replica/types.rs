@@ -6,7 +6,7 @@ use std::io;
 use bytes::Bytes;
 use openraft::type_config::alias;
 use rushes_format::MachineId;
-use rushes_ledger::{Position, Reply};
+use rushes_ledger::{Position, Reply, Rules};
 use serde::{Deserialize, Serialize};
 
 openraft::declare_raft_types!(
@@ -45,6 +45,19 @@ pub struct Batch {
     pub time_ms: u64,
     /// Encoded once, by the leader, so that every replica hashes the same bytes.
     pub commands: Vec<Bytes>,
+    #[serde(default, skip_serializing_if = "is_first")]
+    pub rules: Rules,
+}
+
+impl Batch {
+    pub fn new(time_ms: u64, commands: Vec<Bytes>) -> Self {
+        Self { time_ms, commands, rules: Rules::LATEST }
+    }
+}
+
+/// An entry of the first release keeps its bytes when it is copied to another replica.
+fn is_first(rules: &Rules) -> bool {
+    *rules == Rules::First
 }
 
 impl fmt::Display for Batch {

@@ -141,7 +141,8 @@ impl<T: TablesMut> Step<'_, T> {
         let site = self.site_of(&old);
         op.caller.require(Access::Viewer, self.project(&old.entry))?;
         op.caller.require(Access::Editor, site.project(id, is_folder))?;
-        self.require_unreserved(op.caller, &site.ancestors, id).map_err(Refusal::Reserved)?;
+        self.require_unreserved_name(op.caller, &site.ancestors, id, &old.entry.name)
+            .map_err(Refusal::Reserved)?;
         let item = self.tables.version(id, version).filter(|item| item.content.is_some());
         let item = item.ok_or_else(|| {
             invalid(format!("it has no version {version} with content; see `rushes history`"))

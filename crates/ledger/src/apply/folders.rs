@@ -131,7 +131,8 @@ impl<T: TablesMut> Step<'_, T> {
         if site.ancestors.len() >= MAX_FOLDER_DEPTH {
             return Err(invalid(format!("folders nest {MAX_FOLDER_DEPTH} deep at most")).into());
         }
-        self.require_unreserved(op.caller, &site.ancestors, id).map_err(Hold::Reserved)?;
+        self.require_unreserved_name(op.caller, &site.ancestors, id, &place.name)
+            .map_err(Hold::Reserved)?;
 
         if let Some(twin) = self.occupant(&site, &place.name).filter(|it| it.entry.is_folder()) {
             self.alias(id, twin.entry.id);

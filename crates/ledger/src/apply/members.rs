@@ -11,7 +11,7 @@ use crate::rows::{Rows, RowsMut};
 use crate::tree::Tree;
 use crate::{
     Access, Applicant, Audience, Author, FileId, Invitation, InvitationId, Member, News, Refusal,
-    TablesMut, User, keys,
+    Rules, TablesMut, User, keys,
 };
 
 /// The name of a user, an office or a machine, without the spaces that were typed around it.
@@ -60,6 +60,8 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Refusal::BadInvitation);
         }
         let replaced = invitation.replace.as_deref().and_then(|name| self.named(name));
+        let replaced =
+            replaced.filter(|old| old.role == invitation.role || self.rules == Rules::First);
         let mut member = self.new_member(applicant, invitation.role)?;
         member.replaces = replaced.as_ref().map(|old| old.id);
         member.office =
@@ -161,19 +163,22 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let checked =
             |kind, text: &Option<String>| text.as_ref().map(|it| label(kind, it)).transpose();
-        let invitation = Invitation {
+        let mut invitation = Invitation {
             office: checked("office", &asked.office)?.map(|it| it.to_ascii_lowercase()),
             user: checked("user", &asked.user)?,
             replace: checked("machine", &asked.replace)?,
             ..asked.clone()
         };
         let Invitation { role, uses_left, expires, .. } = invitation;
-        if let Some(name) = &invitation.replace
-            && self.named(name).is_none_or(|old| old.role != role)
-        {
-            return Err(invalid(format!(
-                "no {role} called {name} is enrolled, so none can be replaced"
-            )));
+        if let Some(name) = &invitation.replace {
+            let old = self.named(name).filter(|old| old.role == role).ok_or_else(|| {
+                invalid(format!("no {role} called {name} is enrolled, so none can be replaced"))
+            })?;
+            // The old machine may be revoked before the new one joins, as a stolen one is.
+            if self.rules >= Rules::Second {
+                invitation.office = invitation.office.or(old.office);
+                invitation.user = invitation.user.or(old.user);
+            }
         }
         self.tables.put_row(&keys::invitation(invitation.id), &invitation);
         let mut detail = format!("{uses_left} {role} until {expires}");

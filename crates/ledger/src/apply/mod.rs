@@ -25,7 +25,7 @@ use crate::rows::{Head, Rows, RowsMut};
 use crate::tree::{Lineage, Tree};
 use crate::{
     Action, Applied, Audience, AuditRecord, Author, Command, DrivePath, Entry, Event, FileId, Hold,
-    News, Notice, NoticeKind, OpId, Position, Refusal, Reply, TablesMut, Time, User, keys,
+    News, Notice, NoticeKind, OpId, Position, Refusal, Reply, Rules, TablesMut, Time, User, keys,
 };
 
 /// Applies log entry `index`. Call it for every entry, with no commands for Raft's own.
@@ -33,7 +33,18 @@ use crate::{
 /// `now` is the time that a majority of the replicas' clocks had reached when the entry was
 /// proposed. Log time never decreases, so [`Time::ZERO`] leaves it as it is.
 pub fn apply(tables: &mut impl TablesMut, index: u64, now: Time, commands: &[Command]) -> Applied {
-    let mut step = Step::begin(tables, index, now);
+    apply_under(Rules::LATEST, tables, index, now, commands)
+}
+
+/// As [`apply`], for an entry that an earlier release may have proposed.
+pub fn apply_under(
+    rules: Rules,
+    tables: &mut impl TablesMut,
+    index: u64,
+    now: Time,
+    commands: &[Command],
+) -> Applied {
+    let mut step = Step::begin(rules, tables, index, now);
     step.expire_reservations();
     let drafts: Vec<_> = commands.iter().map(|command| step.run(command)).collect();
     let replies = drafts.into_iter().map(|draft| step.complete(draft)).collect();
@@ -42,6 +53,7 @@ pub fn apply(tables: &mut impl TablesMut, index: u64, now: Time, commands: &[Com
 
 /// One log entry being applied.
 struct Step<'a, T> {
+    rules: Rules,
     tables: &'a mut T,
     head: Head,
     hasher: blake3::Hasher,
@@ -90,7 +102,7 @@ fn invalid(reason: impl Into<String>) -> Refusal {
 }
 
 impl<'a, T: TablesMut> Step<'a, T> {
-    fn begin(tables: &'a mut T, index: u64, now: Time) -> Self {
+    fn begin(rules: Rules, tables: &'a mut T, index: u64, now: Time) -> Self {
         let mut head = tables.head();
         head.totals.time = head.totals.time.max(now);
         head.position.index = index;
@@ -100,7 +112,16 @@ impl<'a, T: TablesMut> Step<'a, T> {
             hasher.update(&number.to_le_bytes());
         }
         let (touched, lineages) = Default::default();
-        Self { tables, head, hasher, events: Vec::new(), touched, lineages, revived: Vec::new() }
+        Self {
+            rules,
+            tables,
+            head,
+            hasher,
+            events: Vec::new(),
+            touched,
+            lineages,
+            revived: Vec::new(),
+        }
     }
 
     fn run<'c>(&mut self, command: &'c Command) -> Draft<'c> {

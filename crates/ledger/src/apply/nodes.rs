@@ -99,7 +99,11 @@ impl<T: TablesMut> Step<'_, T> {
             _ => wanted.with_note(&format!("{user}, {}-{attempt}", self.head.position.index)),
         });
         let mut names = std::iter::once(wanted.clone()).chain(spare);
-        let free = names.find(|name| self.tables.get(&keys::child(folder, name)).is_none());
+        let free = names.find(|name| {
+            let vacated = self.vacated_reservation(folder, name);
+            self.tables.get(&keys::child(folder, name)).is_none()
+                && vacated.is_none_or(|it| it.holder.machine == op.caller.author.machine)
+        });
         free.expect("a folder has finitely many names")
     }
 
@@ -134,6 +138,9 @@ impl<T: TablesMut> Step<'_, T> {
         }
         if has_moved {
             self.follow_move(entry.id);
+        }
+        if new.is_live() && !stays {
+            self.inherit_scope(entry);
         }
         if !new.is_live()
             || moved_folder && self.tables.first::<FileId>(&keys::trash_in(entry.id)).is_some()

@@ -4,7 +4,8 @@ use super::folders::Site;
 use super::{Op, Step, Stop};
 use crate::tree::{Node, Tree};
 use crate::{
-    Access, FileId, Hold, NoticeKind, Place, Refusal, TablesMut, Verdict, Version, VersionKind,
+    Access, FileId, Hold, Name, NoticeKind, Place, Refusal, TablesMut, Verdict, Version,
+    VersionKind,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -52,7 +53,7 @@ impl<T: TablesMut> Step<'_, T> {
         if site.ancestors.contains(&entry.id) {
             return Err(Refusal::Cycle.into());
         }
-        self.require_movable(op, old, &site)?;
+        self.require_movable(op, old, &site, &to.name)?;
 
         match self.occupant(&site, &to.name).filter(|other| other.entry.id != entry.id) {
             Some(other) if other.entry.is_folder() || entry.is_folder() => {
@@ -71,10 +72,19 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// A move inside someone else's scope waits like any write there. One that would change what
     /// a scope covers is refused, and so is one that would put a scope inside another.
-    fn require_movable(&mut self, op: &Op, node: &Node, site: &Site) -> Result<(), Stop> {
+    fn require_movable(
+        &mut self,
+        op: &Op,
+        node: &Node,
+        site: &Site,
+        name: &Name,
+    ) -> Result<(), Stop> {
         let (id, caller) = (node.entry.id, op.caller);
         let leaving = self.require_unreserved_file(caller, &node.entry).err();
-        let entering = self.reservation_over(site.ancestors.iter().copied());
+        let entering = self
+            .reservations_over(site.ancestors.iter().copied())
+            .chain(self.vacated_reservation(site.folder(), name))
+            .last();
         if let Some(reservation) = leaving {
             return Err(match entering {
                 Some(same) if same == *reservation => Hold::Reserved(reservation).into(),

@@ -1,4 +1,7 @@
 //! Reservations. Every stored one is active: those that log time has passed end before any command.
+//!
+//! A scope that its holder deletes keeps its name reserved, and whatever refills that name becomes
+//! the scope. Otherwise deleting a file and saving it again would quietly give it away.
 
 use std::time::Duration;
 
@@ -10,8 +13,8 @@ use crate::limits::{MAX_RESERVATION_TERM, MAX_RESERVATIONS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Node, Tree};
 use crate::{
-    Access, Audience, Entry, FileId, News, NoticeKind, Refusal, Reservation, ReservationId, Tables,
-    TablesMut, Time, Verdict, keys,
+    Access, Audience, Entry, FileId, Name, News, NoticeKind, Refusal, Reservation, ReservationId,
+    Rules, Tables, TablesMut, Time, Verdict, keys,
 };
 
 /// When log time must next advance for a reservation to be seen to end.
@@ -24,10 +27,12 @@ fn next_to_end(tables: &impl Tables) -> Option<Reservation> {
 }
 
 /// The keys that lead to a reservation's id.
-fn index_keys(reservation: &Reservation) -> impl Iterator<Item = keys::Key> {
+fn index_keys(rules: Rules, reservation: &Reservation) -> impl Iterator<Item = keys::Key> {
     let Reservation { id, scope, until, .. } = *reservation;
     let below = reservation.ancestors.iter().map(move |&folder| keys::scope_below(folder, id));
-    below.chain([keys::scope(scope), keys::deadline(until, id)])
+    let name = reservation.name().filter(|_| rules >= Rules::Second);
+    let named = name.map(|name| keys::scope_named(reservation.folder(), name));
+    below.chain(named).chain([keys::scope(scope), keys::deadline(until, id)])
 }
 
 impl<T: TablesMut> Step<'_, T> {
@@ -48,15 +53,26 @@ impl<T: TablesMut> Step<'_, T> {
         self.reservation(id).is_some_and(|held| held.holder.machine == caller.author.machine)
     }
 
-    /// The reservation on any of `ids`, which lie on one path, so there is one at most.
-    pub(super) fn reservation_over(
-        &self,
-        ids: impl IntoIterator<Item = FileId>,
-    ) -> Option<Reservation> {
+    fn reservation_at(&self, key: &[u8]) -> Option<Reservation> {
         if self.head.totals.reservations == 0 {
             return None;
         }
-        self.reservation(ids.into_iter().find_map(|id| self.tables.row(&keys::scope(id)))?)
+        self.reservation(self.tables.row(key)?)
+    }
+
+    /// Those on any of `ids`, from the first. A live path has one at most.
+    pub(super) fn reservations_over(
+        &self,
+        ids: impl IntoIterator<Item = FileId>,
+    ) -> impl Iterator<Item = Reservation> {
+        let counted = if self.rules >= Rules::Second { usize::MAX } else { 1 };
+        ids.into_iter().filter_map(|id| self.reservation_at(&keys::scope(id))).take(counted)
+    }
+
+    /// The one whose scope had this name, and is in the trash.
+    pub(super) fn vacated_reservation(&self, folder: FileId, name: &Name) -> Option<Reservation> {
+        let named = self.reservation_at(&keys::scope_named(folder, name));
+        named.filter(|reservation| !self.scope_node(reservation).is_live())
     }
 
     /// Those on `id` itself or below it.
@@ -69,13 +85,26 @@ impl<T: TablesMut> Step<'_, T> {
         ids.filter_map(|id| self.reservation(id)).collect()
     }
 
-    pub(super) fn require_unreserved(
+    fn require_unreserved(
         &self,
         caller: &Caller,
         ancestors: &[FileId],
         file: FileId,
     ) -> Result<(), Box<Reservation>> {
-        require_own(caller, self.reservation_over(ancestors.iter().copied().chain([file])))
+        require_own(caller, self.reservations_over(ancestors.iter().copied().chain([file])))
+    }
+
+    /// For a change that may put `file` at `name`, in the last of `ancestors`.
+    pub(super) fn require_unreserved_name(
+        &self,
+        caller: &Caller,
+        ancestors: &[FileId],
+        file: FileId,
+        name: &Name,
+    ) -> Result<(), Box<Reservation>> {
+        self.require_unreserved(caller, ancestors, file)?;
+        let folder = ancestors.last().copied().unwrap_or(FileId::ROOT);
+        require_own(caller, self.vacated_reservation(folder, name))
     }
 
     pub(super) fn require_unreserved_file(
@@ -113,7 +142,7 @@ impl<T: TablesMut> Step<'_, T> {
         let entry = self.live(caller, scope, Access::Editor)?.entry;
         let lineage = self.lineage(entry.parent);
         let until = self.now() + term;
-        let above = self.reservation_over(lineage.ids.iter().copied());
+        let above = self.reservations_over(lineage.ids.iter().copied()).next();
         let reservation = match above.or_else(|| self.reservations_within(entry.id).pop()) {
             Some(own) if own.scope == entry.id && own.holder.machine == caller.author.machine => {
                 self.unindex(&own);
@@ -186,6 +215,17 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    /// For an entry that has just come to its name.
+    pub(super) fn inherit_scope(&mut self, entry: &Entry) {
+        if let Some(old) = self.vacated_reservation(entry.parent, &entry.name)
+            && self.reservations_within(entry.id).is_empty()
+        {
+            let path = self.path(entry);
+            self.unindex(&old);
+            self.index(&Reservation { scope: entry.id, path, ..old });
+        }
+    }
+
     fn scope_node(&self, reservation: &Reservation) -> Node {
         self.tables.node(reservation.scope).expect("files are never forgotten")
     }
@@ -203,7 +243,8 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn index(&mut self, reservation: &Reservation) {
         self.tables.put_row(&keys::reservation(reservation.id), reservation);
-        index_keys(reservation).for_each(|key| self.tables.put_row(&key, &reservation.id));
+        index_keys(self.rules, reservation)
+            .for_each(|key| self.tables.put_row(&key, &reservation.id));
         self.head.totals.reservations += 1;
         let audience = self.audience(reservation);
         self.announce(audience, News::Reserved(Box::new(reservation.clone())));
@@ -211,7 +252,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn unindex(&mut self, reservation: &Reservation) {
         self.tables.delete(&keys::reservation(reservation.id));
-        index_keys(reservation).for_each(|key| self.tables.delete(&key));
+        index_keys(self.rules, reservation).for_each(|key| self.tables.delete(&key));
         self.head.totals.reservations -= 1;
     }
 }

@@ -47,7 +47,8 @@ impl<T: TablesMut> Step<'_, T> {
         let file = met.as_ref().map_or(save.file, |node| node.entry.id);
         let is_only_kept = save.kind == SaveKind::Unfinished && met.is_some();
         if !is_only_kept {
-            self.require_unreserved(op.caller, &site.ancestors, file).map_err(Hold::Reserved)?;
+            self.require_unreserved_name(op.caller, &site.ancestors, file, name)
+                .map_err(Hold::Reserved)?;
             met.iter().try_for_each(|node| self.require_room_for_side(op, node, save.base))?;
         }
         let receipt = self.check_receipt(op.caller, save, receipt)?;

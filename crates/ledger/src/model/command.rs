@@ -8,6 +8,20 @@ use crate::{
     Refusal, ReservationId, Submission, Time,
 };
 
+/// The edition of the rules that a log entry was proposed under. A replica may apply an entry
+/// again after an upgrade, and it must do then exactly what it did the first time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rules {
+    /// Those of an entry that names none.
+    #[default]
+    First,
+    Second,
+}
+
+impl Rules {
+    pub const LATEST: Self = Self::Second;
+}
+
 /// Every command is safe to repeat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Author, ConflictReason, DrivePath, FileId, OpId, ReservationId, Time, Update};
+use crate::{Author, ConflictReason, DrivePath, FileId, Name, OpId, ReservationId, Time, Update};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -102,6 +102,17 @@ pub struct Reservation {
     pub granted_index: u64,
     pub granted: Time,
     pub until: Time,
+}
+
+impl Reservation {
+    /// The folder that the scope is in, or was in when its holder deleted it.
+    pub fn folder(&self) -> FileId {
+        self.ancestors.last().copied().unwrap_or(FileId::ROOT)
+    }
+
+    pub fn name(&self) -> Option<&Name> {
+        self.path.0.last()
+    }
 }
 
 impl std::fmt::Display for Reservation {

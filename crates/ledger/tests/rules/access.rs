@@ -145,3 +145,24 @@ fn one_machine_cannot_use_up_anothers_operation_ids() {
     assert_eq!(studio.resend(GUEST, &forged), Ok(Verdict::Done));
     assert_eq!(studio.resend(A, &save), Ok(Verdict::Committed { file: file.id }));
 }
+
+#[test]
+fn a_replacement_keeps_the_user_and_office_of_a_machine_revoked_since_the_invitation() {
+    let mut studio = Studio::new();
+    let replacing = Invitation { replace: Some("ann".into()), office: None, ..invitation(1) };
+    studio.manage(HUB, Action::Invite(replacing));
+    studio.manage(HUB, Action::Revoke(A));
+    let Reply::Joined(heir) = studio.join(invitation(1).id, GUEST, "laptop") else { panic!() };
+    assert_eq!((heir.user.as_deref(), heir.office.as_deref()), (Some("ann"), Some("soho")));
+}
+
+#[test]
+fn a_replacement_never_revokes_someone_elses_machine_that_has_taken_the_name() {
+    let mut studio = Studio::new();
+    studio.manage(HUB, Action::Invite(Invitation { replace: Some("ann".into()), ..invitation(1) }));
+    studio.manage(HUB, Action::Revoke(A));
+    studio.manage(HUB, Action::Invite(Invitation { role: Role::Store, ..invitation(2) }));
+    studio.join(invitation(2).id, MachineId(10), "ann");
+    studio.join(invitation(1).id, GUEST, "laptop");
+    assert!(rights(&studio.tables, &MachineId(10).into()).is_ok());
+}

@@ -129,3 +129,46 @@ fn l9_locks_exclude_lapse_and_notice_a_superseded_version() {
     studio.attempt(B, Change::Unlock { file: v1.id }).unwrap();
     assert_eq!(studio.refusal(A, lock(LockMode::Shared)), Refusal::Stale);
 }
+
+#[test]
+fn a_deleted_scope_keeps_its_name_for_its_holder_and_covers_what_refills_it() {
+    let (mut studio, file) = with_file();
+    let (project, held) = (studio.project, studio.reserve(A, file.id));
+    let other = studio.create(B, project, "other", 2);
+    studio.commit(A, delete_of(&file));
+    let (creation, (_, making)) = (studio.creation(project, "F", 3), studio.making(project, "f"));
+    for change in [creation.into(), making, save_of(&file, 3).into()] {
+        assert!(matches!(studio.attempt(B, change), Err(Hold::Reserved(_))));
+    }
+    assert!(matches!(studio.refusal(B, rename_of(&other, project, "f")), Refusal::Reserved(_)));
+
+    let again = studio.create(A, project, "f", 4);
+    let moved = Box::new(Reservation { scope: again.id, ..held });
+    assert_eq!(studio.attempt(B, save_of(&again, 5)), Err(Hold::Reserved(moved.clone())));
+    let refusal = studio.refusal(B, Change::Reserve { scope: again.id, term: HOUR });
+    assert_eq!(refusal, Refusal::Reserved(moved));
+}
+
+#[test]
+fn l1_a_deleted_scope_is_not_brought_back_inside_another() {
+    let mut studio = Studio::new();
+    let old = studio.folder(A, studio.project, "shots");
+    let file = studio.create(A, old.id, "f", 1);
+    studio.reserve(A, file.id);
+    studio.commit(A, delete_of(&file));
+    studio.commit(A, delete_of(&old));
+    let new = studio.folder(B, studio.project, "shots");
+    studio.reserve(B, new.id);
+    let restore = Change::Restore { file: file.id, version: 1, base: None };
+    assert!(matches!(studio.refusal(B, restore), Refusal::Reserved(_)));
+    assert!(matches!(studio.attempt(B, save_of(&file, 2)), Err(Hold::Reserved(_))));
+}
+
+#[test]
+fn entries_of_the_first_rules_still_give_a_deleted_scopes_name_away() {
+    let (mut studio, file) = with_file();
+    studio.rules = Rules::First;
+    studio.reserve(A, file.id);
+    studio.commit(A, delete_of(&file));
+    studio.create(B, studio.project, "f", 2);
+}

@@ -15,6 +15,7 @@ pub const RECEIPT: Receipt = Receipt::Store { epoch: 0, proof: [0; 32] };
 #[derive(Clone)]
 pub struct Studio {
     pub tables: MemoryTables,
+    pub rules: Rules,
     pub now: Time,
     pub project: FileId,
     /// Of the last entry.
@@ -88,6 +89,7 @@ impl Studio {
     pub fn new() -> Self {
         let mut studio = Self {
             tables: MemoryTables::new(),
+            rules: Rules::LATEST,
             now: Time(1_000_000),
             project: FileId::ROOT,
             events: Vec::new(),
@@ -106,7 +108,7 @@ impl Studio {
 
     pub fn run(&mut self, command: Command) -> Reply {
         let index = position(&self.tables).index + 1;
-        let mut applied = apply(&mut self.tables, index, self.now, &[command]);
+        let mut applied = apply_under(self.rules, &mut self.tables, index, self.now, &[command]);
         self.events = applied.events;
         applied.replies.remove(0)
     }

@@ -135,3 +135,10 @@ fn the_audit_log_says_who_did_what_and_keeps_names_as_text() {
     assert_eq!(table.trim_end().lines().count(), records.len() + 1);
     assert!(!(table + &json).contains(['\x1b', '\u{202e}']));
 }
+
+#[test]
+fn taking_access_away_says_what_is_left_however_the_name_is_typed() {
+    let (studio, a, _b) = studio_with_an_outsider();
+    let said = studio.administer(&["admin", "grant", &a.user.to_uppercase(), "film", "none"]);
+    assert!(said.unwrap().contains("still an editor of every project"));
+}

@@ -39,6 +39,7 @@ impl Scopes {
                 }
             }
         }
+        self.follow_refilled_scopes(machine, applied)?;
         for event in &applied.events {
             match &event.news {
                 News::File(update) => self.observe_update(machine, update)?,
@@ -51,6 +52,24 @@ impl Scopes {
         for one in self.active.values() {
             let other = self.over(one.scope).find(|other| other.id != one.id);
             require!(other.is_none(), "{one} overlaps {other:?}");
+        }
+        Ok(())
+    }
+
+    /// A reservation gets another scope only when its holder refills the name of a deleted one.
+    fn follow_refilled_scopes(
+        &mut self,
+        sender: MachineId,
+        applied: &Applied,
+    ) -> Result<(), String> {
+        for event in &applied.events {
+            if let News::Reserved(now) = &event.news
+                && let Some(was) = self.active.get_mut(&now.id)
+                && was.scope != now.scope
+            {
+                require!(was.holder.machine == sender, "workstation {} refilled {was}", sender.0);
+                was.scope = now.scope;
+            }
         }
         Ok(())
     }

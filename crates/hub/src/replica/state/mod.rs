@@ -19,7 +19,7 @@ use anyhow::{Context, Result};
 use openraft::EntryPayload;
 use parking_lot::Mutex;
 use rushes_format::codec;
-use rushes_ledger::{Command, Event, Position, Time};
+use rushes_ledger::{Command, Event, Position, Rules, Time};
 use tokio::sync::{Notify, broadcast, watch};
 
 pub use file::{StateFile, sync_folder_of};
@@ -183,7 +183,7 @@ impl State {
 }
 
 fn apply_entry(draft: &mut Draft, entry: Entry) -> Result<(Decided, Applied)> {
-    let (mut time, mut commands) = (Time::ZERO, Vec::new());
+    let (mut time, mut rules, mut commands) = (Time::ZERO, Rules::LATEST, Vec::new());
     match entry.payload {
         EntryPayload::Blank => {}
         EntryPayload::Membership(membership) => {
@@ -191,7 +191,7 @@ fn apply_entry(draft: &mut Draft, entry: Entry) -> Result<(Decided, Applied)> {
                 Arc::new(StoredMembership::new(Some(entry.log_id), membership));
         }
         EntryPayload::Normal(batch) => {
-            time = Time(batch.time_ms);
+            (time, rules) = (Time(batch.time_ms), batch.rules);
             commands = (batch.commands.iter().map(|command| codec::decode::<Command>(command)))
                 .collect::<Result<_, _>>()
                 .context(
@@ -201,7 +201,7 @@ fn apply_entry(draft: &mut Draft, entry: Entry) -> Result<(Decided, Applied)> {
     }
     let after = draft.0.position;
     let rushes_ledger::Applied { position, replies, events, .. } =
-        rushes_ledger::apply(draft, entry.log_id.index, time, &commands);
+        rushes_ledger::apply_under(rules, draft, entry.log_id.index, time, &commands);
     draft.0.position = position;
     draft.0.progress.applied = Some(entry.log_id);
     Ok(((position, replies), Applied { after, position, events }))

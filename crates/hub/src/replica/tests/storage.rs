@@ -103,7 +103,8 @@ fn records_of_the_first_release_still_read() {
     let seat =
         Seat { name: "hub-1".into(), address: "hub:7700".into(), replaces: Some(MachineId(5)) };
     let membership = Membership::new(vec![[7].into()], BTreeMap::from([(7, seat)])).unwrap();
-    let batch = Batch { time_ms: 11, commands: vec![Bytes::from_static(b"command")] };
+    let batch =
+        Batch { time_ms: 11, commands: vec![Bytes::from_static(b"command")], ..Batch::default() };
     let payloads = [
         EntryPayload::Blank,
         EntryPayload::Normal(batch),
