@@ -150,7 +150,10 @@ impl Scopes {
                 .filter(|file| !file.is_backup())
                 .flat_map(|file| &file.history)
                 .collect();
-            items.retain(|(_, bytes)| *bytes == intention.content);
+            // Moving the file onto another is a later act, which may lie outside the scope.
+            items.retain(|(version, bytes)| {
+                *bytes == intention.content && !record.made_by_moves.contains(&version.op)
+            });
             // A new file has no other content to show, so its first version stands beside its side.
             let first = items.iter().map(|(version, _)| version).min_by_key(|it| it.committed);
             let late = first

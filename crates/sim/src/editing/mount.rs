@@ -374,10 +374,19 @@ impl Process {
         self.forget(from);
         self.forget(to);
         self.change(format_args!("moves {} to {}", from.path, to.path), |drive, now| {
-            if let Some(moving) = self.give_up(drive, now, from)? {
-                self.intend(Some(moving), None, None);
+            let version_at = |drive: &mut Drive, at: &Spot| {
+                Some(drive.lookup(now, at.folder, &at.name).ok()?.saved?.version)
+            };
+            let moving = self.give_up(drive, now, from)?;
+            if moving.is_some() {
+                self.intend(moving.clone(), None, None);
             }
-            self.rename_now(drive, now, from, to)
+            let before = version_at(drive, from);
+            self.rename_now(drive, now, from, to)?;
+            let mut record = self.world.record.borrow_mut();
+            record.relocated.extend(moving);
+            record.made_by_moves.extend(version_at(drive, to).filter(|it| Some(*it) != before));
+            Ok(())
         })
         .await
     }

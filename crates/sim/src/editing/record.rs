@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::{BlockId, BlockKey, FileRef, MachineId};
-use rushes_ledger::{Content, ReservationId};
+use rushes_ledger::{Content, OpId, ReservationId};
 
 use crate::checkers::whole_reads::Seen;
 
@@ -67,6 +67,10 @@ pub struct Record {
     pub released: BTreeSet<ReservationId>,
     /// What was last removed or renamed away from each path.
     pub vacated: BTreeMap<String, Bytes>,
+    /// Contents that a program has moved to a name of its choosing, after they were saved.
+    pub relocated: BTreeSet<Bytes>,
+    /// The versions that such moves made of the files that they replaced.
+    pub made_by_moves: BTreeSet<OpId>,
     /// What each path that only one program touches may hold now. `None` is no file.
     pub private: BTreeMap<String, Vec<Option<Bytes>>>,
     /// A disk or the hub has been put back, so one machine can truly conflict with itself.
