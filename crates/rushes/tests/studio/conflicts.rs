@@ -48,6 +48,43 @@ fn c1_two_offline_saves_from_one_base_are_a_version_and_a_conflict() {
 }
 
 #[test]
+fn c1_c13_a_save_in_any_style_conflicts_with_one_in_any_other() {
+    let (studio, a, b) = Studio::pair();
+    let pairs = || {
+        let with =
+            |first| by_style(&format!("{first:?}")).map(|it| (first, it)).collect::<Vec<_>>();
+        SaveStyle::ALL.into_iter().flat_map(with)
+    };
+    share(&a, &b, pairs().map(|(_, (_, file))| file));
+    apart(&studio, &b, &a, || {
+        for (first, (second, file)) in pairs() {
+            first.save(&b.path(&file), b"bob").unwrap();
+            second.save(&a.path(&file), b"ann").unwrap();
+        }
+    });
+    pairs().for_each(|(_, (_, file))| assert_conflict(&[&a, &b], &file, "bob", &["ann"]));
+}
+
+#[test]
+fn a_side_shows_beside_its_file_under_its_authors_name_and_time_and_in_status() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut.edl"]);
+    apart(&studio, &b, &a, || [&a, &b].iter().for_each(|it| it.write("p/cut.edl", &it.name)));
+    let time = a.conflicts()[0]["sides"][0]["time"].as_str().unwrap()[..19].replace(':', ".");
+    let side = format!("cut (conflict, {}, {}).edl", a.user, time.replace('T', " "));
+    for workstation in [&a, &b] {
+        assert_eq!(names_in(workstation.path("p")), [side.as_str(), "cut.edl"]);
+        let side = workstation.path("p").join(&side);
+        assert!(fs::metadata(&side).unwrap().permissions().readonly());
+        assert_eq!(
+            [errno(fs::write(&side, "x")), errno(fs::remove_file(&side))],
+            [libc::EACCES; 2]
+        );
+        assert!(workstation.rushes(&["status"]).contains("cut.edl has a conflict"));
+    }
+}
+
+#[test]
 fn c1_two_online_saves_at_once_never_overwrite_each_other() {
     let (studio, a, b) = pair();
     for (style, file) in by_style("p") {
@@ -163,6 +200,26 @@ fn c6_programs_in_turn_and_a_script_with_its_children_never_conflict() {
 }
 
 #[test]
+fn c6_two_open_programs_that_take_turns_never_conflict() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let (mut editors, mut saved) = ([studio.program(), studio.program()], vec!["v1".to_owned()]);
+    // Offline, each save is based on one that is still queued.
+    for change_link in [Studio::go_offline, Studio::go_online] {
+        change_link(&studio, &a);
+        for style in SaveStyle::ALL {
+            for editor in &mut editors {
+                assert_eq!(editor.read(a.path("p/f")).unwrap(), saved.last().unwrap().as_bytes());
+                saved.push(format!("v{}", saved.len() + 1));
+                editor.save(a.path("p/f"), saved.last().unwrap(), style).unwrap();
+            }
+        }
+    }
+    sync(&a, &b);
+    assert_eq!(story(&b, "p/f"), saved);
+}
+
+#[test]
 fn c7_a_shell_saves_on_what_its_user_last_read() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/cat/f", "p/true/f"]);
@@ -198,6 +255,28 @@ fn c8_a_stranger_and_an_append_are_based_on_what_they_open() {
 }
 
 #[test]
+fn c8_a_save_that_lands_while_a_stranger_or_an_appender_has_the_file_open_is_not_replaced() {
+    let (studio, a, b) = Studio::pair();
+    // The other styles never open the file itself.
+    let opens = |style| !matches!(style, SaveStyle::RenameOver | SaveStyle::RenameAwayAndOnto);
+    let files = || by_style("p").filter(|(style, _)| opens(*style));
+    let all = || files().map(|(_, file)| file).chain(["p/log/f".into()]);
+    all().for_each(|file| b.write(file, "v1"));
+    sync(&b, &a);
+    let begin = |(style, file)| SlowSave::begun(studio.program(), &a.path(file), "v1+ann", style);
+    let saves: Vec<_> = files().map(begin).collect();
+    let mut appender = studio.program();
+    let log = appender.open(a.path("p/log/f"), libc::O_WRONLY | libc::O_APPEND).unwrap();
+    all().for_each(|file| b.write(file, "bob"));
+    sync(&b, &a);
+    saves.into_iter().for_each(|save| save.finish().unwrap());
+    appender.write(log, "+ann").unwrap();
+    appender.close(log).unwrap();
+    converge(&a, &b);
+    all().for_each(|file| assert_conflict(&[&a, &b], &file, "bob", &["v1+ann"]));
+}
+
+#[test]
 fn c9_five_outdated_offline_saves_are_one_conflict_that_keeps_them_all() {
     let (studio, a, b) = pair();
     studio.go_offline(&a);
@@ -216,13 +295,15 @@ fn c9_five_outdated_offline_saves_are_one_conflict_that_keeps_them_all() {
 
 #[test]
 fn c10_a_conflicted_file_refuses_every_change_before_it_is_made() {
-    let (_studio, a, b) = Studio::pair();
+    let studio = Studio::with_offices(&[("soho", 2), ("leith", 1)]);
+    let [a, b, bystander] = ["soho-1", "leith-1", "soho-2"].map(|name| studio.workstation(name));
     share(&a, &b, ["p/f"]);
     b.write("p/f", "bob");
     sync(&b, &a);
     a.write("p/f", "ann");
     converge(&a, &b);
-    for workstation in [&a, &b] {
+    bystander.sync();
+    for workstation in [&a, &b, &bystander] {
         let path = workstation.path("p/f");
         for style in SaveStyle::ALL {
             assert_eq!(errno(style.save(&path, b"x")), libc::EBUSY, "{style:?}");
@@ -230,6 +311,8 @@ fn c10_a_conflicted_file_refuses_every_change_before_it_is_made() {
         assert_eq!(errno(fs::File::options().append(true).open(&path)), libc::EBUSY);
         assert_eq!(nix::unistd::truncate(&path, 0), Err(nix::errno::Errno::EBUSY));
         assert_eq!(errno(fs::rename(&path, workstation.path("p/g"))), libc::EBUSY);
+        assert_eq!(errno(fs::remove_file(&path)), libc::EBUSY);
+        assert_eq!(workstation.text("p/f"), "bob");
         let side = workstation.conflicts()[0]["sides"][0]["file"].as_str().unwrap().to_owned();
         assert_eq!(errno(fs::write(side, "x")), libc::EACCES);
         workstation.shell(&format!("rm p/.f.tmp p/f@; cp p/f p/{}", workstation.name));
@@ -302,14 +385,17 @@ fn c12_work_in_a_deleted_folder_survives_and_both_people_are_told() {
     for delete_first in [true, false] {
         let (studio, a, b) = Studio::pair();
         share(&a, &b, ["p/added/deep/old", "p/edited/deep/f"]);
+        share_by_style(&a, &b, "p/styles");
         let (first, second) = if delete_first { (&a, &b) } else { (&b, &a) };
         apart(&studio, first, second, || {
-            a.shell("rm -r p/added p/edited");
+            a.shell("rm -r p/added p/edited p/styles");
+            by_style("p/styles").for_each(|(style, it)| style.save(&b.path(it), b"bob").unwrap());
             b.shell("echo -n bob > p/added/deep/new; echo -n bob > p/edited/deep/f");
         });
         for workstation in [&a, &b] {
             assert_eq!(names_in(workstation.path("p/added/deep")), ["new"]);
             assert_eq!(workstation.shell("cat p/added/deep/new p/edited/deep/f"), "bobbob");
+            by_style("p/styles").for_each(|(_, file)| assert_eq!(workstation.text(file), "bob"));
             assert_told(workstation, "so it was kept");
         }
     }
@@ -366,15 +452,39 @@ fn c15_of_two_clashing_moves_one_applies_and_the_losers_saves_land() {
         let files = workstation.shell("find p -type f | sort | xargs grep ''");
         assert_eq!(files, "p/anns:bob\np/y/in-y:v1\np/y/new:bob\np/y/x/in-x:v1\n");
     }
-    assert_told(&b, "was not moved");
+    for moved in ["/p/y", "/p/anns"] {
+        let report = format!("{moved} was not moved");
+        wait_until(&report, || b.rushes(&["status"]).contains(&report));
+    }
+    for style in SaveStyle::ALL {
+        style.save(&b.path("p/anns"), format!("{style:?}").as_bytes()).unwrap();
+        sync(&b, &a);
+        assert_eq!(a.text("p/anns"), format!("{style:?}"));
+    }
     assert_no_conflicts(&[&a, &b]);
 }
 
 #[test]
 fn c16_going_back_to_the_old_content_does_not_make_the_old_base_current() {
     let (_studio, a, b) = pair();
+    let time_of = |(_, file)| fs::metadata(b.path(file)).unwrap().modified().unwrap();
+    let times: Vec<_> = by_style("p").map(time_of).collect();
     save_all(&b, "v2");
     save_all(&b, "v1");
+    for ((_, file), time) in by_style("p").zip(times) {
+        fs::File::open(b.path(file)).unwrap().set_modified(time).unwrap();
+    }
+    sync(&b, &a);
+    save_all(&a, "ann");
+    assert_all_conflict(&a, &b, "v1", "ann");
+}
+
+#[test]
+fn c16_restoring_the_old_version_does_not_make_the_old_base_current() {
+    let (_studio, a, b) = pair();
+    save_all(&b, "v2");
+    b.sync();
+    by_style("p").for_each(|(_, file)| _ = b.rushes(&["restore", &file, "--version", "1"]));
     sync(&b, &a);
     save_all(&a, "ann");
     assert_all_conflict(&a, &b, "v1", "ann");

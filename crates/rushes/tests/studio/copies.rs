@@ -98,8 +98,9 @@ fn r8_the_author_and_a_neighbour_are_destroyed_as_a_store_first_save_commits() {
 
 #[test]
 fn r9_what_a_few_machines_warmed_is_found_when_the_room_starts() {
-    let studio = Studio::up(&counting_spec(&[("soho", 20), ("leith", 1)]));
-    let latecomers: Vec<String> = (5..=20).map(|number| format!("soho-{number}")).collect();
+    // Fifteen start for each that warmed, so a latecomer outranks the holders of nearly every block.
+    let studio = Studio::up(&counting_spec(&[("soho", 64), ("leith", 1)]));
+    let latecomers: Vec<String> = (5..=64).map(|number| format!("soho-{number}")).collect();
     studio.stop(&latecomers).unwrap();
     let (warmer, shot) = (studio.workstation("soho-1"), Sequence::of_frames(4, 64 * MIB, 4 * MIB));
     save(&studio.workstation("leith-1"), shot);
@@ -111,7 +112,7 @@ fn r9_what_a_few_machines_warmed_is_found_when_the_room_starts() {
 
     studio.start(&latecomers).unwrap();
     studio.wait_for_offices().unwrap();
-    for reader in latecomers.iter().step_by(5).map(|name| studio.workstation(name)) {
+    for reader in latecomers.iter().step_by(15).map(|name| studio.workstation(name)) {
         reader.sync();
         play(&reader, shot);
     }

@@ -1,10 +1,11 @@
 //! The main job: a room reads one cold sequence, and the uplink carries it once.
 //!
-//! These tests count bytes with the kernel's counters. Times are for `rushes lab bench`.
+//! These tests count bytes with the kernel's counters. Speed is for `rushes lab bench`.
 
 use std::fs::{self, File};
 use std::io::Read;
 use std::sync::Barrier;
+use std::time::{Duration, Instant};
 
 use crate::support::*;
 
@@ -83,27 +84,61 @@ fn a_header_scan_leaves_the_rest_of_each_frame_in_the_store() {
     assert!(pulled / 40.0 < 128.0 * 1024.0, "pulled {pulled} bytes");
 }
 
-/// Stops two of six machines in the middle of a crowd, as `fault` does, while the rest read on.
-fn the_room_reads_on(fault: impl Fn(&Studio, &[&str])) {
-    let (studio, author, machines) = room(6);
-    let files = [(FILE.to_owned(), random_bytes(7, 160 * MIB))];
-    publish(&author, &files, &machines);
-    let (readers, halfway) = (&machines[..4], Barrier::new(5));
-    let read_in_two_parts = |reader: &Workstation| {
-        let (mut file, mut bytes) = (File::open(reader.path(FILE)).unwrap(), Vec::new());
-        let first_part = file.by_ref().take(40 * MIB).read_to_end(&mut bytes);
-        halfway.wait();
-        first_part.and_then(|_| file.read_to_end(&mut bytes)).unwrap();
-        assert!(bytes == files[0].1, "{} read wrong bytes", reader.name);
+/// Reads on while `fault` is done. Returns the longest wait for a mebibyte.
+fn longest_gap(readers: &[Workstation], content: &[u8], fault: impl FnOnce()) -> Duration {
+    let underway = Barrier::new(readers.len() + 1);
+    let read = |reader: &Workstation| {
+        let (mut file, mut longest) = (File::open(reader.path(FILE)).unwrap(), Duration::ZERO);
+        let mut check = |expected: &[u8]| {
+            let (began, mut bytes) = (Instant::now(), vec![0; expected.len()]);
+            file.read_exact(&mut bytes).map(|()| (began.elapsed(), bytes == expected))
+        };
+        let (before, after) = content.split_at(40 * MIB as usize);
+        let first_part = check(before);
+        underway.wait();
+        assert!(first_part.unwrap().1, "{} read wrong bytes", reader.name);
+        for expected in after.chunks(MIB as usize) {
+            let (gap, is_right) = check(expected).unwrap();
+            assert!(is_right, "{} read wrong bytes", reader.name);
+            longest = longest.max(gap);
+        }
+        longest
     };
-    let pulled = pulled_during(&studio, || {
-        std::thread::scope(|scope| {
-            readers.iter().for_each(|reader| _ = scope.spawn(|| read_in_two_parts(reader)));
-            halfway.wait();
-            fault(&studio, &["soho-5", "soho-6"]);
+    std::thread::scope(|scope| {
+        let reads: Vec<_> = readers.iter().map(|reader| scope.spawn(|| read(reader))).collect();
+        underway.wait();
+        fault();
+        reads.into_iter().map(|read| read.join().unwrap()).max().unwrap()
+    })
+}
+
+/// Stops two of six machines, as `fault` does: in a crowd's first read, and once the office has
+/// the file.
+fn the_room_reads_on(fault: impl Fn(&Studio, &[&str])) {
+    const VICTIMS: [&str; 2] = ["soho-5", "soho-6"];
+    let files = [(FILE.to_owned(), random_bytes(7, 160 * MIB))];
+    {
+        let (studio, author, machines) = room(6);
+        publish(&author, &files, &machines);
+        let pulled = pulled_during(&studio, || {
+            let gap = longest_gap(&machines[..4], &files[0].1, || fault(&studio, &VICTIMS));
+            assert!(gap <= Duration::from_secs(1), "a cold read waited {gap:?}");
         });
+        assert!(pulled / total_bytes(&files) < 1.10, "pulled {pulled} bytes");
+    }
+
+    // The reader keeps no copies, and its slow port makes the read outlast the fault.
+    let mut spec = Studio::spec(&[("soho", 6), ("leith", 1)]);
+    spec.links.lan = Some("1gbit".parse().unwrap());
+    let studio = Studio::up_after(&spec, |lab| lab.set_arguments("soho-1", &["--weight", "0"]));
+    let reader = [studio.workstation("soho-1")];
+    publish(&studio.workstation("leith-1"), &files, &reader);
+    studio.workstation("soho-2").rushes(&["warm", FILE]);
+    let pulled = pulled_during(&studio, || {
+        let gap = longest_gap(&reader, &files[0].1, || fault(&studio, &VICTIMS));
+        assert!(gap <= Duration::from_millis(250), "a warm read waited {gap:?}");
     });
-    assert!(pulled / total_bytes(&files) < 1.10, "pulled {pulled} bytes");
+    assert!(pulled < MIB as f64, "pulled {pulled} bytes that the office had");
 }
 
 #[test]

@@ -1,9 +1,7 @@
 //! R6: damaged bytes never reach a program, and the bad copy is replaced.
-//!
-//! A peer checks its own disk before it serves, so a peer that sends wrong bytes is tested in the
-//! swarm crate.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::support::*;
@@ -77,12 +75,54 @@ fn r6_a_peer_with_a_damaged_cache_is_passed_over() {
     studio.stop(&["leith-2"]).unwrap();
     assert!(read_afresh(&studio, "leith-1").unwrap() == content);
     let cache = studio.workstation("leith-1").data;
-    damage(&cache);
+    let sound = damage(&cache);
     studio.crash_and_restart("leith-1");
     studio.start(&["leith-2"]).unwrap();
     let reader = studio.workstation("leith-2");
     reader.sync();
     assert!(reader.read(FILE) == content);
+    wait_until_mended(&cache, &sound);
+}
+
+/// Flips a bit wherever a frozen node has a sample of one of `blocks` in memory.
+fn damage_memory(pid: u32, blocks: &[(PathBuf, Vec<u8>)]) {
+    let memory =
+        fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
+    let samples: Vec<_> = blocks.iter().map(|(_, bytes)| &bytes[1000..1016]).collect();
+    let map = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    let mut bytes = vec![0; MIB as usize];
+    for region in map.lines().filter(|line| line.contains(" rw-p 00000000 00:00 0")) {
+        let mut ends = region.split(['-', ' ']).map(|it| u64::from_str_radix(it, 16).unwrap());
+        let (start, end) = (ends.next().unwrap(), ends.next().unwrap());
+        for offset in (start..end).step_by(MIB as usize) {
+            let bytes = &mut bytes[..MIB.min(end - offset) as usize];
+            memory.read_exact_at(bytes, offset).unwrap();
+            for at in samples.iter().flat_map(|sample| memchr::memmem::find_iter(bytes, sample)) {
+                memory.write_all_at(&[bytes[at] ^ 1], offset + at as u64).unwrap();
+            }
+        }
+    }
+}
+
+/// A peer checks what it reads from its disk, so only bad memory makes it send wrong bytes.
+#[test]
+fn r6_a_peer_that_sends_wrong_bytes_is_passed_over() {
+    let (studio, content) = saved(&[("soho", 1), ("leith", 2)]);
+    studio.stop(&["leith-2"]).unwrap();
+    assert!(read_afresh(&studio, "leith-1").unwrap() == content);
+    let liar = studio.node("leith-1").unwrap();
+    wait_until("its copies are on disk", || blocks_in(&liar.data).len() == 6);
+    studio.pause(&[&liar]).unwrap();
+    damage_memory(liar.pid.unwrap(), &blocks_in(&liar.data));
+    studio.resume(&[&liar]).unwrap();
+
+    studio.start(&["leith-2"]).unwrap();
+    studio.wait_for_offices().unwrap();
+    let reader = studio.workstation("leith-2");
+    reader.sync();
+    assert!(reader.read(FILE) == content);
+    let log = fs::read_to_string(studio.node("leith-2").unwrap().log).unwrap();
+    assert!(log.contains("a peer sent wrong bytes"), "no wrong bytes were sent");
 }
 
 #[test]

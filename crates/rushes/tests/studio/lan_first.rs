@@ -68,6 +68,21 @@ fn r8_the_author_and_a_holder_are_destroyed_while_the_store_has_nothing() {
 }
 
 #[test]
+fn r8_any_one_of_three_holders_is_enough_while_the_store_has_nothing() {
+    for lost in [["soho-2", "soho-3"], ["soho-2", "soho-4"], ["soho-3", "soho-4"]] {
+        let (studio, author) = without_store(&spec(4));
+        save(&author, RENDER);
+        studio.wipe(&lost).unwrap();
+        // The author has gone home, as it was told that it could.
+        studio.kill(&[&author.name]).unwrap();
+        let mut in_store = std::process::Command::new("find");
+        in_store.arg(studio.node("store-1").unwrap().bucket());
+        assert_eq!(succeed(in_store.args(["-type", "f", "-path", "*/blocks/*"])), "");
+        archive_and_play_elsewhere(&studio, RENDER);
+    }
+}
+
+#[test]
 fn status_tells_committed_from_archived_and_each_block_goes_up_once() {
     let (studio, author) = without_store(&spec(4));
     save(&author, RENDER);

@@ -123,6 +123,22 @@ fn n4_desktop_litter_stays_on_its_workstation() {
 }
 
 #[test]
+fn n4_l8_the_names_of_litter_and_of_lock_files_are_settings() {
+    let (studio, a, b) = Studio::pair();
+    for workstation in [&a, &b] {
+        let lists = "[drive]\nlocal_names = ['*.peak']\nlock_names = ['*.inuse']";
+        fs::write(workstation.data.join("settings.toml"), lists).unwrap();
+        studio.crash_and_restart(&workstation.name);
+    }
+    ["p/mix.peak", "p/Thumbs.db"].iter().for_each(|name| a.write(name, "x"));
+    sync(&a, &b);
+    assert_eq!(names_in(b.path("p")), ["Thumbs.db"]);
+    // An ordinary file would not leave A until it was closed.
+    let _held = File::create_new(a.path("p/bin.inuse")).unwrap();
+    assert_eq!(errno(File::create_new(b.path("p/bin.inuse"))), libc::EEXIST);
+}
+
+#[test]
 fn n5_symlinks_and_xattrs_travel() {
     let (_studio, a, b) = Studio::pair();
     a.write("p/v1", "one");

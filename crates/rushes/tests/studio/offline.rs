@@ -124,6 +124,47 @@ fn r3_a_newer_version_that_is_not_cached_is_an_error_and_never_the_older_one() {
 }
 
 #[test]
+fn r3_evicting_a_version_or_its_folder_never_brings_back_the_one_before() {
+    let spec = Spec { cache_bytes: 32 * MIB, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
+    let studio = Studio::up(&spec);
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let second = random_bytes(1, 8 * MIB);
+    // The same bytes stay pinned under another name, so the first version is always to hand.
+    share(&b, &a, ["p/f", "pinned/f"]);
+    a.rushes(&["pin", "pinned"]);
+    b.write("p/f", &second);
+    sync(&b, &a);
+    assert!(a.read("p/f") == second);
+    let assert_evicted = |what: &str| {
+        assert_eq!(errno(fs::read(a.path("p/f")).map(|it| it.len())), libc::EIO, "{what}");
+        assert_eq!(a.text("pinned/f"), "v1");
+    };
+
+    let filler = random_bytes(2, 96 * MIB);
+    b.write("p/filler", &filler);
+    sync(&b, &a);
+    assert!(a.read("p/filler") == filler);
+    studio.go_offline(&a);
+    studio.crash_and_restart(&a.name);
+    assert_evicted("its blocks");
+
+    studio.go_online(&a);
+    wait_until("it can be read", || fs::read(a.path("p/f")).is_ok_and(|it| it == second));
+    studio.stop(&[&a.name]).unwrap();
+    fs::write(a.data.join("settings.toml"), "[drive]\nmax_view_entries = 20").unwrap();
+    studio.start(&[&a.name]).unwrap();
+    (0..50).for_each(|number| b.write(format!("crowded/{number}"), ""));
+    sync(&b, &a);
+    assert_eq!(names_in(a.path("crowded")).len(), 50);
+    a.sync();
+    studio.go_offline(&a);
+    for _ in 0..2 {
+        assert_evicted("its folder");
+        studio.crash_and_restart(&a.name);
+    }
+}
+
+#[test]
 fn r4_offline_what_is_cached_works_and_the_rest_is_an_error() {
     let (studio, a, b) = Studio::pair();
     let clip = random_bytes(4, 64 * MIB);
@@ -152,5 +193,28 @@ fn r4_offline_what_is_cached_works_and_the_rest_is_an_error() {
     studio.go_online(&a);
     wait_until("reads work again", || {
         fs::read(a.path("p/unvisited/f")).is_ok_and(|it| it == b"v1")
+    });
+}
+
+#[test]
+fn r4_an_uncached_read_fails_within_2_s_of_a_silent_cut_and_then_within_50_ms() {
+    let (studio, a, b) = Studio::pair();
+    ["p/a", "p/b", "p/clip", "p/unvisited/f"].iter().for_each(|file| b.write(file, file));
+    b.write("p/clip", random_bytes(1, 16 * MIB));
+    sync(&b, &a);
+    assert_eq!(names_in(a.path("p")).len(), 4);
+    let clip = File::open(a.path("p/clip")).unwrap();
+    let assert_fails_within = |limit_ms, what: &str, call: &dyn Fn() -> std::io::Result<()>| {
+        let began = std::time::Instant::now();
+        assert_eq!(errno(call()), libc::EIO, "{what}");
+        assert!(began.elapsed().as_millis() <= limit_ms, "{what} took {:?}", began.elapsed());
+    };
+    studio.cut(&[&a.name]).unwrap();
+    assert_fails_within(2000, "the first read", &|| fs::read(a.path("p/a")).map(drop));
+    a.wait_for_status("online", false);
+    assert_fails_within(50, "an open", &|| fs::read(a.path("p/b")).map(drop));
+    assert_fails_within(50, "a range", &|| clip.read_exact_at(&mut [0; 100], 12 * MIB));
+    assert_fails_within(50, "a listing", &|| {
+        fs::read_dir(a.path("p/unvisited"))?.try_for_each(|entry| entry.map(drop))
     });
 }

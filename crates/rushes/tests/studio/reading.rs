@@ -9,22 +9,31 @@ use libc::{O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 use crate::support::*;
 
 #[test]
-fn r1_an_open_or_mapped_file_keeps_its_version_whoever_saves() {
+fn r1_an_open_or_mapped_file_that_is_not_cached_keeps_its_version_whoever_saves() {
+    check_handles_keep_their_version(100);
+}
+
+#[test]
+fn r1_an_open_or_mapped_file_that_is_cached_keeps_its_version_whoever_saves() {
+    check_handles_keep_their_version(3 * MIB as usize);
+}
+
+/// The first `cached_bytes` of each file are in the page cache when the save comes.
+fn check_handles_keep_their_version(cached_bytes: usize) {
     let (studio, a, b) = Studio::pair();
     let mut editor = studio.program();
-    let old = random_bytes(1, 3 * MIB);
+    let mut seeds = 3..;
     for (style, saver) in SaveStyle::ALL.into_iter().flat_map(|style| [(style, &a), (style, &b)]) {
         for length in [5 * KIB, 4 * MIB] {
             let (name, new) =
                 (format!("p/{style:?}-{}-{length}", saver.name), random_bytes(2, length));
+            let old = random_bytes(seeds.next().unwrap(), 3 * MIB);
             b.write(&name, &old);
             sync(&b, &a);
             let held = File::open(a.path(&name)).unwrap();
             let (mapping, before) = (Mapping::new(&held, old.len()), held.metadata().unwrap());
-            // Only the start is in the page cache when the save comes.
-            assert!(mapping.bytes()[..100] == old[..100]);
+            assert!(mapping.bytes()[..cached_bytes] == old[..cached_bytes]);
 
-            editor.read(saver.path(&name)).unwrap();
             editor.save(saver.path(&name), &new, style).unwrap();
             sync(saver, &a);
 

@@ -105,6 +105,34 @@ fn l2_l4_others_are_refused_in_a_scope_above_it_and_across_its_edge() {
 }
 
 #[test]
+fn l2_a_file_that_is_reserved_alone_refuses_every_style_of_save() {
+    let (_studio, a, b) = Studio::pair();
+    share_by_style(&a, &b, "p");
+    by_style("p").for_each(|(_, file)| _ = reserve(&a, &file, "1h"));
+    b.sync();
+    for (style, file) in by_style("p") {
+        assert_eq!(errno(style.save(&b.path(&file), b"bob")), libc::EBUSY, "{style:?}");
+        assert_eq!(b.text(file), "v1");
+    }
+    sync(&b, &a);
+    by_style("p").for_each(|(_, file)| assert_eq!(story(&a, &file), ["v1"]));
+}
+
+#[test]
+fn l4_moves_made_offline_into_and_out_of_a_scope_are_refused_on_return() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/scope/inside", "p/free/outside"]);
+    studio.go_offline(&b);
+    b.shell("mv p/scope/inside p/free/; mv p/free/outside p/scope/");
+    reserve(&a, "p/scope", "1h");
+    studio.go_online(&b);
+    converge(&b, &a);
+    for workstation in [&a, &b] {
+        assert_eq!(workstation.shell("find p -type f | sort"), "p/free/outside\np/scope/inside\n");
+    }
+}
+
+#[test]
 fn l4_a_move_made_offline_above_a_scope_is_refused_on_return() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/up/scope/f"]);
@@ -177,6 +205,31 @@ fn l5_after_a_break_only_files_that_were_already_open_conflict() {
 }
 
 #[test]
+fn l5_a_save_in_any_style_that_spans_a_break_conflicts_and_a_later_one_does_not() {
+    let (studio, a, b) = Studio::pair();
+    let projects = ["p/open", "p/queued", "p/later"];
+    projects.iter().for_each(|project| share_by_style(&a, &b, project));
+    reserve(&a, "p", "1h");
+    let save_all = |project| {
+        by_style(project).for_each(|(style, file)| style.save(&a.path(file), b"ann").unwrap());
+    };
+    let begin = |(style, file)| SlowSave::begun(studio.program(), &a.path(file), "ann", style);
+    let open: Vec<_> = by_style("p/open").map(begin).collect();
+    studio.go_offline(&a);
+    save_all("p/queued");
+    studio.administer(&["admin", "break", "p"]).unwrap();
+    studio.go_online(&a);
+    assert_told(&a, "no longer reserved");
+    open.into_iter().for_each(|save| save.finish().unwrap());
+    save_all("p/later");
+    converge(&a, &b);
+    for (_, file) in by_style("p/open").chain(by_style("p/queued")) {
+        assert_conflict(&[&a, &b], &file, "v1", &["ann"]);
+    }
+    by_style("p/later").for_each(|(_, file)| assert_eq!(story(&b, &file), ["v1", "ann"]));
+}
+
+#[test]
 fn l6_a_reserved_scope_can_be_read_and_edited_offline_and_release_drains_it() {
     let (studio, a, b) = Studio::pair();
     let footage = random_bytes(6, 5 * MIB);
@@ -225,6 +278,13 @@ fn l7_wrong_clocks_sleep_and_new_leaders_neither_shorten_nor_restart_a_term() {
     for (node, shift) in [("hub-1", "+1d"), ("hub-2", "-1d"), ("soho-1", "+2d")] {
         fs::write(clocks.path().join(node), shift).unwrap();
         studio.crash_and_restart(node);
+        studio.wait_for_voters().unwrap();
+    }
+    // The clock that is a day ahead does most harm in the leader.
+    while let leader = studio.leader().unwrap()
+        && leader != "hub-1"
+    {
+        studio.crash_and_restart(&leader);
         studio.wait_for_voters().unwrap();
     }
     a.wait_for_status("online", true);

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use libc::{O_APPEND, O_CREAT, O_RDWR, O_TRUNC, O_WRONLY};
+use rushes_lab::load::Sequence;
 
 use crate::support::*;
 
@@ -51,6 +52,21 @@ fn s1_a_save_in_any_style_is_one_version_and_never_seen_in_part() {
         assert_eq!(b.history(&name).len(), versions.len(), "{style:?}");
     }
     assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn s1_a_slow_save_in_any_style_shows_nothing_until_it_is_whole() {
+    let (studio, a, b) = Studio::pair();
+    share_by_style(&a, &b, "p");
+    let begin = |(style, file)| SlowSave::begun(studio.program(), &a.path(file), "v2, new", style);
+    let saves: Vec<_> = by_style("p").map(begin).collect();
+    // Longer than an unlink or a rename waits for the rest of its save.
+    std::thread::sleep(Duration::from_secs(3));
+    sync(&a, &b);
+    by_style("p").for_each(|(_, file)| assert_eq!(b.text(&file), "v1", "{file}"));
+    saves.into_iter().for_each(|save| save.finish().unwrap());
+    sync(&a, &b);
+    by_style("p").for_each(|(_, file)| assert_eq!(story(&b, &file), ["v1", "v2, new"], "{file}"));
 }
 
 #[test]
@@ -163,52 +179,65 @@ fn s3_early_closes_make_no_empty_or_half_version() {
     assert_eq!(contents_in_history(&b, "p/mapped"), ["........", "halfdone"]);
 }
 
-/// Leaves `program` half-way through replacing `path`, with the new file open.
-fn begin_replacing(program: &mut Program, path: &std::path::Path, style: SaveStyle) {
-    program.read(path).unwrap();
-    match style {
-        SaveStyle::RenameAwayAndCreate => program.rename(path, path.with_added_extension("bak")),
-        SaveStyle::UnlinkAndCreate => program.remove(path),
-        _ => Ok(()),
+#[test]
+fn s3_a_program_that_starts_a_child_in_mid_save_makes_one_version() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let mut writer = studio.program();
+    let file = writer.open(a.path("p/f"), O_WRONLY | O_TRUNC).unwrap();
+    for part in ["first", " second"] {
+        // The child closes its copy of the descriptor as it starts.
+        writer.run(&["true"]).unwrap();
+        sync(&a, &b);
+        assert_eq!([a.text("p/f"), b.text("p/f")], ["v1"; 2]);
+        writer.write(file, part).unwrap();
     }
-    .unwrap();
-    let file = program.open(path, O_WRONLY | O_CREAT | O_TRUNC).unwrap();
-    program.write(file, "half of the").unwrap();
+    writer.close(file).unwrap();
+    sync(&a, &b);
+    assert_eq!(story(&b, "p/f"), ["v1", "first second"]);
 }
 
-fn check_interrupted_replacement(interrupt: impl Fn(&Studio, &Workstation, Program)) {
+fn check_interrupted_replacement(interrupt: impl Fn(&Studio, &Workstation, Vec<Program>)) {
     let (studio, a, b) = Studio::pair();
-    let styles = [SaveStyle::Truncate, SaveStyle::RenameAwayAndCreate, SaveStyle::UnlinkAndCreate];
-    let names = styles.map(|style| format!("p/{style:?}"));
-    names.iter().for_each(|name| a.write(name, "the last save"));
+    let files = || by_style("p").filter(|(style, _)| *style != SaveStyle::InPlace);
+    files().for_each(|(_, file)| a.write(file, "the last save"));
     a.sync();
-    let mut editor = studio.program();
-    for (name, style) in names.iter().zip(styles) {
-        begin_replacing(&mut editor, &a.path(name), style);
-    }
-    interrupt(&studio, &a, editor);
+    let begin = |(style, file)| {
+        let save = SlowSave::begun(studio.program(), &a.path(file), "half of the", style);
+        (save.program, save.written.strip_prefix(&a.mount).unwrap().to_owned())
+    };
+    let (editors, written): (Vec<_>, Vec<_>) = files().map(begin).unzip();
+    interrupt(&studio, &a, editors);
 
-    for name in &names {
-        assert_eq!(a.text(name), "the last save", "{name}");
+    for ((_, file), written) in files().zip(written) {
+        assert_eq!(a.text(&file), "the last save", "{file}");
         sync(&a, &b);
-        assert_eq!(b.text(name), "the last save", "{name}");
-        assert_eq!(contents_in_history(&b, name), ["the last save", "half of the"], "{name}");
-        wait_until("the author is told", || a.rushes(&["status"]).contains(name));
-        b.write(name, "not frozen");
+        assert_eq!(b.text(&file), "the last save", "{file}");
+        if written == file {
+            assert_eq!(story(&b, &file), ["the last save", "unfinished:half of the"], "{file}");
+            wait_until("the author is told", || a.rushes(&["status"]).contains(&file));
+        } else {
+            // Nothing ties a temporary file to the one that it was meant for, so it is a new file.
+            assert_eq!(story(&b, &file), ["the last save"], "{file}");
+            assert_eq!(b.text(written), "half of the", "{file}");
+        }
+        b.write(&file, "not frozen");
         sync(&b, &a);
-        assert_eq!(a.text(name), "not frozen");
+        assert_eq!(a.text(&file), "not frozen");
     }
     assert_no_conflicts(&[&a, &b]);
 }
 
 #[test]
 fn s4_a_killed_program_leaves_the_last_save() {
-    check_interrupted_replacement(|_, _, editor| editor.kill().unwrap());
+    check_interrupted_replacement(|_, _, editors| {
+        editors.into_iter().for_each(|editor| editor.kill().unwrap());
+    });
 }
 
 #[test]
 fn s4_a_crashed_workstation_leaves_the_last_save() {
-    check_interrupted_replacement(|studio, a, _editor| {
+    check_interrupted_replacement(|studio, a, _editors| {
         // Any save syncs the journal, and with it the record that those files are open.
         a.write("p/other", "");
         studio.crash_and_restart(&a.name);
@@ -277,6 +306,25 @@ fn s8_a_full_disk_fails_the_write_and_loses_no_queued_save() {
     wait_until("there is room again", || fs::write(a.path("p/later"), &queued).is_ok());
 }
 
+#[test]
+fn s8_reading_more_than_the_cache_holds_evicts_no_queued_save() {
+    let spec = Spec { cache_bytes: 16 * MIB, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
+    let studio =
+        Studio::up_after(&spec, |lab| lab.set_arguments("soho-1", &["--upload-limit=1mbit"]));
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let (footage, queued) = (random_bytes(1, 64 * MIB), random_bytes(2, 12 * MIB));
+    b.write("p/footage", &footage);
+    sync(&b, &a);
+    a.write("p/queued", &queued);
+    assert!(a.read("p/footage") == footage);
+    assert_eq!(a.status()["queued"], 1);
+
+    studio.set_arguments(&a.name, &[]).unwrap();
+    studio.crash_and_restart(&a.name);
+    sync(&a, &b);
+    assert!(b.read("p/queued") == queued);
+}
+
 /// A studio whose offices' traffic can be counted.
 fn counted_pair(uplink: Option<&str>) -> (Studio, Workstation, Workstation) {
     let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
@@ -288,14 +336,20 @@ fn counted_pair(uplink: Option<&str>) -> (Studio, Workstation, Workstation) {
 }
 
 #[test]
-fn s9_a_small_save_overtakes_a_large_one() {
-    // The large save needs over a minute of this uplink.
-    let (_studio, a, b) = counted_pair(Some("20mbit"));
-    a.write("p/large", random_bytes(1, 200 * MIB));
-    let small = random_bytes(2, 100 * KIB);
-    a.write("p/small", &small);
-    wait_until("B has the small file", || fs::read(b.path("p/small")).is_ok_and(|f| f == small));
-    assert_eq!(names_in(b.path("p")), ["small"]);
+fn s9_a_small_save_overtakes_one_of_5_gb() {
+    // The large save needs over half an hour of this uplink.
+    let (studio, a, b) = counted_pair(Some("20mbit"));
+    Sequence::movie(1, 5_000_000_000).write(&a.path("p")).unwrap();
+    let sent = || studio.traffic("soho").unwrap().tx_bytes;
+    let before = sent();
+    wait_until("the large save is on its way", || sent() > before + MIB);
+    for (seed, (style, file)) in (2..).zip(by_style("p")) {
+        let small = random_bytes(seed, 100_000);
+        fs::create_dir(a.path(folder_of(&file))).unwrap();
+        style.save(&a.path(&file), &small).unwrap();
+        wait_until("B has the small file", || fs::read(b.path(&file)).is_ok_and(|it| it == small));
+    }
+    assert!(!b.path("p/shot.mov").exists());
 }
 
 #[test]
@@ -357,11 +411,15 @@ fn s11_ffmpeg_writes_the_same_bytes_as_on_a_local_disk() {
 #[test]
 fn s12_times_modes_and_xattrs_outlast_the_commit() {
     let (studio, a, b) = Studio::pair();
-    a.write("p/first", "");
-    a.sync();
+    share_by_style(&a, &b, "p");
     studio.go_offline(&a);
     a.write("p/plain", "x");
-    let written = fs::metadata(a.path("p/plain")).unwrap().modified().unwrap();
+    by_style("p").for_each(|(style, file)| style.save(&a.path(file), b"x").unwrap());
+    let times = |on: &Workstation| -> Vec<_> {
+        let files = by_style("p").map(|(_, file)| file).chain(["p/plain".into()]);
+        files.map(|file| fs::metadata(on.path(file)).unwrap().modified().unwrap()).collect()
+    };
+    let written = times(&a);
 
     let source = studio.scratch().join("source");
     let supplied = UNIX_EPOCH + Duration::new(1_000_000_000, 123_456_789);
@@ -374,10 +432,11 @@ fn s12_times_modes_and_xattrs_outlast_the_commit() {
     ));
     studio.go_online(&a);
     sync(&a, &b);
+    assert_eq!(times(&a), written);
     studio.crash_and_restart(&a.name);
 
     for workstation in [&a, &b] {
-        assert_eq!(fs::metadata(workstation.path("p/plain")).unwrap().modified().unwrap(), written);
+        assert_eq!(times(workstation), written);
         for name in ["p/cp", "p/rsync"] {
             let kept = fs::metadata(workstation.path(name)).unwrap();
             assert_eq!(

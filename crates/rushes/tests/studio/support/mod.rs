@@ -3,6 +3,8 @@
 mod files;
 mod mapping;
 mod pairs;
+mod power;
+mod steps;
 mod studio;
 
 use std::fmt::Debug;
@@ -22,6 +24,8 @@ pub use self::files::{
 };
 pub use self::mapping::Mapping;
 pub use self::pairs::{assert_no_conflicts, sync};
+pub use self::power::{cut_power, give_own_disk};
+pub use self::steps::SlowSave;
 pub use self::studio::{Studio, Workstation};
 
 pub const RUSHES: &str = env!("CARGO_BIN_EXE_rushes");

@@ -1,0 +1,83 @@
+//! What was acknowledged is on disk, and not merely in the kernel's memory.
+
+use std::fs;
+
+use rushes_lab::load::Sequence;
+
+use crate::copies::{play, save};
+use crate::support::*;
+
+fn with_own_disks(spec: &Spec, names: &[&str]) -> Studio {
+    Studio::up_after(spec, |lab| {
+        names.iter().for_each(|name| give_own_disk(lab, name));
+        Ok(())
+    })
+}
+
+/// Each save has a cut of its own, since a later one's sync could cover for it.
+#[test]
+fn s2_a_save_survives_a_power_cut_straight_after_close_or_fsync() {
+    let studio = with_own_disks(&Studio::spec(&[("soho", 1), ("leith", 1)]), &["soho-1"]);
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    // A small save is kept in the journal, and a large one beside it. No style stands for `fsync`.
+    let styles = SaveStyle::ALL.map(Some).into_iter().chain([None]);
+    let cases: Vec<_> = (1..)
+        .zip(styles.flat_map(|style| [10, 3 * MIB].map(|size| (style, size))))
+        .map(|(seed, (style, size))| {
+            (style, format!("p/{style:?}-{size}"), random_bytes(seed, size))
+        })
+        .collect();
+    share(&a, &b, cases.iter().map(|(_, file, _)| file));
+    studio.go_offline(&a);
+
+    let mut editor = studio.program();
+    for (style, file, content) in &cases {
+        match style {
+            Some(style) => editor.save(a.path(file), content, *style).unwrap(),
+            None => {
+                let open = editor.open(a.path(file), libc::O_WRONLY | libc::O_TRUNC).unwrap();
+                editor.write(open, content).unwrap();
+                editor.sync(open).unwrap();
+            }
+        }
+        cut_power(&studio, &[&a.name]);
+        studio.start(&[&a.name]).unwrap();
+        assert!(fs::read(a.path(file)).is_ok_and(|found| found == *content), "{file} was lost");
+    }
+    studio.go_online(&a);
+    sync(&a, &b);
+    for (_, file, content) in &cases {
+        assert!(b.read(file) == *content && b.history(file).len() == 2, "{file}");
+    }
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn a_commit_survives_a_power_cut_at_the_hub_and_the_store_without_its_author() {
+    let servers = ["hub-1", "store-1"];
+    let studio = with_own_disks(&Studio::spec(&[("soho", 1), ("leith", 1)]), &servers);
+    let shot = Sequence::of_frames(1, 6 * MIB, 2 * MIB);
+    save(&studio.workstation("soho-1"), shot);
+    cut_power(&studio, &servers);
+    studio.wipe(&["soho-1"]).unwrap();
+    studio.start(&servers).unwrap();
+    let reader = studio.workstation("leith-1");
+    reader.wait_for_status("store_reachable", true);
+    reader.sync();
+    play(&reader, shot);
+}
+
+#[test]
+fn r8_a_save_that_only_its_office_holds_survives_a_power_cut_there_without_its_author() {
+    let holders = ["soho-2", "soho-3", "soho-4"];
+    let studio = with_own_disks(&Studio::spec(&[("soho", 4)]), &holders);
+    studio.kill(&["store-1"]).unwrap();
+    let render = Sequence::movie(1, 16 * MIB);
+    save(&studio.workstation("soho-1"), render);
+    studio.wipe(&["soho-1"]).unwrap();
+    cut_power(&studio, &holders);
+    studio.start(&["soho-2"]).unwrap();
+    let survivor = studio.workstation("soho-2");
+    survivor.sync();
+    play(&survivor, render);
+}
