@@ -153,6 +153,7 @@ impl Draft {
         let loose_bytes: u64 = extents.iter().filter(|e| is_loose(e)).map(|e| e.len).sum();
         if loose_bytes <= MAX_INLINE_BYTES {
             for extent in extents.iter_mut().filter(|extent| is_loose(extent)) {
+                extent.check()?;
                 if let Piece::Bytes(bytes) = extent.read()? {
                     extent.source = Source::Inline(bytes);
                 }
@@ -186,6 +187,7 @@ impl Draft {
             let (spool, file) = Spool::create(&self.0.folder, name)?;
             state.is_plain &= layer == 0;
             state.next_layer = layer + 1;
+            state.freeze();
             state.top = Some(Top { spool, file, frozen_below: 0 });
         }
         state.is_plain &= offset <= state.extents.len() + MAX_UNLOGGED_GAP_BYTES;
@@ -233,7 +235,7 @@ impl Draft {
 impl State {
     fn freeze(&mut self) {
         if let Some(top) = &mut self.top {
-            top.frozen_below = top.spool.len();
+            top.frozen_below = top.spool.freeze();
         }
     }
 }
@@ -249,11 +251,9 @@ fn is_loose(extent: &Extent) -> bool {
 
 fn sync_spools(extents: &Extents) -> io::Result<()> {
     let mut ends = BTreeMap::new();
-    for extent in extents.iter().filter(|extent| is_loose(extent)) {
-        if let Source::Spooled { spool, offset } = &extent.source {
-            let (_, end) = ends.entry(spool.name).or_insert((spool, 0));
-            *end = (offset + extent.len).max(*end);
-        }
+    for (spool, range) in extents.iter().filter(|e| is_loose(e)).filter_map(Extent::spooled) {
+        let (_, end) = ends.entry(spool.name).or_insert((spool, 0));
+        *end = range.end.max(*end);
     }
     ends.values().try_for_each(|(spool, end)| spool.make_durable_below(*end))
 }

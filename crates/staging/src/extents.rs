@@ -10,7 +10,7 @@ use rushes_format::FileRef;
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
-use crate::checksums::RunRecord;
+use crate::checksums::Run;
 use crate::spool::{Spool, SpoolName};
 
 /// One stretch of a read.
@@ -53,7 +53,7 @@ pub(crate) struct ExtentsRecord {
     len: u64,
     extents: Vec<Extent<SpoolName>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    checksums: Vec<(SpoolName, Vec<RunRecord>)>,
+    checksums: Vec<(SpoolName, Vec<Run>)>,
 }
 
 impl Extent {
@@ -84,6 +84,19 @@ impl Extent {
             _ => false,
         };
         same_source && self.end() == next.start
+    }
+
+    /// The spool that holds its bytes, if one does, and where they are in it.
+    pub fn spooled(&self) -> Option<(&Arc<Spool>, Range<u64>)> {
+        match &self.source {
+            Source::Spooled { spool, offset } => Some((spool, *offset..offset + self.len)),
+            _ => None,
+        }
+    }
+
+    /// See [`Spool::check`].
+    pub fn check(&self) -> io::Result<()> {
+        self.spooled().map_or(Ok(()), |(spool, range)| spool.check(range))
     }
 
     pub fn read(&self) -> io::Result<Piece> {
@@ -243,10 +256,7 @@ impl Extents {
 
     /// Each once.
     pub fn spools(&self) -> impl Iterator<Item = &Arc<Spool>> {
-        let spools = self.iter().filter_map(|extent| match &extent.source {
-            Source::Spooled { spool, .. } => Some((spool.name, spool)),
-            _ => None,
-        });
+        let spools = self.iter().filter_map(Extent::spooled).map(|(spool, _)| (spool.name, spool));
         spools.collect::<BTreeMap<_, _>>().into_values()
     }
 

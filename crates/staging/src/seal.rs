@@ -29,6 +29,8 @@ type Sealed = (Option<VerifiedBlock>, Entry);
 impl Snapshot {
     /// Gives `sink` every block of this content, the root last, apart from those reused from
     /// stored files and those that an earlier call for the same draft gave to a sink.
+    ///
+    /// `InvalidData` means that the disk has altered its bytes, so that no attempt can succeed.
     pub async fn seal(
         &self,
         sealer: &Sealer,
@@ -158,11 +160,12 @@ async fn read_stored(
 
 fn read_staged(slice: &Extents, mut buffer: Vec<u8>) -> io::Result<Vec<u8>> {
     for extent in slice.iter() {
+        extent.check()?;
         let part = &mut buffer[extent.start as usize..extent.end() as usize];
         match &extent.source {
             Source::Stored { .. } => {}
             Source::Inline(bytes) => part.copy_from_slice(bytes),
-            Source::Spooled { spool, offset } => spool.read_checked(*offset, part)?,
+            Source::Spooled { spool, offset } => spool.read(*offset, part)?,
         }
     }
     Ok(buffer)

@@ -10,7 +10,7 @@ use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{FileRef, codec};
 
 use crate::area::Folder;
-use crate::extents::{Extents, ExtentsRecord, Piece, Source};
+use crate::extents::{Extent, Extents, ExtentsRecord, Piece, Source};
 use crate::memo::Memo;
 use crate::spool::Spool;
 use crate::stored::{BlockSource, StoredFiles};
@@ -98,17 +98,23 @@ impl Snapshot {
         codec::encode(&self.extents.to_record())
     }
 
+    /// Gives checksums to the bytes that have none, as those of a draft that a crash left open.
+    /// It reads them all. Returns whether the record should be written again.
+    pub fn complete_checksums(&self) -> io::Result<bool> {
+        let mut spooled = self.extents.iter().filter_map(Extent::spooled);
+        spooled.try_fold(false, |any, (spool, range)| Ok(spool.complete_checksums(range)? | any))
+    }
+
     pub(crate) fn decode(folder: &Folder, record: &[u8]) -> io::Result<Self> {
         let record: ExtentsRecord = codec::decode(record).map_err(io::Error::other)?;
         let (extents, complete) = record.resolve(folder);
         if !complete {
             let folder = folder.path.display();
-            return Err(io::Error::other(format!("its bytes are missing from {folder}")));
+            let problem = format!("its bytes are missing from {folder}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
         }
-        for extent in extents.iter() {
-            if let Source::Spooled { spool, offset } = &extent.source {
-                spool.assume_durable_below(offset + extent.len);
-            }
+        for (spool, range) in extents.iter().filter_map(Extent::spooled) {
+            spool.assume_durable_below(range.end);
         }
         Ok(Self::detached(extents))
     }

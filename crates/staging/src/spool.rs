@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
-use crate::checksums::{Checksums, RunRecord};
+use crate::checksums::{Checksums, Run};
 use crate::draft::MAX_INLINE_BYTES;
 
 /// The disk starts on a large write this early, so that `close` waits only for the tail.
@@ -42,6 +43,8 @@ impl SpoolName {
 pub(crate) struct Spool {
     pub name: SpoolName,
     folder: Arc<Folder>,
+    /// An earlier run wrote it, and nothing writes to it now.
+    is_inherited: bool,
     /// Open only while in use: a long offline queue would otherwise run out of descriptors.
     file: Mutex<Weak<File>>,
     len: AtomicU64,
@@ -49,7 +52,12 @@ pub(crate) struct Spool {
     durable_below: AtomicU64,
     unflushed_bytes: AtomicU64,
     flushing: AtomicBool,
+    /// Held for the whole of a write, so that whoever holds it finds it true of the file.
     checksums: Mutex<Checksums>,
+    /// As they were when the spool was last frozen: true for good of the bytes that they cover.
+    frozen_runs: Mutex<Vec<Run>>,
+    /// The same, of bytes that are synced too. Only these may go into a record.
+    durable_runs: Mutex<Vec<Run>>,
     /// Held while runs are checked, so that those who need the same one read it once.
     checking: Mutex<()>,
     pub retained: AtomicUsize,
@@ -57,8 +65,13 @@ pub(crate) struct Spool {
 
 impl Spool {
     pub fn existing(folder: &Arc<Folder>, name: SpoolName, len: u64) -> Arc<Self> {
+        Self::new(folder, name, len, true)
+    }
+
+    fn new(folder: &Arc<Folder>, name: SpoolName, len: u64, is_inherited: bool) -> Arc<Self> {
         Arc::new(Self {
             name,
+            is_inherited,
             folder: folder.clone(),
             file: Mutex::default(),
             len: len.into(),
@@ -66,6 +79,8 @@ impl Spool {
             unflushed_bytes: 0.into(),
             flushing: false.into(),
             checksums: Mutex::default(),
+            frozen_runs: Mutex::default(),
+            durable_runs: Mutex::default(),
             checking: Mutex::default(),
             retained: 0.into(),
         })
@@ -75,7 +90,7 @@ impl Spool {
         let (path, mut options) = (path_of(folder, name), File::options());
         options.read(true).write(true).create_new(!folder.spares.move_one_to(&path)).mode(0o600);
         let file = Arc::new(options.open(path)?);
-        let spool = Self::existing(folder, name, 0);
+        let spool = Self::new(folder, name, 0, false);
         *spool.file.lock() = Arc::downgrade(&file);
         folder.register(&spool);
         Ok((spool, file))
@@ -86,14 +101,34 @@ impl Spool {
     }
 
     pub fn write(self: &Arc<Self>, file: &Arc<File>, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.checksums.lock().forget(offset..offset + data.len() as u64);
-        file.write_all_at(data, offset)?;
-        self.checksums.lock().add(offset, data);
-        self.len.fetch_max(offset + data.len() as u64, SeqCst);
+        self.write_with_checksums(file, offset, data)?;
         let unflushed_bytes = self.unflushed_bytes.fetch_add(data.len() as u64, SeqCst);
         if unflushed_bytes >= WRITEBACK_BYTES && !self.flushing.swap(true, SeqCst) {
             let (spool, file) = (self.clone(), file.clone());
             thread::spawn(move || spool.write_back(&file));
+        }
+        Ok(())
+    }
+
+    fn write_with_checksums(
+        &self,
+        file: &File,
+        mut offset: u64,
+        mut data: &[u8],
+    ) -> io::Result<()> {
+        let mut checksums = self.checksums.lock();
+        // A full disk may take only a part, and that part must be counted.
+        while !data.is_empty() {
+            let mut old = Vec::new();
+            for part in checksums.covered(offset..offset + data.len() as u64) {
+                old.resize(data.len(), 0);
+                let within = (part.start - offset) as usize..(part.end - offset) as usize;
+                file.read_exact_at(&mut old[within], part.start)?;
+            }
+            let (written, rest) = data.split_at(file.write_at(data, offset)?);
+            checksums.add(offset, &old, written);
+            (offset, data) = (offset + written.len() as u64, rest);
+            self.len.fetch_max(offset, SeqCst);
         }
         Ok(())
     }
@@ -110,49 +145,72 @@ impl Spool {
         self.open()?.read_exact_at(buffer, offset)
     }
 
-    /// As [`read`](Self::read), but fails if the disk has altered saved bytes in or near the range.
-    pub fn read_checked(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let checking = self.checking.lock();
-        // First, as only a run that had already stopped changing can be compared with the file.
-        let durable_below = self.durable_below.load(SeqCst);
-        let doubted = self.checksums.lock().doubted(offset..offset + buffer.len() as u64);
-        for run in doubted.into_iter().filter(|&RunRecord(_, end, _)| end <= durable_below) {
-            self.check(run)?;
+    /// Fails with `InvalidData` if the disk has altered bytes in or near the range.
+    pub fn check(&self, range: Range<u64>) -> io::Result<()> {
+        let _checking = self.checking.lock();
+        let doubted = self.checksums.lock().doubted(range.clone());
+        for run in doubted {
+            if self.run_on_disk(run.0..run.1)? == run {
+                self.checksums.lock().note_sound(run);
+            }
         }
-        drop(checking);
-        self.read(offset, buffer)
-    }
-
-    fn check(&self, RunRecord(start, end, expected): RunRecord) -> io::Result<()> {
-        let (file, mut hasher) = (self.open()?, crc32fast::Hasher::new());
-        let mut buffer = vec![0; CHECK_BUFFER_BYTES.min(end - start) as usize];
-        for offset in (start..end).step_by(CHECK_BUFFER_BYTES as usize) {
-            let part = &mut buffer[..CHECK_BUFFER_BYTES.min(end - offset) as usize];
-            file.read_exact_at(part, offset)?;
-            hasher.update(part);
+        // A write may have raced with that. This time none can.
+        let mut checksums = self.checksums.lock();
+        for run @ Run(start, end, _) in checksums.doubted(range) {
+            if self.run_on_disk(start..end)? != run {
+                let path = path_of(&self.folder, self.name);
+                let problem = format!(
+                    "the disk has altered {} between bytes {start} and {end}",
+                    path.display()
+                );
+                return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
+            }
+            checksums.note_sound(run);
         }
-        if hasher.finalize() != expected {
-            let problem = format!(
-                "the disk has altered {} between bytes {start} and {end}, so that save will not be \
-                 sent; check the disk, and save the work again under another name",
-                path_of(&self.folder, self.name).display()
-            );
-            return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
-        }
-        self.checksums.lock().note_sound(start);
         Ok(())
     }
 
-    /// Those of the bytes that will never change.
-    pub fn durable_checksums(&self) -> Vec<RunRecord> {
-        let durable_below = self.durable_below.load(SeqCst);
-        self.checksums.lock().records_below(durable_below)
+    fn run_on_disk(&self, range: Range<u64>) -> io::Result<Run> {
+        let (file, mut hasher) = (self.open()?, crc32fast::Hasher::new());
+        let mut buffer = vec![0; CHECK_BUFFER_BYTES.min(range.end - range.start) as usize];
+        for offset in range.clone().step_by(CHECK_BUFFER_BYTES as usize) {
+            let part = &mut buffer[..CHECK_BUFFER_BYTES.min(range.end - offset) as usize];
+            file.read_exact_at(part, offset)?;
+            hasher.update(part);
+        }
+        Ok(Run(range.start, range.end, hasher.finalize()))
     }
 
-    pub fn restore_checksums(&self, runs: &[RunRecord]) {
-        let mut checksums = self.checksums.lock();
-        let fits = |RunRecord(start, end, _): &&RunRecord| start < end && *end <= self.len();
-        runs.iter().filter(fits).for_each(|run| checksums.restore(*run));
+    /// For a spool of an earlier run: takes the bytes in `range` that have no checksum as they are
+    /// now, and returns whether there were any.
+    pub fn complete_checksums(&self, range: Range<u64>) -> io::Result<bool> {
+        let gaps = self.checksums.lock().uncovered(range);
+        let runs: Vec<_> =
+            gaps.into_iter().map(|gap| self.run_on_disk(gap)).collect::<Result<_, _>>()?;
+        if !runs.is_empty() {
+            self.restore_checksums(&runs);
+        }
+        Ok(!runs.is_empty())
+    }
+
+    pub fn durable_checksums(&self) -> Vec<Run> {
+        self.durable_runs.lock().clone()
+    }
+
+    /// For a spool of an earlier run. One of this run knows them already, and may know more.
+    pub fn restore_checksums(&self, runs: &[Run]) {
+        if self.is_inherited {
+            let mut checksums = self.checksums.lock();
+            let fits = |Run(start, end, _): &&Run| start < end && *end <= self.len();
+            runs.iter().filter(fits).for_each(|run| checksums.restore(*run));
+            *self.durable_runs.lock() = checksums.runs();
+        }
+    }
+
+    /// The caller will never again write below the length that this returns.
+    pub fn freeze(&self) -> u64 {
+        *self.frozen_runs.lock() = self.checksums.lock().runs();
+        self.len()
     }
 
     pub fn is_durable_below(&self, end: u64) -> bool {
@@ -161,7 +219,14 @@ impl Spool {
 
     /// Syncs the spool and its name. The caller has made sure that nothing below `end` changes.
     pub fn make_durable_below(&self, end: u64) -> io::Result<()> {
+        let frozen_runs = self.frozen_runs.lock().clone();
         self.expect_synced(self.open()?.sync_data());
+        let mut durable_runs = self.durable_runs.lock();
+        let end_of = |runs: &[Run]| runs.last().map(|run| run.1);
+        if end_of(&frozen_runs) > end_of(&durable_runs) {
+            *durable_runs = frozen_runs;
+        }
+        drop(durable_runs);
         if self.durable_below.load(SeqCst) == 0 {
             self.expect_synced(self.folder.handle.sync_all());
         }

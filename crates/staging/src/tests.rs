@@ -166,6 +166,7 @@ async fn check_random_edits(seed: u64) {
     saves.push((draft.snapshot().unwrap(), model));
     for (snapshot, model) in &saves {
         let decoded = restarted.decode(&snapshot.encode()).unwrap();
+        assert!(!decoded.complete_checksums().unwrap(), "seed {seed}: bytes with no checksum");
         let sealed = Snapshot::stored(store.seal(snapshot).await);
         let checked = Snapshot::stored(store.seal(&decoded).await);
         for form in [snapshot, &decoded, &sealed, &checked] {
@@ -224,26 +225,55 @@ async fn blocks_sealed_while_writing_are_not_sealed_again_unless_they_change() {
     assert!(store.traffic().0 < MIB * 5 / 4);
 }
 
+/// The save in `record` seals as it is, and not with a bit flipped at any one of `offsets`.
+async fn assert_damage_is_noticed(folder: &TempDir, record: &[u8], offsets: &[u64]) {
+    let (store, path) = (Store::default(), folder.path().join("1-0.spool"));
+    let sound = std::fs::read(&path).unwrap();
+    for altered in offsets.iter().map(Some).chain([None]) {
+        let mut bytes = sound.clone();
+        altered.inspect(|&&at| bytes[at as usize] ^= 1);
+        std::fs::write(&path, bytes).unwrap();
+        let queued = Staging::open(folder.path()).unwrap().decode(record).unwrap();
+        let sealed = queued.seal(&sealer(), &store, &mut store.clone()).await;
+        let failure = sealed.err().map(|error| error.kind());
+        assert_eq!(failure, altered.and(Some(io::ErrorKind::InvalidData)), "{altered:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_save_that_the_disk_has_altered_is_not_sealed() {
-    let ((folder, staging), store) = (started(), Store::default());
+    let (folder, staging) = started();
     let draft = staging.draft(1, &Snapshot::default());
     for chunk in noise(&mut StdRng::seed_from_u64(4), 6 * MIB).chunks(100_000) {
         draft.write(draft.len(), chunk).unwrap();
     }
     draft.write(8, b"a patched header").unwrap();
-    let record = draft.snapshot().unwrap().encode();
-    let path = folder.path().join("1-0.spool");
-    let sound = std::fs::read(&path).unwrap();
-    for altered in [None, Some(9), Some(MIB), Some(6 * MIB - 1)] {
-        let mut bytes = sound.clone();
-        altered.inspect(|&at| bytes[at as usize] ^= 1);
-        std::fs::write(&path, bytes).unwrap();
-        let queued = Staging::open(folder.path()).unwrap().decode(&record).unwrap();
-        let sealed = queued.seal(&sealer(), &store, &mut store.clone()).await;
-        let failure = sealed.err().map(|error| error.kind());
-        assert_eq!(failure, altered.and(Some(io::ErrorKind::InvalidData)), "{altered:?}");
+    draft.set_len(6 * MIB - 5).unwrap();
+    let snapshot = draft.snapshot().unwrap();
+    draft.write(6 * MIB, b"appended before the record is made").unwrap();
+    assert_damage_is_noticed(&folder, &snapshot.encode(), &[2, 9, 5000, MIB, 6 * MIB - 6]).await;
+}
+
+#[tokio::test]
+async fn every_one_of_many_scattered_writes_is_checked() {
+    let (folder, staging) = started();
+    let draft = staging.draft(1, &Snapshot::default());
+    for number in (0..6000).rev() {
+        draft.write(number * 1000, &[number as u8; 100]).unwrap();
     }
+    let record = draft.snapshot().unwrap().encode();
+    assert_damage_is_noticed(&folder, &record, &[0, 1_000_050, 5_999_099]).await;
+}
+
+#[tokio::test]
+async fn a_recovered_draft_is_checked_from_its_recovery_on() {
+    let (folder, staging) = started();
+    let draft = staging.draft(1, &Snapshot::default());
+    draft.write(0, &noise(&mut StdRng::seed_from_u64(5), 2 * MIB)).unwrap();
+    let restarted = Staging::open(folder.path()).unwrap();
+    let recovered = restarted.recover(1).unwrap().unwrap().snapshot().unwrap();
+    assert!(recovered.complete_checksums().unwrap() && !recovered.complete_checksums().unwrap());
+    assert_damage_is_noticed(&folder, &recovered.encode(), &[0, MIB, 2 * MIB - 1]).await;
 }
 
 #[test]

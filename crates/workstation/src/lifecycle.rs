@@ -73,6 +73,7 @@ impl Workstation {
             stopped: Default::default(),
             _data_lock: data_lock,
         });
+        complete_checksums(&parts);
         let (notices, notice_receiver) = mpsc::channel(desktop::MAX_WAITING_NOTICES);
         scopes::start(&parts)?;
         parts.spawn(run_tasks(parts.clone(), tasks, notices));
@@ -126,6 +127,18 @@ pub(crate) fn recover(
         .finish_recovery(&archive.snapshots())
         .with_context(|| format!("cannot recover the saves in {}", data.display()))?;
     Ok((data_lock, local, errands, archive))
+}
+
+/// Call it before any new save is made: it is for those that the last run left.
+fn complete_checksums(parts: &Arc<Parts>) {
+    let (saves, parts) = (parts.local.staged.spooled_snapshots(), parts.clone());
+    std::thread::spawn(move || {
+        for id in saves {
+            if let Err(error) = parts.local.staged.complete_checksums(id) {
+                tracing::debug!(%error, "a recovered save has gone, or cannot be read");
+            }
+        }
+    });
 }
 
 /// Makes the folder private, and this process its only user until the file is dropped.

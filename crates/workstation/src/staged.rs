@@ -185,6 +185,30 @@ impl Staged {
         }
     }
 
+    /// The saves that have files beside their records.
+    pub fn spooled_snapshots(&self) -> Vec<SnapshotId> {
+        let snapshots = self.snapshots.lock();
+        snapshots
+            .by_id
+            .iter()
+            .filter(|(_, it)| it.retained.has_spools())
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    /// See [`Snapshot::complete_checksums`]. It may take minutes, so a start does not wait for it.
+    pub fn complete_checksums(&self, id: SnapshotId) -> io::Result<()> {
+        let snapshot = self.snapshot(id)?;
+        // Under the lock, so that the record cannot come back after its deletion.
+        if snapshot.complete_checksums()?
+            && let (record, snapshots) = (snapshot.encode(), self.snapshots.lock())
+            && snapshots.by_id.contains_key(&id)
+        {
+            self.journal.append([Write::PutSnapshot { id: id.0, spooled: true, record }]);
+        }
+        Ok(())
+    }
+
     fn read_back(&self, id: SnapshotId) -> io::Result<Snapshot> {
         self.staging.decode(&self.journal.snapshot(id.0).map_err(io::Error::other)?)
     }
@@ -244,7 +268,13 @@ mod tests {
 
     #[test]
     fn a_save_whose_commit_was_last_and_is_damaged_is_set_aside() {
-        for is_damage_in_header in [false, true] {
+        let damages: [fn(&mut [u8]); 4] = [
+            |frame| frame[0] ^= 1,
+            |frame| frame[40] ^= 1,
+            |frame| frame[..24].fill(0),
+            |frame_and_later| frame_and_later.fill(0),
+        ];
+        for damage in damages {
             let data = tempfile::tempdir().unwrap();
             let (log_path, aside) =
                 (data.path().join("queue.log1"), data.path().join(set_aside::FOLDER));
@@ -262,7 +292,7 @@ mod tests {
 
             let mut log = logs.pop().unwrap();
             let last_frame = log.iter().zip(&logs[0]).position(|(now, was)| now != was).unwrap();
-            log[last_frame + if is_damage_in_header { 0 } else { 40 }] ^= 1;
+            damage(&mut log[last_frame..]);
             fs::write(&log_path, &log).unwrap();
             for _restart in 0..2 {
                 let staged = start(data.path());

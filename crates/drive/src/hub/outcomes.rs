@@ -9,7 +9,7 @@ use rushes_ledger::{
 };
 
 use crate::state::Slot;
-use crate::state::queue::{Action, Op, Progress, Turn};
+use crate::state::queue::{Action, Op, Turn};
 use crate::{Content, Drive, Invalidation, Now, Source, Task};
 
 /// Keeps a hub that answers nothing useful from being asked in a tight loop.
@@ -167,26 +167,14 @@ impl Drive {
         self.tasks.push_back(Task::Invalidate(Invalidation::Folder(self.nodes.node(from))));
     }
 
-    fn refused(&mut self, now: Now, mut op: Op, refusal: &Refusal) {
+    fn refused(&mut self, now: Now, op: Op, refusal: &Refusal) {
         let path = op.places().last().map_or_else(|| self.path_of(op.file), |it| self.path_to(it));
-        match &mut op.action {
+        match &op.action {
             // Losing is what these are for.
             Action::Save(save)
                 if matches!(save.kind, Some(SaveKind::Backup | SaveKind::Exclusive)) => {}
-            Action::Save(save) => {
-                let note = format!("refused, {:x}", op.id.sequence ^ op.id.incarnation);
-                save.place.name = save.place.name.with_note(&note);
-                (save.base, save.kind) = (None, None);
-                let text = format!(
-                    "was refused by the hub: {refusal}. It is on this workstation only, as {}",
-                    save.place.name
-                );
-                (op.file, op.progress) = (self.new_file_id(), Progress::default());
-                self.observing(now.wall_ns, op.places().cloned().collect(), |drive| {
-                    drive.queue.push(op)
-                });
-                self.tell(now, path, text);
-                self.rescue_refused_saves(now);
+            Action::Save(_) => {
+                self.keep_here(now, op, "refused", &format!("was refused by the hub: {refusal}"))
             }
             // The hub itself tells people of refused moves and of folders that were kept.
             Action::Rename { .. } => {}

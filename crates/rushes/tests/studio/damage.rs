@@ -141,3 +141,50 @@ fn r6_with_no_good_copy_a_read_fails_with_eio() {
     damage(&studio.node("store-1").unwrap().bucket());
     assert_eq!(errno(read_afresh(&studio, "leith-1").map(|bytes| bytes.len())), libc::EIO);
 }
+
+/// Flips one bit of the only staged file that is this long.
+fn alter_staged_file(workstation: &Workstation, len: u64) {
+    let files =
+        fs::read_dir(workstation.data.join("staging")).unwrap().map(|it| it.unwrap().path());
+    let staged: Vec<_> =
+        files.filter(|it| fs::metadata(it).is_ok_and(|it| it.len() == len)).collect();
+    let [path] = &staged[..] else { panic!("staged: {staged:?}") };
+    let mut bytes = fs::read(path).unwrap();
+    bytes[5000] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_queued_save_that_the_disk_has_altered_is_set_aside_and_later_saves_go() {
+    for is_new in [true, false] {
+        let (studio, author, colleague) = Studio::pair();
+        author.write("show/notes.txt", "notes");
+        if !is_new {
+            author.write(FILE, "first");
+        }
+        author.sync();
+        studio.go_offline(&author);
+        author.write(FILE, random_bytes(1, 2 * MIB));
+        author.write(FILE, "later");
+        studio.stop(&[&author.name]).unwrap();
+        alter_staged_file(&author, 2 * MIB);
+        studio.start(&[&author.name]).unwrap();
+        studio.go_online(&author);
+
+        assert_told(&author, "the disk has altered");
+        sync(&author, &colleague);
+        // The later save is based on one that the hub has never seen.
+        match is_new {
+            true => assert_eq!(story(&colleague, FILE), ["later"]),
+            false => assert_conflict(&[&colleague], FILE, "first", &["later"]),
+        }
+        let names = names_in(author.path("show"));
+        let kept = names.iter().find(|name| name.contains("(damaged")).unwrap();
+        let kept = author.path("show").join(kept);
+        assert_eq!(fs::read(&kept).unwrap().len() as u64, 2 * MIB);
+        fs::remove_file(kept).unwrap();
+        wait_until("its space is given back", || {
+            !names_in(author.data.join("staging")).iter().any(|name| name.ends_with(".spool"))
+        });
+    }
+}

@@ -7,8 +7,8 @@ use anyhow::ensure;
 use rusqlite::{Connection, OptionalExtension, params};
 use serde::{Deserialize, Serialize};
 
-/// Kept in SQLite's `user_version`.
-const FORMAT_VERSION: u32 = 1;
+/// Kept in SQLite's `user_version`. Version 1 differs only in that its log has no end marks.
+const FORMAT_VERSION: u32 = 2;
 
 const MIN_FREE_PAGES: i64 = 512;
 const MAX_COPIED_PAGES: i64 = 8192;
@@ -72,7 +72,7 @@ impl Database {
              PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
              PRAGMA cache_size = -1024;",
         )?;
-        let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let version = version_of(&connection)?;
         if version == 0 {
             connection.execute_batch(&format!(
                 "BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
@@ -83,6 +83,18 @@ impl Database {
             "it has format version {version}, and this release reads {FORMAT_VERSION}; upgrade Rushes"
         );
         Ok(Self(connection))
+    }
+
+    pub fn has_end_marks(&self) -> rusqlite::Result<bool> {
+        Ok(version_of(&self.0)? > 1)
+    }
+
+    /// Call it once every log of an older version has been folded in.
+    pub fn finish_upgrade(&self) -> rusqlite::Result<()> {
+        match version_of(&self.0)? {
+            FORMAT_VERSION => Ok(()),
+            _ => self.0.pragma_update(None, "user_version", FORMAT_VERSION),
+        }
     }
 
     /// The log's salt, and its last generation that has been folded in.
@@ -166,6 +178,10 @@ impl Database {
     }
 }
 
+fn version_of(connection: &Connection) -> rusqlite::Result<u32> {
+    connection.pragma_query_value(None, "user_version", |row| row.get(0))
+}
+
 pub(super) fn checksum(key: &[u8], value: &[u8]) -> i64 {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&(key.len() as u64).to_le_bytes()).update(key).update(value);
@@ -218,7 +234,7 @@ mod tests {
     #[test]
     fn a_newer_format_is_refused() {
         let (folder, database) = with_one_of_each();
-        database.0.execute_batch("PRAGMA user_version = 2").unwrap();
+        database.0.execute_batch("PRAGMA user_version = 3").unwrap();
         drop(database);
         let error = Database::open(&folder.path().join("queue.db")).err().unwrap();
         assert!(error.to_string().contains("upgrade Rushes"));

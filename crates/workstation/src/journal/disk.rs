@@ -58,7 +58,7 @@ impl Disk {
             File::open(folder)?.sync_all()?;
             let mut set_aside_folder = None;
             for generation in folded + 1..=folded + 2 {
-                if let Some(log) = logs.with_broken_end(generation)? {
+                if let Some(log) = logs.with_broken_end(generation, database.has_end_marks()?)? {
                     set_aside_folder = Some(set_aside::keep_log(folder, generation, &log));
                 }
             }
@@ -71,7 +71,11 @@ impl Disk {
                 set_aside_folder,
             };
             // Both files may be in use, and a torn frame must never be written after.
-            while let Err(error) = disk.try_fold_through(folded + 2) {
+            let take_over = || {
+                disk.try_fold_through(folded + 2)?;
+                anyhow::Ok(disk.database.lock().finish_upgrade()?)
+            };
+            while let Err(error) = take_over() {
                 if !is_full(&error) {
                     return Err(error);
                 }
@@ -90,7 +94,7 @@ impl Disk {
         read(&self.database.lock()).with_context(|| unreadable(&self.folder))
     }
 
-    /// An id is reused only after a restart, so whichever copy is found is the right one.
+    /// An id is reused only after a restart, so whichever copy is found has the right bytes.
     pub fn snapshot(&self, id: u64, log: &Mutex<Log>) -> anyhow::Result<Vec<u8>> {
         if let Some(record) = self.database.lock().snapshot(id)? {
             return Ok(record);

@@ -7,6 +7,9 @@
 //! generation u64 | body length u64 | checksum u64 | body
 //! ```
 //! The checksum is salted, so that neither an older frame nor a saved file's bytes can pass for one.
+//!
+//! Each frame is written with an end mark after it, which the next frame overwrites. So a last
+//! frame that the disk has wiped does not look like the end of the log.
 
 use std::fs::{self, File};
 use std::io;
@@ -77,16 +80,30 @@ impl LogFiles {
         Ok(writes)
     }
 
-    /// The file, if the generation ends in a frame that was begun and is not sound. Nothing tells
-    /// whether a crash tore that frame, or the disk damaged it after its commit.
-    pub fn with_broken_end(&self, generation: u64) -> io::Result<Option<Vec<u8>>> {
+    /// The file, if the generation does not end as a whole commit leaves it. Nothing tells whether
+    /// a crash tore the last commit, or the disk damaged it afterwards.
+    pub fn with_broken_end(
+        &self,
+        generation: u64,
+        has_end_marks: bool,
+    ) -> io::Result<Option<Vec<u8>>> {
         let (bytes, mut offset) = (fs::read(self.path(generation))?, 0);
         while let Some(body) = self.frame_at(&bytes, offset, generation) {
             offset += HEADER_BYTES + body.len();
         }
-        let was_begun = bytes[offset..].starts_with(&generation.to_le_bytes())
-            || self.body_at(&bytes, offset, generation).is_some();
-        Ok(was_begun.then_some(bytes))
+        let is_marked = |at: usize| {
+            bytes[at..].starts_with(&(!generation).to_le_bytes())
+                && bytes[at..].starts_with(&end_mark(self.salt, generation, at as u64))
+        };
+        let is_broken = match (offset..bytes.len()).find(|&at| is_marked(at)) {
+            Some(marked_end) => marked_end > offset,
+            None => {
+                (has_end_marks && offset > 0)
+                    || bytes[offset..].starts_with(&generation.to_le_bytes())
+                    || self.body_at(&bytes, offset, generation).is_some()
+            }
+        };
+        Ok(is_broken.then_some(bytes))
     }
 
     /// SQLite drops a damaged or missing part of its own log without a word. Only this shows that
@@ -126,15 +143,16 @@ impl Log {
     pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
         let body = codec::encode(writes);
         let checksum = frame_checksum(self.salt, self.generation, self.len, &body);
+        let end = self.len + (HEADER_BYTES + body.len()) as u64;
         let frame = [
             &self.generation.to_le_bytes()[..],
             &(body.len() as u64).to_le_bytes(),
             &checksum,
             &body,
+            &end_mark(self.salt, self.generation, end),
         ]
         .concat();
-        let end = self.len + frame.len() as u64;
-        while self.file_len < end.next_multiple_of(GROWTH_BYTES) {
+        while self.file_len < (self.len + frame.len() as u64).next_multiple_of(GROWTH_BYTES) {
             self.file.write_all_at(&ZEROS, self.file_len)?;
             self.file_len += ZEROS.len() as u64;
         }
@@ -146,6 +164,11 @@ impl Log {
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }
+}
+
+/// Its first byte is never that of a frame of the same generation.
+fn end_mark(salt: u64, generation: u64, offset: u64) -> Vec<u8> {
+    [(!generation).to_le_bytes(), frame_checksum(salt, !generation, offset, &[])].concat()
 }
 
 fn frame_checksum(salt: u64, generation: u64, offset: u64, body: &[u8]) -> [u8; 8] {

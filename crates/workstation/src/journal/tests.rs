@@ -162,6 +162,33 @@ fn a_stored_log_still_reads() {
     assert_eq!(logs.read(1).unwrap(), writes);
 }
 
+#[test]
+fn a_log_of_version_1_is_taken_over_and_not_taken_for_damaged() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("queue.db");
+    drop(database::Database::open(&path).unwrap());
+    let version_1 = "PRAGMA user_version = 1; UPDATE log SET salt = 7";
+    rusqlite::Connection::open(&path).unwrap().execute_batch(version_1).unwrap();
+    let log = [hex::decode(STORED_LOG).unwrap(), vec![0; 1000]].concat();
+    fs::write(folder.path().join("queue.log1"), log).unwrap();
+
+    let journal = open(folder.path()).unwrap();
+    assert_eq!(journal.rows(Table::Pins).unwrap(), [(vec![1], b"v".to_vec())]);
+    assert_eq!(journal.set_aside_folder(), None);
+    assert!(journal.disk.read(|database| Ok(database.has_end_marks()?)).unwrap());
+}
+
+#[test]
+fn a_wiped_header_is_noticed_on_the_only_frame_of_a_log() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    journal.durable_blocking(journal.append([put(1, b"queued")]));
+    let copy = crashed(&journal, folder.path());
+    let log = fs::File::options().write(true).open(copy.path().join("queue.log1"));
+    std::io::Write::write_all(&mut log.unwrap(), &[0; 24]).unwrap();
+    assert!(open(copy.path()).unwrap().set_aside_folder().is_some());
+}
+
 const STORED_LOG: &str = "\
     010000000000000059000000000000005f7c97a54c47f384019381a3526f7783a57461626c65a450\
     696e73a36b6579c40101a576616c7565c4017681ab507574536e617073686f7483a2696402a77370\

@@ -113,12 +113,17 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
     };
     let owner = parts.clone();
     let work = async move {
-        let (file, receipt) = publish(&owner, source, size).await;
-        archive::note_published(&owner, source, file, &receipt);
+        let published = publish(&owner, source, size).await;
+        if let Ok((file, receipt)) = &published {
+            archive::note_published(&owner, source, *file, receipt);
+        }
         // The drive may ask for the same content again at once, so the job must be gone by then.
         let this_task = owner.publisher.jobs.lock().remove(&job);
         if this_task.is_some() {
-            owner.local.with_drive(|drive, now| drive.handle_published(now, source, file, receipt));
+            owner.local.with_drive(|drive, now| match published {
+                Ok((file, receipt)) => drive.handle_published(now, source, file, receipt),
+                Err(damage) => drive.handle_damaged(now, source, &damage.to_string()),
+            });
         }
     };
     parts
@@ -129,8 +134,8 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
         .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(work)));
 }
 
-/// Tries until it succeeds: the save is in the queue until then, whatever goes wrong.
-async fn publish(parts: &Parts, source: Source, size: u64) -> (FileRef, Receipt) {
+/// Tries until it succeeds, or finds that the disk has damaged the save.
+async fn publish(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRef, Receipt)> {
     let mut delay = FIRST_RETRY_DELAY;
     loop {
         // Sealing a long queue over and over, with nowhere to send it, would cost a core.
@@ -145,8 +150,9 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> (FileRef, Receipt)
         match attempt(parts, source, size).await {
             Ok(published) => {
                 parts.publisher.problem.lock().take();
-                return published;
+                return Ok(published);
             }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(error),
             Err(error) => parts.publisher.note_problem(error.to_string()),
         }
         sleep(FIRST_RETRY_DELAY).await;

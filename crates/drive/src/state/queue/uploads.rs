@@ -121,6 +121,13 @@ impl Uploads {
         std::mem::take(&mut upload.waiting)
     }
 
+    /// It has ended with no receipt. Queueing the content again starts another.
+    pub fn abandon(&mut self, source: Source) {
+        if let Some(upload) = self.all.get_mut(&source.into()) {
+            upload.stage = Stage::Idle;
+        }
+    }
+
     /// The hub did not accept its receipt.
     pub fn void(&mut self, content: &Content) {
         if let Some(upload) = self.get_mut(content)
