@@ -147,11 +147,12 @@ impl Gossip {
         members.retain(|member| !self.enrolled.borrow().revoked.contains(&member.id));
         members.sort_by_key(|member| member.id);
         let old = self.roster.borrow().clone();
-        if members == old.members() {
+        let suspects = self.membership.suspects().collect();
+        if members == old.members() && suspects == *old.suspects() {
             return;
         }
         metrics::gauge!("rushes_office_members").set(members.len() as f64);
-        let roster = Arc::new(old.with_members(members));
+        let roster = Arc::new(old.with_members(members).with_suspects(suspects));
         self.remember(&roster);
         self.roster.send_replace(roster);
         self.roster_due = Instant::now() + MIN_ROSTER_GAP;

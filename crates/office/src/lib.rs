@@ -98,8 +98,8 @@ impl Office {
         self.enrolled.send_if_modified(|old| std::mem::replace(old, enrolled) != *old);
     }
 
-    /// Reports a reset connection or a silence. The machine is checked at once, and leaves the
-    /// roster only if it does not answer.
+    /// Reports a reset connection or a silence. The machine is checked at once. Only if it does not
+    /// answer does it become one of the roster's suspects, and then leave the roster.
     pub fn suspect(&self, id: MachineId) {
         let _ = self.commands.try_send(Command::Suspect(id));
     }

@@ -5,7 +5,8 @@
 //!   office in a few rounds and mends whatever gossip missed.
 //! - **Accusations.** Whoever suspects a machine keeps telling it so, and convicts only after
 //!   enough unanswered rounds. A round that the accuser itself ran late counts for little, so an
-//!   overloaded machine does not blame its neighbours.
+//!   overloaded machine does not blame its neighbours. Meanwhile the whole office hears of the
+//!   suspicion, so that repair need not wait for the verdict.
 //! - **Rebirth.** A machine that learns it was given up for dead forgets its own verdicts, since
 //!   it was the one cut off, and comes back under a new generation.
 //!
@@ -36,6 +37,14 @@ const ROUND: Duration = Duration::from_millis(100);
 const PATIENCE: u32 = 15 * ON_TIME_COST;
 const ON_TIME_COST: u32 = 5;
 const LATE_COST: u32 = 1;
+/// Others hear of an accusation once the suspect has had two rounds to answer.
+const PATIENCE_IN_PRIVATE: u32 = 2 * ON_TIME_COST;
+
+/// A false suspicion is chased through the office by its refutation, about a round behind.
+const ROUNDS_TO_BELIEVE: u32 = 3;
+/// foca times a suspicion only on the machine whose probe failed. One that has lasted this long
+/// has lost its accuser, or its refutation has missed this machine, which then asks for itself.
+const ROUNDS_TO_TAKE_UP: u32 = 30;
 
 /// Roll calls are frequent while they bring news, and double up to the slow pace when they do not.
 const FASTEST_ROLL_CALL: Duration = Duration::from_millis(100);
@@ -96,6 +105,8 @@ pub(crate) struct Membership {
     /// Machines that may be in the office: from the hub, or remembered.
     contacts: Vec<(MachineId, SocketAddr)>,
     roll_call_pause: Duration,
+    /// For how many rounds foca has had each of these as a suspect.
+    suspected_rounds: BTreeMap<MachineId, u32>,
 }
 
 impl Membership {
@@ -104,7 +115,8 @@ impl Membership {
         let mut agenda = Agenda { now, members_changed: true, ..Agenda::default() };
         agenda.set(Alarm::RollCall, Duration::ZERO);
         let foca = Foca::new(me, swim_config(), SmallRng::from_rng(&mut rng), PostcardCodec);
-        Self { foca, agenda, rng, contacts: Vec::new(), roll_call_pause: FASTEST_ROLL_CALL }
+        let (contacts, suspected_rounds) = Default::default();
+        Self { foca, agenda, rng, contacts, roll_call_pause: FASTEST_ROLL_CALL, suspected_rounds }
     }
 
     pub fn me(&self) -> Member {
@@ -119,7 +131,7 @@ impl Membership {
         self.agenda.outbox.pop_front()
     }
 
-    /// Whether [`Self::members`] may have changed since this was last asked.
+    /// Whether [`Self::members`] or [`Self::suspects`] may have changed since this was last asked.
     pub fn poll_changed(&mut self) -> bool {
         std::mem::take(&mut self.agenda.members_changed)
     }
@@ -127,6 +139,12 @@ impl Membership {
     /// This machine and every other not yet convicted.
     pub fn members(&self) -> impl Iterator<Item = Member> {
         self.foca.iter_members().map(|record| *record.id()).chain([self.me()])
+    }
+
+    pub fn suspects(&self) -> impl Iterator<Item = MachineId> {
+        let is_believed =
+            |id: &MachineId| self.suspected_rounds.get(id) >= Some(&ROUNDS_TO_BELIEVE);
+        self.suspect_records().map(|record| record.id().id).filter(is_believed)
     }
 
     pub fn handle_contacts(&mut self, contacts: Vec<(MachineId, SocketAddr)>) {
@@ -215,16 +233,34 @@ impl Membership {
                 self.apply([Record::down(suspect)], true);
                 continue;
             }
-            // Others hear of it once it has had a chance to answer. They may reach it when we cannot.
-            if accusation.patience < PATIENCE * 2 / 3 {
+            if accusation.patience < PATIENCE - PATIENCE_IN_PRIVATE {
                 self.apply([accusation.suspect.clone()], true);
             }
             self.send_roll(suspect, std::slice::from_ref(&accusation.suspect));
             self.agenda.accusations.insert(id, accusation);
         }
+        self.age_suspicions();
         if self.foca.updates_backlog() > 0 {
             let _ = self.foca.gossip(&mut self.agenda);
         }
+    }
+
+    /// foca notifies nobody when a suspicion begins or is refuted, so each round looks.
+    fn age_suspicions(&mut self) {
+        let mut before = std::mem::take(&mut self.suspected_rounds);
+        for record in self.suspect_records().cloned().collect::<Vec<_>>() {
+            let rounds = before.remove(&record.id().id).unwrap_or(0).saturating_add(1);
+            self.suspected_rounds.insert(record.id().id, rounds);
+            self.agenda.members_changed |= rounds == ROUNDS_TO_BELIEVE;
+            if rounds >= ROUNDS_TO_TAKE_UP {
+                self.agenda.accuse(*record.id(), record.incarnation());
+            }
+        }
+        self.agenda.members_changed |= !before.is_empty();
+    }
+
+    fn suspect_records(&self) -> impl Iterator<Item = &Record> {
+        self.foca.iter_members().filter(|record| record.state() == State::Suspect)
     }
 
     /// Asks one member, to mend missed gossip, and one absent contact, to join a divided office.
@@ -302,7 +338,8 @@ impl Membership {
             self.be_reborn(self.me().generation);
         }
         let has_gossip = self.foca.updates_backlog() > 0 && self.foca.num_members() > 0;
-        if (has_gossip || !self.agenda.accusations.is_empty()) && !self.agenda.round_is_set {
+        let has_doubts = !self.agenda.accusations.is_empty() || !self.suspected_rounds.is_empty();
+        if (has_gossip || has_doubts) && !self.agenda.round_is_set {
             self.agenda.round_is_set = true;
             self.agenda.set(Alarm::Round, ROUND);
         }

@@ -3,6 +3,7 @@
 //! Ranking is weighted rendezvous hashing: machines that agree on the members agree on every
 //! ranking, and a join or a departure disturbs only the slots where that machine ranks high.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
@@ -77,12 +78,13 @@ const NOBODY: u16 = u16::MAX;
 pub struct Roster {
     members: Vec<Member>,
     rankings: Vec<Ranking>,
+    suspects: BTreeSet<MachineId>,
 }
 
 impl Roster {
     pub fn new(members: Vec<Member>) -> Self {
         let rankings = vec![[NOBODY; RANKED_COUNT]; SLOT_COUNT];
-        Self { members: Vec::new(), rankings }.with_members(members)
+        Self { members: Vec::new(), rankings, suspects: BTreeSet::new() }.with_members(members)
     }
 
     /// The same as [`Self::new`], but scores only the newcomers, and the slots that lost a machine.
@@ -110,7 +112,16 @@ impl Roster {
             admit(ranking, &newcomers, &members, slot)
         };
         let rankings = Slot::all().zip(&self.rankings).map(rerank).collect();
-        Self { members, rankings }
+        Self { members, rankings, suspects: BTreeSet::new() }
+    }
+
+    pub fn with_suspects(self, suspects: BTreeSet<MachineId>) -> Self {
+        Self { suspects, ..self }
+    }
+
+    /// Members that seem to have stopped answering. They keep their ranks until the verdict.
+    pub fn suspects(&self) -> &BTreeSet<MachineId> {
+        &self.suspects
     }
 
     /// In order of id.
@@ -129,6 +140,13 @@ impl Roster {
 
     pub fn keeper(&self, slot: Slot) -> Option<&Member> {
         self.ranked(slot).next()
+    }
+
+    /// While a slot's keeper is suspected, the machine that would succeed it.
+    pub fn stand_in(&self, slot: Slot) -> Option<&Member> {
+        let is_suspected = |member: &&Member| self.suspects.contains(&member.id);
+        self.keeper(slot).filter(is_suspected)?;
+        self.ranked(slot).find(|member| !is_suspected(member))
     }
 
     /// Where a machine stands in [`Self::ranked`]; the keeper is 0.

@@ -135,12 +135,19 @@ impl Links {
             })
         };
         let dialling = dialling.boxed().shared();
-        // It must finish even if whoever began it has lost interest.
-        tokio::spawn(dialling.clone());
+        tokio::spawn(watch_for_reset(dialling.clone(), self.office.clone(), peer.id));
         let probed_at = old.and_then(|link| link.probed_at);
         links
             .insert(peer.id, Link { address: peer.address, dialling: dialling.clone(), probed_at });
         dialling
+    }
+}
+
+/// Also finishes the dialling if whoever began it has lost interest.
+async fn watch_for_reset(dialling: Dialling, office: Office, peer: MachineId) {
+    if let Ok(connection) = dialling.await {
+        connection.closed().await;
+        office.suspect(peer);
     }
 }
 

@@ -56,8 +56,14 @@ impl Tenure {
 impl Swarm {
     pub(crate) async fn follow_roster(self) {
         let mut rosters = self.0.office.watch();
+        let mut me = None;
         loop {
             let roster = rosters.borrow_and_update().clone();
+            let was = std::mem::replace(&mut me, roster.member(self.id()).copied());
+            // It has been away, and TCP's retries on its old connections may be a minute apart.
+            if was.is_some() && was != me {
+                self.0.links.keep_only(&Roster::new(Vec::new()));
+            }
             self.0.tenure.current().push_back((Instant::now(), roster.clone()));
             self.0.links.keep_only(&roster);
             let preconnect = async {

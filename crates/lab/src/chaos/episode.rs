@@ -48,6 +48,8 @@ pub struct Episode<'a> {
     pub recorder: Recorder,
     /// The latest large save.
     pub render: Mutex<Option<String>>,
+    /// Faults that struck while some workstation protected a block that the store lacked.
+    pub faults_while_unarchived: AtomicU32,
     pub over: AtomicBool,
 }
 
@@ -73,6 +75,7 @@ impl<'a> Episode<'a> {
             render_bytes,
             recorder: Recorder::start(),
             render: Mutex::default(),
+            faults_while_unarchived: AtomicU32::default(),
             over: AtomicBool::default(),
         })
     }

@@ -12,6 +12,7 @@ mod saboteur;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -136,6 +137,8 @@ fn run_episodes(lab: &Lab, arguments: &Arguments) -> Result<Report> {
         for name in fault_names.chain(tally(&record).map(str::to_owned)) {
             *totals.entry(name).or_default() += 1;
         }
+        *totals.entry("of_those_faults_during_a_lan_first_save".to_owned()).or_default() +=
+            u64::from(episode.faults_while_unarchived.load(Ordering::Relaxed));
         totals.insert("episodes".to_owned(), number);
         eprintln!(
             "episode {number} kept every promise: {} faults, {} events",

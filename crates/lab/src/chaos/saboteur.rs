@@ -17,6 +17,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::episode::Episode;
 use super::record::What;
+use crate::bench::disks;
 use crate::parallel::{self, retry};
 use crate::units::KIB;
 use crate::{Node, Role};
@@ -127,11 +128,14 @@ fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> 
 
 /// Carries the faults out, and returns once the last is undone.
 pub fn strike(episode: &Episode, faults: &[Fault]) -> Result<()> {
+    let nodes = episode.lab.state()?.nodes;
     let targets: BTreeSet<&String> = faults.iter().map(|fault| &fault.target).collect();
     parallel::at_once(&Vec::from_iter(targets), |&target| {
         faults.iter().filter(|fault| fault.target == *target).try_for_each(|fault| {
             let wait = (fault.at_seconds - episode.recorder.now()).max(0.0);
             thread::sleep(Duration::from_secs_f64(wait));
+            let is_unarchived = !disks::holders(&nodes, |copy| copy.is_protected).is_empty();
+            episode.faults_while_unarchived.fetch_add(is_unarchived.into(), Ordering::Relaxed);
             episode.recorder.note(target, format!("{:?} begins", fault.kind));
             fault.carry_out(episode).with_context(|| format!("{fault:?}"))?;
             episode.recorder.note(target, format!("{:?} is undone", fault.kind));

@@ -181,3 +181,29 @@ fn a_machine_whose_clock_went_back_still_rejoins() {
         assert!(network.machines[3].members().any(|m| m.generation == expected));
     }
 }
+
+#[test]
+fn the_whole_office_suspects_a_reported_machine_well_before_the_verdict() {
+    let mut network = Network::formed(100);
+    network.sides[7] = 1;
+    network.machines[0].handle_suspicion(MachineId(7), network.now);
+    (0..240).for_each(|_| network.step());
+    for machine in network.machines.iter().filter(|machine| machine.me().id.0 != 7) {
+        assert_eq!(Vec::from_iter(machine.suspects()), [MachineId(7)]);
+    }
+    network.sides[7] = 0;
+    network.run_for(5);
+    assert!(network.machines.iter().all(|machine| machine.suspects().count() == 0));
+    assert_eq!(network.reborn(), [0; 0]);
+}
+
+#[test]
+fn a_suspicion_whose_refutation_was_missed_does_not_last() {
+    let mut network = Network::formed(200);
+    network.machines[0].apply([Record::new(member(7, 1), 0, State::Suspect)], false);
+    network.machines[0].age_suspicions();
+    network.run_for(1);
+    assert_eq!(network.machines[0].suspects().count(), 1);
+    network.run_for(3);
+    assert_eq!(network.machines[0].suspects().count(), 0);
+}

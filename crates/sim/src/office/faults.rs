@@ -17,7 +17,7 @@ pub async fn storm(world: &Rc<World>) {
 
     for _ in 0..world.between(10..40) {
         let at = anyone();
-        match world.between(0..20) {
+        match world.between(0..22) {
             0..7 => author::begin_save(world, at),
             7..11 => machine::start(world, at),
             11 => machine::crash(world, at),
@@ -40,6 +40,7 @@ pub async fn storm(world: &Rc<World>) {
                 losses_left -= 1;
                 machine::damage(world, at);
             }
+            20 | 21 => machine::suspect(world, at),
             _ => {}
         }
         world.pause_ms(0..800).await;

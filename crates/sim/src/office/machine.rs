@@ -94,7 +94,7 @@ pub fn crash(world: &Rc<World>, at: usize) {
         .disk
         .borrow_mut()
         .retain(|_, standing| is_synced(standing) || world.chance(0.5));
-    convict_later(world, at);
+    suspect(world, at);
 }
 
 pub fn destroy(world: &Rc<World>, at: usize) {
@@ -109,7 +109,7 @@ pub fn destroy(world: &Rc<World>, at: usize) {
 pub fn cut(world: &Rc<World>, at: usize) {
     trace!(world, "{:?} is cut off", world.machines[at].id.get());
     world.machines[at].is_cut.set(true);
-    convict_later(world, at);
+    suspect(world, at);
 }
 
 /// The scrub finds that half of the machine's copies have rotted.
@@ -121,17 +121,23 @@ pub fn damage(world: &World, at: usize) {
         .for_each(|id| process.set_copy(id, None, Cause::Loss));
 }
 
-fn convict_later(world: &Rc<World>, at: usize) {
+/// Gossip comes to doubt a machine, and convicts it unless it is answering by then.
+pub fn suspect(world: &Rc<World>, at: usize) {
     let (world, roster) = (world.clone(), world.roster());
     let Some(&silent) = world.machines[at].id.get().and_then(|id| roster.member(id)) else {
         return;
     };
     world.clone().spawn(&world.life.clone(), async move {
-        world.pause_ms(1_800..3_500).await;
+        world.pause_ms(400..1_500).await;
+        world.set_suspected(silent, true);
+        world.pause_ms(200..2_000).await;
         let machine = &world.machines[at];
         let is_back =
             !machine.is_cut.get() && machine.process().is_some_and(|it| it.id == silent.id);
-        if !is_back && world.roster().member(silent.id) == Some(&silent) {
+        if is_back {
+            world.count("suspects cleared");
+            world.set_suspected(silent, false);
+        } else if world.roster().member(silent.id) == Some(&silent) {
             world.change_members(|members| members.retain(|member| *member != silent));
         }
     });

@@ -64,7 +64,21 @@ impl World {
         let roster = self.roster();
         let mut members = roster.members().to_vec();
         change(&mut members);
-        self.rosters.borrow_mut().push(Arc::new(roster.with_members(members)));
+        let mut suspects = roster.suspects().clone();
+        suspects.retain(|&id| members.iter().any(|member| roster.member(id) == Some(member)));
+        let roster = roster.with_members(members).with_suspects(suspects);
+        self.rosters.borrow_mut().push(Arc::new(roster));
+    }
+
+    fn set_suspected(&self, member: Member, is_suspected: bool) {
+        let roster = Roster::clone(&self.roster());
+        if roster.member(member.id) == Some(&member) {
+            trace!(self, "{:?} is suspected: {is_suspected}", member.id);
+            let mut suspects = roster.suspects().clone();
+            suspects.remove(&member.id);
+            suspects.extend(is_suspected.then_some(member.id));
+            self.rosters.borrow_mut().push(Arc::new(roster.with_suspects(suspects)));
+        }
     }
 
     fn disks(&self) -> Vec<Disk> {

@@ -10,7 +10,7 @@ use rushes_wire::Priority;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::placement::{Announcement, Cause, Order};
+use super::placement::{Announcement, Cause, Order, Outcome};
 use super::{Request, Upkeep};
 use crate::Swarm;
 
@@ -130,7 +130,11 @@ impl Swarm {
     async fn deliver_order(self, holder: Member, order: Order) {
         let priority = if order.standing.protected { Priority::Save } else { Priority::Repair };
         let began = Instant::now();
-        let outcome = self.order(holder.id, order.clone(), priority).await;
+        let mut rosters = self.0.office.watch();
+        let outcome = tokio::select! {
+            outcome = self.order(holder.id, order.clone(), priority) => outcome,
+            Ok(_) = rosters.wait_for(|roster| roster.suspects().contains(&holder.id)) => Outcome::Failed,
+        };
         let (id, class, took_ms) = (order.id, order.standing.class, began.elapsed().as_millis());
         tracing::debug!(?id, holder = %holder.address, ?class, ?outcome, took_ms, "order");
         self.0.upkeep.directory.lock().handle_outcome(holder.id, &order, outcome);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use rushes_cache::Class;
 use rushes_format::{BlockId, MachineId};
-use rushes_office::Slot;
+use rushes_office::{RANKED_COUNT, Slot};
 use rushes_wire::Priority;
 use serde::{Deserialize, Serialize};
 
@@ -51,26 +51,30 @@ impl Swarm {
     /// The machines that each block's keeper names, its slot's holders, and this machine.
     pub(super) async fn likely_holders(&self, ids: Vec<BlockId>) -> Questions {
         let (roster, mut for_keepers) = (self.0.office.roster(), Questions::new());
-        let mut pairs: BTreeSet<(MachineId, BlockId)> = BTreeSet::new();
-        for id in ids {
-            let ranked = roster.ranked(Slot::of(id)).map(|member| member.id);
-            ranked
-                .clone()
-                .take(1)
-                .for_each(|keeper| for_keepers.entry(keeper).or_default().push(id));
-            pairs.extend(
-                ranked.take(UNARCHIVED_COPIES).chain([self.id()]).map(|machine| (machine, id)),
-            );
+        for &id in &ids {
+            for keeper in
+                roster.keeper(Slot::of(id)).into_iter().chain(roster.stand_in(Slot::of(id)))
+            {
+                for_keepers.entry(keeper.id).or_default().push(id);
+            }
         }
+        let mut named: BTreeMap<BlockId, BTreeSet<MachineId>> = BTreeMap::new();
         self.ask_each(for_keepers, Request::Where, |_, ids, response| {
             let Response::Holders(lists) = response else { return };
             for (id, holders) in ids.into_iter().zip(lists) {
-                pairs.extend(holders.into_iter().map(|machine| (machine, id)));
+                named.entry(id).or_default().extend(holders);
             }
         })
         .await;
         let mut questions = Questions::new();
-        pairs.into_iter().for_each(|(machine, id)| questions.entry(machine).or_default().push(id));
+        for id in ids {
+            let mut machines = named.remove(&id).unwrap_or_default();
+            // With the keeper silent, repair may have gone further down the ranking.
+            let depth = if machines.is_empty() { RANKED_COUNT } else { UNARCHIVED_COPIES };
+            machines.extend(roster.ranked(Slot::of(id)).take(depth).map(|member| member.id));
+            machines.insert(self.id());
+            machines.into_iter().for_each(|machine| questions.entry(machine).or_default().push(id));
+        }
         questions
     }
 

@@ -14,7 +14,7 @@ use super::Departure;
 use crate::Node;
 use crate::bench::{Report, Samples};
 
-pub const LOG_FILTER: &str = "warn,openraft=off,fuser=error,foca=error,rushes_swarm=debug";
+pub const LOG_FILTER: &str = "warn,fuser=error,openraft=off,rushes_office=info,rushes_swarm=debug";
 
 const WAITS_EXPLAINED: usize = 4;
 const MAX_LINES_TOLD: usize = 12;
@@ -139,12 +139,13 @@ impl Story {
         }
     }
 
-    /// Every line about a block, oldest first.
+    /// Every line about a block, oldest first. A slow search's own line covers its hedges.
     fn read_logs(&self) -> Vec<Line> {
         let mut lines = Vec::new();
         for node in &self.machines {
             let log = fs::read_to_string(&node.log).unwrap_or_default();
-            lines.extend(log.lines().filter(|line| line.contains("id=")).filter_map(|line| {
+            let is_told = |line: &&str| line.contains("id=") && !line.contains("hedging");
+            lines.extend(log.lines().filter(is_told).filter_map(|line| {
                 let (at, text) = (line.split(' ').next()?.parse().ok()?, line.split_once(": ")?.1);
                 Some(Line { at, machine: node.name.clone(), text: text.to_owned() })
             }));

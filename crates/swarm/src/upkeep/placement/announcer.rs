@@ -56,6 +56,8 @@ pub struct Announcer {
     me: MachineId,
     roster: Arc<Roster>,
     untold: BTreeMap<Slot, Untold>,
+    /// Slots whose keeper is suspected. Its stand-in is told once, and the keeper still hears all.
+    untold_to_stand_ins: BTreeSet<Slot>,
     /// Keepers that lately lost a slot to a newcomer, and when.
     displaced: Vec<(Slot, Member, Duration)>,
     /// One announcement at a time goes to each keeper, so they arrive in order.
@@ -68,6 +70,7 @@ impl Announcer {
             me,
             roster,
             untold: BTreeMap::new(),
+            untold_to_stand_ins: BTreeSet::new(),
             displaced: Vec::new(),
             awaited: BTreeSet::new(),
         };
@@ -96,6 +99,8 @@ impl Announcer {
             let was = old.keeper(slot).filter(|was| was.id != self.me);
             self.displaced.extend(was.map(|was| (slot, *was, now)));
         }
+        let has_new_stand_in = |&slot: &Slot| old.stand_in(slot) != roster.stand_in(slot);
+        self.untold_to_stand_ins.extend(Slot::all().filter(has_new_stand_in));
         // A newcomer may take a slot from a keeper that is dead already, but not yet found so.
         let gone = self.displaced.extract_if(.., |(_, was, _)| roster.member(was.id) != Some(was));
         for (slot, _, _) in gone.collect::<Vec<_>>() {
@@ -110,8 +115,9 @@ impl Announcer {
     ) -> Vec<(Member, Announcement)> {
         let generation = self.roster.member(self.me).map_or(0, |me| me.generation);
         let mut outgoing: BTreeMap<MachineId, (Member, Announcement)> = BTreeMap::new();
-        self.untold.retain(|&slot, untold| {
-            let Some(keeper) = self.roster.keeper(slot) else { return false };
+        // Says whether the slot is still untold.
+        let mut tell = |keeper: Option<&Member>, slot, untold: &mut Untold| {
+            let Some(keeper) = keeper else { return false };
             let is_full =
                 |(_, so_far): &(Member, Announcement)| so_far.copies.len() >= FULL_ANNOUNCEMENT;
             if self.awaited.contains(&keeper.id) || outgoing.get(&keeper.id).is_some_and(is_full) {
@@ -131,6 +137,11 @@ impl Announcer {
                 announcement.copies.extend(copies);
             }
             false
+        };
+        self.untold.retain(|&slot, untold| tell(self.roster.keeper(slot), slot, untold));
+        self.untold_to_stand_ins.retain(|&slot| {
+            let mut listing = Untold { whole: Some(Cause::Routine), ..Untold::default() };
+            tell(self.roster.stand_in(slot), slot, &mut listing)
         });
         self.awaited.extend(outgoing.keys());
         outgoing.into_values().collect()

@@ -2,6 +2,10 @@
 //!
 //! It lives in memory only: holders tell a new or restarted keeper again. Only a departure or damage
 //! starts a repair. An eviction never does, and a join moves no archived block.
+//!
+//! Repair starts when a machine is suspected: its copies stop counting, and a stand-in repairs its
+//! slots. If it answers after all, the work stops. The verdict starts the same repair again, so
+//! nothing depends on a suspicion having been heard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -80,6 +84,8 @@ pub struct Directory {
     generations: BTreeMap<MachineId, u64>,
     /// Slots that have just been ours, or may be about to be, and when to forget them.
     foreign_slots: BTreeMap<Slot, Duration>,
+    /// No foreign slot is forgotten before then.
+    next_expiry: Duration,
     /// Until then this machine has only just joined, and may not have heard from every holder.
     informed_at: Duration,
     jobs: BTreeMap<BlockId, Job>,
@@ -98,6 +104,7 @@ impl Directory {
             records: BTreeMap::new(),
             generations: BTreeMap::new(),
             foreign_slots: BTreeMap::new(),
+            next_expiry: now,
             informed_at: now + RETELLING_TIME,
             jobs: BTreeMap::new(),
             delayed: BTreeSet::new(),
@@ -161,16 +168,20 @@ impl Directory {
             self.note_meaning(id, from, standing, cause);
             self.set_copy(id, from, standing);
             let slot = Slot::of(id);
-            if self.roster.rank(slot, self.me) != Some(0) {
+            let is_foreign = self.roster.rank(slot, self.me) != Some(0);
+            if is_foreign {
                 self.foreign_slots.insert(slot, now + HAND_OVER_TIME);
             }
             let (goal, delay) = match cause {
                 Cause::Loss if standing.is_none() => (Goal::Repair, Duration::ZERO),
                 Cause::Loss => (Goal::Repair, RETELLING_TIME),
+                _ if self.stands_in(&self.roster, slot) => (Goal::Repair, RETELLING_TIME),
                 // An author that placed round a silent machine leaves a spare where a third should be.
                 _ if self.situation(id).is_unarchived => (Goal::Repair, PLACING_TIME),
                 Cause::Written => (Goal::Fill, self.informed_at.saturating_sub(now)),
                 Cause::Read => (Goal::Fill, FILL_DELAY),
+                // Two machines that put one block's copies in order could each give up a different one.
+                Cause::Routine if is_foreign => continue,
                 Cause::Routine => (Goal::Regrade, FILL_DELAY),
             };
             self.schedule(id, goal, now + delay);
@@ -193,6 +204,7 @@ impl Directory {
         self.forget(&departed, Duration::ZERO, now);
         // It is back already, most likely with its disk.
         self.forget(&restarted, RETELLING_TIME, now);
+        self.track_suspects(&old, now);
 
         if roster.members().iter().any(|member| old.member(member.id).is_none()) {
             if old.members().len() == 1 {
@@ -225,8 +237,10 @@ impl Directory {
                 self.ordered_count += 1;
                 return Some((member, order));
             }
-            let must_retry = situation.is_short_of_protection() && !job.passed_over.is_empty();
-            let may_retry = job.has_failed && job.retries < MAX_RETRIES;
+            let is_hindered = situation.is_hindered_by_suspicion();
+            let must_retry =
+                situation.is_short_of_protection() && (is_hindered || !job.passed_over.is_empty());
+            let may_retry = (is_hindered || job.has_failed) && job.retries < MAX_RETRIES;
             self.set_stage(id, Stage::Ordered);
             let job = self.jobs.remove(&id).expect("it was ready");
             if must_retry || may_retry {
@@ -280,10 +294,14 @@ impl Directory {
 
     /// What is left of a slot would be out of date if the slot came back.
     fn drop_expired_slots(&mut self, now: Duration) {
+        if now < self.next_expiry {
+            return;
+        }
         let expired = self.foreign_slots.extract_if(.., |_, forget_at| *forget_at <= now);
         for (slot, _) in expired {
             self.records.extract_if(slot.ids(), |_, _| true).for_each(drop);
         }
+        self.next_expiry = self.foreign_slots.values().copied().min().unwrap_or(now);
     }
 
     fn track_slots(&mut self, old: &Roster, now: Duration) {
@@ -296,6 +314,39 @@ impl Directory {
                 _ => None,
             };
         }
+    }
+
+    fn stands_in(&self, roster: &Roster, slot: Slot) -> bool {
+        roster.stand_in(slot).is_some_and(|stand_in| stand_in.id == self.me)
+    }
+
+    /// Looks again at each block of a machine that has come under suspicion, or been cleared.
+    fn track_suspects(&mut self, old: &Roster, now: Duration) {
+        let roster = self.roster.clone();
+        let changed: BTreeSet<_> = old.suspects() ^ roster.suspects();
+        if changed.is_empty() {
+            return;
+        }
+        let mut due = Vec::new();
+        for slot in Slot::all() {
+            let is_keeper = roster.rank(slot, self.me) == Some(0);
+            let records = self.records.range(slot.ids());
+            match (self.stands_in(old, slot), self.stands_in(&roster, slot)) {
+                (false, true) => due.extend(records.map(|(id, _)| (*id, RETELLING_TIME))),
+                (true, false) if roster.keeper(slot) == old.keeper(slot) => {
+                    self.records.extract_if(slot.ids(), |_, _| true).for_each(drop)
+                }
+                _ if is_keeper => {
+                    let is_affected = |&(machine, standing): &(MachineId, Standing)| {
+                        changed.contains(&machine) && standing != Class::Read.into()
+                    };
+                    let affected = records.filter(|(_, it)| it.copies.iter().any(is_affected));
+                    due.extend(affected.map(|(id, _)| (*id, Duration::ZERO)));
+                }
+                _ => {}
+            }
+        }
+        due.into_iter().for_each(|(id, delay)| self.schedule(id, Goal::Repair, now + delay));
     }
 
     /// Drops these machines' copies, and repairs each block that lost one the office counted on.
@@ -401,7 +452,9 @@ impl Directory {
 
     fn situation(&self, id: BlockId) -> Situation<'_> {
         let is_unarchived = self.records.get(&id).is_some_and(Record::is_unarchived);
-        Situation { id, copies: self.copies(id), is_unarchived, roster: &self.roster }
+        let mut copies = self.copies(id);
+        copies.retain(|(machine, _)| !self.roster.suspects().contains(machine));
+        Situation { id, copies, is_unarchived, roster: &self.roster }
     }
 }
 

@@ -41,7 +41,7 @@ pub(super) enum Goal {
     Repair,
 }
 
-/// One block's copies on machines that are in the roster.
+/// One block's copies on machines that are in the roster, and not suspected.
 pub(super) struct Situation<'a> {
     pub id: BlockId,
     pub copies: Vec<(MachineId, Standing)>,
@@ -52,6 +52,13 @@ pub(super) struct Situation<'a> {
 impl Situation<'_> {
     pub fn is_short_of_protection(&self) -> bool {
         self.is_unarchived && self.protected_count() < UNARCHIVED_COPIES
+    }
+
+    /// Whether a copy that is due might be made once a suspect has been cleared.
+    pub fn is_hindered_by_suspicion(&self) -> bool {
+        let mut ranked = self.roster.ranked(Slot::of(self.id));
+        (self.is_short_of_protection() || self.kept().len() < OFFICE_COPIES)
+            && ranked.any(|member| self.roster.suspects().contains(&member.id))
     }
 
     pub fn protected_count(&self) -> usize {
@@ -78,7 +85,9 @@ impl Situation<'_> {
         let next_class = class_at(kept.len());
         let standing_of =
             |machine| self.copies.iter().find(|copy| copy.0 == machine).map(|copy| copy.1);
-        let is_willing = |machine: &MachineId| !passed_over.contains(machine);
+        let is_willing = |machine: &MachineId| {
+            !passed_over.contains(machine) && !self.roster.suspects().contains(machine)
+        };
         let ranked =
             self.roster.ranked(Slot::of(self.id)).map(|member| member.id).filter(is_willing);
 

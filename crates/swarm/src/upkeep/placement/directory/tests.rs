@@ -15,6 +15,7 @@ struct Machine {
 #[derive(Default)]
 struct Office {
     members: Vec<Member>,
+    suspects: BTreeSet<MachineId>,
     machines: BTreeMap<MachineId, Machine>,
     now: Duration,
     copied: Vec<BlockId>,
@@ -56,7 +57,8 @@ impl Office {
     }
 
     fn publish_roster(&mut self) {
-        let roster = Arc::new(Roster::new(self.members.clone()));
+        let roster =
+            Arc::new(Roster::new(self.members.clone()).with_suspects(self.suspects.clone()));
         for machine in self.machines.values_mut() {
             machine.announcer.handle_roster(roster.clone(), self.now);
             machine.directory.handle_roster(roster.clone(), self.now);
@@ -283,4 +285,30 @@ fn repair_takes_unarchived_blocks_first_then_those_with_fewest_copies() {
         orders.map(|(_, order)| order.id).collect::<Vec<_>>(),
         [unarchived, one_left, two_left]
     );
+}
+
+#[test]
+fn a_suspects_blocks_are_repaired_before_the_verdict_and_only_once() {
+    let mut office = office_with_a_written_file(8);
+    office.suspects.insert(MachineId(1));
+    office.publish_roster();
+    assert_eq!(office.settle(), office.machines[&MachineId(1)].held.len());
+    office.suspects.clear();
+    office.lose(1);
+    assert_eq!(office.settle(), 0);
+    office.assert_kept(0..200, THREE);
+}
+
+#[test]
+fn a_suspect_that_is_cleared_leaves_three_copies_and_costs_none_if_cleared_at_once() {
+    let mut office = office_with_a_written_file(8);
+    for (number, is_cleared_at_once) in [(1, true), (2, false)] {
+        office.suspects.insert(MachineId(number));
+        office.publish_roster();
+        assert!(is_cleared_at_once || office.settle() > 0);
+        office.suspects.clear();
+        office.publish_roster();
+        assert_eq!(office.settle(), 0);
+        office.assert_kept(0..200, THREE);
+    }
 }
