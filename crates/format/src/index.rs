@@ -8,6 +8,8 @@
 //! ```
 //! The ids are in the block's clear header, one for each entry that is not a hole.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +139,13 @@ impl Index {
             *next += entry.length;
             Some((offset, entry))
         })
+    }
+
+    /// The entries that overlap `range` of a file in which this index starts at `base`, each with
+    /// its offset in that file.
+    pub fn overlapping(&self, base: u64, range: &Range<u64>) -> impl Iterator<Item = (u64, Entry)> {
+        let located = self.located().map(move |(offset, entry)| (base + offset, *entry));
+        located.filter(|(at, entry)| *at < range.end && range.start < at + entry.length)
     }
 
     pub(crate) fn height(&self) -> u8 {

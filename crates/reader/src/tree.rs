@@ -54,7 +54,6 @@ impl Part {
 pub fn parts(
     file: FileRef,
     range: &Range<u64>,
-
     mut lookup: impl FnMut(&Node) -> Option<Arc<Index>>,
 ) -> Vec<(u64, Part)> {
     let mut found = Vec::new();
@@ -68,12 +67,8 @@ pub fn parts(
             found.push((base, Part::Head(index.head.clone())));
         }
         let first_child = pending.len();
-        for (offset, entry) in index.located() {
-            let span = base + offset..base + offset + entry.length;
-            if span.start < range.end && range.start < span.end {
-                let subtree = Node::subtree(entry);
-                pending.push((span.start, subtree.map_or(Part::Entry(*entry), Part::Unread)));
-            }
+        for (offset, entry) in index.overlapping(base, range) {
+            pending.push((offset, Node::subtree(&entry).map_or(Part::Entry(entry), Part::Unread)));
         }
         pending[first_child..].reverse();
     }

@@ -96,8 +96,7 @@ impl<'a, S: BlockSource> StoredFiles<'a, S> {
 /// Last first, so that popping gives them in order.
 fn push_overlapping(stack: &mut Vec<(u64, Entry)>, base: u64, index: &Index, range: &Range<u64>) {
     let bottom = stack.len();
-    let located = index.located().map(|(offset, entry)| (base + offset, *entry));
-    stack.extend(located.filter(|(at, entry)| *at < range.end && at + entry.length > range.start));
+    stack.extend(index.overlapping(base, range));
     stack[bottom..].reverse();
 }
 
