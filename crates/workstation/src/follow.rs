@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rushes_hub_api::{Feed, FeedItem, HubError, Step, Watcher};
-use rushes_ledger::{Answer, FileId, Position, Query};
+use rushes_ledger::{Answer, FileId, News, Position, Query};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -163,6 +163,9 @@ impl Follower<'_> {
     }
 
     fn apply(&mut self, steps: Vec<Step>, position: Position) {
+        // The feed said nothing of the projects that this user could not see.
+        self.has_gap |=
+            steps.iter().flat_map(|step| &step.news).any(|it| matches!(it, News::Rights(_)));
         let news: Vec<_> = steps
             .iter()
             .flat_map(|step| &step.news)
@@ -194,7 +197,8 @@ async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
         Ok(())
     };
     let reservations = async {
-        let all = ask::pages(parts, |from| Query::Reservations { from }).await?;
+        let (_, all) =
+            tokio::try_join!(rights, ask::pages(parts, |from| Query::Reservations { from }))?;
         local.with_drive(|drive, now| drive.handle_reservations(now, position, all));
         Ok(())
     };
@@ -207,7 +211,7 @@ async fn fill_gap(parts: &Arc<Parts>) -> Result<(), HubError> {
         }
         Ok(())
     };
-    tokio::try_join!(rights, reservations, notices, scopes::load_warm_orders(parts))?;
+    tokio::try_join!(reservations, notices, scopes::load_warm_orders(parts))?;
     scopes::follow_reservations(parts);
     Ok(())
 }

@@ -92,6 +92,7 @@ impl Drive {
         let previous = self.standing.rights.replace(user);
         if previous != self.standing.rights {
             self.record_standing();
+            self.reservations.forget_ends();
             self.queue.retry_held(|hold| *hold == Hold::Forbidden);
             if previous.is_some() && self.online {
                 self.distrust_folders();

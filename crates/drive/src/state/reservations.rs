@@ -74,6 +74,11 @@ impl Reservations {
         self.active.keys().copied().filter(|id| self.as_of.get(id) < Some(&index)).collect()
     }
 
+    /// Some were taken to have ended only because this user could no longer see them.
+    pub fn forget_ends(&mut self) {
+        self.ended.clear();
+    }
+
     /// The log that the indexes and numbers referred to is gone.
     pub fn forget_indexes(&mut self) {
         self.as_of.clear();

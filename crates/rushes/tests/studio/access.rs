@@ -142,3 +142,18 @@ fn taking_access_away_says_what_is_left_however_the_name_is_typed() {
     let said = studio.administer(&["admin", "grant", &a.user.to_uppercase(), "film", "none"]);
     assert!(said.unwrap().contains("still an editor of every project"));
 }
+
+#[test]
+fn someone_given_access_learns_what_was_reserved_and_released_without_them() {
+    let (studio, a, b) = studio_with_an_outsider();
+    b.sync();
+    a.rushes(&["reserve", "film", "--for", "1h"]);
+    for _twice in 0..2 {
+        grant(&studio, &b, "film", "editor");
+        assert_eq!(errno(fs::write(b.path("film/new.txt"), "bob")), libc::EBUSY);
+        grant(&studio, &b, "film", "none");
+    }
+    a.rushes(&["release", "film"]);
+    grant(&studio, &b, "film", "editor");
+    b.write("film/new.txt", "bob");
+}

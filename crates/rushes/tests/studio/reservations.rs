@@ -312,3 +312,20 @@ fn l7_wrong_clocks_sleep_and_new_leaders_neither_shorten_nor_restart_a_term() {
     studio.resume(&[&a.name]).unwrap();
     assert_eq!(story(&b, "p/f"), ["v1", "ann"]);
 }
+
+#[test]
+fn a_folder_that_its_holder_deletes_and_makes_again_stays_reserved_and_pinned() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut/f"]);
+    reserve(&a, "p/cut", "1h");
+    a.shell("rm -r p/cut");
+    sync(&a, &b);
+    assert_eq!(errno(fs::create_dir(b.path("p/cut"))), libc::EBUSY);
+    a.write("p/cut/g", "again");
+    sync(&a, &b);
+    assert_eq!(errno(fs::write(b.path("p/cut/g"), "bob")), libc::EBUSY);
+    assert!(reserve(&a, "p/cut", "1h")["not_ready_offline"].is_null());
+    a.rushes(&["release", "p/cut"]);
+    b.sync();
+    b.write("p/cut/g", "bob");
+}

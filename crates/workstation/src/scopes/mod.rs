@@ -43,6 +43,7 @@ pub(crate) struct Scopes {
 }
 
 struct Followed {
+    scope: FileId,
     path: DrivePath,
     /// The folders in the scope, in which any change matters.
     folders: HashSet<FileId>,
@@ -230,11 +231,13 @@ fn follow_only(
     is_of_kind: fn(Owner) -> bool,
     wanted: Vec<(Owner, FileId, DrivePath)>,
 ) {
-    let followed: Vec<_> =
-        parts.scopes.followed.lock().keys().copied().filter(|o| is_of_kind(*o)).collect();
-    for owner in
-        followed.into_iter().filter(|owner| !wanted.iter().any(|(wanted, ..)| wanted == owner))
-    {
+    // A reservation's scope changes when its holder deletes it and makes it again.
+    let is_wanted = |owner, scope| wanted.iter().any(|it| (it.0, it.1) == (owner, scope));
+    let unwanted: Vec<_> = (parts.scopes.followed.lock().iter())
+        .filter(|(owner, followed)| is_of_kind(**owner) && !is_wanted(**owner, followed.scope))
+        .map(|(owner, _)| *owner)
+        .collect();
+    for owner in unwanted {
         forget(parts, owner);
     }
     wanted.iter().for_each(|(owner, scope, path)| follow(parts, *owner, *scope, path));
@@ -246,6 +249,7 @@ fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath) {
         let task = tokio::spawn(review::run(parts.clone(), owner, scope, standing.clone()));
         let (folders, chain) = (HashSet::new(), HashSet::from([scope]));
         Followed {
+            scope,
             path: path.clone(),
             folders,
             chain,
