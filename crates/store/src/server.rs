@@ -20,8 +20,8 @@ use crate::{Bucket, walk};
 const RECEIPT_EPOCH: u64 = 0;
 /// How long a pull waits for a block's holders to send it.
 const MAX_WAIT_FOR_HOLDERS: Duration = Duration::from_secs(8);
-/// With a few round trips added, how long a silent machine may hold part of the window.
-const MAX_RECEIVER_SILENCE: Duration = Duration::from_millis(100);
+/// With two round trips added, how long a silent machine may hold part of the window.
+const MAX_RECEIVER_SILENCE: Duration = Duration::from_millis(30);
 const MAX_SENDER_SILENCE: Duration = Duration::from_millis(500);
 const DAMAGED_PER_PING: usize = 16;
 
@@ -277,7 +277,7 @@ impl Transfer<'_> {
         // Pieces stay in one lane of the connection, so that they arrive in order.
         let lane = self.priority().min(Priority::Streaming);
         while delivered_bytes < total_bytes {
-            let patience = max_silence + 4 * delay.smoothed;
+            let patience = max_silence + 2 * delay.smoothed;
             tokio::select! {
                 biased;
                 bytes = turn.granted() => {

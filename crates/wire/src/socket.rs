@@ -32,8 +32,8 @@ pub struct RoundTrip {
     pub minimum: Duration,
     /// How much TCP will send in one round trip, by both ends' windows and its pacing.
     pub window_bytes: u64,
-    /// Since the connection opened.
-    pub resent_segments: u32,
+    /// Since the connection opened. It wraps.
+    pub resent_bytes: u32,
 }
 
 pub(crate) struct Socket {
@@ -192,9 +192,9 @@ impl Gauge {
         const SEGMENT_BYTES_WORD: usize = 4;
         const RTT_WORD: usize = 17;
         const WINDOW_SEGMENTS_WORD: usize = 20;
-        const RESENT_WORD: usize = 25;
         const PACING_RATE_WORD: usize = 26;
         const MIN_RTT_WORD: usize = 37;
+        const RESENT_BYTES_WORD: usize = 52;
         const RECEIVER_WINDOW_WORD: usize = 57;
         // An older kernel leaves the last words alone, which then limit nothing.
         let mut info = [u32::MAX; RECEIVER_WINDOW_WORD + 1];
@@ -212,7 +212,7 @@ impl Gauge {
         (status == 0).then(|| RoundTrip {
             smoothed: micros(RTT_WORD),
             minimum: micros(MIN_RTT_WORD),
-            resent_segments: info[RESENT_WORD],
+            resent_bytes: info[RESENT_BYTES_WORD],
             window_bytes: paced_bytes
                 .min(2 * word(WINDOW_SEGMENTS_WORD) * word(SEGMENT_BYTES_WORD))
                 .min(word(RECEIVER_WINDOW_WORD)),

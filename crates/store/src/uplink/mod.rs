@@ -1,6 +1,8 @@
 //! One office's uplink, as the store shares it out among that office's machines.
 
 mod schedule;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::HashMap;
@@ -125,7 +127,8 @@ impl Turn<'_> {
     }
 
     pub fn silent(&self, time: Duration) {
-        let since = Instant::now() - time;
+        // Bytes that were sent just before this transfer's arrived well into its silence.
+        let since = Instant::now() - time / 3;
         self.direction.update(|schedule| schedule.handle_silence(self.ticket, since));
     }
 }

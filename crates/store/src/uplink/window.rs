@@ -3,13 +3,22 @@
 //! Enough to keep the link full, and so little more that its queue stays short: whatever waits in
 //! the link's queue can no longer be overtaken. The signal is the kernel's round trip, which a busy
 //! receiver or a connection in slow start does not inflate.
+//!
+//! The office aims to keep a fixed number of its own bytes in that queue, as FAST TCP does. Aiming
+//! at a fixed delay would give the whole link to any download that keeps the queue longer.
 
 use std::time::{Duration, Instant};
 
 use rushes_wire::RoundTrip;
 
-/// The queue that the window aims for. It also covers the time both ends take to be scheduled.
+/// The queue aimed for when the office has the link to itself. It also covers the time both ends take to be scheduled.
 const TARGET_QUEUE: Duration = Duration::from_millis(15);
+/// A link that has become slower looks like a shared one, so the longer queue has a bound.
+const MAX_TARGET_STRETCH: f64 = 12.0;
+/// Losing this share counts like a queue at its target. It is all that a full, shallow buffer shows,
+/// and less than this may be a bad line.
+const TARGET_LOSS: f64 = 0.02;
+const LOSS_MEMORY_BYTES: f64 = 4e6;
 const MIN_WINDOW_BYTES: f64 = 256.0 * 1024.0;
 const MAX_FLOOR_BYTES: f64 = 128.0 * 1024.0 * 1024.0;
 /// A connection that is seldom used reports a queue late, and the window grows meanwhile.
@@ -29,6 +38,8 @@ const FIRST_RATE_SAMPLE_TIME: Duration = Duration::from_millis(40);
 const RATE_SAMPLE_TIME: Duration = Duration::from_millis(100);
 /// After a loss, a round trip's deliveries are reported at once. Shorter samples took that for speed.
 const RATE_SAMPLE_ROUND_TRIPS: u32 = 4;
+/// One sample may span a frozen machine's silence, or a burst of late reports.
+const RATE_SAMPLES_KEPT: usize = 3;
 
 /// Over so short a link, a whole window fits in the link's queue and nothing needs pacing.
 pub const SHORT_ROUND_TRIP: Duration = Duration::from_millis(2);
@@ -40,8 +51,13 @@ pub struct Window {
     queue: Duration,
     /// Delay that an idle link shows: other traffic, or a route that has lengthened.
     foreign_delay: Duration,
+    /// The share of recent bytes that had to be sent again.
+    loss: f64,
     has_been_full: bool,
     rate_bytes_per_s: f64,
+    /// The most that the link has carried for several samples in a row.
+    capacity_bytes_per_s: f64,
+    recent_rates: [f64; RATE_SAMPLES_KEPT],
     sample: Option<(Instant, u64)>,
 }
 
@@ -52,7 +68,10 @@ impl Window {
             base_delay,
             queue: Duration::ZERO,
             foreign_delay: Duration::ZERO,
+            loss: 0.0,
             has_been_full: false,
+            capacity_bytes_per_s: 0.0,
+            recent_rates: [0.0; RATE_SAMPLES_KEPT],
             rate_bytes_per_s: FIRST_RATE_BYTES_PER_S,
             sample: None,
         };
@@ -79,7 +98,7 @@ impl Window {
         // A link that has outrun 1 Gbit/s without a queue is probably ten times as fast.
         let first_headroom = FIRST_HEADROOM * (self.rate_bytes_per_s / 125e6).max(1.0);
         let headroom = if self.has_been_full { HEADROOM } else { first_headroom };
-        let gain = MIN_GAIN.max(1.0 + headroom * spare(self.queue));
+        let gain = MIN_GAIN.max(1.0 + headroom * self.spare(self.queue));
         Duration::from_secs_f64(bytes as f64 / (self.rate_bytes_per_s * gain))
     }
 
@@ -92,36 +111,50 @@ impl Window {
         }
     }
 
-    /// `lost` says that packets were sent again, which is all that a full, shallow buffer shows.
     /// `backlogged` says that transfers were waiting for their turn. Only then does a short queue
     /// prove that the link has room.
     pub fn handle_delivered(
         &mut self,
         now: Instant,
         bytes: u64,
+        lost_bytes: u64,
         path: RoundTrip,
-        lost: bool,
         backlogged: bool,
     ) {
         self.foreign_delay = self.foreign_delay.min(path.smoothed.saturating_sub(path.minimum));
         self.base_delay = path.minimum + self.foreign_delay;
-        let least_queue = if lost { TARGET_QUEUE * 2 } else { Duration::ZERO };
+        let memory_bytes = LOSS_MEMORY_BYTES.max(self.bytes) + bytes as f64;
+        self.loss += (lost_bytes as f64 - self.loss * bytes as f64) / memory_bytes;
+        self.loss = self.loss.min(2.0 * TARGET_LOSS);
+        let target = self.target_queue();
+        let least_queue = target.mul_f64(self.loss / TARGET_LOSS);
         let queue = least_queue.max(path.smoothed.saturating_sub(self.base_delay));
         self.queue = (self.queue * 7 + queue) / 8;
         self.sample_rate(now, bytes);
-        if queue > TARGET_QUEUE {
-            let excess =
-                (queue - TARGET_QUEUE).as_secs_f64() / (self.base_delay + queue).as_secs_f64();
+        if queue > target {
+            let excess = (queue - target).as_secs_f64() / (self.base_delay + queue).as_secs_f64();
             self.bytes -= bytes as f64 * (excess * 2.0).min(0.5);
         } else if backlogged {
-            self.bytes += bytes as f64 * spare(queue);
+            self.bytes += bytes as f64 * self.spare(queue);
         }
         self.bytes = self.bytes.clamp(self.floor_bytes(), self.floor_bytes() * MAX_OVER_FLOOR);
+        let (window, rate) = (self.bytes(), self.rate_bytes_per_s as u64);
+        tracing::trace!(bytes, ?queue, lost_bytes, backlogged, window, rate, ?path, "delivered");
+    }
+
+    fn target_queue(&self) -> Duration {
+        let stretch = self.capacity_bytes_per_s / self.rate_bytes_per_s;
+        TARGET_QUEUE.mul_f64(stretch.clamp(1.0, MAX_TARGET_STRETCH))
+    }
+
+    /// 1 for an empty queue, and 0 at the target.
+    fn spare(&self, queue: Duration) -> f64 {
+        1.0 - queue.div_duration_f64(self.target_queue())
     }
 
     /// What keeps the link full with the queue at its target.
     fn floor_bytes(&self) -> f64 {
-        (self.rate_bytes_per_s * (self.base_delay + TARGET_QUEUE).as_secs_f64())
+        (self.rate_bytes_per_s * (self.base_delay + self.target_queue()).as_secs_f64())
             .clamp(MIN_WINDOW_BYTES, MAX_FLOOR_BYTES)
     }
 
@@ -136,20 +169,19 @@ impl Window {
         }
         self.sample = Some((now, 0));
         let rate = sum as f64 / elapsed.as_secs_f64();
+        self.recent_rates.rotate_left(1);
+        self.recent_rates[0] = rate;
+        let sustained = self.recent_rates.into_iter().fold(f64::MAX, f64::min);
+        self.capacity_bytes_per_s = self.capacity_bytes_per_s.max(sustained);
         // A slow delivery says that the link is slow only if it was busy and had a queue.
-        if self.queue > TARGET_QUEUE * 2 / 3 && elapsed < sample_time * 2 {
+        if self.queue > self.target_queue() * 2 / 3 && elapsed < sample_time * 2 {
             // The first samples are too short to lower the rate by.
             if std::mem::replace(&mut self.has_been_full, true) {
-                self.rate_bytes_per_s =
-                    self.rate_bytes_per_s.midpoint(rate).max(MIN_RATE_BYTES_PER_S);
+                let best = self.recent_rates.into_iter().fold(MIN_RATE_BYTES_PER_S, f64::max);
+                self.rate_bytes_per_s = self.rate_bytes_per_s.midpoint(best);
             }
         } else {
             self.rate_bytes_per_s = self.rate_bytes_per_s.max(rate);
         }
     }
-}
-
-/// 1 for an empty queue, and 0 at the target.
-fn spare(queue: Duration) -> f64 {
-    1.0 - queue.as_secs_f64() / TARGET_QUEUE.as_secs_f64()
 }

@@ -11,6 +11,7 @@ pub struct Case {
     pub churn: bool,
     pub warm: bool,
     pub failover: bool,
+    pub download: bool,
 }
 
 impl FromStr for Case {
@@ -27,9 +28,10 @@ impl FromStr for Case {
                 "churn" => case.churn = true,
                 "warm" => case.warm = true,
                 "failover" => case.failover = true,
+                "download" => case.download = true,
                 _ => {
                     return Err(format!(
-                        "{word:?} is not file, frames, staggered, bystander, churn, warm or failover"
+                        "{word:?} is not file, frames, staggered, bystander, churn, warm, failover or download"
                     ));
                 }
             }

@@ -33,7 +33,8 @@ pub struct Arguments {
     frame_bytes: u64,
     /// What to measure. Join words with +: file or frames; staggered (readers arrive over three
     /// quarters of the floor's time); bystander; churn (5% are killed, frozen or cut off); warm
-    /// (`rushes warm` first); failover (the hub's leader is killed)
+    /// (`rushes warm` first); failover (the hub's leader is killed); download (a plain TCP stream of
+    /// the same size starts beside the crowd)
     #[arg(
         long = "case",
         value_delimiter = ',',

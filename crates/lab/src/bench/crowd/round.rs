@@ -91,11 +91,17 @@ impl Round<'_> {
         sleep_until(start);
         let load = MachineLoad::now()?;
         let done = AtomicBool::new(false);
-        let (viewings, aside) = thread::scope(|scope| {
+        let (viewings, aside, download) = thread::scope(|scope| {
             let injector = scope.spawn(|| self.inject(&faults, start));
             let aside = bystander.as_ref().map(|bystander| {
                 scope.spawn(|| {
                     bystander.work(&room[arguments.readers], self.part_of_floor(0.8), &done)
+                })
+            });
+            let download = case.download.then(|| {
+                scope.spawn(|| {
+                    thread::sleep(self.part_of_floor(FAULT_WINDOW.start));
+                    meters::floor(lab, &staying[0], arguments.size_bytes)
                 })
             });
             let viewings: Vec<Result<Viewing>> =
@@ -104,13 +110,19 @@ impl Round<'_> {
             injector.join().map_err(|_| anyhow!("the fault injector panicked"))??;
             let aside =
                 aside.map(|thread| thread.join().map_err(|_| anyhow!("the bystander panicked"))?);
-            anyhow::Ok((viewings.into_iter().collect::<Result<Vec<_>>>()?, aside.transpose()?))
+            let download = download
+                .map(|thread| thread.join().map_err(|_| anyhow!("the download panicked"))?);
+            let viewings = viewings.into_iter().collect::<Result<Vec<_>>>()?;
+            anyhow::Ok((viewings, aside.transpose()?, download.transpose()?))
         })?;
 
         let busy = load.busy_fraction_since()?;
         let mut report = self.report(&viewings, staying, &before)?;
         report.add("machine_busy_fraction", busy);
         report.extend(aside.unwrap_or_default());
+        if let Some(download) = download {
+            report.add("download_over_floor", download.seconds / self.floor.seconds);
+        }
         self.recover(&faults, readers)?;
         Ok(report)
     }

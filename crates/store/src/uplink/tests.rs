@@ -1,0 +1,247 @@
+use std::collections::VecDeque;
+
+use super::window::Window;
+use super::*;
+
+const MIB: u64 = 1 << 20;
+const SMALL_PIECE: u64 = 128 << 10;
+const WARM: RoundTrip = RoundTrip {
+    smoothed: Duration::ZERO,
+    minimum: Duration::ZERO,
+    window_bytes: MIB,
+    resent_bytes: 0,
+};
+
+fn grants(schedule: &mut Schedule) -> Vec<(Ticket, u64)> {
+    let mut now = Instant::now();
+    let next = || {
+        now = schedule.poll_timeout(now).unwrap_or(now);
+        schedule.poll_grant(now)
+    };
+    std::iter::from_fn(next).collect()
+}
+
+fn machine(port: u16) -> ConnectionId {
+    Some(([127, 0, 0, 1], port).into())
+}
+
+fn crowded() -> (Schedule, Vec<Ticket>) {
+    let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
+    let crowd = (0..32)
+        .map(|n| {
+            schedule.handle_request(Instant::now(), machine(n % 31), WARM, Priority::ReadAhead, MIB)
+        })
+        .collect();
+    grants(&mut schedule);
+    (schedule, crowd)
+}
+
+#[test]
+fn a_waiting_program_overtakes_a_crowd() {
+    let (mut schedule, _) = crowded();
+    let bystander = schedule.handle_request(Instant::now(), None, WARM, Priority::Waiting, 100_000);
+    assert_eq!(grants(&mut schedule), [(bystander, 100_000)]);
+}
+
+#[test]
+fn a_raised_pull_goes_next() {
+    let (mut schedule, crowd) = crowded();
+    schedule.handle_raise(crowd[20], Priority::Streaming);
+    schedule.handle_end(crowd[0]);
+    assert_eq!(grants(&mut schedule)[0].0, crowd[20]);
+}
+
+#[test]
+fn a_frozen_machine_gives_up_the_window() {
+    let (mut schedule, crowd) = crowded();
+    schedule.handle_silence(crowd[0], Instant::now());
+    let next = grants(&mut schedule);
+    assert!(!next.is_empty() && next.iter().all(|(ticket, _)| *ticket == crowd[1]));
+}
+
+#[test]
+fn a_frozen_machine_is_given_no_other_block_until_it_wakes() {
+    let (mut schedule, crowd) = crowded();
+    schedule.handle_silence(crowd[0], Instant::now());
+    schedule.handle_raise(crowd[31], Priority::Waiting);
+    assert!(grants(&mut schedule).iter().all(|(ticket, _)| *ticket != crowd[31]));
+    schedule.handle_delivered(Instant::now(), crowd[0], MIB, WARM);
+    assert_eq!(grants(&mut schedule)[0].0, crowd[31]);
+}
+
+#[test]
+fn waiting_behind_a_moving_queue_is_not_a_stall() {
+    let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
+    let mut request =
+        || schedule.handle_request(Instant::now(), None, WARM, Priority::ReadAhead, SMALL_PIECE);
+    let (crowd, now): (Vec<_>, _) = ((0..64).map(|_| request()).collect(), Instant::now());
+    grants(&mut schedule);
+    schedule.handle_delivered(now, crowd[0], SMALL_PIECE, WARM);
+    grants(&mut schedule);
+    crowd.iter().for_each(|ticket| schedule.handle_silence(*ticket, now));
+    assert_eq!(grants(&mut schedule), []);
+}
+
+#[test]
+fn cold_connections_on_a_long_link_share_the_window() {
+    let minimum = Duration::from_millis(80);
+    let cold = RoundTrip { smoothed: minimum, minimum, window_bytes: 14_480, ..WARM };
+    let mut schedule = Schedule::new(Grain::Pieces, minimum);
+    let crowd = (0..16).map(|port| {
+        (
+            schedule.handle_request(Instant::now(), machine(port), cold, Priority::ReadAhead, MIB),
+            SMALL_PIECE,
+        )
+    });
+    let expected: Vec<_> = crowd.collect();
+    assert_eq!(grants(&mut schedule), expected);
+}
+
+/// One queue of unlimited depth, and a cable.
+#[derive(Clone, Copy, Debug, Default)]
+struct Link {
+    bytes_per_s: f64,
+    minimum: Duration,
+    /// Delay that is there from the start, and that the kernel's minimum does not show.
+    foreign: Duration,
+    /// From the second second on, a download keeps this much of the link's time in the queue.
+    download: Duration,
+    /// The share of bytes sent twice, whatever the load.
+    loss: f64,
+}
+
+impl Link {
+    /// Sends 20 s worth of blocks. Returns the share of the link that they used, and its last queue.
+    fn run(self) -> (f64, Duration) {
+        let Link { bytes_per_s, minimum, foreign, download, loss } = self;
+        let base = minimum + foreign;
+        let mut schedule = Schedule::new(Grain::Pieces, minimum);
+        let mut path = RoundTrip { smoothed: base, minimum, window_bytes: 1 << 30, ..WARM };
+        let blocks = (bytes_per_s * 20.0) as u64 / MIB;
+        let start = Instant::now();
+        (0..blocks)
+            .for_each(|_| _ = schedule.handle_request(start, None, path, Priority::ReadAhead, MIB));
+        let (mut now, mut link_free, mut queue) = (start, start, Duration::ZERO);
+        let mut unsent_bytes = blocks * MIB;
+        let mut flying = VecDeque::new();
+        let download_piece = Duration::from_millis(1);
+        let mut download_room = if download.is_zero() { download } else { download + base };
+        loop {
+            let mut send = |ticket, bytes: u64| {
+                queue = link_free.saturating_duration_since(now);
+                link_free = now + queue + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+                flying.push_back((link_free + base, ticket, bytes, base + queue));
+            };
+            while let Some((ticket, bytes)) = schedule.poll_grant(now) {
+                send(Some(ticket), bytes);
+                unsent_bytes -= bytes;
+            }
+            while now - start > Duration::from_secs(1)
+                && unsent_bytes > 0
+                && !download_room.is_zero()
+            {
+                send(None, (bytes_per_s * download_piece.as_secs_f64()) as u64);
+                download_room -= download_piece;
+            }
+            let is_first = |wake: &Instant| flying.front().is_none_or(|next| *wake < next.0);
+            if let Some(wake) = schedule.poll_timeout(now).filter(is_first) {
+                now = wake;
+                continue;
+            }
+            let Some((arrival, ticket, bytes, smoothed)) = flying.pop_front() else { break };
+            (now, path.smoothed) = (arrival, smoothed);
+            match ticket {
+                Some(ticket) => {
+                    path.resent_bytes =
+                        path.resent_bytes.wrapping_add((bytes as f64 * loss) as u32);
+                    schedule.handle_delivered(now, ticket, bytes, path);
+                }
+                None => download_room += download_piece,
+            }
+        }
+        ((blocks * MIB) as f64 / bytes_per_s / (now - start).as_secs_f64(), queue)
+    }
+}
+
+fn links(rates: &[f64], minimums_ms: &[u64]) -> Vec<Link> {
+    let link = |bytes_per_s: &f64, ms: &u64| Link {
+        bytes_per_s: *bytes_per_s,
+        minimum: Duration::from_millis(*ms),
+        ..Link::default()
+    };
+    rates.iter().flat_map(|rate| minimums_ms.iter().map(move |ms| link(rate, ms))).collect()
+}
+
+#[test]
+fn any_link_stays_full_with_a_short_queue() {
+    for link in links(&[12.5e6, 31e6, 125e6, 1250e6], &[0, 20, 80]) {
+        let (used, queue) = link.run();
+        assert!(used > 0.97 && queue < Duration::from_millis(40), "{link:?}: {used}, {queue:?}");
+    }
+}
+
+#[test]
+fn delay_that_is_not_its_own_does_not_starve_an_office() {
+    for (minimum_ms, foreign_ms) in [(1, 20), (20, 30), (20, 100)] {
+        for link in links(&[25e6, 125e6], &[minimum_ms]) {
+            let link = Link { foreign: Duration::from_millis(foreign_ms), ..link };
+            let (used, _) = link.run();
+            assert!(used > 0.85, "{link:?}: {used}");
+        }
+    }
+}
+
+#[test]
+fn a_download_that_begins_during_a_crowd_does_not_take_the_whole_link() {
+    for link in links(&[125e6], &[0, 20]) {
+        let link = Link { download: Duration::from_millis(40), ..link };
+        let (used, _) = link.run();
+        assert!(used > 0.2, "{link:?}: {used}");
+    }
+}
+
+#[test]
+fn a_line_that_loses_one_byte_in_a_hundred_is_not_taken_for_a_full_one() {
+    for link in links(&[25e6, 125e6], &[20, 80]) {
+        let (used, _) = Link { loss: 0.01, ..link }.run();
+        assert!(used > 0.9, "{link:?}: {used}");
+    }
+}
+
+#[test]
+fn one_silence_does_not_lower_the_rate() {
+    let minimum = Duration::from_millis(20);
+    let full = RoundTrip { smoothed: Duration::from_millis(35), minimum, ..WARM };
+    let (mut window, mut now) = (Window::new(minimum), Instant::now());
+    let mut slowest = Duration::ZERO;
+    for piece in 0..500 {
+        now += Duration::from_millis(if piece == 410 { 120 } else { 5 });
+        window.handle_delivered(now, 125_000, 0, full, true);
+        slowest = slowest.max(window.pause_after(25_000_000));
+    }
+    assert!(slowest < Duration::from_millis(1050), "{slowest:?} for a second's bytes");
+}
+
+#[test]
+fn a_queue_that_goes_unreported_stays_bounded() {
+    let minimum = Duration::from_millis(20);
+    let stale = RoundTrip { smoothed: minimum, minimum, window_bytes: 1 << 30, ..WARM };
+    let (mut window, mut now) = (Window::new(minimum), Instant::now());
+    for _ in 0..2000 {
+        now += Duration::from_millis(5);
+        window.handle_delivered(now, 125_000, 0, stale, true);
+    }
+    assert!(window.bytes() < 25_000_000 / 5, "{} bytes at 25 MB/s", window.bytes());
+}
+
+#[test]
+fn losses_slow_the_pace_when_the_buffer_is_too_shallow_to_show_a_queue() {
+    let minimum = Duration::from_millis(20);
+    let path = RoundTrip { smoothed: minimum, minimum, ..WARM };
+    let (mut window, mut now) = (Window::new(minimum), Instant::now());
+    for _ in 0..200 {
+        now += Duration::from_millis(5);
+        window.handle_delivered(now, 125_000, 6_000, path, true);
+    }
+    assert!(window.pause_after(25_000_000) >= Duration::from_secs(1));
+}
