@@ -27,6 +27,9 @@ const KEEPERS_ASKED: usize = 4;
 const URGENT_TICK: Duration = Duration::from_millis(20);
 const PATIENT_TICK: Duration = Duration::from_millis(300);
 const CANVASS_TIMEOUT: Duration = Duration::from_millis(400);
+/// The slot's own machines are asked this much sooner. They usually have the block, and asking
+/// everyone in a large office starts hundreds of handshakes.
+const CANVASS_HEAD_START: Duration = Duration::from_millis(40);
 /// Enough to fill a port. More would only slow the block that a program needs first.
 const PATIENT_GETS_AT_ONCE: usize = 6;
 
@@ -175,7 +178,10 @@ impl<'a> Finder<'a> {
 
     fn tick(&mut self, probe_after: Option<Duration>) {
         let (links, usual) = (&self.swarm.0.links, self.swarm.0.transfers.usual());
-        let silence = |peer| links.silence(peer, probe_after);
+        // A suspect is hedged at once, but only this machine's own probe can make it overdue.
+        let roster = self.swarm.0.office.roster();
+        let doubt = |peer| 2 * SLOW_SILENCE * u32::from(roster.suspects().contains(&peer));
+        let silence = |peer| links.silence(peer, probe_after).max(doubt(peer));
         for slow in self.search.handle_tick(Instant::now(), usual, silence) {
             metrics::counter!("rushes_swarm_hedges_total").increment(1);
             tracing::debug!(id = ?self.id, ?slow, "hedging");
@@ -299,7 +305,11 @@ async fn canvass(swarm: &Swarm, id: BlockId, tried: Vec<MachineId>) -> Finding {
             && links.silence(peer.id, None) <= SLOW_SILENCE
     };
     let peers = roster.members().iter().map(Contact::from).filter(is_worth_asking);
-    let inquire = |peer| async move {
+    let likely: &Vec<_> = &roster.ranked(Slot::of(id)).map(|member| member.id).collect();
+    let inquire = |peer: Contact| async move {
+        if !likely.contains(&peer.id) {
+            sleep(CANVASS_HEAD_START).await;
+        }
         let asking = links.ask(peer, Request::Has { id }, Bytes::new(), Priority::Waiting);
         let reply = timeout(CANVASS_TIMEOUT, asking).await;
         // Probing a peer that did not answer spares the next canvass the wait.

@@ -100,13 +100,13 @@ impl Links {
         self.shunned.lock().insert(peer, Instant::now());
     }
 
-    /// Peers that have lately been slow, silent or wrong.
+    /// Peers that have lately been slow, silent or wrong, here or by the office's gossip.
     pub fn shunned(&self) -> Vec<MachineId> {
         let mut shunned = self.shunned.lock();
         shunned.retain(|peer, since| {
             since.elapsed() < SHUN_TIME || self.silence(*peer, None) > SLOW_SILENCE
         });
-        shunned.keys().copied().collect()
+        shunned.keys().chain(self.office.roster().suspects()).copied().collect()
     }
 
     /// Closes the connections to machines that have left.
