@@ -18,7 +18,7 @@ pub use enrolment::{
     Enrolment, EnrolmentError, GossipKey, Secrets, default_data_folder, default_port,
 };
 pub use error::HubError;
-pub use protocol::{Contact, HubStatus, Roster, Step};
+pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};
 pub use report::{MachineStatus, REPORT_INTERVAL, Report};
 pub use sign_in::{Pass, SignInError, SignInKey};
 pub use token::{InvitationSecret, Token, TokenError};

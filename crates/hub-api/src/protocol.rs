@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rushes_format::{BlockId, MachineId, Receipt, codec};
 use rushes_ledger::{
-    Action, Answer, Entry, FileId, News, Outcome, Position, Query, Refusal, Submission,
+    Action, Answer, Entry, FileId, News, Outcome, Position, Query, Refusal, Submission, Time,
 };
 use rushes_wire::{Certificate, Message, Protocol};
 use serde::{Deserialize, Serialize};
@@ -147,6 +147,17 @@ pub struct HubStatus {
     /// Why the replica is not serving yet.
     pub waiting_for: Option<String>,
     pub position: u64,
+    /// Only the leader's is current.
+    #[serde(default)]
+    pub backup: BackupStatus,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// When the newest one in the store was taken. Unknown until the store has been reached.
+    pub newest: Option<Time>,
+    /// Why the last attempt failed, if it did.
+    pub failure: Option<String>,
 }
 
 /// Drawn at random for each subscription.

@@ -7,8 +7,8 @@ use anyhow::{Result, bail};
 use futures::future::join_all;
 use rushes_format::Role;
 use rushes_hub_api::protocol::{HubProtocol, Request, Response, unpack};
-use rushes_hub_api::{HubError, HubStatus};
-use rushes_terminal::print_json;
+use rushes_hub_api::{BackupStatus, HubError, HubStatus};
+use rushes_terminal::{inert, print_json};
 use rushes_wire::{Connection, Expect, Identity, Priority};
 use serde_json::json;
 
@@ -42,6 +42,7 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
             causes.collect::<Vec<_>>().join("\n")
         );
     };
+    let backup = leads(status).then_some(&status.backup);
     if output.json {
         return print_json(&json!({
             "leader": status.leader,
@@ -49,11 +50,14 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
             "learners": status.learners,
             "waiting_for": status.waiting_for,
             "position": status.position,
+            "last_backup": backup.and_then(|backup| Some(backup.newest?.to_string())),
+            "backup_failure": backup.and_then(|backup| backup.failure.as_ref()),
             "replicas": rows,
         }));
     }
     println!("Leader: {}", status.leader.as_deref().unwrap_or("none"));
-    println!("Voters: {}\n", status.voters.join(", "));
+    println!("Voters: {}", status.voters.join(", "));
+    println!("Backup: {}\n", backup.map_or("only a leader knows".into(), describe_backup));
     output.table(&["replica", "address", "position", "state"], rows)
 }
 
@@ -67,6 +71,15 @@ async fn ask(address: &str, identity: &Identity) -> Result<HubStatus, HubError> 
         Ok(Err(HubError::Offline(cause))) => Err(HubError::Failed(cause)),
         Ok(Err(error)) => Err(error),
         _ => Err(HubError::Failed(format!("{address} does not answer"))),
+    }
+}
+
+fn describe_backup(backup: &BackupStatus) -> String {
+    match (backup.failure.as_deref().map(inert), backup.newest) {
+        (None, None) => "under way".into(),
+        (None, Some(time)) => time.to_string(),
+        (Some(cause), None) => format!("FAILING: {cause}"),
+        (Some(cause), Some(time)) => format!("FAILING: {cause}. The last was taken at {time}"),
     }
 }
 

@@ -16,7 +16,7 @@ use crate::error::PageResult;
 use crate::sessions::Visitor;
 use crate::traffic::Rates;
 use crate::view::layout::{Refresh, Section, page};
-use crate::view::parts::{bytes, count, rate, span};
+use crate::view::parts::{bytes, count, moment, rate, span};
 use crate::view::plot;
 
 /// Saves wait this long in ordinary work, as a large one uploads.
@@ -35,6 +35,12 @@ pub async fn show(State(site): State<Shared>, visitor: Visitor) -> PageResult<Re
         }
     }
     let content = html! {
+        @if let Some(cause) = &hub.backup.failure {
+            div.card.notice.bad { p {
+                strong { "The hub is not being backed up: " } (cause) "."
+                @if let Some(time) = hub.backup.newest { " The last backup was taken on " (moment(time)) "." }
+            } }
+        }
         (tiles(&totals, &hub, &machines))
         div.offices {
             @for (name, machines) in &offices { (office(name, machines, &site.traffic.of(name))) }
@@ -53,7 +59,9 @@ fn tiles(totals: &Totals, hub: &HubStatus, machines: &[MachineStatus]) -> Markup
     let (hubs, stores) = (running(Role::Hub), running(Role::Store));
     let (health, tint) = match (hubs, stores) {
         (_, (0, _)) => ("No store", "bad"),
-        _ if hubs.0 < hubs.1 || stores.0 < stores.1 => ("Degraded", "warn"),
+        _ if hubs.0 < hubs.1 || stores.0 < stores.1 || hub.backup.failure.is_some() => {
+            ("Degraded", "warn")
+        }
         _ => ("Healthy", "good"),
     };
     let leader = hub.leader.as_deref().unwrap_or("nobody");

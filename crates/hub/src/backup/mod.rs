@@ -15,9 +15,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
-use rushes_hub_api::{Enrolment, Secrets};
+use rushes_hub_api::{BackupStatus, Enrolment, Secrets};
 use rushes_ledger::{Answer, Cursor, Member, Position, Query, Time};
-use rushes_store::StoreClient;
+use rushes_store::{Reach, StoreClient};
 use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 use tokio::sync::watch;
 
@@ -35,6 +35,7 @@ const INTERVAL: Duration = Duration::from_secs(60);
 const REST_FACTOR: u32 = 20;
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const STORE_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const NO_STORE: &str = "the studio has no store; join one with `rushes invite --role store`";
 
 /// Asks a replica to back up now.
 struct BackupProtocol;
@@ -53,8 +54,7 @@ pub struct Backups {
     identity: Identity,
     key: RecoveryKey,
     one_at_a_time: tokio::sync::Mutex<()>,
-    /// How the last attempt went, so that a lasting failure is logged once.
-    latest: Mutex<Option<Result<Manifest, String>>>,
+    status: Mutex<BackupStatus>,
 }
 
 /// What the last scheduled backup covered, and when the next may start.
@@ -73,7 +73,7 @@ impl Backups {
             identity,
             key,
             one_at_a_time: Default::default(),
-            latest: Mutex::default(),
+            status: Mutex::default(),
         })
     }
 
@@ -85,6 +85,10 @@ impl Backups {
         })
     }
 
+    pub fn status(&self) -> BackupStatus {
+        self.status.lock().clone()
+    }
+
     pub async fn run(self: Arc<Self>) {
         let mut covered: Option<Covered> = None;
         loop {
@@ -92,6 +96,8 @@ impl Backups {
             let Some(view) = self.replica.view().ok().filter(|_| self.replica.is_leader()) else {
                 continue;
             };
+            // A failure is tried again even if nothing has changed, so that its report ends.
+            covered = covered.filter(|_| self.status().failure.is_none());
             let position = view.position();
             if covered.as_ref().is_some_and(|last| {
                 last.position == position || last.finished.elapsed() < last.rest
@@ -102,7 +108,11 @@ impl Backups {
             drop(view);
             let can_wait =
                 |last: &Covered| last.members == members && last.finished.elapsed() < INTERVAL;
-            if store_addresses(&members).is_empty() || covered.as_ref().is_some_and(can_wait) {
+            if store_addresses(&members).is_empty() {
+                self.status.lock().failure = Some(NO_STORE.into());
+                continue;
+            }
+            if covered.as_ref().is_some_and(can_wait) {
                 continue;
             }
             let started = Instant::now();
@@ -119,14 +129,16 @@ impl Backups {
     async fn back_up(&self) -> Result<Manifest, String> {
         let _one_at_a_time = self.one_at_a_time.lock().await;
         let outcome = self.write_backup().await.map_err(|error| format!("{error:#}"));
-        let previous = self.latest.lock().replace(outcome.clone());
+        let mut status = self.status.lock();
+        let previous = std::mem::replace(&mut status.failure, outcome.clone().err());
         match &outcome {
             Ok(manifest) => {
+                status.newest = Some(manifest.taken);
                 metrics::gauge!("rushes_hub_last_backup_timestamp_seconds")
                     .set(manifest.taken.0 as f64 / 1e3);
                 tracing::debug!("backup {} took {} bytes", manifest.number, manifest.bytes);
             }
-            Err(cause) if previous.as_ref() != Some(&outcome) => {
+            Err(cause) if previous.as_ref() != Some(cause) => {
                 tracing::warn!("the hub is not being backed up: {cause}")
             }
             Err(_) => {}
@@ -136,12 +148,10 @@ impl Backups {
 
     async fn write_backup(&self) -> Result<Manifest> {
         let stores = store_addresses(&members(&self.replica.catch_up().await?, self.identity.id()));
-        ensure!(
-            !stores.is_empty(),
-            "the studio has no store; join one with `rushes invite --role store`"
-        );
+        ensure!(!stores.is_empty(), NO_STORE);
         let shelf = open_shelf(&self.identity, stores, &self.key).await?;
         let existing = shelf.list().await?;
+        self.status.lock().newest = existing.first().map(|newest| newest.taken);
         let taken = Time(self.replica.now_ms());
         let mut manifest = Manifest {
             number: existing.first().map_or(1, |newest| newest.number + 1),
@@ -185,8 +195,8 @@ async fn open_shelf(identity: &Identity, stores: Vec<String>, key: &RecoveryKey)
     let unreachable = format!("cannot reach a store of this studio at {}", stores.join(" or "));
     let store = StoreClient::start(identity.clone(), watch::channel(stores).1);
     let mut reach = store.reach();
-    let connected = async { while !store.is_reachable() && reach.changed().await.is_ok() {} };
-    tokio::time::timeout(STORE_CONNECT_TIMEOUT, connected).await.ok().context(unreachable)?;
+    let connected = reach.wait_for(|reach| *reach == Reach::Reachable);
+    ensure!(tokio::time::timeout(STORE_CONNECT_TIMEOUT, connected).await.is_ok(), unreachable);
     Shelf::new(store, key)
 }
 

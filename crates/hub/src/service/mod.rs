@@ -28,6 +28,7 @@ use self::directory::Directory;
 use self::fanout::Fanout;
 use self::feed::Feeds;
 pub use self::node::{Hub, found_studio, replica_folder, seat_of};
+use crate::backup::Backups;
 use crate::replica::{Replica, Unavailable, View};
 
 /// Reads may wait for the disk, so each takes a thread. Further ones queue.
@@ -38,6 +39,7 @@ const MAX_CONCURRENT_APPLICATIONS: usize = 256;
 
 struct Service {
     replica: Replica,
+    backups: Arc<Backups>,
     secrets: Secrets,
     authority: Authority,
     receipts: ReceiptKey,
@@ -49,7 +51,12 @@ struct Service {
 }
 
 impl Service {
-    fn new(replica: Replica, identity: &Identity, secrets: &Secrets) -> Result<Arc<Self>> {
+    fn new(
+        replica: Replica,
+        backups: Arc<Backups>,
+        identity: &Identity,
+        secrets: &Secrets,
+    ) -> Result<Arc<Self>> {
         let lacking = "this enrolment lacks a hub's keys; join with `rushes invite --role hub`";
         let view = replica.local_view();
         let directory = Directory::new(identity.clone());
@@ -64,6 +71,7 @@ impl Service {
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
             application_slots: Semaphore::new(MAX_CONCURRENT_APPLICATIONS),
             replica,
+            backups,
         }))
     }
 

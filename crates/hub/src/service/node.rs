@@ -108,8 +108,9 @@ impl Hub {
         })
         .await?;
 
-        let service = Service::new(replica.clone(), &identity, &enrolment.secrets)?;
         let backups = Backups::new(replica.clone(), identity.clone(), enrolment.secrets.clone());
+        let service =
+            Service::new(replica.clone(), backups.clone(), &identity, &enrolment.secrets)?;
         let server = backups.add_to(server);
         let server = replica.add_to(service.add_to(server));
         Ok(Self {

@@ -164,6 +164,7 @@ impl Service {
             learners: status.learners,
             waiting_for: status.waiting_for,
             position: status.position.index,
+            backup: self.backups.status(),
         }
     }
 

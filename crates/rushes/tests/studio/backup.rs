@@ -88,6 +88,23 @@ fn backups_are_on_by_default_and_hide_names_from_the_store() {
 }
 
 #[test]
+fn failing_backups_show_in_the_status_until_one_succeeds() {
+    let studio = Studio::with_offices(&[]);
+    let status = || studio.hub_status().unwrap();
+    wait_until("the hub has backed itself up", || status()["last_backup"].is_string());
+    studio.kill(&["store-1"]).unwrap();
+    let last = status()["last_backup"].take();
+    fail(&mut hub_command(&studio, "hub-1", &["backup"]));
+    let shown = studio.administer(&["admin", "status"]).unwrap();
+    assert!(shown.contains("Backup: FAILING: cannot reach a store"), "{shown}");
+    assert!(shown.contains(last.as_str().unwrap()), "{shown}");
+
+    studio.start(&["store-1"]).unwrap();
+    wait_until("a backup has succeeded", || status()["backup_failure"].is_null());
+    assert!(status()["last_backup"].as_str() > last.as_str());
+}
+
+#[test]
 fn a_wrong_key_or_a_damaged_backup_is_refused_and_an_earlier_one_still_restores() {
     let (studio, a, b) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");

@@ -192,6 +192,8 @@ fn the_overview_follows_the_studio_by_itself() {
     visit.a.write("film/unsent", "x");
     visit.wait_for_text("No store");
     visit.wait_for_text("on soho-1");
+    fail(&mut crate::hub_faults::hub_command(&visit.studio, "hub-1", &["backup"]));
+    visit.wait_for_text("The hub is not being backed up: cannot reach a store");
     visit.studio.kill(&["leith-1"]).unwrap();
     visit.wait_for_text("0 of 1 online");
     visit.screenshot("overview");
