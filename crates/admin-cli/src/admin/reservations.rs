@@ -1,7 +1,7 @@
 //! Listing and breaking reservations.
 
 use anyhow::{Context, Result};
-use rushes_ledger::{Action, DrivePath, Query, Reservation};
+use rushes_ledger::{Action, DrivePath, Name, Query, Reservation};
 use serde_json::json;
 
 use super::output::Output;
@@ -24,8 +24,10 @@ pub async fn list(session: &Session, output: Output) -> Result<()> {
 }
 
 pub async fn end(session: &Session, path: &DrivePath) -> Result<()> {
-    let scope = session.locate(path).await?.entry.id;
-    let reservation = active(session).await?.into_iter().find(|held| held.scope == scope);
+    // By its path, since its holder may have deleted what it covers.
+    let keys = |path: &DrivePath| Vec::from_iter(path.0.iter().map(Name::key));
+    let reservation =
+        active(session).await?.into_iter().find(|held| keys(&held.path) == keys(path));
     let reservation = reservation.with_context(|| {
         format!("no reservation is of exactly {path}; see `rushes admin reservations`")
     })?;

@@ -58,12 +58,12 @@ pub async fn show(
     let content = html! {
         p.dim { "In " (file_link(entry.parent, &path)) }
         h1.name { bdi { (entry.name.to_string()) } }
+        (reservation(&visitor, entry.id).await?)
         @if let Some(deletion) = &deleted {
             div.card.notice.off {
                 p { "Deleted by " (author(&deletion.author)) ", " (moment(deletion.committed)) }
             }
         } @else {
-            (reservation(&visitor, entry.id).await?)
             (conflict(&visitor, &entry))
             (warming(&visitor, entry.id).await?)
         }

@@ -315,7 +315,7 @@ fn l7_wrong_clocks_sleep_and_new_leaders_neither_shorten_nor_restart_a_term() {
 
 #[test]
 fn a_folder_that_its_holder_deletes_and_makes_again_stays_reserved_and_pinned() {
-    let (_studio, a, b) = Studio::pair();
+    let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/cut/f"]);
     reserve(&a, "p/cut", "1h");
     a.shell("rm -r p/cut");
@@ -325,7 +325,9 @@ fn a_folder_that_its_holder_deletes_and_makes_again_stays_reserved_and_pinned() 
     sync(&a, &b);
     assert_eq!(errno(fs::write(b.path("p/cut/g"), "bob")), libc::EBUSY);
     assert!(reserve(&a, "p/cut", "1h")["not_ready_offline"].is_null());
-    a.rushes(&["release", "p/cut"]);
+    a.shell("rm -r p/cut");
+    a.sync();
+    studio.administer(&["admin", "break", "p/cut"]).unwrap();
     b.sync();
     b.write("p/cut/g", "bob");
 }
