@@ -75,19 +75,20 @@ fn host_name() -> Result<String> {
     Ok(nix::unistd::gethostname()?.to_string_lossy().into_owned())
 }
 
+/// A hub's first replica, for a new studio or a restored one.
 #[derive(clap::Args)]
-pub struct Init {
+pub struct FirstReplica {
     #[command(flatten)]
-    data: DataFolder,
+    pub data: DataFolder,
     /// This replica's name
     #[arg(long, default_value = "hub-1")]
-    name: String,
+    pub name: String,
     #[command(flatten)]
-    addresses: Addresses,
+    pub addresses: Addresses,
 }
 
-impl Init {
-    pub fn run(self) -> Result<()> {
+impl FirstReplica {
+    pub fn found_studio(self) -> Result<()> {
         let folder = self.data.path(Role::Hub)?;
         let (listen, address) = self.addresses.of_hub()?;
         rushes_hub::service::found_studio(&folder, &self.name, listen, &address)

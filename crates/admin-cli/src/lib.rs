@@ -10,7 +10,7 @@ mod store;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a new studio, with this machine as its first hub replica
-    Init(enrol::Init),
+    Init(enrol::FirstReplica),
     /// Print a token with which a machine can join the studio
     Invite(enrol::Invite),
     /// Enrol this machine in a studio
@@ -36,7 +36,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     let runtime = runtime.enable_all().build()?;
     let result = runtime.block_on(async {
         match command {
-            Command::Init(init) => init.run(),
+            Command::Init(replica) => replica.found_studio(),
             Command::Invite(invite) => invite.run().await,
             Command::Join(join) => join.run().await,
             Command::Hub(hub) => hub.run().await,

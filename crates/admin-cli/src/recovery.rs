@@ -12,7 +12,7 @@ use rushes_hub::replica::Replica;
 use rushes_hub::service::{replica_folder, seat_of};
 use rushes_terminal::{DataFolder, print};
 
-use crate::enrol::Addresses;
+use crate::enrol::FirstReplica;
 
 const MAX_KEY_FILE_BYTES: u64 = 64 << 10;
 
@@ -52,12 +52,7 @@ pub struct Restore {
     #[arg(long, value_name = "NUMBER")]
     backup: Option<u64>,
     #[command(flatten)]
-    data: DataFolder,
-    /// This replica's name
-    #[arg(long, default_value = "hub-1")]
-    name: String,
-    #[command(flatten)]
-    addresses: Addresses,
+    replica: FirstReplica,
 }
 
 #[derive(clap::Args)]
@@ -98,8 +93,9 @@ impl Restore {
     async fn run(self) -> Result<()> {
         let key = read_key(&self.key_file)
             .with_context(|| format!("cannot use {}", self.key_file.display()))?;
-        let (listen, address) = self.addresses.of_hub()?;
-        let recovery = Recovery::connect(key, &self.name, vec![self.store.clone()]).await?;
+        let FirstReplica { data, name, addresses } = self.replica;
+        let (listen, address) = addresses.of_hub()?;
+        let recovery = Recovery::connect(key, &name, vec![self.store.clone()]).await?;
         let backups = recovery.backups().await?;
         ensure!(
             !backups.is_empty(),
@@ -116,7 +112,7 @@ impl Restore {
 
         let style = ProgressStyle::with_template("restoring {bar} {bytes}/{total_bytes} ({eta})")?;
         let progress = ProgressBar::new(chosen.bytes).with_style(style);
-        let folder = self.data.path(Role::Hub)?;
+        let folder = data.path(Role::Hub)?;
         let fetched = move |bytes| progress.inc(bytes);
         recovery.restore(chosen.clone(), &folder, listen, address.clone(), fetched).await?;
         println!("Restored {} into {}.", describe(&chosen), folder.display());

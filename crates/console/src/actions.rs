@@ -5,7 +5,7 @@ use axum::Form;
 use axum::extract::Path;
 use axum::response::Redirect;
 use rushes_ledger::{
-    Action, Change, Entry, FileId, Keep, KeptSide, OpId, Operation, Outcome, Position, Refusal,
+    Action, Change, Entry, FileId, Keep, OpId, Operation, Outcome, Position, Refusal,
     ReservationId, Verdict,
 };
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,11 @@ pub async fn resolve(
     let seen: Seen = serde_json::from_str(&form.seen).map_err(|_| malformed())?;
     let keep = match form.keep.as_str() {
         "current" => Keep::Current,
-        "both" => Keep::Both(sides_as_files(&locate(&visitor, file).await?.entry, &seen)),
+        "both" => {
+            let mut entry = locate(&visitor, file).await?.entry;
+            entry.sides.retain(|side| seen.sides.contains(&side.op));
+            Keep::Both(entry.sides_as_files(|| FileId(rand::random())))
+        }
         place => {
             let side = place.parse().ok().and_then(|place: usize| seen.sides.get(place));
             Keep::Side(*side.ok_or_else(malformed)?)
@@ -74,17 +78,6 @@ fn refusal_for(hold: rushes_ledger::Hold) -> Refusal {
         rushes_ledger::Hold::Forbidden => Refusal::Forbidden,
         other => Refusal::Invalid(other.to_string()),
     }
-}
-
-fn sides_as_files(entry: &Entry, seen: &Seen) -> Vec<KeptSide> {
-    let sides =
-        entry.sides.iter().filter(|side| side.content.is_some() && seen.sides.contains(&side.op));
-    let keep = |side: &rushes_ledger::Side| KeptSide {
-        side: side.op,
-        file: FileId(rand::random()),
-        name: entry.name.with_note(&side.author.user),
-    };
-    sides.map(keep).collect()
 }
 
 #[derive(Deserialize)]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::limits::{MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES};
-use crate::{FileId, Name, OpId, Place, Time};
+use crate::{FileId, KeptSide, Name, OpId, Place, Time};
 
 /// All that a workstation needs to show and open one file or folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,16 @@ impl Entry {
 
     pub fn is_conflicted(&self) -> bool {
         !self.sides.is_empty()
+    }
+
+    /// For [`crate::Keep::Both`]: each side that has content, as a new file named for its author.
+    pub fn sides_as_files(&self, mut new_id: impl FnMut() -> FileId) -> Vec<KeptSide> {
+        let keep = |side: &Side| KeptSide {
+            side: side.op,
+            file: new_id(),
+            name: self.name.with_note(&side.author.user),
+        };
+        self.sides.iter().filter(|side| side.content.is_some()).map(keep).collect()
     }
 
     pub fn place(&self) -> Place {

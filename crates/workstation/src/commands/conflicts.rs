@@ -3,9 +3,7 @@
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use rushes_drive::side_name;
-use rushes_ledger::{
-    self as ledger, Answer, Change, DrivePath, Entry, FileId, Keep, KeptSide, Query,
-};
+use rushes_ledger::{self as ledger, Answer, Change, DrivePath, Entry, FileId, Keep, Query};
 
 use super::{Context, drive_path, sync};
 use crate::control::Choice;
@@ -146,13 +144,8 @@ fn choose(
             mine.context("none of its contents is yours; keep current, both or one of its files")?.1
         }
         Choice::Both => {
-            let sides = entry.sides.iter().filter(|side| side.content.is_some());
-            let kept = |side: &ledger::Side| KeptSide {
-                side: side.op,
-                file: context.parts.local.with_drive(|drive, _| drive.new_file_id()),
-                name: entry.name.with_note(&side.author.user),
-            };
-            Keep::Both(sides.map(kept).collect())
+            let new_id = || context.parts.local.with_drive(|drive, _| drive.new_file_id());
+            Keep::Both(entry.sides_as_files(new_id))
         }
         Choice::File(file) => {
             let chosen = drive_path(context.parts, file).ok();
