@@ -13,8 +13,7 @@ use std::fmt;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::compression;
-use crate::{BlockError, BlockId, BlockKey, StudioSecret};
+use crate::{BlockError, BlockId, BlockKey, StudioSecret, buffers, compression};
 
 pub const BLOCK_VERSION: u8 = 1;
 
@@ -135,24 +134,21 @@ impl VerifiedBlock {
         if parts.kind != kind {
             return Err(self.malformed("it is not the kind of block that its parent names"));
         }
-        let mut plain = vec![0; parts.body.len()];
-        cipher(key)
-            .open_separate_gather(
-                nonce(),
-                Aad::from(parts.header),
-                parts.body,
-                parts.tag,
-                &mut plain,
-            )
-            .map_err(|_| BlockError::WrongKey(self.id))?;
+        let decrypt = |plain: &mut [u8]| {
+            let header = Aad::from(parts.header);
+            cipher(key).open_separate_gather(nonce(), header, parts.body, parts.tag, plain)
+        };
+        let mut plain =
+            buffers::fill(parts.body.len(), decrypt).map_err(|_| BlockError::WrongKey(self.id))?;
         if parts.is_compressed {
             plain = compression::decompress(&plain, parts.plain_len)
-                .ok_or_else(|| self.malformed("its body does not decompress"))?;
+                .ok_or_else(|| self.malformed("its body does not decompress"))?
+                .into();
         }
         if plain.len() != parts.plain_len {
             return Err(self.malformed("its body is not the length that its header states"));
         }
-        Ok((plain.into(), parts.children))
+        Ok((plain, parts.children))
     }
 
     pub(crate) fn malformed(&self, problem: &'static str) -> BlockError {

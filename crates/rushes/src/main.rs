@@ -41,12 +41,13 @@ fn main() -> ExitCode {
 }
 
 fn run(arguments: Arguments) -> anyhow::Result<()> {
-    // The hub and the lab make many small allocations on many threads, and would queue for it.
-    if matches!(
-        arguments.command,
-        Command::Artist(_) | Command::Admin(rushes_admin_cli::Command::Store(_))
-    ) {
-        allocator::share_one_arena();
+    match arguments.command {
+        Command::Artist(_) | Command::Admin(rushes_admin_cli::Command::Store(_)) => {
+            allocator::suit_blocks();
+        }
+        Command::Admin(rushes_admin_cli::Command::Hub(_))
+        | Command::Lab(rushes_lab::Command::Bench(_)) => allocator::suit_small_records(),
+        _ => {}
     }
     arguments.observation.start()?;
     match arguments.command {

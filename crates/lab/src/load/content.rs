@@ -52,6 +52,9 @@ impl Content {
         const STEP_BYTES: usize = 4096;
         let mut expected = [0; STEP_BYTES];
         bytes.chunks(STEP_BYTES).zip((offset..).step_by(STEP_BYTES)).find_map(|(got, at)| {
+            if self.is_whole_words_at(at, got) {
+                return None;
+            }
             let expected = &mut expected[..got.len()];
             self.fill(at, expected);
             if got == expected {
@@ -62,6 +65,15 @@ impl Content {
                 .position(|(got, expected)| got != expected)
                 .map(|i| at + i as u64)
         })
+    }
+
+    /// The common case, compared without storing a word: a reader's time includes its checking.
+    fn is_whole_words_at(self, offset: u64, bytes: &[u8]) -> bool {
+        let (words, tail) = bytes.as_chunks::<WORD_BYTES>();
+        let mut expected = self.words(offset / WORD_BYTES as u64);
+        offset.is_multiple_of(WORD_BYTES as u64)
+            && tail.is_empty()
+            && words.iter().all(|word| *word == expected())
     }
 
     fn words(self, first: u64) -> impl FnMut() -> [u8; WORD_BYTES] {

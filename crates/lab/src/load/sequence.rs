@@ -76,7 +76,8 @@ impl Sequence {
         ensure!(self.size_bytes >= self.frames, "a sequence needs a byte for each frame at least");
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
-        let mut buffer = vec![0; WRITE_BYTES as usize];
+        // Page-aligned, like a viewer's.
+        let mut buffer = memmap2::MmapMut::map_anon(WRITE_BYTES as usize)?;
         (0..self.frames).map(|index| self.frame(folder, index)).try_for_each(|frame| {
             frame
                 .write(&mut buffer)

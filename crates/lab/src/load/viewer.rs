@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use memmap2::MmapMut;
 use serde::{Deserialize, Serialize};
 
 use super::sequence::{Frame, Sequence};
@@ -78,7 +79,8 @@ impl Viewer {
             "--read-size must be 1 B to 1 GiB"
         );
         let mut viewing = Viewing::default();
-        let mut buffer = vec![0; self.read_bytes as usize];
+        // Page-aligned, as in `dd` and `cp`. The kernel cuts an unaligned MiB into two requests.
+        let mut buffer = MmapMut::map_anon(self.read_bytes as usize)?;
         for step in 0..sequence.frames {
             let index = if self.backwards { sequence.frames - 1 - step } else { step };
             let frame = sequence.frame(folder, index);
