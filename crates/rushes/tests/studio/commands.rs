@@ -277,7 +277,7 @@ fn a_conflict_and_a_reservation_that_is_ending_reach_the_desktop() {
     wait_until_shown("/p/&lt;cut&gt; has a conflict");
     a.write("p/reel/f", "one");
     a.rushes(&["reserve", "p/reel", "--for", "5s"]);
-    wait_until_shown("/p/reel ");
+    wait_until_shown("/p/reel is reserved only until");
 }
 
 #[test]

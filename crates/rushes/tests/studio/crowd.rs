@@ -84,32 +84,30 @@ fn a_header_scan_leaves_the_rest_of_each_frame_in_the_store() {
     assert!(pulled / 40.0 < 128.0 * 1024.0, "pulled {pulled} bytes");
 }
 
-/// Reads on while `fault` is done. Returns the longest wait for a mebibyte.
-fn longest_gap(readers: &[Workstation], content: &[u8], fault: impl FnOnce()) -> Duration {
+/// Reads on while `fault` is done, never waiting longer than `gap` for the next mebibyte.
+fn read_through(readers: &[Workstation], content: &[u8], gap: Duration, fault: impl FnOnce()) {
     let underway = Barrier::new(readers.len() + 1);
+    let (before, after) = content.split_at(40 * MIB as usize);
     let read = |reader: &Workstation| {
-        let (mut file, mut longest) = (File::open(reader.path(FILE)).unwrap(), Duration::ZERO);
-        let mut check = |expected: &[u8]| {
-            let (began, mut bytes) = (Instant::now(), vec![0; expected.len()]);
-            file.read_exact(&mut bytes).map(|()| (began.elapsed(), bytes == expected))
+        let mut file = File::open(reader.path(FILE)).unwrap();
+        let mut reads_next = |expected: &[u8]| {
+            let mut bytes = vec![0; expected.len()];
+            file.read_exact(&mut bytes).map(|()| bytes == expected)
         };
-        let (before, after) = content.split_at(40 * MIB as usize);
-        let first_part = check(before);
+        let first_part = reads_next(before);
         underway.wait();
-        assert!(first_part.unwrap().1, "{} read wrong bytes", reader.name);
+        assert!(first_part.unwrap(), "{} read wrong bytes", reader.name);
         for expected in after.chunks(MIB as usize) {
-            let (gap, is_right) = check(expected).unwrap();
-            assert!(is_right, "{} read wrong bytes", reader.name);
-            longest = longest.max(gap);
+            let began = Instant::now();
+            assert!(reads_next(expected).unwrap(), "{} read wrong bytes", reader.name);
+            assert!(began.elapsed() <= gap, "{} waited {:?}", reader.name, began.elapsed());
         }
-        longest
     };
     std::thread::scope(|scope| {
-        let reads: Vec<_> = readers.iter().map(|reader| scope.spawn(|| read(reader))).collect();
+        readers.iter().for_each(|reader| _ = scope.spawn(|| read(reader)));
         underway.wait();
         fault();
-        reads.into_iter().map(|read| read.join().unwrap()).max().unwrap()
-    })
+    });
 }
 
 /// Stops two of six machines, as `fault` does: in a crowd's first read, and once the office has
@@ -121,8 +119,8 @@ fn the_room_reads_on(fault: impl Fn(&Studio, &[&str])) {
         let (studio, author, machines) = room(6);
         publish(&author, &files, &machines);
         let pulled = pulled_during(&studio, || {
-            let gap = longest_gap(&machines[..4], &files[0].1, || fault(&studio, &VICTIMS));
-            assert!(gap <= Duration::from_secs(1), "a cold read waited {gap:?}");
+            let gap = Duration::from_secs(1);
+            read_through(&machines[..4], &files[0].1, gap, || fault(&studio, &VICTIMS));
         });
         assert!(pulled / total_bytes(&files) < 1.10, "pulled {pulled} bytes");
     }
@@ -135,8 +133,8 @@ fn the_room_reads_on(fault: impl Fn(&Studio, &[&str])) {
     publish(&studio.workstation("leith-1"), &files, &reader);
     studio.workstation("soho-2").rushes(&["warm", FILE]);
     let pulled = pulled_during(&studio, || {
-        let gap = longest_gap(&reader, &files[0].1, || fault(&studio, &VICTIMS));
-        assert!(gap <= Duration::from_millis(250), "a warm read waited {gap:?}");
+        let gap = Duration::from_millis(250);
+        read_through(&reader, &files[0].1, gap, || fault(&studio, &VICTIMS));
     });
     assert!(pulled < MIB as f64, "pulled {pulled} bytes that the office had");
 }

@@ -238,6 +238,8 @@ fn l6_a_reserved_scope_can_be_read_and_edited_offline_and_release_drains_it() {
     sync(&b, &a);
     reserve(&a, "p", "1h");
     studio.go_offline(&a);
+    // The render is then still on its way when `release` is typed.
+    studio.set_arguments(&a.name, &["--upload-limit=100mbit"]).unwrap();
     studio.crash_and_restart(&a.name);
     assert!(a.read("p/deep/er/clip.mov") == footage);
     for (style, file) in by_style("p") {
@@ -281,12 +283,14 @@ fn l7_wrong_clocks_sleep_and_new_leaders_neither_shorten_nor_restart_a_term() {
         studio.wait_for_voters().unwrap();
     }
     // The clock that is a day ahead does most harm in the leader.
-    while let leader = studio.leader().unwrap()
-        && leader != "hub-1"
-    {
-        studio.crash_and_restart(&leader);
-        studio.wait_for_voters().unwrap();
-    }
+    wait_until("hub-1 leads", || {
+        let leader = studio.leader().unwrap();
+        if leader != "hub-1" {
+            studio.crash_and_restart(&leader);
+            studio.wait_for_voters().unwrap();
+        }
+        leader == "hub-1"
+    });
     a.wait_for_status("online", true);
     share(&a, &b, ["p/f"]);
     let stamped = fs::metadata(b.path("p/f")).unwrap().modified().unwrap();

@@ -341,13 +341,19 @@ fn s9_a_small_save_overtakes_one_of_5_gb() {
     let (studio, a, b) = counted_pair(Some("20mbit"));
     Sequence::movie(1, 5_000_000_000).write(&a.path("p")).unwrap();
     let sent = || studio.traffic("soho").unwrap().tx_bytes;
-    let before = sent();
-    wait_until("the large save is on its way", || sent() > before + MIB);
-    for (seed, (style, file)) in (2..).zip(by_style("p")) {
-        let small = random_bytes(seed, 100_000);
-        fs::create_dir(a.path(folder_of(&file))).unwrap();
-        style.save(&a.path(&file), &small).unwrap();
-        wait_until("B has the small file", || fs::read(b.path(&file)).is_ok_and(|it| it == small));
+    // Its blocks go first as those of a draft, and after a restart as those of a queued save.
+    let mut seeds = 2..;
+    for project in ["straight after", "after a restart"] {
+        let before = sent();
+        wait_until("the large save is on its way", || sent() > before + MIB);
+        for (style, file) in by_style(project) {
+            let small = random_bytes(seeds.next().unwrap(), 100_000);
+            fs::create_dir_all(a.path(folder_of(&file))).unwrap();
+            style.save(&a.path(&file), &small).unwrap();
+            let has_arrived = || fs::read(b.path(&file)).is_ok_and(|it| it == small);
+            wait_until("B has the small file", has_arrived);
+        }
+        studio.crash_and_restart(&a.name);
     }
     assert!(!b.path("p/shot.mov").exists());
 }
