@@ -57,6 +57,7 @@ impl Grant {
             session.hub.manage(Action::Grant { user: user.clone(), project, access }).await;
         granted.with_context(|| format!("cannot set the access of {user:?} to {path}"))?;
         println!("Access of {user} to {path}: {}.", access.map_or("none", word));
+        note_if_unknown(session, &user).await?;
 
         // Only a studio admin may list the users, so for a project's admin there is no note.
         let wider = (users(session).await.unwrap_or_default().iter())
@@ -91,8 +92,17 @@ impl SetUser {
             session.hub.manage(Action::SetUser { user: user.clone(), admin, all_projects }).await;
         set.with_context(|| format!("cannot change the rights of {user:?}"))?;
         println!("Changed the rights of {user}.");
-        Ok(())
+        note_if_unknown(session, &user).await
     }
+}
+
+/// Rights may be set before their user joins, so a mistyped name is no error to the hub.
+async fn note_if_unknown(session: &Session, typed: &str) -> Result<()> {
+    let mut users = session.members().await?.into_iter().filter_map(|member| member.user);
+    if !users.any(|user| is_same_label(typed, &user)) {
+        println!("No workstation belongs to {typed} yet; if one should, check the spelling.");
+    }
+    Ok(())
 }
 
 #[derive(clap::Args)]

@@ -141,6 +141,8 @@ fn taking_access_away_says_what_is_left_however_the_name_is_typed() {
     let (studio, a, _b) = studio_with_an_outsider();
     let said = studio.administer(&["admin", "grant", &a.user.to_uppercase(), "film", "none"]);
     assert!(said.unwrap().contains("still an editor of every project"));
+    let said = studio.administer(&["admin", "grant", "nobody", "film", "none"]);
+    assert!(said.unwrap().contains("No workstation belongs to nobody"));
 }
 
 #[test]

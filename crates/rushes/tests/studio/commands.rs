@@ -127,9 +127,9 @@ fn history_opens_every_version_and_restore_brings_back_a_version_a_time_or_the_t
     b.rushes(&["restore", "p/cut/f", "--version", "1"]);
     assert_eq!(b.text("p/cut/f"), "one");
     assert!(b.rushes_fails(&["restore", "p/cut/f", "--version", "99"]).contains("p/cut/f"));
-    assert!(
-        b.rushes_fails(&["restore", "p/cut/f", "--at", "2001-01-01"]).contains("did not exist")
-    );
+    for path in ["p/cut/f", "p/cut", "."] {
+        assert!(b.rushes_fails(&["restore", path, "--at", "2001-01-01"]).contains("did not exist"));
+    }
 
     b.write("p/cut/later", "later");
     b.rushes(&["restore", "p/cut", "--at", history[1]["time"].as_str().unwrap()]);

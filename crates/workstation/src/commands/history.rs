@@ -86,11 +86,30 @@ pub(super) async fn restore(
 async fn plan(context: &Context<'_>, under: FileId, at: Time) -> anyhow::Result<Vec<RestoreStep>> {
     let steps: Vec<RestoreStep> =
         ask::pages(context.parts, |from| Query::RestorePlan { under, at, from }).await?;
-    // Far more often a mistyped date than a wish to delete the very thing named.
-    let deletes_it =
-        |step: &RestoreStep| matches!(step.change, Change::Delete { file, .. } if file == under);
-    ensure!(!steps.iter().any(deletes_it), "it did not exist at {at}; choose a later time");
+    // Far more often a mistyped date than a wish to delete the very thing named, or all that it holds.
+    let deleted = |step: &RestoreStep| match step.change {
+        Change::Delete { file, .. } => Some(file),
+        _ => None,
+    };
+    let was_absent = match steps.iter().map(deleted).collect::<Option<Vec<_>>>() {
+        Some(files) if files == [under] => true,
+        Some(files) if !files.is_empty() => beginning(context, under).await? > Some(at),
+        _ => false,
+    };
+    ensure!(!was_absent, "it did not exist at {at}; choose a later time");
     Ok(steps)
+}
+
+/// When a folder was made. The top of the drive is as old as the studio.
+async fn beginning(context: &Context<'_>, folder: FileId) -> anyhow::Result<Option<Time>> {
+    Ok(if folder == FileId::ROOT {
+        let members = ask::pages(context.parts, |from| Query::Members { from }).await?;
+        members.iter().map(|member: &ledger::Member| member.joined).min()
+    } else {
+        let versions =
+            ask::pages(context.parts, |from| Query::History { file: folder, from }).await?;
+        versions.first().map(|version: &ledger::Version| version.committed)
+    })
 }
 
 /// A deleted folder comes back with everything that was deleted from it.
