@@ -34,7 +34,7 @@ impl HubError {
         matches!(self, Self::Offline(_) | Self::Unavailable(_) | Self::NotLeader(_))
     }
 
-    pub(crate) fn wrong_reply() -> Self {
+    pub fn wrong_reply() -> Self {
         Self::Failed("the hub answered another question; check that it runs this release".into())
     }
 }

@@ -10,6 +10,11 @@ pub fn member(tables: &impl Tables, machine: MachineId) -> Option<Member> {
     tables.row(&keys::member(machine))
 }
 
+/// Every machine that was ever enrolled.
+pub fn members(tables: &impl Tables) -> Vec<Member> {
+    tables.all(keys::MEMBERS)
+}
+
 /// Used up or not. Asked before a join is proposed, so that a made-up secret writes nothing.
 pub fn invitation_exists(tables: &impl Tables, id: InvitationId) -> bool {
     tables.get(&keys::invitation(id)).is_some()

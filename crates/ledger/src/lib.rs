@@ -15,7 +15,7 @@ mod rows;
 mod tables;
 mod tree;
 
-pub use access::{invitation_exists, member, rights};
+pub use access::{invitation_exists, member, members, rights};
 pub use apply::{apply, apply_under, next_deadline};
 pub use keys::is_same_label;
 pub use model::*;

@@ -1,33 +1,14 @@
 //! Questions to the hub, answered from no earlier in its log than this machine has already seen.
 
 use rushes_format::BlockId;
-use rushes_hub_api::HubError;
+use rushes_hub_api::{HubError, Paged};
 use rushes_ledger::limits::MAX_LISTED_IDS;
-use rushes_ledger::{
-    Answer, Cursor, Located, Page, Query, Reservation, RestoreStep, Version, WarmOrder,
-};
+use rushes_ledger::{Answer, Cursor, Located, Query};
 
 use crate::Parts;
 
 /// Bounds the memory of one command. Asking about a smaller folder gets round it.
 const MAX_ITEMS: usize = 1_000_000;
-
-/// An item of a paged answer.
-pub(crate) trait Paged: Sized {
-    fn page(answer: Answer) -> Option<Page<Self>>;
-}
-
-macro_rules! paged {
-    ($($item:ty => $variant:ident),*) => {$(
-        impl Paged for $item {
-            fn page(answer: Answer) -> Option<Page<Self>> {
-                if let Answer::$variant(page) = answer { Some(page) } else { None }
-            }
-        }
-    )*};
-}
-
-paged!(Located => Files, Version => History, RestoreStep => RestorePlan, Reservation => Reservations, WarmOrder => WarmOrders);
 
 pub(crate) async fn pages<T: Paged>(
     parts: &Parts,
@@ -35,7 +16,7 @@ pub(crate) async fn pages<T: Paged>(
 ) -> Result<Vec<T>, HubError> {
     let (mut items, mut next) = (Vec::new(), Some(Cursor::default()));
     while let Some(from) = next {
-        let page = T::page(one(parts, query(from)).await?).ok_or_else(wrong_answer)?;
+        let page = T::page(one(parts, query(from)).await?).ok_or_else(HubError::wrong_reply)?;
         items.extend(page.items);
         if items.len() > MAX_ITEMS {
             return Err(HubError::TooLarge);
@@ -49,7 +30,7 @@ pub(crate) async fn pages<T: Paged>(
 pub(crate) async fn file(parts: &Parts, query: Query) -> Result<Located, HubError> {
     match one(parts, query).await? {
         Answer::File(located) => Ok(*located),
-        _ => Err(wrong_answer()),
+        _ => Err(HubError::wrong_reply()),
     }
 }
 
@@ -65,10 +46,4 @@ pub(crate) async fn are_archived(parts: &Parts, roots: &[BlockId]) -> Result<boo
 pub(crate) async fn one(parts: &Parts, query: Query) -> Result<Answer, HubError> {
     let seen = parts.local.peek(|drive| drive.position());
     Ok(parts.hub.query(query, seen).await?.value)
-}
-
-fn wrong_answer() -> HubError {
-    HubError::Failed(
-        "the hub gave the wrong kind of answer; upgrade it and this machine alike".into(),
-    )
 }

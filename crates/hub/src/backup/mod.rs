@@ -14,9 +14,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rushes_format::{MachineId, Role};
+use rushes_format::Role;
 use rushes_hub_api::{BackupStatus, Enrolment, Secrets};
-use rushes_ledger::{Answer, Cursor, Member, Position, Query, Time};
+use rushes_ledger::{Member, Position, Time, members};
 use rushes_store::{Reach, StoreClient};
 use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 use tokio::sync::watch;
@@ -26,7 +26,7 @@ pub use restore::Recovery;
 pub use shelf::Manifest;
 use shelf::Shelf;
 
-use crate::replica::{Replica, View};
+use crate::replica::Replica;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A change of members is backed up sooner: no workstation can resubmit a join or a revocation.
@@ -104,7 +104,7 @@ impl Backups {
             }) {
                 continue;
             }
-            let members = members(&view, self.identity.id());
+            let members = members(&view);
             drop(view);
             let can_wait =
                 |last: &Covered| last.members == members && last.finished.elapsed() < INTERVAL;
@@ -147,7 +147,7 @@ impl Backups {
     }
 
     async fn write_backup(&self) -> Result<Manifest> {
-        let stores = store_addresses(&members(&self.replica.catch_up().await?, self.identity.id()));
+        let stores = store_addresses(&members(&self.replica.catch_up().await?));
         ensure!(!stores.is_empty(), NO_STORE);
         let shelf = open_shelf(&self.identity, stores, &self.key).await?;
         let existing = shelf.list().await?;
@@ -198,18 +198,6 @@ async fn open_shelf(identity: &Identity, stores: Vec<String>, key: &RecoveryKey)
     let connected = reach.wait_for(|reach| *reach == Reach::Reachable);
     ensure!(tokio::time::timeout(STORE_CONNECT_TIMEOUT, connected).await.is_ok(), unreachable);
     Shelf::new(store, key)
-}
-
-fn members(view: &View, asker: MachineId) -> Vec<Member> {
-    let (mut members, mut next) = (Vec::new(), Some(Cursor::default()));
-    while let Some(from) = next
-        && let Ok(Answer::Members(page)) =
-            rushes_ledger::query(view, &asker.into(), &Query::Members { from })
-    {
-        members.extend(page.items);
-        next = page.next;
-    }
-    members
 }
 
 fn store_addresses(members: &[Member]) -> Vec<String> {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::protocol::Leader;
 use rushes_hub_api::{Contact, HubError, MachineStatus, Report, Roster};
-use rushes_ledger::{self as ledger, Answer, Cursor, Event, Member, News, Query};
+use rushes_ledger::{self as ledger, Event, Member, News};
 use rushes_wire::Identity;
 use tokio::sync::watch;
 
@@ -75,16 +75,8 @@ impl Directory {
         self.beacon.subscribe()
     }
 
-    /// A replica that has only just joined knows no members yet, not even itself.
     pub fn reload(&self, view: &View) {
-        let mut next = Some(Cursor::default());
-        while let Some(from) = next.take() {
-            let answer = ledger::query(view, &self.identity.id().into(), &Query::Members { from });
-            if let Ok(Answer::Members(page)) = answer {
-                page.items.iter().for_each(|member| self.record_member(member));
-                next = page.next;
-            }
-        }
+        ledger::members(view).iter().for_each(|member| self.record_member(member));
     }
 
     pub fn apply(&self, events: &[Event]) {
