@@ -33,6 +33,10 @@ const MAX_ROUND_TRIPS: f64 = 32.0;
 const MAX_LONG_LINK_BYTES: u64 = 384 << 20;
 /// Index blocks are fetched further ahead than data, so that data never waits for them.
 const INDEX_LEAD: u64 = 2;
+/// Following a plan takes time for each span, and a header scan changes its plan thousands of times
+/// a second. Pausing in between also sends its requests in batches.
+const PAUSE_PER_SPAN: Duration = Duration::from_micros(50);
+const MIN_PAUSE: Duration = Duration::from_millis(2);
 /// A paused program gives its share back. What was fetched stays in the disk cache.
 pub const IDLE_TIME: Duration = Duration::from_secs(5);
 
@@ -129,25 +133,40 @@ impl Held {
         loop {
             let spans = plan.borrow_and_update().clone();
             self.hold(&spans);
-            let arrived = tokio::select! {
+            let pause = PAUSE_PER_SPAN * spans.len() as u32;
+            if pause >= MIN_PAUSE {
+                tokio::time::sleep(pause).await;
+            }
+            tokio::select! {
                 biased;
-                Some(arrived) = self.next_index() => arrived,
-                changed = plan.changed() => if changed.is_ok() { continue } else { return },
+                changed = plan.changed() => if changed.is_err() { return },
+                Some(_) = self.next_index() => {}
                 () = tokio::time::sleep(IDLE_TIME) => return,
-            };
-            self.indexes.insert(arrived.0, arrived.1);
+            }
+            self.open_arrived_indexes().await;
         }
     }
 
-    async fn next_index(&self) -> Option<(Node, HeldIndex)> {
-        let fetching = self.indexes.iter().filter_map(|(node, held)| match held {
-            HeldIndex::Fetching(fetch) => Some(async move { (*node, fetch.block().await.is_ok()) }),
+    async fn next_index(&self) -> Option<impl Sized> {
+        let fetching = self.indexes.values().filter_map(|held| match held {
+            HeldIndex::Fetching(fetch) => Some(fetch.block()),
             _ => None,
         });
-        let (node, is_here) = fetching.collect::<FuturesUnordered<_>>().next().await?;
-        let index =
-            if is_here { self.blocks.index(node, Priority::ReadAhead).await.ok() } else { None };
-        Some((node, index.map_or(HeldIndex::Failed, HeldIndex::Open)))
+        fetching.collect::<FuturesUnordered<_>>().next().await
+    }
+
+    async fn open_arrived_indexes(&mut self) {
+        for (node, held) in &mut self.indexes {
+            let HeldIndex::Fetching(fetch) = held else { continue };
+            *held = match fetch.outcome() {
+                None => continue,
+                Some(Err(_)) => HeldIndex::Failed,
+                Some(Ok(_)) => {
+                    let index = self.blocks.index(*node, Priority::ReadAhead).await;
+                    index.map_or(HeldIndex::Failed, HeldIndex::Open)
+                }
+            };
+        }
     }
 
     fn hold(&mut self, spans: &[Span]) {

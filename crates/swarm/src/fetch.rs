@@ -111,8 +111,13 @@ impl Fetch {
         });
     }
 
+    /// `None` while the search goes on.
+    pub fn outcome(&self) -> Outcome {
+        self.0.outcome.borrow().clone()
+    }
+
     pub(crate) fn arrived(&self) -> Option<VerifiedBlock> {
-        self.0.outcome.borrow().clone()?.ok()
+        self.outcome()?.ok()
     }
 
     fn has_failed(&self) -> bool {
