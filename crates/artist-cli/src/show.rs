@@ -98,6 +98,9 @@ pub fn conflicts(all: Vec<Conflict>) -> Result<()> {
         return say(["No conflicts".into()]);
     }
     let side = |label: &str, side: &Side| {
+        if side.version == 0 {
+            return format!("  {label} no file, as nothing was committed under this name");
+        }
         let what = if side.deleted {
             "deleted it".into()
         } else {

@@ -79,6 +79,7 @@ impl Drive {
                 Action::SetAttributes { .. } => "attributes",
                 Action::Rename { .. } => "rename",
                 Action::Delete { .. } => "delete",
+                Action::Succeed(_) => "replace",
                 Action::Request(_) => "request",
             },
             queued: wall_time(op.queued_ns),

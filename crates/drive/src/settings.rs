@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// Files that stay on this workstation.
     pub local_names: Vec<String>,
+    /// Those of them that hold nobody's work, and so go when someone else deletes their folder.
+    pub cache_names: Vec<String>,
     /// Files whose creation the hub decides.
     pub lock_names: Vec<String>,
     /// Files that are not sent at once, and not at all if they are deleted or renamed first.
@@ -31,6 +33,7 @@ impl Default for Settings {
                 ".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx \
                  COMMIT_EDITMSG FETCH_HEAD ORIG_HEAD",
             ),
+            cache_names: list(".DS_Store Thumbs.db desktop.ini *-shm FETCH_HEAD ORIG_HEAD"),
             lock_names: list("*.lck *.prlock *.lock"),
             temporary_names: list(
                 "*~ *@ *.tmp *.tmp.* *.temp *.temp.* *.part *-journal .#* .tmp* .goutputstream-* \
@@ -52,12 +55,21 @@ impl Settings {
         any_matches(&self.local_names, name.as_bytes())
     }
 
+    pub(crate) fn is_cache(&self, name: &Name) -> bool {
+        self.is_local(name) && any_matches(&self.cache_names, name.as_bytes())
+    }
+
     pub(crate) fn is_lock(&self, name: &Name) -> bool {
         any_matches(&self.lock_names, name.as_bytes())
     }
 
     pub(crate) fn is_temporary(&self, name: &Name) -> bool {
         any_matches(&self.temporary_names, name.as_bytes())
+    }
+
+    /// Having seen one file of this name says nothing about the next.
+    pub(crate) fn is_disposable(&self, name: &Name) -> bool {
+        self.is_lock(name) || self.is_temporary(name) || self.is_local(name)
     }
 
     pub(crate) fn is_shell(&self, program: &str) -> bool {

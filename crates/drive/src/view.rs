@@ -38,10 +38,14 @@ impl Drive {
         self.position_of(file).map(|(folder, name)| Place { folder, name: name.clone() })
     }
 
-    /// Where two files claim one name, the one that was put there on this workstation shows.
+    /// Where two files claim one name, the one that was put there on this workstation shows. If
+    /// that one has left, the name is empty until the hub has heard: a program that is half way
+    /// through a save must not find a colleague's file there.
     pub(crate) fn occupant(&self, slot: &Slot) -> Option<FileId> {
-        let queued = self.queue.index.names.last(slot).map(|turn| self.queue.ops[&turn].file);
-        let claims = [self.drafts.introduced.get(slot).copied(), queued, self.mirror.at(slot)];
+        let last = self.queue.index.names.last(slot).map(|turn| &self.queue.ops[&turn]);
+        let on_the_hub = self.mirror.at(slot).filter(|_| !last.is_some_and(|op| op.empties(slot)));
+        let queued = last.map(|op| op.file);
+        let claims = [self.drafts.introduced.get(slot).copied(), queued, on_the_hub];
         claims.into_iter().flatten().find(|&file| {
             let position = self.position_of(file);
             position.is_some_and(|(folder, name)| folder == slot.folder && name.key() == slot.key)
@@ -82,7 +86,7 @@ impl Drive {
             Some(Current { saved, attributes: attributes.clone(), changed_ns: op.queued_ns })
         });
         let mut current = queued.or_else(|| {
-            let known = self.mirror.entries.get(&file)?;
+            let known = self.mirror.entries.get(&file).filter(|it| it.entry.has_version())?;
             let content = known.entry.content.clone().into();
             let saved = Saved { version: known.entry.made_by, content };
             let attributes = known.entry.attributes.clone();
@@ -138,12 +142,11 @@ impl Drive {
 
     /// A folder that has no entry: the root, the folder of versions, or one moved out of sight.
     pub(crate) fn bare_folder(&self, folder: FileId) -> Stat {
-        let version = OpId { incarnation: 0, sequence: 0 };
         let stat = Stat {
             node: folder.into(),
             parent: NodeId::ROOT,
             name: Name::new("rushes").expect("a valid name"),
-            saved: Some(Saved { version, content: Content::Folder }),
+            saved: Some(Saved { version: OpId::NONE, content: Content::Folder }),
             draft: None,
             attributes: self.standing.root.clone(),
             changed_ns: self.standing.root.modified_ns,

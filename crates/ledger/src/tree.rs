@@ -106,12 +106,14 @@ pub trait Tree: Tables + Sized {
         self.row(&keys::history(file, number))
     }
 
+    /// From the newest item, as far back as any rule looks.
+    fn history_backwards(&self, node: &Node) -> impl Iterator<Item = Version> {
+        let numbers = (1..=node.history_length).rev().take(MAX_HISTORY_SEARCH);
+        numbers.filter_map(|number| self.version(node.entry.id, number))
+    }
+
     fn version_made_by(&self, node: &Node, op: OpId) -> Option<Version> {
-        (1..=node.history_length)
-            .rev()
-            .take(MAX_HISTORY_SEARCH)
-            .filter_map(|number| self.version(node.entry.id, number))
-            .find(|version| version.op == op && version.content.is_some())
+        self.history_backwards(node).find(|version| version.op == op && version.content.is_some())
     }
 }
 

@@ -12,6 +12,8 @@ pub enum Bug {
     LastWriterWins,
     /// A workstation does not note what a program has read.
     ForgetReads,
+    /// The hub takes a slowly refilled name for one that was never used.
+    NoPredecessors,
     /// A workstation shows news from the hub before it has recorded it.
     ShowBeforeSync,
     /// The hub ignores the reservation number that a commit carries.
@@ -32,7 +34,7 @@ impl Bug {
     pub fn breaks(self) -> Promise {
         match self {
             Self::AcknowledgeBeforeSync => Promise::NeverDropped,
-            Self::LastWriterWins | Self::ForgetReads => Promise::OneOrder,
+            Self::LastWriterWins | Self::NoPredecessors | Self::ForgetReads => Promise::OneOrder,
             Self::ShowBeforeSync => Promise::WholeReads,
             Self::VouchBeforeSync | Self::LetGoOnPeersWord | Self::NoRepair => Promise::TwoLosses,
             Self::NoFencing => Promise::ExclusiveReservations,

@@ -163,8 +163,14 @@ fn conflict(visitor: &Visitor, entry: &Entry) -> Markup {
                 div.sides {
                     section.card {
                         h2 { "Current version" }
-                        (facts(entry.version, Some(&entry.content), &entry.author, entry.committed))
-                        button.primary name="keep" value="current" { "Keep this one" }
+                        @if entry.has_version() {
+                            (facts(entry.version, Some(&entry.content), &entry.author, entry.committed))
+                        } @else {
+                            p { "Nothing has been committed under this name." }
+                        }
+                        button.primary name="keep" value="current" {
+                            @if entry.has_version() { "Keep this one" } @else { "Delete the file" }
+                        }
                     }
                     @for (place, side) in entry.sides.iter().enumerate() {
                         section.card {

@@ -104,7 +104,7 @@ pub struct Status {
 pub struct QueuedChange {
     pub id: OpId,
     pub path: DrivePath,
-    /// One word: `save`, `mkdir`, `attributes`, `rename` or `delete`.
+    /// One word: `save`, `mkdir`, `attributes`, `rename`, `replace` or `delete`.
     pub action: &'static str,
     /// A save's.
     pub content: Option<Content>,

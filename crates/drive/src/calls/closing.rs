@@ -229,6 +229,7 @@ impl Drive {
             content: mark.saved.content,
             attributes: Attributes { modified_ns: mark.modified_ns, ..draft.attributes.clone() },
             kind: (!self.is_local_file(file)).then_some(kind),
+            predecessor: draft.predecessor.filter(|_| draft.base.is_none()),
         };
         // The file's ctime stays that of the program's last change, unless a restart has lost it.
         let changed_ns = Some(draft.live.changed_ns).filter(|time| *time != 0);
@@ -261,12 +262,14 @@ impl Drive {
         if is_temporary {
             delay(&mut op, now);
         }
-        self.queue.push(op);
+        self.queue.push_save(op);
     }
 
     fn finish_draft(&mut self, now: Now, id: DraftId) {
         if self.drafts.all.get(&id).is_some_and(|draft| draft.live.tickets == 0) {
             self.send_mark(now, id);
+            let file = self.drafts.all[&id].file;
+            self.queue.stop_awaiting_save(file);
             self.drafts.remove(id);
             self.tasks.push_back(Task::DropDraft(id));
         }

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{FileId, Name, OpId, Place, SaveKind};
+use rushes_ledger::{FileId, Name, OpId, Place};
 
 use crate::state::Slot;
-use crate::state::bases::{Base, Origin};
+use crate::state::bases::{Base, Memory, Origin};
 use crate::state::drafts::Attachment;
-use crate::state::queue::{Action, Op, Save, Turn};
-use crate::view::{Current, same_spelling};
+use crate::state::queue::{Action, Op, Turn};
+use crate::view::same_spelling;
 use crate::{Caller, Drive, Now};
 
 /// How long a step that may be part of a larger save stays unsent.
@@ -30,11 +30,9 @@ impl Drive {
     /// What the caller last read or saved at `place`; failing that, its user; failing that,
     /// `present`.
     pub(super) fn target(&self, caller: &Caller, place: &Place, present: Base) -> Target {
-        let remembered = self.bases.names.get(&Slot::of(place)).and_then(|memory| {
-            let is_shell = self.settings.is_shell(&caller.program);
-            let own = memory.of_process(caller.process).filter(|_| !is_shell);
-            own.map(|record| record.base).or_else(|| memory.of_user(caller.uid))
-        });
+        let memory = self.bases.names.get(&Slot::of(place));
+        let remembered =
+            memory.and_then(|it| self.own_base(caller, it).or_else(|| it.of_user(caller.uid)));
         // These come and go, and having seen an earlier one says nothing about this one.
         let is_passing =
             self.settings.is_lock(&place.name) || self.settings.is_temporary(&place.name);
@@ -43,14 +41,17 @@ impl Drive {
         Target { file: present.file, present: present.version, base: base.version }
     }
 
+    pub(super) fn own_base(&self, caller: &Caller, memory: &Memory) -> Option<Base> {
+        let record = memory.of_process(caller.process);
+        record.filter(|_| !self.settings.is_shell(&caller.program)).map(|record| record.base)
+    }
+
     /// The file that the caller loaded from this now empty name, and that someone else has deleted
     /// or moved out of sight. Saving it contests the deletion.
     pub(super) fn vanished(&self, caller: &Caller, place: &Place) -> Option<Target> {
         let record = self.bases.names.get(&Slot::of(place))?.of_process(caller.process)?;
         let Base { file, version } = record.base;
-        let is_disposable = self.settings.is_lock(&place.name)
-            || self.settings.is_temporary(&place.name)
-            || self.settings.is_local(&place.name);
+        let is_disposable = self.settings.is_disposable(&place.name);
         let is_known = self.mirror.entries.contains_key(&file)
             || self.queue.last_of(file).is_some()
             || self.drafts.introducing(file).is_some();
@@ -78,7 +79,7 @@ impl Drive {
 
     /// Queues an operation that empties `from`.
     pub(super) fn vacate(&mut self, now: Now, mut op: Op, from: &Place, may_be_refilled: bool) {
-        op.progress.vacated = self.bases.retire(&Slot::of(from), None).map(Box::new);
+        op.progress.vacated = self.note_departure(now, op.file, from).map(Box::new);
         if matches!(op.action, Action::Delete { .. }) && self.settings.is_lock(&from.name) {
             // Whoever takes the lock next must find the saves that it protected.
             op.drains = Some(from.folder);
@@ -138,7 +139,7 @@ impl Drive {
         if let Action::Rename { to, .. } = op.action {
             self.leave_backup(now, op.file, old, &place.name, to);
         } else if let Some(backup) = op.moved_onto {
-            self.turn_into_backup(backup, &place.name);
+            self.turn_into_backup(now, backup, op.file, &place.name);
         }
         Some(self.target(caller, place, Base { file: op.file, version: version? }))
     }
@@ -155,41 +156,8 @@ impl Drive {
         true
     }
 
-    /// What a program took for `file` under a new name becomes a new file with the old content.
-    fn leave_backup(&mut self, now: Now, file: FileId, old: Current, from: &Name, place: Place) {
-        let backup = self.new_file_id();
-        let is_backup = self.is_backup_name(&place.name, from);
-        let kind = if is_backup { SaveKind::Backup } else { SaveKind::Ordinary };
-        let kind = (!self.settings.is_local(&place.name)).then_some(kind);
-        let (content, attributes) = (old.saved.content, old.attributes);
-        let save = Save { base: None, place: place.clone(), content, attributes, kind };
-        let mut op = self.new_op(now, backup, Action::Save(save));
-        let version = op.id;
-        if kind.is_some() {
-            delay(&mut op, now);
-        }
-        self.queue.push(op);
-        self.bases.retire(&Slot::of(&place), None);
-        self.nodes.bind(self.nodes.node(file), backup);
-        self.move_drafts(file, backup, &place, Some(version));
-    }
-
-    /// The save that a rename onto `file` made turns out to be the first half of another save.
-    fn turn_into_backup(&mut self, file: FileId, of: &Name) {
-        let name = self.position_of(file).map(|(_, name)| name);
-        let is_backup = name.is_some_and(|name| self.is_backup_name(name, of));
-        let last = self.queue.last_of(file).filter(|_| is_backup);
-        let Some((turn, _)) = last.filter(|(_, op)| op.progress.never_sent) else { return };
-        self.queue.rewrite(turn, |op| {
-            if let (Action::Save(save), Some(replaced)) = (&mut op.action, op.progress.replaced) {
-                save.kind = Some(SaveKind::Backup);
-                save.base = Some(replaced);
-            }
-        });
-    }
-
     /// Open handles follow their node to the file that it now shows.
-    pub(super) fn move_drafts(
+    pub(crate) fn move_drafts(
         &mut self,
         from: FileId,
         to: FileId,
@@ -214,13 +182,6 @@ impl Drive {
             || (long.len() > short.len() && long.windows(short.len()).any(|part| part == short))
     }
 
-    /// A backup may be dropped if it collides, so a name that a person chose must not pass for one.
-    fn is_backup_name(&self, name: &Name, of: &Name) -> bool {
-        let stem = |name: &Name| name.as_bytes().split(|&byte| byte == b'.').next().map(Vec::from);
-        let is_alike = self.is_scratch_for(name, of) || stem(name) == stem(of);
-        self.settings.is_temporary(name) || (is_alike && !is_same_sort(name, of))
-    }
-
     /// The turns of a file's saves, if they are all that it consists of and none has left.
     pub(super) fn unsent_creation(&self, file: FileId) -> Option<Vec<Turn>> {
         let is_unsent_save = |turn: &Turn| {
@@ -239,19 +200,6 @@ impl Drive {
             None => self.queue.last_of(file).is_some_and(|(_, op)| op.is_local()),
         }
     }
-}
-
-/// A backup gets a new ending, as in `shot.blend1` or `plan.bak`. A renumbered frame keeps its
-/// extension, or has only a number for one.
-fn is_same_sort(one: &Name, other: &Name) -> bool {
-    fn ending(name: &Name) -> &[u8] {
-        name.as_bytes().rsplit(|&byte| byte == b'.').next().unwrap_or_default()
-    }
-    let is_numbered = |name: &Name| match name.as_bytes().contains(&b'.') {
-        true => ending(name).iter().all(u8::is_ascii_digit),
-        false => name.as_bytes().last().is_some_and(u8::is_ascii_digit),
-    };
-    ending(one).eq_ignore_ascii_case(ending(other)) || (is_numbered(one) && is_numbered(other))
 }
 
 pub(super) fn delay(op: &mut Op, now: Now) {

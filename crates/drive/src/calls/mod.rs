@@ -1,12 +1,14 @@
 //! What programs do to the drive.
 
 mod attributes;
+mod backups;
 mod checks;
 mod closing;
 mod joining;
 pub(crate) mod locks;
 mod names;
 mod opening;
+mod predecessors;
 mod reading;
 mod renaming;
 
@@ -25,6 +27,7 @@ impl Drive {
             reservation: None,
             ancestors: Vec::new(),
             moved_onto: None,
+            backup_of: None,
             drains: None,
             goes_first: false,
             queued_ns: now.wall_ns,

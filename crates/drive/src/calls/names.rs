@@ -64,7 +64,7 @@ impl Drive {
         let content = Content::Symlink(target.to_vec().into());
         let is_local = base.is_none() && self.settings.is_local(name);
         let kind = (!is_local).then_some(SaveKind::Ordinary);
-        let save = Save { base, place, content, attributes: new_attributes(now, 0o777), kind };
+        let save = Save::new(base, place, content, new_attributes(now, 0o777), kind);
         let id = self.new_op_id();
         self.queue_save(now, file, id, save, None);
         self.stat_of(file).ok_or_else(not_found)
@@ -104,6 +104,7 @@ impl Drive {
         self.touch(from.folder, now.wall_ns);
         // No name in it can be refilled now.
         self.queue.hasten_within(folder);
+        self.note_departure(now, folder, &from);
         let op = self.new_op(now, folder, Action::Delete { from, version: None });
         self.queue.push(op);
     }

@@ -75,7 +75,11 @@ impl Drive {
         if let Some(opened) = self.finish_claim(now, caller, &place)? {
             return Ok(opened);
         }
-        if self.changeable_occupant(&place)?.is_some() {
+        if let Some(occupant) = self.changeable_occupant(&place)? {
+            // A conflict holds its name even if it has no version to show there.
+            if self.stat_of(occupant).is_none() {
+                self.check(now, &place, Some(occupant))?;
+            }
             return Err(exists());
         }
         let attributes = new_attributes(now, mode);
@@ -84,6 +88,7 @@ impl Drive {
         } else {
             self.check(now, &place, None)?;
             let target = self.vanished(caller, &place);
+            let predecessor = self.predecessor_at(now, caller, &place);
             self.bases.retire(&Slot::of(&place), Some(caller));
             let file = target.map_or_else(|| self.new_file_id(), |it| it.file);
             let is_contested = self.online && self.reservation_at(file, &place).is_none();
@@ -92,7 +97,7 @@ impl Drive {
             }
             let mut draft = self.new_draft(now, caller, file, &place, None, attributes);
             draft.attachment = Attachment::Introduces;
-            draft.base = target.map(|it| it.base);
+            (draft.base, draft.predecessor) = (target.map(|it| it.base), predecessor);
             draft
         };
         let node = self.nodes.node(draft.file);
@@ -232,6 +237,7 @@ impl Drive {
             place: place.clone(),
             attachment: Attachment::Attached,
             base: version,
+            predecessor: None,
             next_save: self.new_op_id(),
             attributes,
             uid: caller.uid,
@@ -275,7 +281,7 @@ impl Drive {
     ) -> Stop {
         let slot = Slot::of(&place);
         let kind = Some(SaveKind::Exclusive);
-        let save = Save { base: None, place, content: Content::Empty, attributes, kind };
+        let save = Save::new(None, place, Content::Empty, attributes, kind);
         let op = self.new_op(now, file, Action::Save(save));
         self.locks.add_claim(slot, caller.process, Base { file, version: op.id });
         let need = Need::Decision(op.id);

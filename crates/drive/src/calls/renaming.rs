@@ -1,6 +1,6 @@
 //! A rename is a move, or else the last step of a save.
 
-use rushes_ledger::{FileId, Name, Place, ReservationId, SaveKind};
+use rushes_ledger::{FileId, Name, Place, Predecessor, ReservationId, SaveKind};
 
 use super::joining::{Target, delay};
 use super::names::exists;
@@ -22,6 +22,8 @@ struct Moving {
     is_withdrawn: bool,
     /// What it was written under, if that has ended since.
     ended_reservation: Option<ReservationId>,
+    /// Set if it finishes a save at a name that was emptied too long ago to take that back.
+    predecessor: Option<Predecessor>,
 }
 
 impl Drive {
@@ -49,13 +51,11 @@ impl Drive {
             to = taken;
         }
         if self.is_folder(file) {
-            return self.move_folder(now, file, from, to, occupant);
+            return self.move_folder(now, caller, file, from, to, occupant);
         }
         if occupant.is_some_and(|occupant| self.is_folder(occupant)) {
             return Err(Errno::IsFolder.because("a file cannot replace a folder"));
         }
-        // Renaming the old file away may have uncovered a colleague's, which the program never saw.
-        let occupant = occupant.filter(|_| self.joinable(now, &to).is_none());
         // A save whose first step has succeeded must not be left with no file at all.
         if occupant.is_some() || self.joinable(now, &to).is_none() {
             self.check(now, &from, Some(file))?;
@@ -77,6 +77,7 @@ impl Drive {
     fn move_folder(
         &mut self,
         now: Now,
+        caller: &Caller,
         folder: FileId,
         from: Place,
         to: Place,
@@ -92,6 +93,8 @@ impl Drive {
             self.queue_folder_removal(now, occupant, to.clone());
         }
         self.send_marks_under(now, folder);
+        self.queue_successions(now, caller, folder, &to);
+        self.note_departure(now, folder, &from);
         self.touch(from.folder, now.wall_ns);
         self.touch(to.folder, now.wall_ns);
         let op = self.new_op(now, folder, Action::Rename { from, to, version: None });
@@ -112,7 +115,7 @@ impl Drive {
             self.bases.retire(&Slot::of(&from), Some(caller));
             return self.touch(from.folder, now.wall_ns);
         }
-        let moving = self.lift(now, file, from, &to);
+        let mut moving = self.lift(now, file, from, &to);
         let mut target = match occupant {
             Some(occupant) => self.displace(now, caller, occupant, &to),
             None => self.rejoin(now, caller, &to),
@@ -120,6 +123,7 @@ impl Drive {
         let is_save = moving.is_withdrawn || self.is_scratch_for(&moving.from.name, &to.name);
         if target.is_none() && occupant.is_none() && is_save {
             target = self.vanished(caller, &to);
+            moving.predecessor = self.predecessor_at(now, caller, &to);
         }
         self.touch(moving.from.folder, now.wall_ns);
         self.touch(to.folder, now.wall_ns);
@@ -139,6 +143,10 @@ impl Drive {
                     self.note_renamed_save(caller, &to, Base { file, version }, &content);
                 }
                 self.move_drafts(file, file, &to, None);
+                // Afterwards, as a file in conflict cannot be renamed.
+                if let Some(predecessor) = moving.predecessor {
+                    self.queue_succession(now, file, predecessor);
+                }
             }
         }
     }
@@ -165,7 +173,7 @@ impl Drive {
         if is_withdrawn {
             self.bases.take(&Slot::of(&from));
         }
-        Moving { file, from, current, is_withdrawn, ended_reservation }
+        Moving { file, from, current, is_withdrawn, ended_reservation, predecessor: None }
     }
 
     /// Makes way for a file renamed onto `occupant`. `None` if it had no history to continue.
@@ -186,14 +194,15 @@ impl Drive {
     }
 
     fn create_at(&mut self, now: Now, caller: &Caller, moving: Moving, place: Place) {
-        let Moving { file, current, ended_reservation, .. } = moving;
+        let Moving { file, current, ended_reservation, predecessor, .. } = moving;
         self.bases.retire(&Slot::of(&place), Some(caller));
         self.move_drafts(file, file, &place, None);
+        self.set_drafts_predecessor(file, predecessor);
         let Some(Current { saved, attributes, .. }) = current else { return };
         let kind = (!self.settings.is_local(&place.name)).then_some(SaveKind::Ordinary);
         let base = Base { file, version: saved.version };
         self.note_renamed_save(caller, &place, base, &saved.content);
-        let save = Save { base: None, place, content: saved.content, attributes, kind };
+        let save = Save { predecessor, ..Save::new(None, place, saved.content, attributes, kind) };
         self.queue_save(now, file, saved.version, save, ended_reservation);
     }
 
@@ -213,7 +222,7 @@ impl Drive {
     }
 
     fn save_onto(&mut self, now: Now, caller: &Caller, moving: Moving, target: Target, to: Place) {
-        let Moving { file, from, current, is_withdrawn, ended_reservation } = moving;
+        let Moving { file, from, current, is_withdrawn, ended_reservation, .. } = moving;
         let node = self.nodes.node(file);
         let Some(Current { saved, attributes, .. }) = current else {
             self.nodes.bind(node, target.file);
@@ -222,7 +231,7 @@ impl Drive {
         let is_link = matches!(saved.content, Content::Symlink(_));
         let base = Some(if is_link { target.present } else { target.base });
         let (content, kind) = (saved.content.clone(), Some(SaveKind::Ordinary));
-        let save = Save { base, place: to.clone(), content, attributes, kind };
+        let save = Save::new(base, to.clone(), content, attributes, kind);
         let mut op = self.new_op(now, target.file, Action::Save(save));
         op.reservation = ended_reservation.or(op.reservation);
         let may_be_backup = !is_withdrawn && !self.is_scratch_for(&from.name, &to.name);
@@ -233,7 +242,7 @@ impl Drive {
             delay(&mut op, now);
         }
         let version = op.id;
-        self.queue.push(op);
+        self.queue.push_save(op);
         if !is_withdrawn {
             let delete = Action::Delete { from: from.clone(), version: Some(saved.version) };
             let mut op = self.new_op(now, file, delete);

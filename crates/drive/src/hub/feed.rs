@@ -19,6 +19,7 @@ impl Drive {
             self.distrust_folders();
             self.queue.retry_held(|_| true);
         }
+        self.ask_for_cut_off_folders();
         self.renew_locks(now);
     }
 

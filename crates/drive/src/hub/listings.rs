@@ -76,7 +76,7 @@ impl Drive {
         }
     }
 
-    fn ask_for(&mut self, folder: FileId) {
+    pub(super) fn ask_for(&mut self, folder: FileId) {
         if !self.listings.is_asked(folder) {
             let asked = Asked { at_least: self.standing.position.index, begun_at: None };
             self.listings.asked.insert(folder, asked);
@@ -169,6 +169,7 @@ impl Drive {
             );
             // What is queued here brings the folder back, and must be seen until then.
             if self.queue.index.under.last(&folder).is_none() {
+                self.rescue_files_in(now, folder);
                 return self.leave_folder(folder);
             }
         }
@@ -231,9 +232,9 @@ impl Drive {
         let listings = &self.mirror.listings;
         let parents = listings.keys().filter_map(|id| self.mirror.entry(*id)).map(|it| it.parent);
         let open = self.drafts.all.values().map(|draft| draft.place.folder);
-        let refused = self.refused_saves().map(|(_, place)| place.folder);
+        let local = self.irreplaceable_files().map(|(_, place)| place.folder);
         let needed: BTreeSet<_> =
-            parents.chain(open).chain(refused).chain([FileId::ROOT, in_use]).collect();
+            parents.chain(open).chain(local).chain([FileId::ROOT, in_use]).collect();
         let is_spare = |folder: &FileId| {
             !needed.contains(folder)
                 && !self.kept_folders.contains(folder)

@@ -4,6 +4,7 @@ mod feed;
 pub(crate) mod listings;
 mod outcomes;
 mod refused;
+mod stranded;
 
 use rushes_ledger::{Entry, Place, Position, Update};
 
@@ -56,16 +57,14 @@ impl Drive {
                 }
             }
         }
-        if has_lost_folder {
-            self.rescue_refused_saves(now);
-        }
         for folder in departed {
             if self.mirror.is_deserted(folder) && self.queue.index.under.last(&folder).is_none() {
                 self.leave_folder(folder);
-                for turn in self.queue.local_files_in(folder) {
-                    self.queue.remove(turn);
-                }
+                self.drop_caches_in(folder);
             }
+        }
+        if has_lost_folder {
+            self.ask_for_cut_off_folders();
         }
     }
 

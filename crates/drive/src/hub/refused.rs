@@ -1,9 +1,7 @@
 //! Saves that the hub refused outright, or that this machine's disk has damaged. Each is kept
 //! nowhere else, so it must stay within reach.
 
-use rushes_ledger::{FileId, Place};
-
-use crate::state::queue::{Action, Op, Progress, Turn};
+use crate::state::queue::{Action, Op, Progress};
 use crate::{Content, Drive, Now, Source};
 
 impl Drive {
@@ -34,36 +32,9 @@ impl Drive {
         save.place.name = save.place.name.with_note(&note);
         (save.base, save.kind) = (None, None);
         let text = format!("{why}. It is on this workstation only, as {}", save.place.name);
-        (op.file, op.progress) = (self.new_file_id(), Progress::default());
+        (op.file, op.backup_of, op.progress) = (self.new_file_id(), None, Progress::default());
         self.observing(now.wall_ns, op.places().cloned().collect(), |drive| drive.queue.push(op));
         self.tell(now, path, text);
-        self.rescue_refused_saves(now);
-    }
-
-    /// They are the files that stay here without a name that says so.
-    pub(super) fn refused_saves(&self) -> impl Iterator<Item = (Turn, &Place)> {
-        let local = self.queue.index.local.turns();
-        let places = local.filter_map(|turn| Some((turn, &self.queue.ops[&turn].save()?.place)));
-        places.filter(|(_, place)| !self.settings.is_local(&place.name))
-    }
-
-    /// Moves those that no path leads to any more into the root, which nobody can delete.
-    pub(super) fn rescue_refused_saves(&mut self, now: Now) {
-        let is_cut_off = |place: &Place| self.lineage(place.folder).last() != Some(&FileId::ROOT);
-        let stranded = self.refused_saves().filter(|(_, place)| is_cut_off(place));
-        let stranded: Vec<_> = stranded.map(|(turn, place)| (turn, place.name.clone())).collect();
-        for (turn, name) in stranded {
-            let place = Place { folder: FileId::ROOT, name };
-            self.observing(now.wall_ns, vec![place.clone()], |drive| {
-                drive.queue.rewrite(turn, |op| {
-                    if let Action::Save(save) = &mut op.action {
-                        save.place = place.clone();
-                    }
-                });
-            });
-            let text = "is now at the top of the drive, as its folder has gone. It is still on \
-                        this workstation only";
-            self.tell(now, self.path_to(&place), text);
-        }
+        self.ask_for_cut_off_folders();
     }
 }

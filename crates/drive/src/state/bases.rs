@@ -56,11 +56,28 @@ pub(crate) struct Memory {
     /// their latest start. Using it can make a needless conflict, but never an overwrite.
     #[serde(skip)]
     dropped: Option<(Base, u64)>,
+    /// Forgotten once another file is read or saved at the name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub departure: Option<Departure>,
+}
+
+/// The file or folder that last lost a name by a change made on this workstation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Departure {
+    pub file: FileId,
+    pub wall_ns: i64,
+    /// Their bases at that moment.
+    users: Vec<(u32, Base)>,
 }
 
 impl Memory {
     pub fn of_user(&self, uid: u32) -> Option<Base> {
-        self.users.iter().find(|(user, _)| *user == uid).map(|(_, base)| *base)
+        base_of(&self.users, uid)
+    }
+
+    /// The user's base, from before the departure if there has been one.
+    pub fn last_of_user(&self, uid: u32) -> Option<Base> {
+        base_of(self.departure.as_ref().map_or(&self.users, |it| &it.users), uid)
     }
 
     pub fn of_process(&self, process: ProcessId) -> Option<ProcessBase> {
@@ -78,11 +95,13 @@ impl Memory {
     }
 
     pub fn set_user(&mut self, uid: u32, base: Base) {
+        self.departure = None;
         self.users.retain(|(user, _)| *user != uid);
         self.users.push((uid, base));
     }
 
     pub fn set_process(&mut self, process: ProcessId, base: Base, origin: Origin) {
+        self.departure = None;
         let at = self.processes.iter().position(|record| record.process == process);
         let origin = at.map_or(origin, |at| self.processes[at].origin.max(origin));
         let record =
@@ -158,14 +177,14 @@ impl Bases {
             class.records -= memory.records();
             std::mem::take(memory)
         });
-        let before = (memory.users.clone(), memory.processes.clone());
+        let before = (memory.users.clone(), memory.processes.clone(), memory.departure.clone());
         change(&mut memory);
         self.clock += 1;
         memory.used = self.clock;
         class.by_use.insert(self.clock, slot.clone());
         class.records += memory.records();
         // Reading one version again, as playback does, writes nothing.
-        if (&memory.users, &memory.processes) == (&before.0, &before.1) {
+        if (&memory.users, &memory.processes, &memory.departure) == (&before.0, &before.1, &before.2) {
             self.names.insert_volatile(slot.clone(), memory);
         } else {
             self.names.insert(slot.clone(), memory);
@@ -199,16 +218,15 @@ impl Bases {
         Some(memory)
     }
 
-    /// Undoes [`Self::retire`]. Emptying a name can uncover a colleague's file, and what has been
-    /// read of that since is newer than `memory`.
+    /// Notes that `file` has left the name, where `known` is what [`Self::retire`] returned.
+    pub fn note_departure(&mut self, slot: &Slot, file: FileId, wall_ns: i64, known: &Memory) {
+        let departure = Departure { file, wall_ns, users: known.users.clone() };
+        self.update(slot, |memory| memory.departure = Some(departure));
+    }
+
+    /// Undoes [`Self::retire`].
     pub fn put_back(&mut self, slot: &Slot, memory: Memory) {
-        self.update(slot, |known| {
-            let since = std::mem::replace(known, memory);
-            since.users.into_iter().for_each(|(uid, base)| known.set_user(uid, base));
-            for record in since.processes.into_iter().filter(|it| !it.is_retired) {
-                known.set_process(record.process, record.base, record.origin);
-            }
-        });
+        self.update(slot, |known| *known = memory);
     }
 
     pub fn merge_folder(&mut self, from: FileId, into: FileId) {
@@ -225,6 +243,10 @@ impl Bases {
             }
         }
     }
+}
+
+fn base_of(users: &[(u32, Base)], uid: u32) -> Option<Base> {
+    users.iter().find(|(user, _)| *user == uid).map(|(_, base)| *base)
 }
 
 /// 1 for a name such as `shot.1001.exr`, else 0.

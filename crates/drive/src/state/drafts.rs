@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rushes_ledger::{Attributes, FileId, OpId, Place, ReservationId};
+use rushes_ledger::{Attributes, FileId, OpId, Place, Predecessor, ReservationId};
 use serde::{Deserialize, Serialize};
 
 use super::Slot;
@@ -20,6 +20,9 @@ pub(crate) struct Draft {
     pub attachment: Attachment,
     /// What its next save names as its base.
     pub base: Option<OpId>,
+    /// What its first save names, if that creates the file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<Predecessor>,
     /// The id of its next save, drawn ahead so that an old copy of this disk repeats that save
     /// instead of making another.
     pub next_save: OpId,

@@ -430,24 +430,3 @@ fn c18_what_was_made_and_deleted_offline_reaches_the_trash() {
     assert_eq!(a.names("p"), ["f"]);
     assert_eq!(hub.history("p/older/f"), ["kept", "deleted"]);
 }
-
-#[test]
-fn what_is_read_at_a_name_after_emptying_it_is_the_base_of_its_refill() {
-    let (hub, mut a, mut b) = pair();
-    a.names("p");
-    let editor = process();
-    a.stall_uploads_from = 0;
-    a.write(&editor, "p/f", "ann");
-    b.write(&process(), "p/f", "bob");
-    sync(&mut b, &mut a);
-    // Moving her own file away uncovers his.
-    a.rename(&editor, "p/f", "p/f~").unwrap();
-    assert_eq!(a.read(&editor, "p/f"), "bob");
-    a.save(&editor, "p/f", "from bob's", Style::Rsync).unwrap();
-    a.stall_uploads_from = u64::MAX;
-    a.sync();
-    assert_eq!(hub.history("p/f"), ["bob", "side:ann", "side:from bob's"]);
-    let mut sides = a.sides("p");
-    sides.sort();
-    assert_eq!(sides, ["ann", "from bob's"]);
-}

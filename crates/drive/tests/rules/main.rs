@@ -1,9 +1,11 @@
 //! The drive's rules, against the real ledger in memory.
 
+mod backups;
 mod conflicts;
 mod locks;
 mod names;
 mod offline;
+mod refilling;
 mod reservations;
 mod saving;
 mod scale;

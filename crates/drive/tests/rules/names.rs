@@ -109,3 +109,46 @@ fn a_refused_save_outlives_its_folder() {
         assert_eq!(a.peek(&name), "work");
     }
 }
+
+#[test]
+fn n4_a_swap_file_outlives_a_colleagues_deletion_of_its_folder_and_a_cache_does_not() {
+    for (is_away, is_open) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (_hub, mut a, mut b) = pair();
+        let vim = process();
+        a.mkdir("p/d").unwrap();
+        a.write(&vim, "p/d/f", "v1");
+        a.write(&vim, ".f.swp", "another file's");
+        a.write(&process(), "p/d/.DS_Store", "icons");
+        let swap = a.open_empty(&vim, "p/d/.f.swp").unwrap();
+        a.put(&swap, "unsaved work");
+        if !is_open {
+            a.close(&vim, &swap);
+        }
+        if is_away {
+            a.disconnect();
+        }
+        b.unlink("p/d/f").unwrap();
+        b.rmdir("p/d").unwrap();
+        b.sync();
+        if is_away {
+            a.connect();
+        }
+        a.sync();
+        assert!(a.was_told("top of the drive"), "{is_away} {is_open}");
+        a.restart();
+        let [rescued, other, _] = &a.names("")[..] else { panic!("{:?}", a.names("")) };
+        assert_eq!([a.peek(rescued), a.peek(other)], ["unsaved work", "another file's"]);
+        assert_eq!(a.disk.snapshots.len(), 2);
+    }
+}
+
+#[test]
+fn n4_a_swap_file_stays_in_a_folder_that_a_colleague_moves_out_of_sight() {
+    let (_hub, mut a, mut b) = pair();
+    a.mkdir("p/d").unwrap();
+    a.write(&process(), "p/d/.f.swp", "unsaved work");
+    b.mkdir("q").unwrap();
+    b.rename(&process(), "p/d", "q/d").unwrap();
+    sync(&mut b, &mut a);
+    assert_eq!(a.peek("q/d/.f.swp"), "unsaved work");
+}

@@ -161,3 +161,49 @@ fn l2_a_scope_that_its_holder_deletes_and_later_makes_again_stays_reserved() {
     sync(&mut a, &mut b);
     assert_eq!(b.open_empty(&process(), "p/f"), Err(Errno::Busy));
 }
+
+/// Ann has saved the new file `p/new` twice under a reservation that ended before she was back.
+fn created_late(style: Style) -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    a.names("p");
+    reserve(&hub, &mut a, "p");
+    a.disconnect();
+    for content in ["early", "late"] {
+        a.save(&editor, "p/new", content, style).unwrap();
+    }
+    hub.pass(2 * HOUR);
+    a.connect();
+    sync(&mut a, &mut b);
+    (hub, a, b)
+}
+
+#[test]
+fn l5_a_file_created_too_late_is_a_conflict_and_no_version() {
+    for style in Style::ALL {
+        let (hub, mut a, mut b) = created_late(style);
+        assert_eq!(hub.history("p/new"), ["side:early", "side:late"], "{style:?}");
+        assert_eq!(hub.conflicts(), ["/p/new"], "{style:?}");
+        for station in [&mut a, &mut b] {
+            assert_eq!(station.stat("p/new").err(), Some(Errno::NotFound));
+            assert_eq!(station.sides("p"), ["late"]);
+            assert_eq!(station.save(&process(), "p/new", "x", style), Err(Errno::Busy));
+        }
+    }
+}
+
+#[test]
+fn l5_resolving_a_late_creation_makes_the_file_or_frees_its_name() {
+    for keeps_it in [false, true] {
+        let (hub, mut a, mut b) = created_late(Style::Truncate);
+        let entry = hub.entry("p/new");
+        let (file, current, side) = (entry.id, entry.made_by, entry.sides[0].op);
+        let keep = if keeps_it { Keep::Side(side) } else { Keep::Current };
+        b.request(Change::Resolve { file, current, seen: vec![side], keep });
+        a.run();
+        assert_eq!(hub.history("p/new")[2], if keeps_it { "late" } else { "deleted" });
+        assert_eq!(a.names("p").len(), usize::from(keeps_it));
+        a.write(&process(), "p/new", "next");
+        assert!(hub.conflicts().is_empty());
+    }
+}

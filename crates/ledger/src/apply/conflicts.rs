@@ -16,6 +16,14 @@ fn continued_side(op: &Op, node: &Node, base: Option<OpId>) -> Option<usize> {
     node.entry.sides.iter().position(|side| Some(side.op) == base && side.author.machine == machine)
 }
 
+/// Whether the author's own side is all that there is of the file. Deleting that, as a program
+/// does its temporary file, leaves nothing to choose between.
+pub(super) fn is_last_content(op: &Op, node: &Node, base: Option<OpId>) -> bool {
+    let own = continued_side(op, node, base).filter(|_| !node.entry.has_version());
+    let mut sides = node.entry.sides.iter().enumerate();
+    own.is_some_and(|own| sides.all(|(at, side)| at == own || side.content.is_none()))
+}
+
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn require_room_for_side(
         &self,
@@ -94,7 +102,10 @@ impl<T: TablesMut> Step<'_, T> {
                 "both".to_owned()
             }
         };
-        self.store(Some(&old), &node);
+        match node.entry.has_version() || node.entry.is_conflicted() {
+            true => self.store(Some(&old), &node),
+            false => self.discard(op, &old),
+        }
         let detail = format!("{}: kept {choice}", self.path(&node.entry));
         self.audit(&op.caller.author, "resolve", detail);
         Ok(Verdict::Committed { file: node.entry.id })

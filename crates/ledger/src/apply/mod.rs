@@ -8,6 +8,7 @@ mod locks;
 mod members;
 mod nodes;
 mod orders;
+mod predecessors;
 mod rename;
 mod reservations;
 mod save;

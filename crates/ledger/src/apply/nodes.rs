@@ -5,7 +5,7 @@ use crate::access::Caller;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{FileRow, Node, Tree};
 use crate::{
-    Access, Attributes, Content, Deletion, Entry, FileId, Name, NoticeKind, Place, Refusal,
+    Access, Attributes, Content, Deletion, Entry, FileId, Name, NoticeKind, OpId, Place, Refusal,
     TablesMut, Totals, Version, VersionKind, keys,
 };
 
@@ -31,7 +31,7 @@ impl<T: TablesMut> Step<'_, T> {
             content: Content::Empty,
             attributes: Attributes::default(),
             version: 0,
-            made_by: op.id,
+            made_by: OpId::NONE,
             author: op.caller.author.clone(),
             committed: self.now(),
             sides: Vec::new(),
@@ -60,17 +60,19 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// Records `item` and makes it the file's state: live with its content, or else in the trash.
     pub(super) fn add_version(&mut self, node: &mut Node, item: Version) {
-        let Version { number: version, op, content, attributes, author, committed, .. } =
-            self.record(node, item);
-        let Some(content) = content else {
-            node.deleted = Some(Deletion { op, version, author, committed });
-            return;
-        };
-        (node.deleted, node.merged_into) = (None, None);
-        let entry = &mut node.entry;
-        (entry.content, entry.attributes) = (content, attributes);
-        (entry.version, entry.made_by) = (version, op);
-        (entry.author, entry.committed) = (author, committed);
+        let item = self.record(node, item);
+        adopt(node, item);
+    }
+
+    /// Ends the conflict of a file that has no version, and trashes it with its last content.
+    pub(super) fn discard(&mut self, op: &Op, old: &Node) {
+        let mut node = old.clone();
+        node.entry.sides.clear();
+        let last = self.tables.history_backwards(old).find(|item| item.content.is_some());
+        last.into_iter().for_each(|item| adopt(&mut node, item));
+        let item = self.item(op, VersionKind::Deleted, None, Attributes::default());
+        self.add_version(&mut node, item);
+        self.store(Some(old), &node);
     }
 
     pub(super) fn trash(&mut self, op: &Op, old: &Node, merged_into: Option<FileId>) {
@@ -189,4 +191,18 @@ impl<T: TablesMut> Step<'_, T> {
             _ => {}
         }
     }
+}
+
+/// Makes an item of its history the file's state.
+fn adopt(node: &mut Node, item: Version) {
+    let Version { number: version, op, content, attributes, author, committed, .. } = item;
+    let Some(content) = content else {
+        node.deleted = Some(Deletion { op, version, author, committed });
+        return;
+    };
+    (node.deleted, node.merged_into) = (None, None);
+    let entry = &mut node.entry;
+    (entry.content, entry.attributes) = (content, attributes);
+    (entry.version, entry.made_by) = (version, op);
+    (entry.author, entry.committed) = (author, committed);
 }

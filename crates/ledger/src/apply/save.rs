@@ -2,6 +2,7 @@
 
 use rushes_format::Receipt;
 
+use super::conflicts::is_last_content;
 use super::folders::Site;
 use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_SYMLINK_BYTES;
@@ -9,7 +10,7 @@ use crate::rows::RowsMut;
 use crate::tree::{Node, Tree};
 use crate::{
     Access, AttributePatch, Attributes, ConflictReason, Content, FileId, Hold, NoticeKind, OpId,
-    Refusal, Save, SaveKind, Side, TablesMut, Verdict, Version, VersionKind, keys,
+    Refusal, Rules, Save, SaveKind, Side, TablesMut, Verdict, Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -72,13 +73,20 @@ impl<T: TablesMut> Step<'_, T> {
     fn create(&mut self, op: &Op, site: &Site, save: &Save, item: Version) -> Verdict {
         let folder = self.revive(op, site);
         let mut node = self.blank(op, save.file, save.place.clone());
-        self.add_version(&mut node, item.clone());
-        self.settle(op, None, &mut node, folder);
-        if op.is_late {
-            // A conflict needs a file to show beside, and there is no other content to give it.
-            return self.add_side(op, &node, None, item, ConflictReason::ReservationEnded);
+        let unseen = save.predecessor.and_then(|it| self.unseen_content(op, it, &save.content));
+        let reason = match op.is_late {
+            true => Some(ConflictReason::ReservationEnded),
+            false => unseen.is_some().then_some(ConflictReason::OutdatedBase),
+        };
+        let is_version = reason.is_none() || self.rules == Rules::First;
+        if let Some(first) = unseen.or_else(|| is_version.then(|| item.clone())) {
+            self.add_version(&mut node, first);
         }
-        Verdict::Committed { file: save.file }
+        self.settle(op, None, &mut node, folder);
+        match reason {
+            Some(reason) => self.add_side(op, &node, None, item, reason),
+            None => Verdict::Committed { file: save.file },
+        }
     }
 
     pub(super) fn save_over(
@@ -125,9 +133,9 @@ impl<T: TablesMut> Step<'_, T> {
         if is_current {
             self.add_version(&mut node, item.clone());
         } else {
-            let kind = VersionKind::Restored(old.entry.version);
-            let last = self.tables.version(old.entry.id, old.entry.version);
-            self.record(&mut node, Version { kind, ..last.expect("versions are in history") });
+            if let Some(last) = self.brought_back(old) {
+                self.record(&mut node, last);
+            }
         }
         let reason = ConflictReason::EditedAndDeleted;
         if !saw_deletion {
@@ -178,6 +186,10 @@ impl<T: TablesMut> Step<'_, T> {
             if node.entry.is_folder() {
                 return self.delete_folder(op, &node);
             }
+            if is_last_content(op, &node, base) {
+                self.discard(op, &node);
+                return Ok(Verdict::Committed { file: node.entry.id });
+            }
             if let Some(reason) = objection(op, &node, base, ConflictReason::EditedAndDeleted) {
                 self.require_room_for_side(op, &node, base)?;
                 let item = self.item(op, VersionKind::Deleted, None, Attributes::default());
@@ -201,7 +213,7 @@ impl<T: TablesMut> Step<'_, T> {
         let entry = &mut node.entry;
         let side = entry.sides.iter_mut().find(|side| Some(side.op) == base);
         let number = side.as_ref().map_or(entry.version, |side| side.version);
-        let mut item = self.tables.version(entry.id, number).expect("versions are in history");
+        let mut item = self.tables.version(entry.id, number).ok_or(Refusal::Conflicted)?;
         let modified_ns = item.attributes.modified_ns;
         item.attributes.patch(patch);
         if !item.attributes.is_within_limits() {

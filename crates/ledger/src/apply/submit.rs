@@ -82,6 +82,7 @@ impl<T: TablesMut> Step<'_, T> {
         };
         let (action, detail) = match change {
             Change::Save(_) => ("save", result.to_owned()),
+            Change::Succeed { .. } if !result.is_empty() => ("save", result.to_owned()),
             Change::Delete { .. } => ("delete", result.to_owned()),
             Change::MakeFolder { .. } => ("mkdir", String::new()),
             Change::Rename { from, .. } => {
@@ -105,6 +106,7 @@ impl<T: TablesMut> Step<'_, T> {
             }
             Change::Rename { file, from, to } => self.rename(op, *file, from, to),
             Change::Delete { file, base } => self.delete(op, *file, *base),
+            Change::Succeed { file, predecessor } => self.succeed(op, *file, *predecessor),
             Change::Resolve { file, current, seen, keep } => {
                 Ok(self.resolve(op, *file, *current, seen, keep)?)
             }

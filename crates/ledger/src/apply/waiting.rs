@@ -14,6 +14,7 @@ pub(super) fn subjects(change: &Change) -> Vec<(FileId, Option<&Place>)> {
         Change::Rename { file, from, to } => vec![(*file, Some(from)), (*file, Some(to))],
         Change::SetAttributes { file, .. }
         | Change::Delete { file, .. }
+        | Change::Succeed { file, .. }
         | Change::Resolve { file, .. }
         | Change::Restore { file, .. }
         | Change::Reserve { scope: file, .. }

@@ -18,6 +18,7 @@ pub struct Entry {
     pub content: Content,
     pub attributes: Attributes,
     /// The current content's number in the file's history. It only rises.
+    /// See [`Self::has_version`] for 0.
     pub version: u64,
     /// What a save of this version names as its base. A side that a resolve chose keeps its own
     /// operation here, so its author's next save is no conflict.
@@ -32,6 +33,12 @@ pub struct Entry {
 impl Entry {
     pub fn is_folder(&self) -> bool {
         self.content == Content::Folder
+    }
+
+    /// False while a creation that arrived after its reservation's end awaits a resolve. The entry
+    /// then only holds the name for its sides, and programs see no file there.
+    pub fn has_version(&self) -> bool {
+        self.version > 0
     }
 
     pub fn is_conflicted(&self) -> bool {
@@ -170,7 +177,7 @@ pub struct Version {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VersionKind {
     Saved,
-    /// Brought back from the item of this number.
+    /// Brought back from the item of this number, in its own history or its predecessor's.
     Restored(u64),
     /// The side of this number, chosen by a resolve.
     Chosen(u64),

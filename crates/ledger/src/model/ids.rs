@@ -34,6 +34,11 @@ pub struct OpId {
     pub sequence: u64,
 }
 
+impl OpId {
+    /// Stands for the version of something that has none. Sequences start at 1.
+    pub const NONE: Self = Self { incarnation: 0, sequence: 0 };
+}
+
 impl From<(u64, u64)> for OpId {
     fn from((incarnation, sequence): (u64, u64)) -> Self {
         Self { incarnation, sequence }

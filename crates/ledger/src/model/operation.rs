@@ -66,6 +66,12 @@ pub enum Change {
         file: FileId,
         base: Option<OpId>,
     },
+    /// `file` takes its predecessor's path by a move, its own or a folder's. It becomes a conflict
+    /// if a [`Save`] with this predecessor would have, and is otherwise left as it is.
+    Succeed {
+        file: FileId,
+        predecessor: Predecessor,
+    },
     /// Covers only the sides in `seen`, and only while `current` is the file's `made_by`.
     Resolve {
         file: FileId,
@@ -116,6 +122,18 @@ pub struct Save {
     pub content: Content,
     pub attributes: Attributes,
     pub kind: SaveKind,
+    /// Used only to create the file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<Predecessor>,
+}
+
+/// The file that had a new file's path until its author's workstation deleted or moved it. If
+/// another workstation has saved it since `base`, the new file is a conflict with that content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub file: FileId,
+    /// What the program last read or saved at that path.
+    pub base: OpId,
 }
 
 impl Save {
@@ -127,7 +145,7 @@ impl Save {
         content: Content,
         attributes: Attributes,
     ) -> Self {
-        Self { file, base, place, content, attributes, kind: SaveKind::Ordinary }
+        Self { file, base, place, content, attributes, kind: SaveKind::Ordinary, predecessor: None }
     }
 }
 

@@ -43,15 +43,16 @@ impl Dice {
         let base =
             *[None, Some(side), Some(current), Some(current)].choose(&mut self.dice).unwrap();
         let (place, attributes) = (self.place(), Attributes::default());
-        match self.dice.random_range(0..16) {
+        match self.dice.random_range(0..17) {
             roll @ 0..4 => {
                 self.ids.push(new);
                 let kinds = [SaveKind::Exclusive, SaveKind::Unfinished, SaveKind::Backup];
                 let kind =
                     kinds.get(self.dice.random_range(0..9)).copied().unwrap_or(SaveKind::Ordinary);
                 let file = if roll == 0 { new } else { file };
-                Save { kind, ..Save::new(file, base, place, bytes(self.dice.random()), attributes) }
-                    .into()
+                let predecessor = base.map(|base| Predecessor { file: self.id(), base });
+                let save = Save::new(file, base, place, bytes(self.dice.random()), attributes);
+                Save { kind, predecessor, ..save }.into()
             }
             4 | 5 => {
                 self.ids.push(new);
@@ -75,6 +76,7 @@ impl Dice {
                 term: Duration::from_secs(self.dice.random_range(0..20)),
             },
             14 => Change::SetAttributes { file, base, patch: AttributePatch::default() },
+            15 => Change::Succeed { file, predecessor: Predecessor { file: self.id(), base: side } },
             _ => Change::Lock { file, mode: LockMode::Exclusive, base },
         }
     }

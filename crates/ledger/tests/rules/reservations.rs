@@ -75,8 +75,31 @@ fn l5_a_save_that_arrives_after_the_end_is_a_conflict() {
         assert_eq!(late.sides[0].reason, ConflictReason::ReservationEnded);
         assert_eq!(late.content, bytes(1));
         let creation = studio.creation(photos.id, "new", 3);
-        assert_eq!(sides(&studio.conflict(A, creation)), [Some(bytes(3))]);
+        let created = studio.conflict(A, creation);
+        assert_eq!((sides(&created), created.has_version()), (vec![Some(bytes(3))], false));
+        assert_eq!(studio.history(created.id), [Some(bytes(3))]);
     }
+}
+
+#[test]
+fn l5_a_late_creation_that_its_author_deletes_goes_to_the_trash() {
+    let (mut studio, [_, photos, _], held) = reserved();
+    (studio.now, studio.reservation) = (held.until, Some(held.id));
+    let creation = studio.creation(photos.id, "new.tmp", 3);
+    let created = studio.conflict(A, creation);
+    let (file, base) = (created.id, Some(created.sides[0].op));
+    assert_eq!(studio.commit(A, Change::Delete { file, base }).content, bytes(3));
+    assert_eq!((studio.trash(photos.id).len(), studio.totals().conflicts), (1, 0));
+}
+
+#[test]
+fn a_late_creation_in_a_log_entry_of_the_first_rules_is_replayed_as_it_was_applied() {
+    let (mut studio, [_, photos, _], held) = reserved();
+    (studio.now, studio.reservation, studio.rules) = (held.until, Some(held.id), Rules::First);
+    let creation = studio.creation(photos.id, "new", 3);
+    let created = studio.conflict(A, creation);
+    assert_eq!(studio.history(created.id), [Some(bytes(3)), Some(bytes(3))]);
+    assert_eq!((created.version, created.made_by), (1, created.sides[0].op));
 }
 
 #[test]

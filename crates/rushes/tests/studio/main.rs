@@ -29,6 +29,7 @@ mod programs;
 mod random_calls;
 mod reading;
 mod released;
+mod replacing;
 mod reservations;
 mod s3;
 mod saving;

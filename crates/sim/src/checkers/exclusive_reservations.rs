@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushes_format::MachineId;
 use rushes_ledger::{
     Applied, Change, FileId, News, OpId, Outcome, Reply, Reservation, ReservationId, SaveKind,
-    Submission, Time, Update, Verdict, VersionKind,
+    Submission, Time, Update, Verdict, Version, VersionKind,
 };
 
 use super::require;
 use crate::editing::HubFile;
-use crate::editing::record::Record;
+use crate::editing::record::{Bytes, Record};
 
 /// Its own account of the tree and of who holds what, kept from the hub's verdicts and feed.
 #[derive(Clone, Default)]
@@ -145,22 +145,9 @@ impl Scopes {
             if intention.reservation.is_some_and(|id| record.released.contains(&id)) {
                 continue;
             }
-            let mut items: Vec<_> = files
-                .iter()
-                .filter(|file| !file.is_backup())
-                .flat_map(|file| &file.history)
-                .collect();
-            // Moving the file onto another is a later act, which may lie outside the scope.
-            items.retain(|(version, bytes)| {
-                *bytes == intention.content && !record.made_by_moves.contains(&version.op)
-            });
-            // A new file has no other content to show, so its first version stands beside its side.
-            let first = items.iter().map(|(version, _)| version).min_by_key(|it| it.committed);
-            let late = first
-                .filter(|it| it.kind == VersionKind::Saved && it.number > 1 && it.committed > *end);
+            let Some(content) = &intention.content else { continue };
             require!(
-                late.is_none()
-                    || intention.content.as_ref().is_some_and(|it| record.is_mingled(it)),
+                record.is_mingled(content) || !is_late_version(record, files, content, *end),
                 "{:?} was opened under {:?}, and committed after its end",
                 intention.content,
                 intention.reservation
@@ -168,4 +155,26 @@ impl Scopes {
         }
         Ok(())
     }
+}
+
+/// Whether `content` first reached the hub after `end`, and as a version.
+fn is_late_version(record: &Record, files: &[HubFile], content: &Bytes, end: Time) -> bool {
+    let items = files.iter().flat_map(|file| file.history.iter().map(move |item| (file, item)));
+    let items = items.filter(|(_, (_, bytes))| bytes.as_ref() == Some(content));
+    let items: Vec<_> = items.map(|(file, (version, _))| (file, version)).collect();
+    // Backups, sides that a resolve has kept as files, and what a program has since moved onto
+    // another file, perhaps outside the scope, are later acts and not the save itself.
+    let is_the_save = |(file, version): &&(&HubFile, &Version)| {
+        let is_kept_side = items.iter().any(|(other, side)| {
+            other.id != file.id && side.op == version.op && matches!(side.kind, VersionKind::Side(_))
+        });
+        !file.is_backup() && !is_kept_side && !record.made_by_moves.contains(&version.op)
+    };
+    let first = items.iter().filter(is_the_save).min_by_key(|(_, version)| version.committed);
+    items.iter().all(|(_, version)| version.committed > end)
+        && first.is_some_and(|(_, version)| {
+            // A new file that was moved before it was sent is created where it went.
+            let is_moved = version.number == 1 && record.relocated.contains(content);
+            version.kind == VersionKind::Saved && !is_moved
+        })
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushes_ledger::{Applied, Change, Entry, FileId, News, OpId, Submission, Update, VersionKind};
 
 use super::require;
-use crate::editing::HubFile;
+use crate::editing::{HubFile, STEADY_FILES};
 use crate::editing::record::{Bytes, Record};
 
 /// Follows the hub's log.
@@ -60,6 +60,7 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
     let sides: BTreeSet<_> = sides.filter_map(|(_, bytes)| bytes.as_ref()).collect();
     for file in files.iter().filter(|file| file.content.is_some()) {
         check_bases(record, file, &sides)?;
+        check_refill(record, file)?;
         let mut saves =
             file.history.iter().filter(|(version, _)| version.kind == VersionKind::Saved);
         let mut made = BTreeSet::new();
@@ -78,6 +79,22 @@ pub fn check_locked(files: &[HubFile]) -> Result<(), String> {
     let conflicted = files.iter().find(|file| file.path.starts_with("/locked") && file.sides > 0);
     conflicted
         .map_or(Ok(()), |file| Err(format!("{} has a conflict in spite of its lock", file.path)))
+}
+
+/// A save in two slow steps makes a new file, and that may not bury a colleague's version either.
+fn check_refill(record: &Record, file: &HubFile) -> Result<(), String> {
+    let Some((first, Some(content))) = file.history.first() else { return Ok(()) };
+    let Some(removed) = record.removed_unread.get(content) else { return Ok(()) };
+    let is_colleagues = record.acknowledged.get(removed).is_some_and(|by| *by != first.author.machine);
+    let is_undisturbed = STEADY_FILES.contains(&&*file.path) && !record.has_time_warp;
+    require!(
+        !(first.kind == VersionKind::Saved && is_colleagues && is_undisturbed),
+        "{} ({:?}): {content:?} by {:?} silently took the place of {removed:?}",
+        file.path,
+        file.id,
+        first.op
+    );
+    Ok(())
 }
 
 /// Each version that replaced content must come from a program whose base was that content.

@@ -8,7 +8,7 @@ use rushes_ledger::{FileId, VersionKind};
 
 use super::require;
 use crate::editing::record::{Bytes, Record};
-use crate::editing::{HubFile, Tree};
+use crate::editing::{HubFile, STEADY_FILES, Tree};
 
 /// The newest version of each file that each machine has given to a program.
 #[derive(Default)]
@@ -60,7 +60,7 @@ impl Seen {
 
 /// No save, in any style, shows its file to others as missing, empty or half written.
 pub fn check_versions(record: &Record, files: &[HubFile]) -> Result<(), String> {
-    for file in files.iter().filter(|file| ["/steady/x", "/steady/y"].contains(&&*file.path)) {
+    for file in files.iter().filter(|file| STEADY_FILES.contains(&&*file.path)) {
         if record.left_empty.contains(&file.path)
             || record.contested.contains(&file.path)
             || record.has_time_warp
@@ -69,7 +69,8 @@ pub fn check_versions(record: &Record, files: &[HubFile]) -> Result<(), String> 
         }
         // A file that had no content yet keeps whatever was written to it.
         let is_blank = |(_, bytes): &&(_, Option<Bytes>)| bytes.as_ref().is_some_and(Vec::is_empty);
-        for (version, bytes) in file.history.iter().skip_while(is_blank).skip(1) {
+        let shown = file.history.iter().skip_while(|(version, _)| !version.kind.took_effect());
+        for (version, bytes) in shown.skip_while(is_blank).skip(1) {
             let is_whole = match (version.kind, bytes) {
                 // One log entry shows only its final state.
                 (VersionKind::Deleted, _) => file

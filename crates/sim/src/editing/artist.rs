@@ -6,9 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rushes_drive::Errno;
-use rushes_ledger::{Answer, Change, Keep, KeptSide, Query};
+use rushes_ledger::{Answer, Change, DrivePath, Keep, KeptSide, Query};
 
-use super::mount::{Process, Spot};
+use super::mount::{Process, Spot, name};
 use super::saving::{Ending, Style};
 use super::workstation::Run;
 
@@ -35,7 +35,7 @@ impl Process {
             55..60 => {
                 let at = self.mixed_file().await?;
                 self.forget(&at);
-                self.unlink(&at).await
+                self.unlink(&at).await.map(drop)
             }
             60..67 => self.relocate(&self.mixed_file().await?, &self.mixed_file().await?).await,
             67..76 => self.make_folder(&self.subfolder().await?).await,
@@ -84,7 +84,7 @@ impl Process {
         let found = self.stat(&top).await?;
         if !found.is_folder() {
             self.forget(&top);
-            return self.unlink(&top).await;
+            return self.unlink(&top).await.map(drop);
         }
         for child in self.list(found.node).await? {
             let path = format!("{}/{}", top.path, child.name);
@@ -124,19 +124,23 @@ impl Process {
 
     /// What the hub says of a file, a moment ago.
     async fn look_up(&self) -> Result<rushes_ledger::Entry, Errno> {
-        let node = self.stat(&self.any_file().await?).await?.node;
-        let file = self.run.drive.borrow().file_id(node).ok_or(Errno::NotFound)?;
-        let answer = self.world.hub.borrow().ask(self.run.machine.id, &Query::File(file));
+        let at = self.any_file().await?;
+        let question = match self.stat(&at).await {
+            Ok(it) => Query::File(self.run.drive.borrow().file_id(it.node).ok_or(Errno::NotFound)?),
+            // A conflict with no version shows no file.
+            Err(_) => Query::Lookup(DrivePath(at.path.split('/').skip(1).map(name).collect())),
+        };
+        let answer = self.world.hub.borrow().ask(self.run.machine.id, &question);
         self.world.pause_ms(0..100).await;
         match answer {
-            Ok(Answer::File(found)) => Ok(found.entry),
+            Ok(Answer::File(found)) if found.deleted.is_none() => Ok(found.entry),
             _ => Err(Errno::NotFound),
         }
     }
 
     async fn restore(&self) -> Result<(), Errno> {
         let entry = self.look_up().await?;
-        let version = self.world.between(1..entry.version + 1);
+        let version = self.world.between(1..entry.version.max(1) + 1);
         self.request(Change::Restore { file: entry.id, version, base: Some(entry.made_by) }).await;
         Ok(())
     }

@@ -50,6 +50,6 @@ impl Process {
         self.world.count("lock files taken");
         _ = self.read(&bin).await;
         _ = self.save(&bin, *self.world.pick(&Style::ALL), self.world.next_number()).await;
-        self.unlink(&lock).await
+        self.unlink(&lock).await.map(drop)
     }
 }

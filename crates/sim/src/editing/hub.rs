@@ -130,7 +130,7 @@ impl Hub {
             HubFile {
                 id: entry.id,
                 path: path.to_string(),
-                is_live: deleted.is_none(),
+                is_live: deleted.is_none() && entry.has_version(),
                 content: contents.open(&entry.content),
                 sides: entry.sides.len(),
                 history: history.items.iter().map(|it| (it.clone(), open(it))).collect(),
@@ -146,6 +146,7 @@ impl Hub {
     fn plant(&self, bug: Option<Bug>, operation: &mut Operation) {
         match (bug, &mut operation.change) {
             (Some(Bug::NoFencing), _) => operation.reservation = None,
+            (Some(Bug::NoPredecessors), Change::Save(save)) => save.predecessor = None,
             (Some(Bug::LastWriterWins), Change::Save(save)) => {
                 if let Ok(Answer::File(found)) = self.ask(HUB, &Query::File(save.file)) {
                     save.base = Some(found.entry.made_by);

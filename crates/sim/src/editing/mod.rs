@@ -24,6 +24,7 @@ use std::time::Duration;
 use rushes_format::MachineId;
 use rushes_ledger::FileId;
 
+pub use self::artist::STEADY_FILES;
 use self::faults::Faults;
 use self::hub::Hub;
 use self::mount::Process;

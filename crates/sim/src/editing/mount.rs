@@ -102,19 +102,19 @@ impl Process {
     }
 
     /// A call that returns only once it is on the disk.
-    async fn change(
+    async fn change<T: std::fmt::Debug>(
         &self,
         what: std::fmt::Arguments<'_>,
-        mut call: impl FnMut(&mut Drive, Now) -> Result<(), Stop>,
-    ) -> Result<(), Errno> {
-        self.call(|drive, now| {
+        mut call: impl FnMut(&mut Drive, Now) -> Result<T, Stop>,
+    ) -> Result<T, Errno> {
+        let value = self.call(|drive, now| {
             let result = call(drive, now);
             trace!(self.world, "{} {what}: {result:?}", self.label());
             result
         })
         .await?;
         self.durable().await;
-        Ok(())
+        Ok(value)
     }
 
     async fn durable(&self) {
@@ -353,18 +353,21 @@ impl Process {
         self.world.record.borrow_mut().intentions.push(intention);
     }
 
-    pub async fn unlink(&self, at: &Spot) -> Result<(), Errno> {
+    /// Returns what the name held.
+    pub async fn unlink(&self, at: &Spot) -> Result<Option<Bytes>, Errno> {
         self.change(format_args!("unlinks {}", at.path), |drive, now| {
-            self.give_up(drive, now, at)?;
-            self.displacing(drive, now, at, |drive| drive.unlink(now, at.folder, &at.name))
+            let shown = self.give_up(drive, now, at)?;
+            self.displacing(drive, now, at, |drive| drive.unlink(now, at.folder, &at.name))?;
+            Ok(shown)
         })
         .await
     }
 
-    pub async fn rename(&self, from: &Spot, to: &Spot) -> Result<(), Errno> {
+    /// Returns what the old name held.
+    pub async fn rename(&self, from: &Spot, to: &Spot) -> Result<Option<Bytes>, Errno> {
         self.change(format_args!("renames {} to {}", from.path, to.path), |drive, now| {
-            self.give_up(drive, now, from)?;
-            self.rename_now(drive, now, from, to)
+            let shown = self.give_up(drive, now, from)?;
+            self.rename_now(drive, now, from, to).map(|()| shown)
         })
         .await
     }

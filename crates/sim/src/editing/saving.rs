@@ -80,7 +80,7 @@ impl Process {
     ) -> Result<Ending, Errno> {
         let started = self.world.now();
         let absent_is_fine = |result| match result {
-            Err(Errno::NotFound) => Ok(()),
+            Err(Errno::NotFound) => Ok(None),
             other => other,
         };
         let temporary = match style {
@@ -88,12 +88,18 @@ impl Process {
             Style::Blender => Some(at.beside("@")),
             _ => None,
         };
-        match style {
-            Style::Vim => absent_is_fine(self.rename(at, &at.beside("~")).await)?,
-            Style::Recreate => absent_is_fine(self.unlink(at).await)?,
-            _ => {}
+        let removed = match style {
+            Style::Vim => self.rename(at, &at.beside("~")).await,
+            Style::Recreate => self.unlink(at).await,
+            _ => Ok(None),
+        };
+        let unread = absent_is_fine(removed)?.filter(|it| base.as_ref().is_some_and(|b| b != it));
+        let is_slow = self.world.chance(if unread.is_some() { 0.5 } else { 0.03 });
+        self.world.record.borrow_mut().removed_unread.extend(unread.map(|it| (vec![mark; 2], it)));
+        // Thinking, or finding a stale folder, can take so long that the removal is sent.
+        if style.vacates_the_name() && is_slow {
+            self.world.pause_ms(1_500..3_000).await;
         }
-        // Finding a stale folder can take so long that the removal is sent, and the name is new.
         _ = self.stat(at).await;
         if style.vacates_the_name() && self.world.now() - started > PROMPT_REFILL {
             let mut record = self.world.record.borrow_mut();

@@ -63,7 +63,7 @@ fn describe(context: &Context<'_>, path: &DrivePath, entry: &Entry) -> Conflict 
         time: entry.committed.timestamp(),
         version: entry.version,
         size: entry.content.size(),
-        deleted: false,
+        deleted: !entry.has_version(),
         file: context.openable_entry(entry),
     };
     Conflict {
@@ -139,7 +139,8 @@ fn choose(
                 .sides
                 .iter()
                 .map(|side| (rank(&side.author, side.version), Keep::Side(side.op)));
-            let all = sides.chain([(rank(&entry.author, entry.version), Keep::Current)]);
+            let current = rank(&entry.author, entry.version).filter(|_| entry.has_version());
+            let all = sides.chain([(current, Keep::Current)]);
             let mine = all.filter(|(rank, _)| rank.is_some()).max_by_key(|(rank, _)| *rank);
             mine.context("none of its contents is yours; keep current, both or one of its files")?.1
         }

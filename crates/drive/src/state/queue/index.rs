@@ -66,6 +66,8 @@ pub(crate) struct Indexes {
     pub within: Index<FileId>,
     /// Changes bound for the hub that are to a file or folder, or anywhere below it.
     pub under: Index<FileId>,
+    /// The backups of a file.
+    pub backups: Index<FileId>,
     /// The files in a folder that stay on this workstation.
     pub local: Index<FileId>,
 }
@@ -79,6 +81,9 @@ impl Indexes {
         }
         if op.edits() {
             self.edits.set(op.file, turn, present);
+        }
+        if let Some(file) = op.backup_of {
+            self.backups.set(file, turn, present);
         }
         for place in op.places() {
             self.names.set(Slot::of(place), turn, present);

@@ -4,6 +4,7 @@
 //! its last operations, so queueing, cancelling or deciding one costs the same however many wait.
 //! A crash loses no change, only requests, delays and receipts.
 
+mod backups;
 mod index;
 mod op;
 mod sending;
@@ -67,7 +68,7 @@ impl Queue {
         self.candidates.remove(&turn);
         self.held.remove(&turn);
         self.requests.remove(&turn);
-        if let Some(time) = op.progress.not_before {
+        for time in op.progress.not_before.into_iter().chain(op.progress.backups_due) {
             self.timers.remove(&(time, turn));
         }
         if let Some(save) = op.save() {

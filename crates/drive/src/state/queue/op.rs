@@ -5,11 +5,12 @@ use std::time::Duration;
 use rushes_format::FileRef;
 use rushes_ledger::{
     self as ledger, AttributePatch, Attributes, Change, FileId, Hold, OpId, Operation, Place,
-    ReservationId, SaveKind, Time,
+    Predecessor, ReservationId, SaveKind, Time,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Content;
+use crate::state::Slot;
 use crate::state::bases::Memory;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +23,9 @@ pub(crate) struct Op {
     pub ancestors: Vec<FileId>,
     /// The file that this one's content was moved onto, which must be saved first.
     pub moved_onto: Option<FileId>,
+    /// The file whose old content this save keeps. It goes out with that file's next save.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backup_of: Option<FileId>,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
     /// It remakes a folder that the hub has lost. Earlier operations wait for it, so it waits for none.
@@ -57,6 +61,8 @@ pub(crate) enum Action {
         from: Place,
         version: Option<OpId>,
     },
+    /// The file comes to another's path by a move. It changes nothing in the view.
+    Succeed(Predecessor),
     /// A lock or a command. It changes nothing in the view, and is never written to the journal.
     Request(Change),
 }
@@ -69,6 +75,20 @@ pub(crate) struct Save {
     pub attributes: Attributes,
     /// `None` for a file that stays on this workstation: its save is never sent.
     pub kind: Option<SaveKind>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<Predecessor>,
+}
+
+impl Save {
+    pub fn new(
+        base: Option<OpId>,
+        place: Place,
+        content: Content,
+        attributes: Attributes,
+        kind: Option<SaveKind>,
+    ) -> Self {
+        Self { base, place, content, attributes, kind, predecessor: None }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -87,6 +107,8 @@ pub(crate) struct Progress {
     pub vacated: Option<Box<Memory>>,
     /// The version that a save by renaming found at its name.
     pub replaced: Option<OpId>,
+    /// When a save that is ready stops waiting for its backups' receipts.
+    pub backups_due: Option<Duration>,
 }
 
 impl Op {
@@ -126,6 +148,13 @@ impl Op {
         }
     }
 
+    pub fn empties(&self, slot: &Slot) -> bool {
+        match &self.action {
+            Action::Rename { from, .. } | Action::Delete { from, .. } => Slot::of(from) == *slot,
+            _ => false,
+        }
+    }
+
     /// Whether it changes its file's content or attributes.
     pub fn edits(&self) -> bool {
         match &self.action {
@@ -143,7 +172,7 @@ impl Op {
             }
             Action::Rename { from, to, .. } => (Some(from), Some(to)),
             Action::Delete { from, .. } => (Some(from), None),
-            Action::SetAttributes { .. } | Action::Request(_) => (None, None),
+            Action::SetAttributes { .. } | Action::Succeed(_) | Action::Request(_) => (None, None),
         };
         from.into_iter().chain(to)
     }
@@ -157,7 +186,7 @@ impl Op {
             | Action::MakeFolder { place, .. }
             | Action::Delete { from: place, .. } => ids.push(&mut place.folder),
             Action::Rename { from, to, .. } => ids.extend([&mut from.folder, &mut to.folder]),
-            Action::SetAttributes { .. } | Action::Request(_) => {}
+            Action::SetAttributes { .. } | Action::Succeed(_) | Action::Request(_) => {}
         }
         ids.into_iter().filter(|id| **id == from).for_each(|id| *id = into);
     }
@@ -166,7 +195,7 @@ impl Op {
     pub fn operation(&self, sealed: Option<FileRef>) -> Option<Operation> {
         let file = self.file;
         let change = match self.action.clone() {
-            Action::Save(Save { base, place, content, attributes, kind }) => {
+            Action::Save(Save { base, place, content, attributes, kind, predecessor }) => {
                 let content = match content {
                     Content::Folder => ledger::Content::Folder,
                     Content::Empty => ledger::Content::Empty,
@@ -174,7 +203,7 @@ impl Op {
                     Content::Blocks(_) | Content::Staged { .. } => ledger::Content::Blocks(sealed?),
                 };
                 let save = ledger::Save::new(file, base, place, content, attributes);
-                ledger::Save { kind: kind?, ..save }.into()
+                ledger::Save { kind: kind?, predecessor, ..save }.into()
             }
             Action::MakeFolder { place, attributes } => {
                 Change::MakeFolder { folder: file, place, attributes }
@@ -182,6 +211,7 @@ impl Op {
             Action::SetAttributes { base, patch } => Change::SetAttributes { file, base, patch },
             Action::Rename { from, to, .. } => Change::Rename { file, from, to },
             Action::Delete { version, .. } => Change::Delete { file, base: version },
+            Action::Succeed(predecessor) => Change::Succeed { file, predecessor },
             Action::Request(change) => change,
         };
         Some(Operation { id: self.id, reservation: self.reservation, change })

@@ -34,6 +34,9 @@ impl Queue {
             bytes += OPERATION_BYTES + variable_bytes(&self.ops[&turn]);
             batch.push(submission);
             taken.insert(turn);
+            if let Some(due) = self.ops[&turn].progress.backups_due {
+                self.timers.remove(&(due, turn));
+            }
             self.update_progress(turn, |progress| {
                 *progress = Progress { in_flight: true, ..Progress::default() };
             });
@@ -63,7 +66,10 @@ impl Queue {
             Some(save) => self.uploads.evidence(&save.content, turn, now)?,
             None => None,
         };
-        let (sealed, receipt) = evidence.unzip();
+        if self.awaits_backups(turn, now) {
+            return None;
+        }
+        let (op, (sealed, receipt)) = (&self.ops[&turn], evidence.unzip());
         let after = predecessors.iter().map(|earlier| self.ops[earlier].id).collect();
         Some(Submission { operation: op.operation(sealed)?, receipt, after })
     }
@@ -75,7 +81,7 @@ impl Queue {
         if op.goes_first || matches!(op.action, Action::Request(Change::RenewLocks { .. })) {
             return earlier;
         }
-        for file in [op.file].iter().chain(&op.moved_onto) {
+        for file in [op.file].iter().chain(&op.moved_onto).chain(&op.backup_of) {
             earlier.extend(index.files.before(file, turn).next_back());
         }
         for place in op.places() {
@@ -148,7 +154,8 @@ impl Queue {
     pub fn hurry(&mut self, test: impl Fn(&Op) -> bool) {
         let delayed = self.timers.iter().copied().filter(|(_, turn)| test(&self.ops[turn]));
         for (time, turn) in delayed.collect::<Vec<_>>() {
-            let Some(queued) = self.ops[&turn].progress.delayed_at else { continue };
+            let progress = &self.ops[&turn].progress;
+            let Some(queued) = progress.not_before.and(progress.delayed_at) else { continue };
             let sooner = time.min(queued + HURRIED_DELAY);
             self.timers.remove(&(time, turn));
             self.timers.insert((sooner, turn));

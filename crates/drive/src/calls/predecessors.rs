@@ -1,0 +1,127 @@
+//! Saves whose steps cannot be joined: a name that is refilled slowly, or a folder that is replaced.
+//!
+//! The hub sees a new file. It is told which file had that path before, and what the program knew of
+//! it, so that a colleague's version that nobody here has read still makes a conflict.
+
+use std::time::Duration;
+
+use rushes_ledger::{FileId, NameKey, Place, Predecessor};
+
+use crate::state::Slot;
+use crate::state::bases::Memory;
+use crate::state::queue::Action;
+use crate::{Caller, Drive, Now};
+
+/// How long after a removal the user's base still counts: time for the steps of a script. Later, a
+/// person who deleted a file means to start afresh. A program's own base counts as long as it runs.
+const USERS_BASE_LIFE: Duration = Duration::from_secs(60);
+
+/// What had a path until a change made on this workstation.
+struct Former {
+    file: FileId,
+    /// Where its bases are kept.
+    slot: Slot,
+    until_ns: i64,
+}
+
+impl Drive {
+    /// Returns what was known at the name.
+    pub(super) fn note_departure(&mut self, now: Now, file: FileId, from: &Place) -> Option<Memory> {
+        let slot = Slot::of(from);
+        let known = self.bases.retire(&slot, None);
+        let is_folder = self.is_folder(file);
+        if is_folder || (known.is_some() && !self.settings.is_disposable(&from.name)) {
+            let nothing = Memory::default();
+            self.bases.note_departure(&slot, file, now.wall_ns, known.as_ref().unwrap_or(&nothing));
+        }
+        known
+    }
+
+    /// For a file that `caller` puts at an empty name.
+    pub(super) fn predecessor_at(
+        &self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+    ) -> Option<Predecessor> {
+        let former = self.former_at(place)?;
+        self.predecessor(now, caller, &former).filter(|_| !self.settings.is_disposable(&place.name))
+    }
+
+    /// Has the hub judge each file in `folder`, which is about to move to `to`, against the one
+    /// that had its path. The move waits for that, so nobody sees an outdated file there.
+    pub(super) fn queue_successions(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        folder: FileId,
+        to: &Place,
+    ) {
+        let mut pairs = Vec::from_iter(self.former_at(to).map(|former| (folder, former)));
+        while let Some((folder, old)) = pairs.pop() {
+            let mut slot = Slot::start_of(folder);
+            while folder != old.file
+                && let Some(stat) = self.next_stat(&mut slot)
+            {
+                let pair = self.occupant(&slot).zip(self.former_within(&old, &slot.key));
+                let Some((file, former)) = pair else { continue };
+                if stat.is_folder() {
+                    pairs.push((file, former));
+                } else if !self.settings.is_disposable(&stat.name)
+                    && let Some(predecessor) = self.predecessor(now, caller, &former)
+                {
+                    self.queue_succession(now, file, predecessor);
+                }
+            }
+        }
+    }
+
+    pub(super) fn queue_succession(&mut self, now: Now, file: FileId, predecessor: Predecessor) {
+        if self.drafts.introducing(file).is_some() {
+            self.set_drafts_predecessor(file, Some(predecessor));
+        } else if file != predecessor.file && !self.is_local_file(file) {
+            let op = self.new_op(now, file, Action::Succeed(predecessor));
+            self.queue.push(op);
+        }
+    }
+
+    pub(super) fn set_drafts_predecessor(&mut self, file: FileId, to: Option<Predecessor>) {
+        for id in self.drafts.ids_of(file) {
+            self.drafts.relink(id, |draft| draft.predecessor = to);
+        }
+    }
+
+    fn predecessor(&self, now: Now, caller: &Caller, former: &Former) -> Option<Predecessor> {
+        let memory = self.bases.names.get(&former.slot)?;
+        let age_ns = now.wall_ns.saturating_sub(former.until_ns);
+        let is_recent = i128::from(age_ns) <= USERS_BASE_LIFE.as_nanos().cast_signed();
+        let users = memory.last_of_user(caller.uid).filter(|_| is_recent);
+        let base = self.own_base(caller, memory).or(users)?;
+        Some(Predecessor { file: former.file, base: base.version })
+    }
+
+    /// What left `place` itself, or else had its path in a folder that has been replaced.
+    fn former_at(&self, place: &Place) -> Option<Former> {
+        let lineage = self.lineage(place.folder);
+        let folders = lineage.iter().rev().filter_map(|it| Some((Some(*it), self.position_of(*it)?)));
+        let steps = folders.chain([(None, (place.folder, &place.name))]);
+        steps.fold(None, |above: Option<Former>, (file, (folder, name))| {
+            let slot = Slot::new(folder, name);
+            let inherited = || self.former_within(above.as_ref()?, &slot.key);
+            self.departed(&slot).or_else(inherited).filter(|former| Some(former.file) != file)
+        })
+    }
+
+    fn former_within(&self, folder: &Former, key: &NameKey) -> Option<Former> {
+        let slot = Slot { folder: folder.file, key: key.clone() };
+        match self.occupant(&slot) {
+            Some(file) => Some(Former { file, slot, until_ns: folder.until_ns }),
+            None => self.departed(&slot),
+        }
+    }
+
+    fn departed(&self, slot: &Slot) -> Option<Former> {
+        let departure = self.bases.names.get(slot)?.departure.as_ref()?;
+        Some(Former { file: departure.file, slot: slot.clone(), until_ns: departure.wall_ns })
+    }
+}

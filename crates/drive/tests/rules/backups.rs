@@ -1,0 +1,72 @@
+//! A backup reaches the hub in the same step as the save that made it.
+
+use std::time::Duration;
+
+use crate::support::*;
+
+fn assert_one_step(hub: &Hub, files: &[(&str, &str)]) {
+    let log = hub.0.borrow().log.feed.clone();
+    let first_shown = |(file, content): &(&str, &str)| {
+        let entry = hub.entry(file);
+        assert_eq!(hub.text(&entry.content), *content, "{file}");
+        let news = rushes_ledger::News::File(rushes_ledger::Update::Present(entry.into()));
+        log.iter().position(|(_, events)| events.iter().any(|event| event.news == news))
+    };
+    let steps: Vec<_> = files.iter().map(first_shown).collect();
+    assert!(steps.iter().all(|step| step.is_some() && *step == steps[0]), "{steps:?}");
+}
+
+#[test]
+fn s1_blenders_backup_and_new_version_are_one_step() {
+    let (hub, mut a, _b) = pair_with_file();
+    for [old, new] in [["v1", "v2"], ["v2", "v3"]] {
+        a.save(&process(), "p/f", new, Style::Blender).unwrap();
+        a.sync();
+        assert_one_step(&hub, &[("p/f", new), ("p/f1", old)]);
+    }
+}
+
+#[test]
+fn s1_backups_that_shift_along_are_part_of_that_step() {
+    let (hub, mut a, _b) = pair();
+    let editor = process();
+    a.write(&editor, "p/x.blend", "v2");
+    a.write(&editor, "p/x.blend1", "v1");
+    a.write(&editor, "p/x.blend@", "v3");
+    for [from, to] in [["1", "2"], ["", "1"], ["@", ""]] {
+        a.rename(&editor, &format!("p/x.blend{from}"), &format!("p/x.blend{to}")).unwrap();
+        a.run();
+    }
+    a.sync();
+    assert_one_step(&hub, &[("p/x.blend", "v3"), ("p/x.blend1", "v2"), ("p/x.blend2", "v1")]);
+}
+
+#[test]
+fn s1_a_backup_waits_while_the_new_content_is_written_and_sent_and_across_a_restart() {
+    let (hub, mut a, _b) = pair_with_file();
+    let editor = process();
+    a.rename(&editor, "p/f", "p/f.bak").unwrap();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "a long render");
+    a.sync();
+    a.stall_uploads_from = 10;
+    a.close(&editor, &opened);
+    a.restart();
+    a.sync();
+    assert!(hub.find("p/f.bak").is_none());
+    a.stall_uploads_from = u64::MAX;
+    a.run();
+    assert_one_step(&hub, &[("p/f", "a long render"), ("p/f.bak", "v1")]);
+}
+
+#[test]
+fn a_backup_whose_blocks_are_out_of_reach_delays_its_save_only_briefly() {
+    let (hub, mut a, _b) = pair();
+    a.write(&process(), "p/f", "a long render");
+    a.stall_uploads_from = 10;
+    a.save(&process(), "p/f", "v2", Style::Blender).unwrap();
+    assert_eq!(hub.history("p/f"), ["a long render"]);
+    hub.pass(Duration::from_secs(2));
+    a.run();
+    assert_eq!(hub.history("p/f"), ["a long render", "v2"]);
+}

@@ -1,0 +1,176 @@
+//! Names that are emptied and filled again, quickly or slowly, while colleagues work there too.
+
+use std::time::Duration;
+
+use crate::support::*;
+
+const REFILLS: [Style; 4] = [Style::Truncate, Style::Rsync, Style::SlowRename, Style::Blender];
+
+/// Both have created `p/f`. The hub has made Ann's a side, and she has not had its reply.
+fn created_twice() -> (Hub, Station, Station, Caller) {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    a.names("p");
+    b.write(&process(), "p/f", "bob");
+    a.is_lagging = true;
+    a.lose_next_reply = true;
+    a.write(&editor, "p/f", "ann");
+    a.is_lagging = false;
+    a.run();
+    assert_eq!(hub.history("p/f"), ["bob", "side:ann"]);
+    (hub, a, b, editor)
+}
+
+#[test]
+fn s1_a_save_is_not_split_by_a_file_that_its_first_step_would_uncover() {
+    let (hub, mut a, mut b, editor) = created_twice();
+    let entry = hub.entry("p/f");
+    let (file, current, side) = (entry.id, entry.made_by, entry.sides[0].op);
+    let resolve = Change::Resolve { file, current, seen: vec![side], keep: Keep::Side(side) };
+    b.call(|drive, now| drive.request(now, resolve.clone())).unwrap();
+    b.run();
+    a.run();
+    a.save(&editor, "p/f", "again", Style::Tar).unwrap();
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["bob", "side:ann", "ann", "again"]);
+}
+
+#[test]
+fn c10_a_save_whose_first_step_succeeded_is_not_refused_for_a_conflict_behind_its_file() {
+    for style in [Style::Vim, Style::Blender, Style::Tar] {
+        let (hub, mut a, _b, editor) = created_twice();
+        assert_eq!(a.save(&editor, "p/f", "again", style), Ok(()), "{style:?}");
+        a.sync();
+        assert_eq!(hub.history("p/f"), ["bob", "side:ann", "side:again"], "{style:?}");
+    }
+}
+
+/// Empties `p/f`, and lets the hub hear of that.
+fn empty(station: &mut Station, editor: &Caller, renames: bool) {
+    match renames {
+        true => station.rename(editor, "p/f", "p/f.bak").unwrap(),
+        false => station.unlink("p/f").unwrap(),
+    }
+    station.sync();
+}
+
+#[test]
+fn c2_c4_a_slow_refill_conflicts_unless_its_program_has_read_the_last_version() {
+    for (style, renames) in REFILLS.map(|it| [(it, false), (it, true)]).concat() {
+        for rereads in [false, true] {
+            let (hub, mut a, mut b) = pair_with_file();
+            let editor = process();
+            a.read(&editor, "p/f");
+            b.write(&process(), "p/f", "bob");
+            a.run();
+            a.read(&if rereads { editor.clone() } else { process() }, "p/f");
+            empty(&mut a, &editor, renames);
+            hub.pass(Duration::from_secs(3600));
+            a.restart();
+            a.save(&editor, "p/f", "ann", style).unwrap();
+            sync(&mut a, &mut b);
+            let (current, sides) = if rereads { ("ann", vec![]) } else { ("bob", vec!["ann"]) };
+            assert_eq!(b.peek("p/f"), current, "{style:?} {renames}");
+            assert_eq!(b.sides("p"), sides, "{style:?} {renames}");
+            assert_eq!(b.was_told("conflict"), !rereads);
+        }
+    }
+}
+
+#[test]
+fn c13_a_slow_save_by_renaming_conflicts_with_an_edit_that_it_had_not_heard_of() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.disconnect();
+    b.write(&process(), "p/f", "bob");
+    empty(&mut a, &editor, true);
+    a.write(&editor, "p/f", "ann");
+    a.connect();
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["bob", "side:ann"]);
+}
+
+#[test]
+fn c5_a_users_base_outlives_a_removed_file_by_a_minute() {
+    for (seconds, expected) in [(50, &["bob", "side:ann"][..]), (70, &["ann"])] {
+        let (hub, mut a, mut b) = pair_with_file();
+        b.write(&process(), "p/f", "bob");
+        a.run();
+        empty(&mut a, &process(), false);
+        hub.pass(Duration::from_secs(seconds));
+        a.write(&shell(), "p/f", "ann");
+        assert_eq!(hub.history("p/f"), expected);
+    }
+}
+
+#[test]
+fn c6_a_slow_refill_never_conflicts_with_its_own_workstations_saves() {
+    let (hub, mut a, _b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    empty(&mut a, &editor, true);
+    a.write(&process(), "p/f.bak", "edited");
+    a.write(&editor, "p/f", "new");
+    assert_eq!(hub.history("p/f"), ["new"]);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Swap {
+    RenameAwayAndOnto,
+    RemoveAndRenameOnto,
+    RenameAwayAndMake,
+    RemoveAndMake,
+}
+
+const BUNDLE: [&str; 2] = ["index", "media/clip"];
+
+fn make_bundle(station: &mut Station, editor: &Caller, folder: &str, content: &str) {
+    station.mkdir(folder).unwrap();
+    station.mkdir(&format!("{folder}/media")).unwrap();
+    BUNDLE.iter().for_each(|file| station.write(editor, &format!("{folder}/{file}"), content));
+}
+
+fn remove_bundle(station: &mut Station, folder: &str) {
+    BUNDLE.iter().for_each(|file| station.unlink(&format!("{folder}/{file}")).unwrap());
+    station.rmdir(&format!("{folder}/media")).unwrap();
+    station.rmdir(folder).unwrap();
+}
+
+#[test]
+fn c2_c4_replacing_a_folder_conflicts_over_just_the_files_that_its_program_had_not_seen() {
+    use Swap::*;
+    for swap in [RenameAwayAndOnto, RemoveAndRenameOnto, RenameAwayAndMake, RemoveAndMake] {
+        for rereads in [false, true] {
+            let (hub, mut a, mut b) = pair();
+            let editor = process();
+            make_bundle(&mut b, &process(), "p/cut", "v1");
+            sync(&mut b, &mut a);
+            BUNDLE.iter().for_each(|file| drop(a.read(&editor, &format!("p/cut/{file}"))));
+            b.write(&process(), "p/cut/media/clip", "bob");
+            a.run();
+            a.read(&if rereads { editor.clone() } else { process() }, "p/cut/media/clip");
+
+            let renames_away = matches!(swap, RenameAwayAndOnto | RenameAwayAndMake);
+            match renames_away {
+                true => a.rename(&editor, "p/cut", "p/cut.old").unwrap(),
+                false => remove_bundle(&mut a, "p/cut"),
+            }
+            if matches!(swap, RenameAwayAndMake | RemoveAndMake) {
+                make_bundle(&mut a, &editor, "p/cut", "ann");
+            } else {
+                make_bundle(&mut a, &editor, "p/cut.new", "ann");
+                a.rename(&editor, "p/cut.new", "p/cut").unwrap();
+            }
+            if renames_away {
+                remove_bundle(&mut a, "p/cut.old");
+            }
+            sync(&mut a, &mut b);
+
+            let (current, sides) = if rereads { ("ann", vec![]) } else { ("bob", vec!["ann"]) };
+            assert_eq!(hub.conflicts().len(), sides.len(), "{swap:?}");
+            assert_eq!([b.peek("p/cut/index"), b.peek("p/cut/media/clip")], ["ann", current]);
+            assert_eq!(b.sides("p/cut/media"), sides, "{swap:?}");
+        }
+    }
+}

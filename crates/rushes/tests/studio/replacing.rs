@@ -1,0 +1,114 @@
+//! Saves that take more than one step at the hub, or that meet something unusual there.
+
+use std::fs::{self, File};
+use std::io::Write;
+
+use crate::support::*;
+
+#[test]
+fn l5_a_file_created_too_late_is_only_a_conflict_until_it_is_resolved() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, by_style("p").map(|(_, file)| format!("{}/other", folder_of(&file))));
+    a.rushes(&["reserve", "p", "--for", "1h"]);
+    studio.go_offline(&a);
+    by_style("p").for_each(|(style, file)| style.save(&a.path(file), b"late").unwrap());
+    studio.administer(&["admin", "break", "p"]).unwrap();
+    studio.go_online(&a);
+    converge(&a, &b);
+    for (style, file) in by_style("p") {
+        assert_eq!(story(&b, &file), ["side:late"], "{file}");
+        let conflict = &b.json(&["conflicts", &file])[0];
+        assert_eq!(conflict["current"]["deleted"], true);
+        let [side, _other] = &names_in(b.path(folder_of(&file)))[..] else { panic!("{file}") };
+        assert_eq!(b.text(format!("{}/{side}", folder_of(&file))), "late");
+        assert_eq!(errno(File::create(b.path(&file))), libc::EBUSY);
+
+        let is_kept = style != SaveStyle::InPlace;
+        a.rushes(&["resolve", &file, "--keep", if is_kept { "mine" } else { "current" }]);
+        b.sync();
+        assert_eq!(fs::read_to_string(b.path(&file)).ok(), is_kept.then(|| "late".into()));
+    }
+    assert!(b.conflicts().is_empty());
+}
+
+#[test]
+fn c2_a_program_that_thinks_between_emptying_a_name_and_refilling_it_still_conflicts() {
+    let (studio, a, b) = Studio::pair();
+    let files = ["p/unlinked/f", "p/renamed/f"];
+    share(&b, &a, files);
+    let mut editor = studio.program();
+    for file in files {
+        editor.read(a.path(file)).unwrap();
+        b.write(file, "bob");
+    }
+    converge(&b, &a);
+    editor.remove(a.path(files[0])).unwrap();
+    editor.rename(a.path(files[1]), a.path("p/renamed/f.bak")).unwrap();
+    wait_until("the hub has heard", || files.iter().all(|file| !b.path(file).exists()));
+    files.iter().for_each(|file| editor.save(a.path(file), "ann", SaveStyle::Truncate).unwrap());
+    converge(&a, &b);
+    files.iter().for_each(|file| assert_conflict(&[&a, &b], file, "bob", &["ann"]));
+}
+
+#[test]
+fn c2_a_folder_that_replaces_another_conflicts_over_what_a_colleague_saved_there() {
+    let (_studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/cut/index", "p/cut/media/clip"]);
+    a.shell("cp -r p/cut p/new; echo -n ann | tee p/new/index > p/new/media/clip");
+    b.write("p/cut/media/clip", "bob");
+    converge(&b, &a);
+    a.shell("mv p/cut p/old; mv p/new p/cut; rm -r p/old");
+    converge(&a, &b);
+    assert_conflict(&[&a, &b], "p/cut/media/clip", "bob", &["ann"]);
+    assert_eq!((b.text("p/cut/index"), b.conflicts().len()), ("ann".into(), 1));
+}
+
+#[test]
+fn s1_whoever_sees_the_new_version_sees_its_backup() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/x.blend"]);
+    for [old, new] in [["v1", "v2"], ["v2", "v3"]] {
+        SaveStyle::RenameAwayAndOnto.save(&a.path("p/x.blend"), new.as_bytes()).unwrap();
+        wait_until("B sees the save", || b.text("p/x.blend") == new);
+        assert_eq!(a.history("p/x.blend1").last().map(|it| it["time"].clone()), {
+            a.history("p/x.blend").last().map(|it| it["time"].clone())
+        });
+        assert_eq!(b.text("p/x.blend1"), old);
+    }
+}
+
+#[test]
+fn n4_an_open_swap_file_outlives_a_colleagues_deletion_of_its_folder() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/d/notes"]);
+    a.write("p/d/.DS_Store", "icons");
+    let mut swap = File::create(a.path("p/d/.notes.swp")).unwrap();
+    swap.write_all(b"unsaved").and_then(|()| swap.sync_all()).unwrap();
+    fs::remove_dir_all(b.path("p/d")).unwrap();
+    converge(&b, &a);
+    assert_told(&a, "top of the drive");
+    swap.write_all(b" work").unwrap();
+    drop(swap);
+    assert_eq!(names_in(a.path("")), [".notes.swp", "p"]);
+    assert_eq!(a.text(".notes.swp"), "unsaved work");
+}
+
+/// Each outcome carries its file's attributes, so one small batch has an answer of over 32 MiB.
+#[test]
+fn a_batch_whose_answer_is_too_large_for_one_message_is_still_decided() {
+    const FILES: usize = 320;
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/first"]);
+    let value = "x".repeat(60_000);
+    a.shell(&format!(
+        "cd p; seq {FILES} | xargs touch; for name in a b; do setfattr -n user.$name -v {value} \
+         $(seq {FILES}); done"
+    ));
+    converge(&a, &b);
+    studio.go_offline(&a);
+    a.shell("chmod 600 p/*");
+    studio.go_online(&a);
+    a.wait_for_status("queued", 0);
+    b.sync();
+    assert_eq!(b.shell("stat -c %a p/* | sort -u").trim(), "600");
+}
