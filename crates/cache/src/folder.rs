@@ -77,6 +77,32 @@ impl Label {
     }
 }
 
+/// An evicted copy's file, which is removed unless it is overwritten. Overwriting spares the kernel
+/// from freeing an inode, disk space and pages only to allocate and zero them again.
+///
+/// A read that had the old copy open fails its hash, and then finds that it was evicted.
+pub(crate) struct Spare(Option<PathBuf>);
+
+impl Spare {
+    fn overwrite(mut self, bytes: &[u8], path: &Path) -> io::Result<()> {
+        let spare = self.0.as_ref().expect("it is taken only below");
+        let mut file = File::options().write(true).open(spare)?;
+        // Writing part of a page would first read the rest of it from the disk.
+        file.set_len((bytes.len() - bytes.len() % rustix::param::page_size()) as u64)?;
+        file.write_all(bytes)?;
+        fs::rename(spare, path)?;
+        self.0 = None;
+        Ok(())
+    }
+}
+
+impl Drop for Spare {
+    fn drop(&mut self) {
+        // One that will not go is cleared away at the next start.
+        let _ = self.0.take().map(fs::remove_file);
+    }
+}
+
 pub(crate) struct Folder {
     path: PathBuf,
     disk_id: DiskId,
@@ -157,8 +183,25 @@ impl Folder {
         }
     }
 
-    pub fn write(&self, block: &VerifiedBlock, label: Label) -> io::Result<()> {
-        write_file(&self.block_path(block.id(), label), block.bytes(), label.standing.protected)
+    pub fn write(
+        &self,
+        block: &VerifiedBlock,
+        label: Label,
+        spare: Option<Spare>,
+    ) -> io::Result<()> {
+        let path = self.block_path(block.id(), label);
+        match spare {
+            Some(spare) if !label.standing.protected => spare.overwrite(block.bytes(), &path),
+            _ => write_file(&path, block.bytes(), label.standing.protected),
+        }
+    }
+
+    /// Removes a copy, but keeps its file for the next one.
+    pub fn recycle(&self, id: BlockId, label: Label) -> Option<Spare> {
+        let path = self.block_path(id, label);
+        let spare = path.with_file_name(format!("{:x}.{UNFINISHED}", rand::random::<u128>()));
+        fs::rename(path, &spare).inspect_err(|_| self.remove(id, label)).ok()?;
+        Some(Spare(Some(spare)))
     }
 
     pub fn rename(&self, id: BlockId, old: Label, new: Label) -> io::Result<()> {

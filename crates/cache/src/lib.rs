@@ -20,9 +20,12 @@ use parking_lot::{Mutex, MutexGuard};
 use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, DiskId, VerifiedBlock};
 
-use folder::{Folder, Label};
+use folder::{Folder, Label, Spare};
 use inventory::{Admission, Inventory};
 pub use inventory::{Class, Standing, Usage, footprint};
+
+/// A smaller file has too few pages to be worth writing over.
+const MIN_RECYCLED_BYTES: u32 = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CacheError {
@@ -217,13 +220,18 @@ impl Cache {
             return Ok(());
         }
         let length = block.bytes().len() as u32;
-        self.make_room(id, length, standing)?;
-        let written = self.write_in_reserved_room(block, standing);
+        let spare = self.make_room(id, length, standing)?;
+        let written = self.write_in_reserved_room(block, standing, spare);
         self.inventory().end_reservation(length, standing);
         written.map_err(|error| self.disk_error(error))
     }
 
-    fn write_in_reserved_room(&self, block: &VerifiedBlock, wanted: Standing) -> io::Result<()> {
+    fn write_in_reserved_room(
+        &self,
+        block: &VerifiedBlock,
+        wanted: Standing,
+        spare: Option<Spare>,
+    ) -> io::Result<()> {
         let (id, now) = (block.id(), unix_time());
         let _stripe = self.stripe(id);
         let old = self.inventory().label(id);
@@ -233,7 +241,7 @@ impl Cache {
         // An ordinary copy may be torn, so protecting one writes it afresh.
         let class = old.map_or(wanted.class, |old| old.standing.class.max(wanted.class));
         let label = Label::new(block.bytes().len() as u32, Standing { class, ..wanted }, now);
-        self.0.folder.write(block, label)?;
+        self.0.folder.write(block, label, spare)?;
         self.inventory().insert(id, label, now);
         match old {
             Some(old) => {
@@ -251,19 +259,29 @@ impl Cache {
         Ok(self.usage().bytes.saturating_add_signed(disk_room).min(self.0.capacity_bytes))
     }
 
-    /// Evicts until `length` bytes fit, and reserves them.
-    fn make_room(&self, id: BlockId, length: u32, standing: Standing) -> Result<(), CacheError> {
+    /// Evicts until `length` bytes fit, and reserves them. Returns an evicted file to write over.
+    fn make_room(
+        &self,
+        id: BlockId,
+        length: u32,
+        standing: Standing,
+    ) -> Result<Option<Spare>, CacheError> {
         let limit = self.limit_bytes()?;
+        let mut spare = None;
         loop {
             let admission = self.inventory().admit(id, length, standing, limit, unix_time());
             match admission {
-                Admission::Reserved => return Ok(()),
+                Admission::Reserved => return Ok(spare),
                 Admission::Refused => return Err(CacheError::Full { capacity_bytes: limit }),
                 Admission::EvictFirst(victim) => {
                     let _stripe = self.stripe(victim);
                     let evicted = self.inventory().evict(victim);
                     if let Some(label) = evicted {
-                        self.0.folder.remove(victim, label);
+                        if length >= MIN_RECYCLED_BYTES && label.length >= MIN_RECYCLED_BYTES {
+                            spare = self.0.folder.recycle(victim, label);
+                        } else {
+                            self.0.folder.remove(victim, label);
+                        }
                         metrics::counter!("rushes_cache_evictions_total").increment(1);
                         self.report(victim, Change::Evicted);
                     }

@@ -178,3 +178,32 @@ fn racing_threads_leave_the_disk_and_the_inventory_agreeing() {
     let reopened = Cache::open(dir.path(), 24 * BLOCK_BYTES).unwrap();
     assert_eq!(reopened.held_in(EVERY_ID, 100), cache.held_in(EVERY_ID, 100));
 }
+
+#[test]
+fn large_blocks_written_over_evicted_files_are_whole_and_leave_nothing_behind() {
+    let large = |number: u64| {
+        // Each is longer or shorter than the one before, by part of a page or by many.
+        let bytes = number.to_le_bytes().repeat(40_000 + (number as usize * 37_003) % 90_000);
+        VerifiedBlock::verify(BlockId::of(&bytes), bytes.into()).unwrap()
+    };
+    let (dir, cache) = cache_of(1000);
+    let blocks: Vec<_> = (0..60).map(large).collect();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for block in &blocks {
+                cache.put(block, Class::Read).unwrap();
+                assert_eq!(cache.peek(block.id()).as_ref(), Some(block));
+            }
+        });
+        cache.watch(|_, change| assert_ne!(change, Change::Damaged));
+        while !writer.is_finished() {
+            for block in &blocks {
+                assert!(cache.peek(block.id()).is_none_or(|found| found == *block));
+            }
+        }
+    });
+    let held = cache.held_in(EVERY_ID, usize::MAX);
+    assert!((3..12).contains(&held.len()));
+    assert_eq!(files(dir.path()).len(), held.len());
+    assert!(held.iter().all(|(id, _)| cache.confirm(*id).is_some()));
+}

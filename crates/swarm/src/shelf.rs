@@ -19,7 +19,7 @@ const RECENT_BYTES: usize = 16 << 20;
 /// When the disk falls this far behind, copies that were merely read are not kept. Copies kept for
 /// the office may queue twice as deep.
 const MAX_UNWRITTEN_BYTES: usize = 24 << 20;
-const WRITES_AT_ONCE: usize = 4;
+const WRITES_AT_ONCE: usize = 8;
 /// Each kind of reader has its own share of the disk, so that neither read-ahead nor serving the
 /// office stands between a waiting program and its block.
 const READS_AT_ONCE: usize = 4;
