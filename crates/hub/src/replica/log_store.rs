@@ -21,10 +21,14 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use rushes_format::codec;
 use serde::{Deserialize, Serialize};
 
+use super::checksum::{self, REMEDY};
 use super::types::{Entry, LogId, ReplicaId, Types, Vote, entry_bytes, io_error, on_disk};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
+
+/// Starts a row that ends in a checksum. A row of version 1 is a bare record.
+const ROW_VERSION: u8 = 2;
 
 const SLOW_SYNC: Duration = Duration::from_millis(500);
 const PAGE_CACHE_BYTES: usize = 16 << 20;
@@ -171,11 +175,30 @@ impl LogStore {
         let shared = self.shared.clone();
         on_disk(move || {
             let table = shared.database.begin_read()?.open_table(ENTRIES)?;
-            let older = table.range(older)?.map(|row| Ok(codec::decode(row?.1.value())?));
+            let older = table.range(older)?.map(|row| {
+                let (index, stored) = row?;
+                decode_row(index.value(), stored.value())
+            });
             take_bytes(older.chain(recent.into_iter().map(Ok)), max_bytes)
         })
         .await
     }
+}
+
+fn encode_row(entry: &Entry) -> Vec<u8> {
+    let mut row = codec::encode(entry);
+    checksum::append(&entry.log_id.index.to_be_bytes(), &mut row);
+    row.insert(0, ROW_VERSION);
+    row
+}
+
+fn decode_row(index: u64, row: &[u8]) -> Result<Entry> {
+    let record = match row {
+        [ROW_VERSION, rest @ ..] => checksum::verify(&index.to_be_bytes(), rest)
+            .with_context(|| format!("entry {index} of the hub's log is damaged; {REMEDY}"))?,
+        _ => row,
+    };
+    Ok(codec::decode(record)?)
 }
 
 fn take_bytes(
@@ -201,7 +224,7 @@ fn load(database: &Database, owner: ReplicaId) -> Result<Tail> {
         None => Header { owner, ..Header::default() },
     };
     let last = match transaction.open_table(ENTRIES)?.last()? {
-        Some((_, stored)) => Some(codec::decode::<Entry>(stored.value())?.log_id),
+        Some((index, stored)) => Some(decode_row(index.value(), stored.value())?.log_id),
         None => None,
     };
     transaction.commit()?;
@@ -237,7 +260,7 @@ impl Shared {
             match write {
                 Write::Append(appended) => {
                     for entry in appended {
-                        entries.insert(entry.log_id.index, &*codec::encode(&entry))?;
+                        entries.insert(entry.log_id.index, &*encode_row(&entry))?;
                         last_flushed = Some(entry.log_id.index);
                     }
                 }

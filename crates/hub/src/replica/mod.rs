@@ -5,6 +5,7 @@
 //! old copy: see [`restart_rule`].
 
 mod admission;
+mod checksum;
 mod clock;
 mod config;
 mod files;

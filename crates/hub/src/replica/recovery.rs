@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
 use openraft::storage::RaftLogStorage;
@@ -15,6 +15,7 @@ use rushes_ledger::{
 };
 use rushes_wire::{Connection, Expect, Identity, Priority};
 
+use super::checksum::REMEDY;
 use super::clock::wall_clock_ms;
 use super::log_store::LogStore;
 use super::protocol::{Call, ReplicaProtocol, Request};
@@ -35,7 +36,9 @@ impl Replica {
     pub fn continue_alone(dir: &Path, id: MachineId, seat: Seat) -> Result<Position> {
         let (mut log, state) = open_files(dir, id)?;
         let next_index = state.view().progress.applied.next_index();
-        state.apply(block_on(log.try_get_log_entries(next_index..))?)?;
+        for entry in block_on(log.try_get_log_entries(next_index..))? {
+            state.apply(entry)?;
+        }
         ensure!(
             state.view().progress.applied.is_some(),
             "{} holds none of the hub's data",
@@ -91,27 +94,34 @@ impl Replica {
 }
 
 pub fn open_files(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
-    let describe =
-        |path: &Path| format!("cannot open {}; is a hub already running from it?", path.display());
     create_folder(dir)?;
     let (log_path, state_path) = (files::log(dir), files::state(dir));
-    let log = LogStore::open(&log_path, id.0).with_context(|| describe(&log_path))?;
+    let log = LogStore::open(&log_path, id.0).map_err(|error| cannot_open(&log_path, error))?;
     ensure!(
         log.header().owner == id.0,
         "{} belongs to another enrolment; a replica that joins anew starts from an empty folder",
         dir.display()
     );
-    let state = State::open(&state_path).with_context(|| describe(&state_path))?;
+    let state = State::open(&state_path).map_err(|error| cannot_open(&state_path, error))?;
     // openraft checks this too, but an override reads the files without it.
     ensure!(
         state.view().progress.applied >= log.header().purged,
-        "{} is missing or older than the log beside it; replace this replica with \
-         `rushes invite --role hub --replace NAME`, or see `rushes hub restore --help`",
+        "{} is missing or older than the log beside it; {REMEDY}, or see `rushes hub restore --help`",
         state_path.display()
     );
     state::remove_if_present(&files::incoming(dir))?;
     state::sync_folder_of(&log_path)?;
     Ok((log, state))
+}
+
+fn cannot_open(path: &Path, error: anyhow::Error) -> anyhow::Error {
+    let path = path.display();
+    match error.downcast_ref() {
+        Some(redb::DatabaseError::DatabaseAlreadyOpen) => {
+            anyhow!("cannot open {path}: a hub is already running from it")
+        }
+        _ => anyhow!("cannot open {path}: {error:#}. If it is damaged, {REMEDY}"),
+    }
 }
 
 fn create_folder(dir: &Path) -> Result<()> {
@@ -176,18 +186,15 @@ fn begin_generation(
         EntryPayload::Normal(Batch::new(wall_clock_ms(), commands)),
     ];
     let log_ids = (applied.next_index()..).map(|index| LogId::new(vote.leader_id, index));
-    let entries: Vec<_> =
-        log_ids.zip(payloads).map(|(log_id, payload)| Entry { log_id, payload }).collect();
-    let last = entries[1].log_id;
-    if let Some(Reply::Refused(refusal)) = state
-        .apply(entries)?
-        .into_iter()
-        .flat_map(|(_, replies)| replies)
-        .find(|reply| matches!(reply, Reply::Refused(_)))
-    {
-        return Err(refusal.into());
+    for (log_id, payload) in log_ids.zip(payloads) {
+        for reply in state.apply(Entry { log_id, payload })?.1 {
+            if let Reply::Refused(refusal) = reply {
+                return Err(refusal.into());
+            }
+        }
     }
     state.flush()?;
+    let last = state.view().progress.applied.expect("two entries were just applied");
     block_on(log.purge(last))?;
     Ok(state.view().position())
 }

@@ -1,35 +1,43 @@
 //! The ledger's rows on disk: one redb table, written only in whole, synced steps.
-//!
-//! redb checks page checksums only when it repairs a file, so every row carries its own. A replica
-//! that read a damaged row and carried on would drift from the others without anyone noticing.
 
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
-use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+use anyhow::{Context, Result, ensure};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use redb::{Cursor, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
+
+use crate::replica::checksum::{self, REMEDY};
 
 const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
 
 /// Enough for the inner pages of a tree of many millions of files. The kernel caches the leaves.
 const PAGE_CACHE_BYTES: usize = 512 << 20;
+/// Rows that were read ahead, and those that every commit needs: members, users and folders.
+const ROW_CACHE_BYTES: u64 = 32 << 20;
+const TYPICAL_CACHED_ROW_BYTES: u64 = 256;
 
 pub type Row = (Vec<u8>, Vec<u8>);
-pub type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+type RowCache = Cache<Box<[u8]>, Option<Vec<u8>>, RowBytes>;
 
 /// One synced version of the file. It stays readable while later versions are written, and the
 /// file cannot reuse freed pages until it is dropped.
 #[derive(Clone)]
 pub struct StateFile {
     rows: Arc<ReadOnlyTable<&'static [u8], &'static [u8]>>,
+    /// It belongs to this version, so nothing in it ever goes stale.
+    lately_read: Arc<RowCache>,
     database: Arc<Database>,
     path: Arc<PathBuf>,
 }
 
 impl StateFile {
     pub fn open(path: &Path) -> Result<Self> {
-        let database = Database::builder().set_cache_size(PAGE_CACHE_BYTES).create(path)?;
+        let database = Database::builder()
+            .set_cache_size(PAGE_CACHE_BYTES)
+            .create(path)?;
         let (database, path) = (Arc::new(database), Arc::new(path.to_owned()));
         Self::commit(database, path, |_| Ok(()))
     }
@@ -75,7 +83,9 @@ impl StateFile {
         change(&mut transaction.open_table(ROWS)?)?;
         transaction.commit()?;
         let rows = Arc::new(database.begin_read()?.open_table(ROWS)?);
-        Ok(Self { rows, database, path })
+        let row_count = (ROW_CACHE_BYTES / TYPICAL_CACHED_ROW_BYTES) as usize;
+        let lately_read = Arc::new(Cache::with_weighter(row_count, ROW_CACHE_BYTES, RowBytes));
+        Ok(Self { rows, lately_read, database, path })
     }
 
     /// Atomically takes the place of the file at `path`, whose open versions stay readable.
@@ -90,27 +100,58 @@ impl StateFile {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        self.rows.get(key)?.map(|stored| self.checked(key, stored.value())).transpose()
+        if let Some(known) = self.lately_read.get(key) {
+            return Ok(known);
+        }
+        let mut cursor = self.rows.lower_bound(Bound::Included(key))?;
+        let value = match cursor.peek_next()? {
+            Some((found, stored)) if found.value() == key => {
+                Some(self.checked(key, stored.value())?.to_vec())
+            }
+            _ => self.check_gap(&mut cursor, key).map(|()| None)?,
+        };
+        self.lately_read.insert(key.into(), value.clone());
+        Ok(value)
     }
 
-    pub fn range(
-        &self,
-        range: KeyRange,
-    ) -> Result<impl DoubleEndedIterator<Item = Result<Row>> + use<'_>> {
-        Ok(self.rows.range(range)?.map(|row| {
+    /// The rows from `start` on, in order.
+    pub fn rows_from(&self, start: &[u8]) -> Result<impl Iterator<Item = Result<Row>> + use<'_>> {
+        let mut cursor = self.rows.lower_bound(Bound::Included(start))?;
+        self.check_gap(&mut cursor, start)?;
+        Ok(std::iter::from_fn(move || cursor.next().transpose()).map(|row| {
             let (key, stored) = row?;
-            Ok((key.value().to_vec(), self.checked(key.value(), stored.value())?))
+            Ok((key.value().to_vec(), self.checked(key.value(), stored.value())?.to_vec()))
         }))
     }
 
-    fn checked(&self, key: &[u8], stored: &[u8]) -> Result<Vec<u8>> {
-        match stored.split_last_chunk() {
-            Some((value, sum)) if *sum == checksum(key, value) => Ok(value.to_vec()),
-            _ => bail!(
-                "{} is damaged; replace this replica with `rushes invite --role hub --replace NAME`",
-                self.path.display()
-            ),
+    /// A damaged key sends a search astray, and a row then seems absent. Sound rows on both sides
+    /// show that the search for `key` ended in the right place.
+    fn check_gap(&self, cursor: &mut Cursor<&[u8], &[u8]>, key: &[u8]) -> Result<()> {
+        for (row, is_before) in [(cursor.peek_prev()?, true), (cursor.peek_next()?, false)] {
+            if let Some((found, stored)) = row {
+                self.checked(found.value(), stored.value())?;
+                ensure!((found.value() < key) == is_before, self.damaged());
+            }
         }
+        Ok(())
+    }
+
+    fn checked<'a>(&self, key: &[u8], stored: &'a [u8]) -> Result<&'a [u8]> {
+        checksum::verify(key, stored).with_context(|| self.damaged())
+    }
+
+    fn damaged(&self) -> String {
+        format!("{} is damaged; {REMEDY}", self.path.display())
+    }
+}
+
+#[derive(Clone)]
+struct RowBytes;
+
+impl Weighter<Box<[u8]>, Option<Vec<u8>>> for RowBytes {
+    fn weight(&self, key: &Box<[u8]>, value: &Option<Vec<u8>>) -> u64 {
+        const OVERHEAD_BYTES: usize = 96;
+        (OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Vec::len)) as u64
     }
 }
 
@@ -120,16 +161,9 @@ pub fn sync_folder_of(path: &Path) -> Result<()> {
     Ok(std::fs::File::open(folder)?.sync_all()?)
 }
 
-fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(key);
-    hasher.update(value);
-    hasher.finalize().to_le_bytes()
-}
-
 fn with_checksum<'a>(key: &[u8], value: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
     buffer.clear();
     buffer.extend_from_slice(value);
-    buffer.extend_from_slice(&checksum(key, value));
+    checksum::append(key, buffer);
     buffer
 }

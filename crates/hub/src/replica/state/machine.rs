@@ -39,10 +39,13 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let (entries, responders): (Vec<_>, Vec<_>) = entries.try_collect().await?;
+        let entries: Vec<_> = entries.try_collect().await?;
         let state = self.0.clone();
         on_disk(move || {
-            for (replies, responder) in state.apply(entries)?.into_iter().zip(responders) {
+            // Each is answered before the next is applied, so that its senders' next commands are
+            // already waiting when the last is done.
+            for (entry, responder) in entries {
+                let replies = state.apply(entry)?;
                 if let Some(responder) = responder {
                     responder.send(replies);
                 }

@@ -22,6 +22,7 @@ use rushes_format::codec;
 use rushes_ledger::{Command, Event, Position, Rules, Time};
 use tokio::sync::{Notify, broadcast, watch};
 
+use changes::Changes;
 pub use file::{StateFile, sync_folder_of};
 pub use machine::{Snapshot, StateMachine};
 pub use snapshot::{MAX_CHUNK_BYTES, export, import, remove_if_present};
@@ -55,7 +56,9 @@ pub struct State {
     current: Mutex<View>,
     /// Held while the next view is drafted. Taken after `flushing`, and before `current`.
     applying: Mutex<()>,
-    flushing: Mutex<()>,
+    /// Held during a flush. It keeps what the last flush made needless, so that the next one frees
+    /// it, and not whichever busy thread happens to drop the last old view.
+    flushing: Mutex<Option<(Arc<Changes>, StateFile)>>,
     flush_wanted: Notify,
     applied: broadcast::Sender<Arc<Applied>>,
     applied_index: watch::Sender<u64>,
@@ -92,47 +95,41 @@ impl State {
         drop(self.applied_index.subscribe().wait_for(|&applied| applied >= index).await);
     }
 
-    /// Returns each entry's replies, once readers can see its changes.
-    pub fn apply(&self, entries: Vec<Entry>) -> Result<Vec<Decided>> {
+    /// Returns the entry's replies, once readers can see its changes.
+    pub fn apply(&self, entry: Entry) -> Result<Decided> {
         if self.view().recent.bytes() > MAX_UNFLUSHED_BYTES {
             drop(self.flushing.lock());
         }
         let _applying = self.applying.lock();
         let started = Instant::now();
         let mut draft = Draft::after(self.view());
-        let changes_membership =
-            entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
-        let (replies, applied): (Vec<_>, Vec<_>) = entries
-            .into_iter()
-            .map(|entry| apply_entry(&mut draft, entry))
-            .collect::<Result<_>>()?;
+        let changes_membership = matches!(entry.payload, EntryPayload::Membership(_));
+        let (replies, applied) = apply_entry(&mut draft, entry)?;
 
         let Draft(mut next) = draft;
         // After a restart, a removed voter is waited for until its removal is known to be committed.
         if changes_membership || next.recent.bytes() >= FLUSH_BYTES {
             self.flush_wanted.notify_one();
         }
-        let index = next.position.index;
         let mut current = self.current.lock();
         // A flush may have ended meanwhile.
         (next.flushing, next.file) = (current.flushing.clone(), current.file.clone());
         let _previous = std::mem::replace(&mut *current, next);
         drop(current);
-        self.announce(index, applied);
+        self.announce(applied);
         metrics::histogram!("rushes_hub_apply_seconds").record(started.elapsed());
         Ok(replies)
     }
 
-    fn announce(&self, index: u64, applied: impl IntoIterator<Item = Applied>) {
-        self.applied_index.send_replace(index);
-        for applied in applied {
-            let _no_subscribers = self.applied.send(Arc::new(applied));
-        }
+    fn announce(&self, applied: Applied) {
+        self.applied_index.send_replace(applied.position.index);
+        let _no_subscribers = self.applied.send(Arc::new(applied));
     }
 
     /// Syncs everything that was applied before the call.
     pub fn flush(&self) -> Result<()> {
-        let _flushing = self.flushing.lock();
+        let mut retired = self.flushing.lock();
+        *retired = None;
         let view = {
             let _applying = self.applying.lock();
             let mut current = self.current.lock();
@@ -154,6 +151,7 @@ impl State {
         let mut current = self.current.lock();
         (current.flushing, current.file) = (Arc::default(), file);
         drop(current);
+        *retired = Some((view.flushing, view.file));
         metrics::histogram!("rushes_hub_flush_seconds").record(started.elapsed());
         Ok(())
     }
@@ -177,7 +175,7 @@ impl State {
         let view = View::of(file.move_to(&self.path)?)?;
         let position = view.position;
         let _previous = std::mem::replace(&mut *self.current.lock(), view);
-        self.announce(position.index, [Applied { after: position, position, events: Vec::new() }]);
+        self.announce(Applied { after: position, position, events: Vec::new() });
         Ok(())
     }
 }

@@ -3,7 +3,6 @@
 //! A chunk is a compressed record of rows in key order. The last one says so, which tells a
 //! complete stream from one that was cut short. Neither end holds more than a chunk in memory.
 
-use std::ops::Bound;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -44,7 +43,7 @@ pub fn export(file: StateFile) -> mpsc::Receiver<Result<Bytes>> {
 }
 
 fn read_chunks(file: &StateFile, emit: impl Fn(Bytes) -> Result<()>) -> Result<()> {
-    let mut rows = file.range((Bound::Unbounded, Bound::Unbounded))?.peekable();
+    let mut rows = file.rows_from(b"")?.peekable();
     let mut sequence = 0;
     while rows.peek().is_some() {
         let (mut taken, mut bytes) = (Vec::new(), 0);

@@ -1,6 +1,6 @@
 //! The ledger at one log position: unsynced changes in memory, over a synced file.
 
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -86,11 +86,10 @@ impl Tables for View {
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>) {
-        let range = (Bound::Included(from), Bound::Excluded(to));
         let changes = (self.recent.range(from, to, self.stamp))
             .merge_join_by(self.flushing.range(from, to, self.stamp), |new, old| new.0.cmp(&old.0))
             .map(|change| change.into_left());
-        let stored = or_stop(self.file.range(range)).map(or_stop);
+        let stored = or_stop(self.file.rows_from(from)).map(or_stop).take_while(|row| *row.0 < *to);
         let mut rows = changes.merge_join_by(stored, |change, row| change.0[..].cmp(&row.0));
         let _ = rows.try_for_each(|row| match row {
             EitherOrBoth::Left((key, change)) | EitherOrBoth::Both((key, change), _) => {
@@ -131,9 +130,12 @@ impl TablesMut for Draft {
     }
 }
 
-/// A replica that cannot read its state must stop, not answer differently from the others.
+/// A replica that cannot read its state must stop, not answer differently from the others. Once
+/// a write has failed redb refuses reads too, often before the writer can say why.
 fn or_stop<T>(read: Result<T>) -> T {
-    read.unwrap_or_else(|error| panic!("cannot read the hub's state: {error:#}"))
+    read.unwrap_or_else(|error| {
+        panic!("cannot read the hub's state; is its disk full or failing? {error:#}")
+    })
 }
 
 #[cfg(test)]

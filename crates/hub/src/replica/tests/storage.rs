@@ -1,17 +1,21 @@
 //! One replica's files.
 
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use itertools::Itertools;
+use openraft::storage::RaftLogStorageExt;
 use openraft::testing::log::{StoreBuilder, Suite};
-use openraft::{EntryPayload, StorageError};
+use openraft::{EntryPayload, RaftLogReader, StorageError};
 use rushes_format::{MachineId, codec};
 use rushes_ledger::{Applicant, Tables};
-use std::collections::BTreeMap;
 use tempfile::TempDir;
 
 use super::fixture::make_folder;
 use crate::replica::log_store::Header;
-use crate::replica::state::{Progress, StateMachine};
+use crate::replica::state::{Progress, StateFile, StateMachine};
 use crate::replica::types::{Batch, Entry, LogId, Membership, StoredMembership, Types, Vote};
 use crate::replica::*;
 
@@ -71,18 +75,73 @@ fn an_override_refuses_a_state_that_is_older_than_its_log() {
     }
 }
 
+fn damage(path: &Path, old: &[u8], new: &[u8]) {
+    let (bytes, file) =
+        (std::fs::read(path).unwrap(), File::options().write(true).open(path).unwrap());
+    for start in bytes.windows(old.len()).positions(|window| window == old) {
+        file.write_all_at(new, start as u64).unwrap();
+    }
+}
+
+#[test]
+fn a_damaged_key_is_never_taken_for_a_missing_row() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = files::state(dir.path());
+    // Enough for several pages, so that some keys are also damaged in the pages that lead to rows.
+    let keys: Vec<_> = (100..160).map(|number| format!("key-{number}").into_bytes()).collect();
+    let rows = keys.iter().map(|key| Ok((key.clone(), vec![0; 500])));
+    drop(StateFile::open(&path).unwrap().append(rows).unwrap());
+    let sound = std::fs::read(&path).unwrap();
+    for (damaged, garbage) in keys.iter().zip([b"aaa", b"zzz"].iter().cycle()) {
+        std::fs::write(&path, &sound).unwrap();
+        damage(&path, damaged, *garbage);
+        let file = StateFile::open(&path).unwrap();
+        assert!(file.get(damaged).unwrap_err().to_string().contains("is damaged"));
+        for key in &keys {
+            assert!(!matches!(file.get(key), Ok(None)));
+            let first = file.rows_from(key).and_then(|mut rows| rows.next().transpose());
+            assert!(first.is_err() || first.unwrap().is_some_and(|row| row.0 == *key));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_log_entry_that_is_damaged_while_the_replica_runs_is_not_passed_on() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, _) = recovery::open_files(dir.path(), MachineId(1)).unwrap();
+    // Enough to push the first out of memory.
+    for index in 0..48 {
+        let command = [format!("command {index}.").into_bytes(), vec![0; 1 << 20]].concat();
+        let batch = Batch { commands: vec![command.into()], ..Batch::default() };
+        let log_id = LogId::new(Vote::new(1, 1).leader_id, index);
+        log.blocking_append([Entry { log_id, payload: EntryPayload::Normal(batch) }])
+            .await
+            .unwrap();
+    }
+    damage(&files::log(dir.path()), b"command 1.", b"command 7.");
+    log.try_get_log_entries(0..1).await.unwrap();
+    let complaint = log.try_get_log_entries(1..2).await.err().unwrap().to_string();
+    assert!(complaint.contains("entry 1 of the hub's log is damaged"), "{complaint}");
+}
+
+#[test]
+fn a_file_that_does_not_open_is_told_from_one_that_is_in_use() {
+    let dir = tempfile::tempdir().unwrap();
+    found_hub(dir.path());
+    let open = || recovery::open_files(dir.path(), MachineId(1));
+    let running = open().unwrap();
+    assert!(open().err().unwrap().to_string().contains("already running"));
+    drop(running);
+    damage(&files::log(dir.path()), b"generation", b"gibberish!");
+    assert!(open().err().unwrap().to_string().contains("replace this replica"));
+}
+
 #[test]
 #[should_panic = "is damaged; replace this replica"]
 fn a_damaged_row_stops_the_replica() {
     let dir = tempfile::tempdir().unwrap();
     found_hub(dir.path());
-    let mut bytes = std::fs::read(files::state(dir.path())).unwrap();
-    for start in 0..bytes.len() {
-        if bytes[start..].starts_with(b"project-1") {
-            bytes[start + 8] = b'7';
-        }
-    }
-    std::fs::write(files::state(dir.path()), bytes).unwrap();
+    damage(&files::state(dir.path()), b"project-1", b"project-7");
     let (_, state) = recovery::open_files(dir.path(), MachineId(1)).unwrap();
     state.view().scan(b"", b"\xff", &mut |_, _| std::ops::ControlFlow::Continue(()));
 }
