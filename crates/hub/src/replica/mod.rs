@@ -16,6 +16,7 @@ mod membership;
 mod network;
 mod proposer;
 mod protocol;
+mod read_ahead;
 mod recovery;
 pub mod restart_rule;
 mod runtime;
@@ -154,6 +155,7 @@ impl Replica {
             admission::run(shared.clone()).boxed(),
             proposer::run(shared.clone(), waiting).boxed(),
             shared.state.clone().flush_continually().boxed(),
+            read_ahead::run(shared.clone()).boxed(),
             upkeep::tick(shared.clone()).boxed(),
             upkeep::reconcile_membership(shared.clone()).boxed(),
             upkeep::purge_log(shared.clone(), kept_log_bytes).boxed(),

@@ -9,6 +9,7 @@ mod members;
 mod nodes;
 mod orders;
 mod predecessors;
+mod read_ahead;
 mod rename;
 mod reservations;
 mod save;
@@ -19,6 +20,7 @@ mod waiting;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+pub use read_ahead::read_ahead;
 pub use reservations::next_deadline;
 
 use crate::access::Caller;
