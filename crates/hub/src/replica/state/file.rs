@@ -9,6 +9,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use redb::{Cursor, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 
+use super::paced::PacedFile;
 use crate::replica::checksum::{self, REMEDY};
 
 const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
@@ -37,7 +38,7 @@ impl StateFile {
     pub fn open(path: &Path) -> Result<Self> {
         let database = Database::builder()
             .set_cache_size(PAGE_CACHE_BYTES)
-            .create(path)?;
+            .create_with_backend(PacedFile::open(path)?)?;
         let (database, path) = (Arc::new(database), Arc::new(path.to_owned()));
         Self::commit(database, path, |_| Ok(()))
     }

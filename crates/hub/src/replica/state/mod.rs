@@ -8,6 +8,7 @@
 mod changes;
 mod file;
 mod machine;
+mod paced;
 mod snapshot;
 mod view;
 
