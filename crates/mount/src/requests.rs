@@ -304,14 +304,18 @@ impl Filesystem for Requests {
         let _runtime = self.runtime.enter();
         let sender = (!origin.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| sender(request));
         let appends = sender.is_some() && flags.0 & libc::O_APPEND != 0;
-        let written = self.volume.write(sender, handle, (!appends).then_some(offset), data);
+        let finish = match self.volume.write(sender, handle, (!appends).then_some(offset), data) {
+            Ok(finish) => finish,
+            Err(errno) => return reply.error(errno),
+        };
         let len = data.len() as u32;
         // After a write that bypasses its cache the kernel sends no `fsync`, even for `O_SYNC`.
-        if written.is_ok() && sender.is_some() && flags.0 & libc::O_DSYNC != 0 {
+        if sender.is_some() && flags.0 & libc::O_DSYNC != 0 {
             self.run(async move |volume| answer!(reply, volume.sync(handle).await, () => reply.written(len)));
         } else {
-            answer!(reply, written, () => reply.written(len));
+            reply.written(len);
         }
+        finish();
     }
 
     fn fallocate(

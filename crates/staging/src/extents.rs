@@ -57,6 +57,10 @@ pub(crate) struct ExtentsRecord {
 }
 
 impl Extent {
+    pub fn inline(start: u64, bytes: Bytes) -> Self {
+        Self { start, len: bytes.len() as u64, source: Source::Inline(bytes) }
+    }
+
     pub fn end(&self) -> u64 {
         self.start + self.len
     }

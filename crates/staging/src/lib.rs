@@ -20,7 +20,7 @@ mod spool;
 mod stored;
 
 pub use area::Staging;
-pub use draft::{Draft, MAX_FILE_BYTES};
+pub use draft::{Draft, MAX_FILE_BYTES, Spooling};
 pub use extents::Piece;
 pub use seal::BlockSink;
 pub use snapshot::{Retained, Snapshot};

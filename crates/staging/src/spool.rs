@@ -20,7 +20,7 @@ use crate::checksums::{Checksums, Run};
 use crate::draft::MAX_INLINE_BYTES;
 
 /// The disk starts on a large write this early, so that `close` waits only for the tail.
-const WRITEBACK_BYTES: u64 = 8 << 20;
+const WRITEBACK_BYTES: u64 = 2 << 20;
 
 /// Deleting more than this takes long enough to stall whoever dropped the last reference.
 const INLINE_DELETE_BYTES: u64 = 16 << 20;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
@@ -12,9 +13,10 @@ use rushes_format::{BlockId, FileRef, Sealer, StudioSecret, VerifiedBlock};
 use tempfile::TempDir;
 
 use crate::stored::StoredFiles;
-use crate::{BlockSink, BlockSource, Piece, Snapshot, Staging};
+use crate::{BlockSink, BlockSource, Piece, Snapshot, Spooling, Staging};
 
 const MIB: u64 = 1 << 20;
+const PIECE_BYTES: usize = 400_000;
 
 #[derive(Clone, Default)]
 struct Store {
@@ -123,7 +125,12 @@ async fn check_random_edits(seed: u64) {
             0..5 => {
                 let offset = if rng.random_ratio(1, 4) { model.len() as u64 } else { offset };
                 let data = noise(rng, len);
-                draft.write(offset, &data).unwrap();
+                // In pieces, as a stream of appends is.
+                for (at, piece) in (offset..).step_by(PIECE_BYTES).zip(data.chunks(PIECE_BYTES)) {
+                    if draft.accept(at, piece).unwrap() != Spooling::Arranged && rng.random() {
+                        draft.spool_held();
+                    }
+                }
                 overwrite(&mut model, offset, &data);
             }
             5 => {
@@ -157,12 +164,12 @@ async fn check_random_edits(seed: u64) {
     }
 
     // A second opening of the folder sees what a start after a crash would.
+    let _ = draft.accept(1, b"last").unwrap();
+    overwrite(&mut model, 1, b"last");
+    draft.spool_held();
     let restarted = Staging::open(folder.path()).unwrap();
-    if let Some(recovered) = restarted.recover(draft.id()).unwrap() {
-        assert!(store.content(&recovered.snapshot().unwrap()).await == model, "seed {seed}");
-    } else {
-        assert_eq!(draft.revision(), 0, "seed {seed}");
-    }
+    let recovered = restarted.recover(draft.id()).unwrap().unwrap();
+    assert!(store.content(&recovered.snapshot().unwrap()).await == model, "seed {seed}");
     saves.push((draft.snapshot().unwrap(), model));
     for (snapshot, model) in &saves {
         let decoded = restarted.decode(&snapshot.encode()).unwrap();
@@ -322,6 +329,80 @@ fn s8_a_full_disk_refuses_writes_and_still_finishes_the_save() {
     assert_eq!(draft.write(4, b"more").unwrap_err().raw_os_error(), Some(libc::ENOSPC));
     assert_eq!(draft.snapshot().unwrap().len(), 4);
     assert_eq!(draft.write(u64::MAX, b"x").unwrap_err().raw_os_error(), Some(libc::EFBIG));
+}
+
+#[test]
+fn a_small_save_needs_no_spool() {
+    let (folder, staging) = started();
+    let draft = staging.draft(1, &Snapshot::default());
+    assert_eq!(draft.accept(0, b"small").unwrap(), Spooling::Soon);
+    assert_eq!(draft.accept(0, b"S").unwrap(), Spooling::Arranged);
+    let record = draft.snapshot().unwrap().encode();
+    draft.spool_held();
+    assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    let saved = staging.decode(&record).unwrap().read(0, 9).unwrap();
+    assert_eq!(saved, [Piece::Bytes("S".into()), Piece::Bytes("mall".into())]);
+}
+
+#[tokio::test]
+async fn held_writes_that_cannot_be_spooled_refuse_the_next_write_and_are_still_saved() {
+    let (folder, staging) = started();
+    let draft = staging.draft(1, &Snapshot::default());
+    assert_eq!(draft.accept(0, b"answered").unwrap(), Spooling::Soon);
+    std::fs::create_dir(folder.path().join("1-0.spool")).unwrap();
+    draft.spool_held();
+    draft.accept(8, &[1; MIB as usize]).unwrap_err();
+    let saved = staging.decode(&draft.snapshot().unwrap().encode()).unwrap();
+    assert_eq!(Store::default().content(&saved).await, b"answered");
+}
+
+#[test]
+fn an_append_is_answered_early_only_into_space_that_is_set_aside() {
+    let (folder, staging) = started();
+    let draft = staging.draft(1, &Snapshot::default());
+    let append = || draft.accept(draft.len(), &vec![1; MIB as usize]).unwrap();
+    let spool = || std::fs::metadata(folder.path().join("1-0.spool")).unwrap();
+    let answers: Vec<_> = (0..20)
+        .map(|_| {
+            let spooling = append();
+            assert!(
+                spool().blocks() * 512 >= draft.len() && spool().len() + 4 * MIB >= draft.len()
+            );
+            spooling
+        })
+        .collect();
+    assert!(answers.contains(&Spooling::Now) && spool().len() < 20 * MIB);
+    let _saved = draft.snapshot().unwrap();
+    drop(draft);
+    assert!(spool().len() == 20 * MIB && spool().blocks() * 512 < 21 * MIB);
+}
+
+#[tokio::test]
+async fn a_stream_that_is_spooled_and_saved_by_other_threads_loses_nothing() {
+    let ((_folder, staging), store) = (started(), Store::default());
+    let (draft, rng) = (staging.draft(1, &Snapshot::default()), &mut StdRng::seed_from_u64(6));
+    let content = noise(rng, 40 * MIB);
+    let records: Vec<_> = std::thread::scope(|scope| {
+        let mut saves = Vec::new();
+        while let start = draft.len() as usize
+            && start < content.len()
+        {
+            let end =
+                content.len().min(start + [16, 200_000, MIB as usize][rng.random_range(0..3)]);
+            if draft.accept(start as u64, &content[start..end]).unwrap() != Spooling::Arranged {
+                scope.spawn(|| draft.spool_held());
+            }
+            if rng.random_ratio(1, 12) {
+                saves.push((end, scope.spawn(|| draft.snapshot().unwrap().encode())));
+            }
+        }
+        saves.into_iter().map(|(least_len, record)| (least_len, record.join().unwrap())).collect()
+    });
+    for (least_len, record) in records {
+        let saved = store.content(&staging.decode(&record).unwrap()).await;
+        assert!(saved.len() >= least_len && content.starts_with(&saved));
+    }
+    assert!(store.content(&draft.snapshot().unwrap()).await == content);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::mpsc::Receiver;
 
 use rushes_drive::{Content, DraftId, Drive, Need, NodeId, Now, Opened, SnapshotTicket};
 use rushes_reader::Readers;
-use rushes_staging::{Draft, Snapshot};
+use rushes_staging::{Draft, Snapshot, Spooling};
 
 use crate::{Invalidations, Parts};
 
@@ -61,6 +61,27 @@ impl Workstation {
     /// A draft that a writer has open. It stays readable for as long as the caller holds it.
     pub fn draft(&self, id: DraftId) -> io::Result<Draft> {
         Ok(self.0.local.staged.draft(id)?.draft)
+    }
+
+    /// Writes to a draft; tell the drive afterwards. Once the program has its answer, the caller
+    /// must run what this returns.
+    pub fn write(
+        &self,
+        draft: &Draft,
+        offset: u64,
+        data: &[u8],
+    ) -> io::Result<impl FnOnce() + use<>> {
+        let (spooling, draft) = (draft.accept(offset, data)?, draft.clone());
+        if spooling == Spooling::Soon {
+            // So a start that finds the draft changed finds the bytes too.
+            let draft = draft.clone();
+            self.0.local.journal.beforehand(move || draft.spool_small());
+        }
+        Ok(move || {
+            if spooling == Spooling::Now {
+                draft.spool_held();
+            }
+        })
     }
 
     /// Call it in the [`Self::with_drive`] that gave the content: staged bytes go once committed,

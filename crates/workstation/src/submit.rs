@@ -14,9 +14,12 @@ use crate::Parts;
 const MAX_BATCHES_IN_FLIGHT: usize = 4;
 
 /// A stream of saves would otherwise cost a sync here, and a log entry at the hub, for each one.
-/// Batches go at once until they have run this far ahead of one in each interval.
-const STEADY_INTERVAL: Duration = Duration::from_millis(4);
+/// So each batch earns a rest, by its size, and they go at once until they owe the allowance.
+const REST_PER_OPERATION: Duration = Duration::from_millis(4);
+const MAX_REST: Duration = Duration::from_millis(20);
 const BURST_ALLOWANCE: Duration = Duration::from_millis(64);
+
+const MAX_SYNC_PATIENCE: Duration = Duration::from_millis(2);
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -24,16 +27,19 @@ pub(crate) async fn run(parts: Arc<Parts>) {
     let (mut in_flight, mut paid_until) = (JoinSet::new(), Instant::now());
     loop {
         while in_flight.len() < MAX_BATCHES_IN_FLIGHT {
-            if let Some(wait) = paid_until.checked_duration_since(Instant::now() + BURST_ALLOWANCE)
-            {
+            let wait = paid_until.checked_duration_since(Instant::now() + BURST_ALLOWANCE);
+            if let Some(wait) = wait {
                 sleep(wait).await;
             }
             let batch = parts.local.with_drive(|drive, now| drive.poll_batch(now));
             if batch.is_empty() {
                 break;
             }
-            paid_until = paid_until.max(Instant::now()) + STEADY_INTERVAL;
-            in_flight.spawn(send(parts.clone(), batch));
+            let rest = (REST_PER_OPERATION * batch.len() as u32).min(MAX_REST);
+            paid_until = paid_until.max(Instant::now()) + rest;
+            // In a stream the next `close` syncs the journal, and would queue behind a sync made here.
+            let patience = wait.map_or(Duration::ZERO, |_| MAX_SYNC_PATIENCE);
+            in_flight.spawn(send(parts.clone(), batch, patience));
         }
         tokio::select! {
             Some(_) = in_flight.join_next() => {}
@@ -42,10 +48,10 @@ pub(crate) async fn run(parts: Arc<Parts>) {
     }
 }
 
-async fn send(parts: Arc<Parts>, batch: Vec<Submission>) {
+async fn send(parts: Arc<Parts>, batch: Vec<Submission>, patience: Duration) {
     let Parts { local, hub, .. } = &*parts;
     // An operation that the hub may have seen must come back unaltered after a crash.
-    local.journal.durable(local.journal.mark()).await;
+    local.journal.durable_within(local.journal.mark(), patience).await;
     let submit =
         |part: &[Submission]| hub.submit(part.to_vec(), local.peek(|drive| drive.position()));
     let deliver = |part: &[Submission], answered: Answered<Vec<Outcome>>| {

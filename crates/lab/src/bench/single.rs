@@ -1,6 +1,7 @@
 //! `bench single`: what one workstation costs and delivers, on links that are not shaped.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::thread;
@@ -14,6 +15,7 @@ use super::footage::{AUTHOR, ELSEWHERE, Footage, ROOM, catch_up};
 use super::meters::{self, MachineLoad};
 use super::{Report, Samples, Settings};
 use crate::load::{Content, SaveStyle, Sequence, Viewer};
+use crate::studio::check_memory;
 use crate::units::{GIB, KIB, MIB, parse_size};
 use crate::{Lab, Links, Node, Spec, TemporaryLab};
 
@@ -24,6 +26,7 @@ const SMALL_FILE_BYTES: usize = 1_000;
 const HANDOVERS: u64 = 200;
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
 const HANDOVER_POLL: Duration = Duration::from_micros(200);
+const MAX_FLOOR_BYTES: u64 = 2 * GIB;
 const SEEKS: u64 = 24;
 const SEEK_SPACING_BYTES: u64 = 12 * MIB;
 /// Long enough for whatever a read set off in the background to show in the counters.
@@ -37,6 +40,9 @@ pub struct Arguments {
     /// How many small files to create in one folder, and list
     #[arg(long, default_value_t = 5_000)]
     files: u64,
+    /// Keep the servers' disks in memory, so that the workstations have the disk to themselves
+    #[arg(long)]
+    tmpfs: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -52,11 +58,19 @@ struct Bench<'a> {
 pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     // The author's draft and cache, the store, and the reader's cache.
     meters::check_disk(arguments.size_bytes.saturating_add(GIB).saturating_mul(4))?;
-    let lab = TemporaryLab::up(&arguments.settings.apply(Spec {
+    let spec = arguments.settings.apply(Spec {
         cache_bytes: arguments.size_bytes + GIB,
         links: Links { namespaces: true, ..Links::default() },
         ..Spec::new(&[(ROOM, 1), (ELSEWHERE, 1)])
-    }))?;
+    });
+    let lab = TemporaryLab::up_after(&spec, |lab| {
+        let servers = lab.state()?.nodes.into_iter().filter(|node| node.mount.is_none());
+        for server in servers.filter(|_| arguments.tmpfs) {
+            check_memory(1, spec.cache_bytes)?;
+            lab.limit_disk(&server.name, spec.cache_bytes + GIB)?;
+        }
+        Ok(())
+    })?;
     arguments.settings.finish(&lab, measure(&lab, &arguments, seed))
 }
 
@@ -70,9 +84,11 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     };
     let load = MachineLoad::now()?;
     bench.report.add("idle_memory_mib", meters::memory_mib(&bench.reader)?);
+    bench.disk_floors(arguments.size_bytes).context("the bare disk")?;
     bench.small_saves().context("small saves")?;
     bench.handovers().context("handing small saves over")?;
     bench.many_files(arguments.files).context("many small files")?;
+    bench.report.add("memory_with_files_mib", meters::memory_mib(&bench.author)?);
     bench.large_file(arguments.size_bytes).context("the large file")?;
     bench.seeks_then_offline().context("seeks")?;
     bench.report.add("machine_busy_fraction", load.busy_fraction_since()?);
@@ -92,6 +108,34 @@ impl Bench<'_> {
     fn settle(&self) -> Result<()> {
         self.lab.artist("sync", &self.lab.mount(AUTHOR)?, &["--archived"])?;
         catch_up(self.lab, std::slice::from_ref(&self.reader))
+    }
+
+    /// The least that each kind of synced write costs on the author's disk, with no drive.
+    fn disk_floors(&mut self, size_bytes: u64) -> Result<()> {
+        let folder = self.author.data.with_file_name("floor");
+        let sequence = Sequence::movie(self.random.random(), size_bytes.min(MAX_FLOOR_BYTES));
+        let began = Instant::now();
+        sequence.write(&folder)?;
+        File::open(sequence.frame(&folder, 0).path)?.sync_all()?;
+        let gigabytes_per_second = sequence.size_bytes as f64 / 1e9 / began.elapsed().as_secs_f64();
+        self.report.add("bare_disk_write_gb_per_second", gigabytes_per_second);
+
+        let log = File::create(folder.join("log"))?;
+        for (name, len) in
+            [("bare_disk_sync_100kb", SAVE_BYTES), ("bare_disk_sync_1kb", SMALL_FILE_BYTES)]
+        {
+            let (bytes, mut times) =
+                (Content::new(self.random.random()).bytes(len), Samples::default());
+            for _ in 0..SAVES {
+                let began = Instant::now();
+                log.write_all_at(&bytes, 0)?;
+                log.sync_data()?;
+                times.push(began.elapsed());
+            }
+            self.report.add_latencies(name, &times);
+            log.set_len(0)?;
+        }
+        Ok(fs::remove_dir_all(folder)?)
     }
 
     fn large_file(&mut self, size_bytes: u64) -> Result<()> {

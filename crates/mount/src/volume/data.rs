@@ -32,21 +32,23 @@ impl Volume {
         }
     }
 
-    /// No `offset` appends. No `sender` is the kernel, writing mapped pages back.
+    /// No `offset` appends. No `sender` is the kernel, writing mapped pages back. Once the program
+    /// has its answer, the caller must run what this returns.
     pub fn write(
         &self,
         sender: Option<Sender>,
         handle: FileHandle,
         offset: Option<u64>,
         data: &[u8],
-    ) -> Result<()> {
+    ) -> Result<impl FnOnce()> {
         let handle = self.handle(handle)?;
         let writer = handle.writer()?;
         // The kernel's idea of the end may date from before the draft.
         let offset = offset.unwrap_or_else(|| writer.draft.bytes.len());
-        writer.draft.bytes.write(offset, data).map_err(disk_errno)?;
+        let finish =
+            self.workstation.write(&writer.draft.bytes, offset, data).map_err(disk_errno)?;
         self.note_write(sender, writer);
-        Ok(())
+        Ok(finish)
     }
 
     pub(super) fn truncate(&self, handle: FileHandle, size: u64) -> Result<()> {

@@ -151,12 +151,17 @@ impl Publication {
         Ok(())
     }
 
+    /// Returns once no block is on its way, and so none is in memory.
+    pub async fn drain(&self) {
+        drop(self.window.acquire_many(BLOCKS_AT_ONCE).await);
+    }
+
     /// A receipt for every block under `root`, added here or not.
     ///
     /// An office's receipt is only as good as it is fresh, so call this again before each attempt
     /// to commit. A new publication with nothing added will do.
     pub async fn finish(&self, root: BlockId) -> Result<Receipt, PublishError> {
-        drop(self.window.acquire_many(BLOCKS_AT_ONCE).await);
+        self.drain().await;
         self.check_progress()?;
         let delivered = self.progress.lock().delivered.clone();
         if delivered.values().all(Vec::is_empty) {

@@ -12,13 +12,16 @@ pub(crate) mod set_aside;
 #[cfg(test)]
 mod tests;
 
+use std::mem::take;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rushes_staging::Staging;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 pub(crate) use database::{Row, Table, Write};
 use disk::Disk;
@@ -41,6 +44,7 @@ pub(crate) struct Journal {
 #[derive(Default)]
 struct Pending {
     writes: Vec<Write>,
+    beforehand: Vec<Box<dyn FnOnce() + Send>>,
     afterwards: Vec<Box<dyn FnOnce() + Send>>,
     /// Counts appends; a value of it is a mark.
     appended: u64,
@@ -99,6 +103,12 @@ impl Journal {
         pending.appended
     }
 
+    /// Runs `beforehand` ahead of the next commit, which will be soon. It holds that commit up.
+    pub fn beforehand(&self, beforehand: impl FnOnce() + Send + 'static) {
+        self.pending.lock().beforehand.push(Box::new(beforehand));
+        self.append([]);
+    }
+
     /// Runs `afterwards` soon after everything appended so far is durable.
     pub fn afterwards(&self, afterwards: impl FnOnce() + Send + 'static) {
         let pending = &mut *self.pending.lock();
@@ -121,9 +131,23 @@ impl Journal {
             self.commit_through(mark, log);
         }
         if !self.is_durable(mark) {
+            self.durable_within(mark, Duration::ZERO).await;
+        }
+    }
+
+    /// As [`Self::durable`], but for `patience` it hopes to share the sync of another commit.
+    pub async fn durable_within(&self, mark: u64, patience: Duration) {
+        let mut committed = self.committed.subscribe();
+        let mut is_committed = pin!(async {
+            committed
+                .wait_for(|&count| count >= mark)
+                .await
+                .map(drop)
+                .expect("this holds the sender")
+        });
+        if patience.is_zero() || timeout(patience, &mut is_committed).await.is_err() {
             self.hasten(mark);
-            let mut committed = self.committed.subscribe();
-            committed.wait_for(|&count| count >= mark).await.expect("this holds the sender");
+            is_committed.await;
         }
     }
 
@@ -177,8 +201,7 @@ impl Journal {
                 }
                 Some(_) => {
                     pending.due = None;
-                    let (mark, afterwards) =
-                        (pending.appended, std::mem::take(&mut pending.afterwards));
+                    let (mark, afterwards) = (pending.appended, take(&mut pending.afterwards));
                     MutexGuard::unlocked(&mut pending, || {
                         self.durable_blocking(mark);
                         afterwards.into_iter().for_each(|run| run());
@@ -192,11 +215,12 @@ impl Journal {
         if self.is_durable(mark) {
             return;
         }
-        let (writes, appended) = {
+        let (beforehand, writes, appended) = {
             let pending = &mut *self.pending.lock();
             pending.taken = pending.appended;
-            (std::mem::take(&mut pending.writes), pending.appended)
+            (take(&mut pending.beforehand), take(&mut pending.writes), pending.appended)
         };
+        beforehand.into_iter().for_each(|run| run());
         self.disk.commit(&mut log, &writes);
         self.committed.send_replace(appended);
     }

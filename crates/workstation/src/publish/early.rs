@@ -18,7 +18,7 @@ use crate::staged::OpenDraft;
 const MIN_DRAFT_BYTES: u64 = 8 << 20;
 
 /// A block left alone for this long is taken to be finished.
-const SETTLE_TIME: Duration = Duration::from_millis(50);
+const SETTLE_TIME: Duration = Duration::from_millis(20);
 
 /// A file may stay open all day, so looks at unchanged drafts slow down to this.
 const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(1);

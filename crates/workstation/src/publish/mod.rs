@@ -187,21 +187,29 @@ async fn attempt(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRe
     let mut shared = shared.lock().await;
     // A small edit of a huge file is small work.
     let work_bytes = if size <= SMALL_BYTES { size } else { load()?.bytes_to_seal().min(size) };
-    let _lane = parts.publisher.enter_lane(work_bytes).await;
+    let lane = parts.publisher.enter_lane(work_bytes).await;
 
     let snapshot = load()?;
     let publication = shared.take().unwrap_or_else(|| parts.swarm.publication(work_bytes));
     // Boxed, so that a save which is still waiting for its lane takes little memory.
-    Box::pin(seal(parts, &snapshot, publication)).await.inspect_err(|_| snapshot.forget_sealed())
+    Box::pin(seal(parts, &snapshot, publication, lane))
+        .await
+        .inspect_err(|_| snapshot.forget_sealed())
 }
 
 async fn seal(
     parts: &Parts,
     snapshot: &Snapshot,
     publication: Publication,
+    mut lane: SemaphorePermit<'_>,
 ) -> io::Result<(FileRef, Receipt)> {
     let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
     let mut sink = Sink { publication: &publication, publisher };
     let file = snapshot.seal(&publisher.sealer, &fetcher, &mut sink).await?;
+    // A receipt takes round trips and little memory, so the next frames move meanwhile.
+    if lane.num_permits() > 1 {
+        publication.drain().await;
+        drop(lane.split(lane.num_permits() - 1));
+    }
     Ok((file, publication.finish(file.root).await.map_err(io::Error::other)?))
 }
