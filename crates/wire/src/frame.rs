@@ -11,6 +11,9 @@
 //! Numbers are big-endian. A receiver holds at most one partial message a lane, and checks its
 //! size before it allocates.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use bytes::{Buf, BufMut, Bytes};
 use rushes_format::codec;
 use serde::Serialize;
@@ -20,8 +23,9 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::protocol::Limits;
 use crate::{Error, Message, Priority, Result};
 
-/// About a millisecond of a 1 Gbit/s link: the longest that an urgent message waits for its turn.
-pub(crate) const MAX_CHUNK_BYTES: usize = 128 << 10;
+/// Two milliseconds of a 1 Gbit/s link: the longest that an urgent message waits for its turn. With
+/// TLS's overhead it just fits four of the kernel's 64 KiB bursts, and leaves no runt packet.
+pub(crate) const MAX_CHUNK_BYTES: usize = 253 << 10;
 /// Replies that a server may send to one call before the caller has taken any.
 pub(crate) const REPLY_WINDOW: usize = 64;
 /// Replies that one [`Kind::Credit`] allows.
@@ -122,6 +126,8 @@ pub(crate) struct PacketReader<R> {
     stream: R,
     limits: Limits,
     lanes: [Option<Partial>; GOODBYE_LANE as usize + 1],
+    /// What the partial messages lack between them, for the socket to see.
+    promised_bytes: Arc<AtomicUsize>,
 }
 
 struct Partial {
@@ -133,8 +139,8 @@ struct Partial {
 }
 
 impl<R: AsyncRead + Unpin> PacketReader<R> {
-    pub fn new(stream: R, limits: Limits) -> Self {
-        Self { stream, limits, lanes: Default::default() }
+    pub fn new(stream: R, limits: Limits, promised_bytes: Arc<AtomicUsize>) -> Self {
+        Self { stream, limits, lanes: Default::default(), promised_bytes }
     }
 
     pub fn into_inner(self) -> R {
@@ -158,9 +164,11 @@ impl<R: AsyncRead + Unpin> PacketReader<R> {
 
             let mut chunk = (&mut partial.body).limit(chunk_bytes);
             while chunk.has_remaining_mut() {
-                if self.stream.read_buf(&mut chunk).await? == 0 {
+                let bytes = self.stream.read_buf(&mut chunk).await?;
+                if bytes == 0 {
                     return Err(std::io::Error::from(std::io::ErrorKind::UnexpectedEof).into());
                 }
+                self.promised_bytes.fetch_sub(bytes, Relaxed);
             }
             if partial.missing_bytes == 0 {
                 let mut payload = Bytes::from(partial.body);
@@ -179,6 +187,7 @@ impl<R: AsyncRead + Unpin> PacketReader<R> {
         let (head_bytes, payload_bytes) = (opening.get_u32() as usize, opening.get_u32() as usize);
         self.limits.check(head_bytes, payload_bytes)?;
         let missing_bytes = head_bytes + payload_bytes;
+        self.promised_bytes.fetch_add(missing_bytes, Relaxed);
         let body = Vec::with_capacity(missing_bytes);
         Ok(Partial { kind, call, head_bytes, missing_bytes, body })
     }

@@ -12,9 +12,9 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{CallId, Kind, MAX_CHUNK_BYTES, Packet, PacketReader};
+use crate::gauge::Gauge;
 use crate::outbox::{Outbox, Outgoing};
 use crate::protocol::Limits;
-use crate::socket::Gauge;
 use crate::{Error, Priority, Result};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -102,7 +102,7 @@ impl Link {
         interruption: impl Future<Output = Error>,
     ) -> Error {
         let (reader, writer) = tokio::io::split(stream);
-        let mut packets = PacketReader::new(reader, self.limits);
+        let mut packets = PacketReader::new(reader, self.limits, self.gauge.promised_bytes.clone());
         let mut writing = std::pin::pin!(self.write(writer));
         let reason = tokio::select! {
             biased;

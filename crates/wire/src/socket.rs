@@ -1,20 +1,25 @@
-//! The TCP socket under TLS: its options, its read buffer and what the kernel measures.
+//! The TCP socket under TLS: its options, its read buffer and when its reader is woken.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use rustix::buffer::spare_capacity;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::frame::MAX_CHUNK_BYTES;
+use crate::gauge::Gauge;
+
 /// rustls asks for a few KiB at a time; without this buffer each would be a system call.
-const READ_BUFFER_BYTES: usize = 120 << 10;
+const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Bytes that the kernel may hold unsent. Nothing urgent can overtake those.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// The kernel probes an idle connection, so that one to a vanished machine ends without a timer
@@ -22,32 +27,32 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(10));
 const MAX_UNACKNOWLEDGED: Duration = Duration::from_secs(60);
+/// A path shorter than this is a LAN, where a byte costs more in CPU than in waiting.
+const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(1);
+/// On a LAN a whole window fits in a switch's queue. BBR would pace it regardless, with timers that
+/// cost more than the encryption. Reno is open to every user, and on a LAN CUBIC imitates it.
+const LAN_CONGESTION_CONTROL: &[u8] = b"reno";
+/// Under a millisecond of a LAN, and enough that a sender is seldom woken to go on with a block.
+const MAX_UNSENT_BYTES_ON_LAN: u32 = 512 << 10;
+/// rustls may be holding this much of the promised bytes, as a record that is not yet whole.
+const MAX_RECORD_BYTES: usize = 17 << 10;
 /// A whole studio reconnects at once when a hub restarts.
 const LISTEN_BACKLOG: u32 = 8192;
 
-/// The kernel's measurements of a connection's round trip.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RoundTrip {
-    pub smoothed: Duration,
-    pub minimum: Duration,
-    /// How much TCP will send in one round trip, by both ends' windows and its pacing.
-    pub window_bytes: u64,
-    /// Since the connection opened. It wraps.
-    pub resent_bytes: u32,
-}
-
 pub(crate) struct Socket {
     stream: Arc<TcpStream>,
-    /// Freed whenever the socket runs dry, so that an idle connection holds no buffer.
+    is_lan: bool,
+    /// How much must have arrived for the kernel to wake the reader.
+    wake_bytes: usize,
+    /// Given up whenever the socket runs dry, so that an idle connection holds no buffer.
     buffer: Vec<u8>,
     consumed: usize,
     gauge: Arc<Gauge>,
 }
 
-/// Watches a socket without keeping it open.
-pub(crate) struct Gauge {
-    stream: Weak<TcpStream>,
-    last_heard: Mutex<Instant>,
+thread_local! {
+    /// Passed from socket to socket, which keeps it in the processor's cache.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -58,7 +63,10 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 fn open_for(address: SocketAddr) -> io::Result<TcpSocket> {
-    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // Every connection starts this way, because one that BBR has ever run stays paced.
+    SockRef::from(&socket).set_tcp_congestion(LAN_CONGESTION_CONTROL)?;
+    Ok(socket)
 }
 
 impl Socket {
@@ -75,15 +83,21 @@ impl Socket {
     }
 
     pub fn new(stream: TcpStream) -> io::Result<Self> {
-        let options = SockRef::from(&stream);
+        let stream = Arc::new(stream);
+        let gauge = Arc::new(Gauge::new(&stream));
+        let is_lan = gauge.round_trip().is_some_and(|path| path.minimum < MAX_LAN_ROUND_TRIP);
+        let options = SockRef::from(&*stream);
         options.set_tcp_nodelay(true)?;
-        options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         options.set_tcp_keepalive(&KEEPALIVE)?;
         options.set_tcp_user_timeout(Some(MAX_UNACKNOWLEDGED))?;
-        let stream = Arc::new(stream);
-        let gauge =
-            Gauge { stream: Arc::downgrade(&stream), last_heard: Mutex::new(Instant::now()) };
-        Ok(Self { stream, buffer: Vec::new(), consumed: 0, gauge: Arc::new(gauge) })
+        if is_lan {
+            options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES_ON_LAN)?;
+        } else {
+            options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+            let machines_own = SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?;
+            options.set_tcp_congestion(&machines_own)?;
+        }
+        Ok(Self { stream, is_lan, wake_bytes: 1, buffer: Vec::new(), consumed: 0, gauge })
     }
 
     /// Has `runtime` watch the socket from now on. Call it before [`Self::gauge`].
@@ -104,21 +118,54 @@ impl Socket {
         self.buffer.clear();
         loop {
             if self.stream.poll_read_ready(context)?.is_pending() {
-                self.buffer = Vec::new();
+                if self.buffer.capacity() > 0 {
+                    SPARE_BUFFER.set(std::mem::take(&mut self.buffer));
+                }
+                self.wake_by_the_frame()?;
                 return Poll::Pending;
             }
-            self.buffer.reserve(READ_BUFFER_BYTES);
-            match self.stream.try_read_buf(&mut self.buffer) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => {
-                    if result? > 0 {
-                        *self.gauge.last_heard.lock() = Instant::now();
-                    }
+            if self.buffer.capacity() == 0 {
+                self.buffer = SPARE_BUFFER.take();
+                self.buffer.reserve_exact(READ_BUFFER_BYTES);
+            }
+            let Self { stream, buffer, .. } = self;
+            let result = stream.try_io(Interest::READABLE, || {
+                match rustix::io::read(&**stream, spare_capacity(buffer))? {
+                    // That emptied the socket, and saying so saves asking it again.
+                    1..READ_BUFFER_BYTES => Err(io::ErrorKind::WouldBlock.into()),
+                    _ => Ok(()),
+                }
+            });
+            match result {
+                _ if !self.buffer.is_empty() => {
+                    self.gauge.note_heard();
                     return Poll::Ready(Ok(()));
                 }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
             }
         }
     }
+
+    /// In the middle of a long message, sleeps until a frame's worth has come and not each packet.
+    fn wake_by_the_frame(&mut self) -> io::Result<()> {
+        let promised_bytes = self.gauge.promised_bytes.load(Relaxed);
+        let bytes = promised_bytes.saturating_sub(MAX_RECORD_BYTES).clamp(1, MAX_CHUNK_BYTES);
+        if self.is_lan && bytes != std::mem::replace(&mut self.wake_bytes, bytes) {
+            set_receive_low_water(&self.stream, bytes as libc::c_int)?;
+        }
+        Ok(())
+    }
+}
+
+#[allow(unsafe_code)]
+fn set_receive_low_water(stream: &TcpStream, bytes: libc::c_int) -> io::Result<()> {
+    let (value, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+    // SAFETY: `stream` keeps the descriptor open, and the kernel reads `length` bytes of `value`.
+    let status = unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length)
+    };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 impl AsyncRead for Socket {
@@ -171,51 +218,5 @@ impl AsyncWrite for Socket {
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(SockRef::from(&*self.stream).shutdown(std::net::Shutdown::Write))
-    }
-}
-
-impl Gauge {
-    pub fn last_heard(&self) -> Instant {
-        *self.last_heard.lock()
-    }
-
-    pub fn remote_address(&self) -> Option<SocketAddr> {
-        self.stream.upgrade()?.peer_addr().ok()
-    }
-
-    /// `None` once the connection has ended.
-    #[allow(unsafe_code)]
-    pub fn round_trip(&self) -> Option<RoundTrip> {
-        let stream = self.stream.upgrade()?;
-        // The leading 32-bit words of the kernel's `struct tcp_info`, a stable interface. The
-        // libc crate's copy of it stops before `tcpi_min_rtt`.
-        const SEGMENT_BYTES_WORD: usize = 4;
-        const RTT_WORD: usize = 17;
-        const WINDOW_SEGMENTS_WORD: usize = 20;
-        const PACING_RATE_WORD: usize = 26;
-        const MIN_RTT_WORD: usize = 37;
-        const RESENT_BYTES_WORD: usize = 52;
-        const RECEIVER_WINDOW_WORD: usize = 57;
-        // An older kernel leaves the last words alone, which then limit nothing.
-        let mut info = [u32::MAX; RECEIVER_WINDOW_WORD + 1];
-        let mut length = size_of_val(&info) as libc::socklen_t;
-        // SAFETY: `stream` keeps the descriptor open, and the kernel writes at most `length`
-        // bytes into `info`, for which any bit pattern is valid.
-        let status = unsafe {
-            let into = info.as_mut_ptr().cast();
-            libc::getsockopt(stream.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, into, &mut length)
-        };
-        let micros = |word: usize| Duration::from_micros(info[word].into());
-        let word = |word: usize| u64::from(info[word]);
-        let paced_bytes_per_s = word(PACING_RATE_WORD) | word(PACING_RATE_WORD + 1) << 32;
-        let paced_bytes = paced_bytes_per_s.saturating_mul(word(RTT_WORD)) / 1_000_000;
-        (status == 0).then(|| RoundTrip {
-            smoothed: micros(RTT_WORD),
-            minimum: micros(MIN_RTT_WORD),
-            resent_bytes: info[RESENT_BYTES_WORD],
-            window_bytes: paced_bytes
-                .min(2 * word(WINDOW_SEGMENTS_WORD) * word(SEGMENT_BYTES_WORD))
-                .min(word(RECEIVER_WINDOW_WORD)),
-        })
     }
 }

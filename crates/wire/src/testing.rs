@@ -67,7 +67,8 @@ pub fn frames_of<P: Protocol>(request: &P::Request, payload: Bytes) -> Vec<u8> {
 
 /// The requests that a server would find in `frames`, and why it would then stop reading.
 pub async fn requests_in<P: Protocol>(frames: &[u8]) -> (Vec<Message<P::Request>>, Error) {
-    let (mut reader, mut requests) = (PacketReader::new(frames, Limits::of::<P>()), Vec::new());
+    let (mut reader, mut requests) =
+        (PacketReader::new(frames, Limits::of::<P>(), Default::default()), Vec::new());
     loop {
         match reader.next().await.and_then(Packet::decode) {
             Ok(request) => requests.push(request),

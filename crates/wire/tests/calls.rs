@@ -108,7 +108,7 @@ async fn refusal(connection: &Connection<Toy>) -> String {
 async fn payloads_of_every_size_and_priority_arrive_whole() {
     let rig = Rig::new();
     let connection = rig.connect::<Toy>().await;
-    let sizes = [0, 1, 8191, 8192, 131_060, 131_072, 131_073, 1 << 20, (4 << 20) + 77];
+    let sizes = [0, 1, 8191, 8192, 259_060, 253 << 10, (253 << 10) + 1, 1 << 20, (4 << 20) + 77];
     let calls: Vec<_> = (sizes.into_iter().zip(Priority::ALL.into_iter().rev().cycle()))
         .map(|(size, priority)| {
             let payload: Bytes = (0..size).map(|at| (at % 251) as u8).collect();
@@ -241,6 +241,48 @@ async fn bytes_damaged_on_the_way_lose_the_connection_and_are_no_refusal() {
     let payload = vec![0; PAST_THE_HANDSHAKE as usize].into();
     let answer = connection.ask(Ask::Echo, payload, Priority::Waiting).await;
     assert!(matches!(answer, Err(Error::Lost(_))), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_long_message_that_trickles_in_is_heard_until_it_stalls_and_then_arrives_whole() {
+    const DRIP_BYTES: u64 = 20 << 10;
+    const PAUSE: Duration = Duration::from_millis(60);
+    let rig = Rig::new();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, server) = (relay.local_addr().unwrap(), rig.listener.local_addr());
+    let (allow, mut allowed) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let (mut from_caller, mut to_caller) = relay.accept().await?.0.into_split();
+        let (mut from_server, mut to_server) = TcpStream::connect(server).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_caller, &mut to_server).await });
+        to_caller.as_ref().set_nodelay(true)?;
+        while let Some(bytes) = allowed.recv().await {
+            tokio::io::copy(&mut (&mut from_server).take(bytes), &mut to_caller).await?;
+        }
+        std::io::Result::Ok(())
+    });
+    allow.send(DRIP_BYTES).unwrap();
+    let caller = rig.studio.workstation("soho");
+    let connection = Connection::<Toy>::connect(address, &caller, HUB).await.unwrap();
+    let payload = Bytes::from(vec![7; 1 << 20]);
+    let mut call = connection.call(Ask::Echo, payload.clone(), Priority::Waiting);
+    for _ in 0..4 {
+        tokio::time::sleep(PAUSE).await;
+        let before = connection.last_heard();
+        allow.send(DRIP_BYTES).unwrap();
+        let heard = async {
+            while connection.last_heard() == before {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(5), heard).await.unwrap();
+    }
+    tokio::time::sleep(PAUSE).await;
+    let stalled_at = connection.last_heard();
+    tokio::time::sleep(PAUSE).await;
+    assert_eq!(connection.last_heard(), stalled_at);
+    allow.send(u64::MAX).unwrap();
+    assert!(call.next().await.unwrap().payload == payload);
 }
 
 #[tokio::test]
