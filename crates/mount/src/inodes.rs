@@ -6,14 +6,17 @@
 //!
 //! When an open arrives at the wrong inode it is refused with `ESTALE`, and the kernel looks the
 //! path up again. It does that only once, so the inode that the second lookup gives is set aside
-//! for that thread, and accepted whatever has been saved meanwhile.
+//! for that thread, and accepted whatever has been saved meanwhile. A writer's open is begun in
+//! that lookup, as the file that it would open may have been replaced by the time it comes.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use fuser::{Errno, FileAttr, INodeNo};
-use rushes_drive::{DraftId, NodeId, Stat};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo};
+use rushes_drive::{Caller, DraftId, NodeId, Stat};
 use rushes_ledger::{Name, OpId};
+use tokio::sync::oneshot;
 
 use crate::body::Body;
 use crate::failure::Result;
@@ -25,7 +28,7 @@ const FIRST_SPARE_NUMBER: u64 = 1 << 63;
 const MAX_CACHED_NAMES: usize = 1 << 18;
 
 /// A refused thread that has not come back by now has died, or found that its path had gone.
-const MAX_RETRY_WAIT: Duration = Duration::from_secs(30);
+pub(crate) const MAX_RETRY_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Shows {
@@ -51,14 +54,20 @@ pub(crate) struct Inode {
     pub body: Option<Body>,
     lookups: u64,
     handles: u32,
-    awaited_by_readers: u32,
-    awaited_by_writers: u32,
+    /// By threads whose second lookup gave it.
+    awaited: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub(crate) enum Intent {
     Read,
-    Write,
+    Write { caller: Arc<Caller>, flags: i32 },
+}
+
+/// A handle that waits for its open. Dropping this without a word has the handle released.
+pub(crate) struct BegunOpen {
+    pub handle: FileHandle,
+    pub claim: oneshot::Sender<()>,
 }
 
 /// An open that was refused, and that the kernel is about to make again.
@@ -66,6 +75,9 @@ struct Retry {
     intent: Intent,
     refused: INodeNo,
     given: Option<INodeNo>,
+    begun: Option<BegunOpen>,
+    /// A name that a lookup found empty. The kernel may give up there, or look once more.
+    missing: Option<(NodeId, Name)>,
     since: Instant,
 }
 
@@ -113,25 +125,29 @@ impl Inodes {
         self.by_node.get(&node).map_or(&[], Vec::as_slice)
     }
 
-    /// Counts one lookup of an inode that shows this, and is not set aside for a writer.
+    /// Counts one lookup of an inode that shows this.
     pub fn look_up(&mut self, node: NodeId, shows: Shows, attributes: FileAttr) -> INodeNo {
-        let number = self.find(node, |inode| {
-            inode.shows == shows
-                && (inode.awaited_by_writers == 0 || matches!(shows, Shows::Draft(_)))
+        let number = self.find(node, shows).unwrap_or_else(|| {
+            let mut number = attributes.ino;
+            if self.by_number.contains_key(&number) {
+                number = INodeNo(self.next_spare_number);
+                self.next_spare_number += 1;
+            }
+            self.by_node.entry(node).or_default().push(number);
+            number
         });
-        self.count_lookup(number, node, shows, attributes)
-    }
-
-    /// Counts one lookup of an inode that a new draft can take over. Writers that are refused
-    /// together get the same one, as they will share the draft.
-    pub fn look_up_for_writer(
-        &mut self,
-        node: NodeId,
-        shows: Shows,
-        attributes: FileAttr,
-    ) -> INodeNo {
-        let number = self.find(node, |inode| inode.awaited_by_writers > 0 && inode.handles == 0);
-        self.count_lookup(number, node, shows, attributes)
+        let inode = self.by_number.entry(number).or_insert(Inode {
+            node,
+            shows,
+            attributes,
+            body: None,
+            lookups: 0,
+            handles: 0,
+            awaited: 0,
+        });
+        inode.lookups += 1;
+        inode.attributes = attributes;
+        number
     }
 
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {
@@ -151,19 +167,7 @@ impl Inodes {
 
     /// Whether a writer may turn the inode into its draft without anyone else noticing.
     pub fn is_free_for_writer(&self, number: INodeNo) -> bool {
-        self.by_number.get(&number).is_some_and(|inode| {
-            inode.handles == 0
-                && inode.awaited_by_readers == 0
-                && (inode.awaited_by_writers > 0 || !self.awaits_writer(inode.node))
-        })
-    }
-
-    pub fn is_set_aside_for_writer(&self, number: INodeNo) -> bool {
-        self.by_number.get(&number).is_some_and(|inode| inode.awaited_by_writers > 0)
-    }
-
-    pub fn awaits_writer(&self, node: NodeId) -> bool {
-        self.find(node, |inode| inode.awaited_by_writers > 0).is_some()
+        self.by_number.get(&number).is_some_and(|inode| inode.handles == 0 && inode.awaited == 0)
     }
 
     /// Notes that the thread's open is being refused, and returns the errno that makes it retry.
@@ -174,46 +178,85 @@ impl Inodes {
                 ?intent,
                 "an open has failed with ESTALE: the version that it names is in use or gone"
             );
+            self.end_retry(thread);
+            return Errno::ESTALE;
         }
         let lapsed =
             self.retries.iter().filter(|(_, retry)| retry.since.elapsed() > MAX_RETRY_WAIT);
         for thread in lapsed.map(|(&thread, _)| thread).chain([thread]).collect::<Vec<_>>() {
             self.end_retry(thread);
         }
-        self.retries.insert(thread, Retry { intent, refused, given: None, since: Instant::now() });
+        self.retries.insert(
+            thread,
+            Retry {
+                intent,
+                refused,
+                given: None,
+                begun: None,
+                missing: None,
+                since: Instant::now(),
+            },
+        );
         Errno::ESTALE
     }
 
     /// What the thread wants, if it is looking a path up for the second time.
-    pub fn retry_intent(&self, thread: u32) -> Option<Intent> {
+    pub fn retry_intent(&self, thread: u32, folder: NodeId, name: &Name) -> Option<Intent> {
         let retry = self.retries.get(&thread)?;
-        (retry.since.elapsed() <= MAX_RETRY_WAIT).then_some(retry.intent)
+        let is_same_open = retry.missing.as_ref().is_none_or(|it| (it.0, &it.1) == (folder, name));
+        (is_same_open && retry.since.elapsed() <= MAX_RETRY_WAIT).then(|| retry.intent.clone())
+    }
+
+    pub fn note_missing(&mut self, thread: u32, folder: NodeId, name: &Name) {
+        let Some(retry) = self.retries.get_mut(&thread) else { return };
+        retry.begun = None;
+        retry.missing.get_or_insert_with(|| (folder, name.clone()));
+        if let Some(given) = retry.given.take() {
+            self.update(given, |inode| inode.awaited -= 1);
+        }
     }
 
     /// Sets the inode aside for the thread's second attempt.
     pub fn direct(&mut self, thread: u32, number: INodeNo, body: Option<Body>) {
         let Some(retry) = self.retries.get_mut(&thread) else { return };
-        let (intent, earlier) = (retry.intent, retry.given.replace(number));
+        let earlier = retry.given.replace(number);
         self.update(number, |inode| {
-            *inode.awaited_by(intent) += 1;
+            inode.awaited += 1;
             inode.body = inode.body.take().or(body);
         });
         if let Some(earlier) = earlier {
-            self.update(earlier, |inode| *inode.awaited_by(intent) -= 1);
+            self.update(earlier, |inode| inode.awaited -= 1);
         }
+    }
+
+    /// Keeps the handle for the thread's second attempt, in place of any earlier one.
+    pub fn begin_open(&mut self, thread: u32, begun: BegunOpen) {
+        if let Some(retry) = self.retries.get_mut(&thread) {
+            retry.begun = Some(begun);
+        }
+    }
+
+    /// The handle that was begun for this very open, unless it has been released since.
+    pub fn claim_open(&mut self, thread: u32, number: INodeNo, wanted: i32) -> Option<FileHandle> {
+        let retry = self.retries.get_mut(&thread).filter(|retry| retry.given == Some(number))?;
+        let is_same = matches!(retry.intent, Intent::Write { flags, .. } if flags == wanted);
+        let BegunOpen { handle, claim } = retry.begun.take().filter(|_| is_same)?;
+        claim.send(()).ok().map(|()| handle)
     }
 
     pub fn attempt(&self, thread: u32, number: INodeNo) -> Attempt {
         match self.retries.get(&thread) {
             Some(retry) if retry.given == Some(number) => Attempt::Directed,
-            Some(retry) if retry.refused == number && retry.given.is_none() => Attempt::Reopened,
+            Some(Retry { refused, given: None, missing: None, .. }) if *refused == number => {
+                Attempt::Reopened
+            }
             _ => Attempt::First,
         }
     }
 
     pub fn end_retry(&mut self, thread: u32) {
-        if let Some(Retry { intent, given: Some(given), .. }) = self.retries.remove(&thread) {
-            self.update(given, |inode| *inode.awaited_by(intent) -= 1);
+        if let Some(Retry { given: Some(given), .. }) = self.retries.remove(&thread) {
+            self.update(given, |inode| inode.awaited -= 1);
         }
     }
 
@@ -238,47 +281,16 @@ impl Inodes {
     }
 
     /// Prefers an inode that is open, so that readers of one version share a page cache.
-    fn find(&self, node: NodeId, suits: impl Fn(&Inode) -> bool) -> Option<INodeNo> {
-        let suitable = self.of_node(node).iter().filter(|number| suits(&self.by_number[number]));
+    fn find(&self, node: NodeId, shows: Shows) -> Option<INodeNo> {
+        let suitable = self.of_node(node).iter().filter(|it| self.by_number[it].shows == shows);
         suitable.min_by_key(|number| self.by_number[number].handles == 0).copied()
-    }
-
-    fn count_lookup(
-        &mut self,
-        existing: Option<INodeNo>,
-        node: NodeId,
-        shows: Shows,
-        attributes: FileAttr,
-    ) -> INodeNo {
-        let number = existing.unwrap_or_else(|| {
-            let mut number = attributes.ino;
-            if self.by_number.contains_key(&number) {
-                number = INodeNo(self.next_spare_number);
-                self.next_spare_number += 1;
-            }
-            self.by_node.entry(node).or_default().push(number);
-            number
-        });
-        let inode = self.by_number.entry(number).or_insert(Inode {
-            node,
-            shows,
-            attributes,
-            body: None,
-            lookups: 0,
-            handles: 0,
-            awaited_by_readers: 0,
-            awaited_by_writers: 0,
-        });
-        inode.lookups += 1;
-        inode.attributes = attributes;
-        number
     }
 
     /// Makes a change, then drops whatever nobody needs any more.
     fn update(&mut self, number: INodeNo, change: impl FnOnce(&mut Inode)) {
         let Some(inode) = self.by_number.get_mut(&number) else { return };
         change(inode);
-        if inode.handles + inode.awaited_by_readers + inode.awaited_by_writers > 0 {
+        if inode.handles + inode.awaited > 0 {
             return;
         }
         inode.body = None;
@@ -291,15 +303,6 @@ impl Inodes {
                 self.by_node.remove(&node);
                 self.cached_names.remove(&node);
             }
-        }
-    }
-}
-
-impl Inode {
-    fn awaited_by(&mut self, intent: Intent) -> &mut u32 {
-        match intent {
-            Intent::Read => &mut self.awaited_by_readers,
-            Intent::Write => &mut self.awaited_by_writers,
         }
     }
 }
@@ -343,20 +346,21 @@ mod tests {
     }
 
     #[test]
-    fn an_inode_set_aside_for_a_writer_goes_to_no_reader_and_to_every_other_writer() {
-        let (mut inodes, attributes) = with_a_reader();
-        assert!(!inodes.is_free_for_writer(ST_INO));
-        inodes.refuse(THREAD, Intent::Write, ST_INO);
-        assert_eq!(inodes.attempt(THREAD, ST_INO), Attempt::Reopened);
+    fn a_begun_open_goes_only_to_its_own_second_attempt_and_is_otherwise_let_go() {
+        const FLAGS: i32 = libc::O_WRONLY;
+        for (flags, expected) in [(FLAGS, Some(FileHandle(5))), (FLAGS | libc::O_TRUNC, None)] {
+            let (mut inodes, attributes) = with_a_reader();
+            assert!(!inodes.is_free_for_writer(ST_INO));
+            inodes.refuse(THREAD, Intent::Write { caller: Arc::default(), flags: FLAGS }, ST_INO);
+            assert_eq!(inodes.attempt(THREAD, ST_INO), Attempt::Reopened);
 
-        let given = inodes.look_up_for_writer(FILE, version(2), attributes);
-        inodes.direct(THREAD, given, None);
-        assert_eq!(inodes.attempt(THREAD, given), Attempt::Directed);
-        assert_eq!(inodes.look_up_for_writer(FILE, version(2), attributes), given);
-        let readers = inodes.look_up(FILE, version(2), attributes);
-        assert!(inodes.is_free_for_writer(given) && !inodes.is_free_for_writer(readers));
-
-        inodes.end_retry(THREAD);
-        assert!(inodes.is_free_for_writer(readers));
+            let given = inodes.look_up(FILE, Shows::Draft(DraftId(1)), attributes);
+            let (claim, mut claimed) = oneshot::channel();
+            inodes.direct(THREAD, given, None);
+            inodes.begin_open(THREAD, BegunOpen { handle: FileHandle(5), claim });
+            assert_eq!(inodes.claim_open(THREAD + 1, given, FLAGS), None);
+            assert_eq!(inodes.claim_open(THREAD, given, flags), expected);
+            assert_eq!(claimed.try_recv().is_ok(), expected.is_some());
+        }
     }
 }

@@ -38,7 +38,6 @@ impl Drive {
         self.send_marks(now, file);
         let current = self.current(file);
         let present = current.as_ref().map(|it| Base { file, version: it.saved.version });
-        let had_content = current.as_ref().is_some_and(|it| it.saved.content.size() > 0);
         let (draft, starts_as) = match self.shared_draft(file) {
             Some(shared) => (shared, None),
             None => {
@@ -53,13 +52,15 @@ impl Drive {
         let is_appending = flags.append && !flags.truncate;
         let outdated = target.filter(|it| it.base != it.present && !is_appending).map(|it| it.base);
         let handle = self.add_handle(caller, draft, outdated);
-        if flags.truncate
-            && !self.only_touch_if_empty(now, draft)
-            && let Some(draft) = self.note_change(now, handle)
-        {
-            draft.live.replacing |= had_content;
+        if flags.truncate {
+            self.truncate_at_open(now, handle);
         }
         Ok(Opened { node, handle, draft, starts_as })
+    }
+
+    /// The `O_TRUNC` of an open that was begun without it. The caller empties the draft.
+    pub fn truncate_at_open(&mut self, now: Now, handle: HandleId) {
+        self.note_resize(now, handle, 0);
     }
 
     /// `Exists` if the name is taken, in any spelling.
@@ -136,18 +137,21 @@ impl Drive {
 
     /// Call it after the draft has been cut or grown to `size`.
     pub fn truncated(&mut self, now: Now, handle: HandleId, size: u64) {
-        let Some(draft) = self.drafts.handles.get(&handle).map(|handle| handle.draft) else {
-            return;
-        };
-        if size == 0 && self.only_touch_if_empty(now, draft) {
-            return;
-        }
-        let Some(file) = self.note_change(now, handle).map(|draft| draft.file) else { return };
-        let had_content = self.current(file).is_some_and(|it| it.saved.content.size() > 0);
-        if let Some(draft) = self.drafts.all.edit_volatile(&draft) {
+        if let Some(draft) = self.note_resize(now, handle, size) {
             draft.live.written = true;
-            draft.live.replacing |= size == 0 && had_content;
         }
+    }
+
+    fn note_resize(&mut self, now: Now, handle: HandleId, size: u64) -> Option<&mut Draft> {
+        let id = self.drafts.handles.get(&handle)?.draft;
+        if size == 0 && self.only_touch_if_empty(now, id) {
+            return None;
+        }
+        let current = self.current(self.drafts.all[&id].file);
+        let had_content = current.is_some_and(|it| it.saved.content.size() > 0);
+        let draft = self.note_change(now, handle)?;
+        draft.live.replacing |= size == 0 && had_content;
+        Some(draft)
     }
 
     /// Emptying an empty file changes only its time. If it made a version, two machines running

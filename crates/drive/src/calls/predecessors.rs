@@ -26,7 +26,12 @@ struct Former {
 
 impl Drive {
     /// Returns what was known at the name.
-    pub(super) fn note_departure(&mut self, now: Now, file: FileId, from: &Place) -> Option<Memory> {
+    pub(super) fn note_departure(
+        &mut self,
+        now: Now,
+        file: FileId,
+        from: &Place,
+    ) -> Option<Memory> {
         let slot = Slot::of(from);
         let known = self.bases.retire(&slot, None);
         let is_folder = self.is_folder(file);
@@ -103,7 +108,8 @@ impl Drive {
     /// What left `place` itself, or else had its path in a folder that has been replaced.
     fn former_at(&self, place: &Place) -> Option<Former> {
         let lineage = self.lineage(place.folder);
-        let folders = lineage.iter().rev().filter_map(|it| Some((Some(*it), self.position_of(*it)?)));
+        let folders =
+            lineage.iter().rev().filter_map(|it| Some((Some(*it), self.position_of(*it)?)));
         let steps = folders.chain([(None, (place.folder, &place.name))]);
         steps.fold(None, |above: Option<Former>, (file, (folder, name))| {
             let slot = Slot::new(folder, name);

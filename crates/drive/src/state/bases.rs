@@ -184,7 +184,9 @@ impl Bases {
         class.by_use.insert(self.clock, slot.clone());
         class.records += memory.records();
         // Reading one version again, as playback does, writes nothing.
-        if (&memory.users, &memory.processes, &memory.departure) == (&before.0, &before.1, &before.2) {
+        if (&memory.users, &memory.processes, &memory.departure)
+            == (&before.0, &before.1, &before.2)
+        {
             self.names.insert_volatile(slot.clone(), memory);
         } else {
             self.names.insert(slot.clone(), memory);

@@ -135,6 +135,26 @@ fn c14_only_identical_read_only_files_are_created_twice_without_a_conflict() {
 }
 
 #[test]
+fn c14_twins_keep_both_sets_of_attributes_and_later_edits_of_both_conflict() {
+    let mut studio = Studio::new();
+    let [first, second] = [(A, "ann"), (B, "bob")].map(|(machine, note)| {
+        let mut creation = studio.creation(studio.project, "f", 1);
+        creation.attributes.mode = 0o444;
+        creation.attributes.xattrs.insert(ByteBuf::from("user.note"), ByteBuf::from(note));
+        let entry = studio.commit(machine, creation.clone());
+        Save { base: Some(entry.made_by), ..creation }
+    });
+    let question = Query::History { file: first.file, from: Cursor::default() };
+    let Ok(Answer::History(history)) = studio.ask(HUB, question) else { panic!("no history") };
+    let kept: Vec<_> = history.items.iter().map(|item| &item.attributes).collect();
+    assert_eq!(kept, [&first.attributes, &second.attributes]);
+
+    studio.commit(B, Save { content: bytes(2), ..second });
+    let file = studio.conflict(A, Save { content: bytes(3), ..first });
+    assert_eq!((sides(&file), file.content), (vec![Some(bytes(3))], bytes(2)));
+}
+
+#[test]
 fn a_file_and_a_folder_with_one_name_both_stay() {
     let (mut studio, _) = with_file();
     assert_eq!(studio.folder(B, studio.project, "f").name, name("f (bob)"));

@@ -76,7 +76,9 @@ impl Dice {
                 term: Duration::from_secs(self.dice.random_range(0..20)),
             },
             14 => Change::SetAttributes { file, base, patch: AttributePatch::default() },
-            15 => Change::Succeed { file, predecessor: Predecessor { file: self.id(), base: side } },
+            15 => {
+                Change::Succeed { file, predecessor: Predecessor { file: self.id(), base: side } }
+            }
             _ => Change::Lock { file, mode: LockMode::Exclusive, base },
         }
     }

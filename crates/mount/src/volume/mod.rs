@@ -9,6 +9,7 @@ mod locks;
 mod names;
 mod opening;
 mod saving;
+mod second_attempt;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileAttr, INodeNo, RenameFlags};
@@ -37,14 +38,19 @@ impl Entry {
 }
 
 impl Volume {
-    pub async fn look_up(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<Entry> {
+    pub async fn look_up(
+        self: &Arc<Self>,
+        sender: Sender,
+        folder: INodeNo,
+        name: &OsStr,
+    ) -> Result<Entry> {
         // Identifying the caller is slow, and matters only for a file that is being rewritten.
         let mut process = None;
         loop {
             let entry = self.ask(|locked| {
                 let (folder, name) = (locked.inodes.node(folder)?, Name::new(name.as_bytes())?);
                 let Some(stat) = found(locked.drive.lookup(locked.now, folder, &name))? else {
-                    locked.inodes.end_retry(sender.thread);
+                    locked.inodes.note_missing(sender.thread, folder, &name);
                     let caches_name = locked.inodes.cache_name(folder, &name, false);
                     return Ok(Some(Entry::new(
                         INodeNo(0),
@@ -54,9 +60,14 @@ impl Volume {
                 };
                 let is_file =
                     !matches!(stat.content(), Some(Content::Folder | Content::Symlink(_)));
-                let intent = locked.inodes.retry_intent(sender.thread).filter(|_| is_file);
-                if intent == Some(Intent::Write) {
-                    return self.direct_writer(locked, sender, &stat).map(Some);
+                let intent =
+                    locked.inodes.retry_intent(sender.thread, folder, &name).filter(|_| is_file);
+                if let Some(Intent::Write { caller, flags }) = &intent {
+                    match self.begin_open(locked, sender, caller, &stat, *flags) {
+                        // The open itself will be refused for the same reason.
+                        Err(Failure::Errno(_)) => {}
+                        begun => return begun.map(Some),
+                    }
                 }
                 let shows = match (Shows::last_save(&stat), stat.draft, process) {
                     (Some(_), Some(_), None) => return Ok(None),
@@ -80,24 +91,6 @@ impl Volume {
         }
     }
 
-    /// Gives a refused writer the draft that it will share, or an inode for a draft of its own.
-    fn direct_writer(
-        &self,
-        locked: &mut Locked,
-        sender: Sender,
-        stat: &Stat,
-    ) -> Result<Entry, Failure> {
-        let shared = locked.drive.check_write(locked.now, stat.node)?;
-        let shows = shared.map(Shows::Draft).or(Shows::last_save(stat)).ok_or(Errno::ENOENT)?;
-        let attributes = self.describe(locked, stat, shows);
-        let number = match shared {
-            Some(_) => locked.inodes.look_up(stat.node, shows, attributes),
-            None => locked.inodes.look_up_for_writer(stat.node, shows, attributes),
-        };
-        locked.inodes.direct(sender.thread, number, None);
-        Ok(Entry::new(number, attributes, false))
-    }
-
     /// Counts a lookup. While a file is being written, what its name leads to depends on who asks.
     pub(super) fn enter(
         &self,
@@ -109,9 +102,8 @@ impl Volume {
     ) -> Entry {
         let attributes = self.describe(locked, stat, shows);
         let number = locked.inodes.look_up(stat.node, shows, attributes);
-        let caches_name = stat.draft.is_none()
-            && !locked.inodes.awaits_writer(stat.node)
-            && locked.inodes.cache_name(folder, name, stat.is_folder());
+        let caches_name =
+            stat.draft.is_none() && locked.inodes.cache_name(folder, name, stat.is_folder());
         Entry::new(number, attributes, caches_name)
     }
 

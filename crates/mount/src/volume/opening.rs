@@ -56,7 +56,7 @@ impl Volume {
                 check_permission(sender, mode, wanted)?;
 
                 let current =
-                    stat.as_ref().filter(|stat| is_for_reader(locked, caller, number, stat, shows));
+                    stat.as_ref().filter(|stat| is_for_reader(locked, caller, stat, shows));
                 let body = match (current, kept) {
                     (Some(stat), _) => self.body(stat, shows)?,
                     (None, Some(kept))
@@ -117,10 +117,18 @@ impl Volume {
     pub(super) async fn open_to_write(
         &self,
         sender: Sender,
-        caller: &Caller,
+        caller: &Arc<Caller>,
         number: INodeNo,
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
+        let begun = self.inodes.lock().claim_open(sender.thread, number, flags);
+        if let Some(handle) = begun {
+            if let Err(errno) = self.finish_open(handle, flags) {
+                self.release(handle).await;
+                return Err(errno);
+            }
+            return Ok((handle, self.writer_flags(handle, caller, flags)));
+        }
         if self.inodes.lock().attempt(sender.thread, number) == Attempt::Reopened {
             self.await_releases(|| self.can_be_reopened(number)).await;
         }
@@ -129,7 +137,8 @@ impl Volume {
                 let inode = locked.inodes.get(number)?;
                 let (node, shows) = (inode.node, inode.shows);
                 let refuse = |locked: &mut Locked| {
-                    locked.inodes.refuse(sender.thread, Intent::Write, number)
+                    let intent = Intent::Write { caller: caller.clone(), flags };
+                    locked.inodes.refuse(sender.thread, intent, number)
                 };
                 let Some(stat) = found(locked.drive.stat(locked.now, node))? else {
                     return Err(refuse(locked).into());
@@ -139,9 +148,8 @@ impl Volume {
                 let suits = match locked.drive.check_write(locked.now, node)? {
                     Some(draft) => shows == Shows::Draft(draft),
                     None => match locked.inodes.attempt(sender.thread, number) {
-                        Attempt::First => is_current && locked.inodes.is_free_for_writer(number),
-                        Attempt::Directed => locked.inodes.is_free_for_writer(number),
                         Attempt::Reopened => self.can_be_reopened(number),
+                        _ => is_current && locked.inodes.is_free_for_writer(number),
                     },
                 };
                 if !suits {
@@ -231,7 +239,7 @@ impl Volume {
     }
 
     /// Opens an existing file for writing, in a new draft or a shared one.
-    fn join_draft(
+    pub(super) fn join_draft(
         &self,
         locked: &mut Locked,
         sender: Sender,
@@ -319,7 +327,7 @@ impl Volume {
         }
     }
 
-    fn add_handle(
+    pub(super) fn add_handle(
         &self,
         locked: &mut Locked,
         inode: INodeNo,
@@ -360,24 +368,16 @@ impl Volume {
 }
 
 /// Whether the inode shows what this caller should read.
-fn is_for_reader(
-    locked: &Locked,
-    caller: &Caller,
-    number: INodeNo,
-    stat: &Stat,
-    shows: Shows,
-) -> bool {
+fn is_for_reader(locked: &Locked, caller: &Caller, stat: &Stat, shows: Shows) -> bool {
     let draft = stat
         .draft
         .filter(|&draft| stat.saved.is_none() || locked.drive.sees_draft(caller.process, draft));
     match draft {
         Some(draft) => shows == Shows::Draft(draft),
-        None => {
-            Shows::last_save(stat) == Some(shows) && !locked.inodes.is_set_aside_for_writer(number)
-        }
+        None => Shows::last_save(stat) == Some(shows),
     }
 }
 
-fn wanted_access(flags: i32) -> i32 {
+pub(super) fn wanted_access(flags: i32) -> i32 {
     if flags & libc::O_ACCMODE == libc::O_WRONLY { libc::W_OK } else { libc::R_OK | libc::W_OK }
 }

@@ -1,7 +1,9 @@
 //! Saves that take more than one step at the hub, or that meet something unusual there.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs::{self, File, OpenOptions};
+use std::io::{ErrorKind, Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use crate::support::*;
 
@@ -111,4 +113,37 @@ fn a_batch_whose_answer_is_too_large_for_one_message_is_still_decided() {
     a.wait_for_status("queued", 0);
     b.sync();
     assert_eq!(b.shell("stat -c %a p/* | sort -u").trim(), "600");
+}
+
+#[test]
+fn opens_that_race_with_saves_in_every_style_never_fail_as_stale() {
+    const RACE: Duration = Duration::from_secs(4);
+    let (_studio, a, _b) = Studio::pair();
+    a.write("p/f", "first");
+    let (path, is_over) = (a.path("p/f"), AtomicBool::new(false));
+    let race = |step: &(dyn Fn() -> std::io::Result<()> + Sync)| {
+        let mut failures = Vec::new();
+        while !is_over.load(Ordering::Relaxed) {
+            // On a local disk too, a name can be missing while another program saves.
+            failures.extend(step().err().filter(|error| error.kind() != ErrorKind::NotFound));
+        }
+        failures
+    };
+    let open = |options: &mut OpenOptions| options.open(&path);
+    let steps: [&(dyn Fn() -> std::io::Result<()> + Sync); 6] = [
+        &|| SaveStyle::RenameOver.save(&path, b"renamed"),
+        &|| SaveStyle::UnlinkAndCreate.save(&path, b"created"),
+        &|| fs::write(&path, "truncated"),
+        &|| open(File::options().append(true).create(true))?.write_all(b"appended"),
+        &|| open(File::options().read(true).write(true))?.read_to_end(&mut Vec::new()).map(drop),
+        &|| fs::read(&path).map(drop),
+    ];
+    let failures = std::thread::scope(|scope| {
+        let racers = steps.map(|step| scope.spawn(move || race(step)));
+        std::thread::sleep(RACE);
+        is_over.store(true, Ordering::Relaxed);
+        racers.map(|racer| racer.join().unwrap())
+    });
+    let counts = failures.each_ref().map(|it| (it.len(), it.first()));
+    assert!(failures.iter().all(Vec::is_empty), "{counts:?}");
 }

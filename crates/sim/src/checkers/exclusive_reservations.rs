@@ -166,7 +166,9 @@ fn is_late_version(record: &Record, files: &[HubFile], content: &Bytes, end: Tim
     // another file, perhaps outside the scope, are later acts and not the save itself.
     let is_the_save = |(file, version): &&(&HubFile, &Version)| {
         let is_kept_side = items.iter().any(|(other, side)| {
-            other.id != file.id && side.op == version.op && matches!(side.kind, VersionKind::Side(_))
+            other.id != file.id
+                && side.op == version.op
+                && matches!(side.kind, VersionKind::Side(_))
         });
         !file.is_backup() && !is_kept_side && !record.made_by_moves.contains(&version.op)
     };

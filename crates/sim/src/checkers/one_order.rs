@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushes_ledger::{Applied, Change, Entry, FileId, News, OpId, Submission, Update, VersionKind};
 
 use super::require;
-use crate::editing::{HubFile, STEADY_FILES};
 use crate::editing::record::{Bytes, Record};
+use crate::editing::{HubFile, STEADY_FILES};
 
 /// Follows the hub's log.
 #[derive(Clone, Default)]
@@ -85,7 +85,8 @@ pub fn check_locked(files: &[HubFile]) -> Result<(), String> {
 fn check_refill(record: &Record, file: &HubFile) -> Result<(), String> {
     let Some((first, Some(content))) = file.history.first() else { return Ok(()) };
     let Some(removed) = record.removed_unread.get(content) else { return Ok(()) };
-    let is_colleagues = record.acknowledged.get(removed).is_some_and(|by| *by != first.author.machine);
+    let is_colleagues =
+        record.acknowledged.get(removed).is_some_and(|by| *by != first.author.machine);
     let is_undisturbed = STEADY_FILES.contains(&&*file.path) && !record.has_time_warp;
     require!(
         !(first.kind == VersionKind::Saved && is_colleagues && is_undisturbed),

@@ -21,6 +21,8 @@ pub struct Faults {
     pub crash_at_answer: f64,
     pub slow_sync: f64,
     pub program_killed: f64,
+    /// Few seeds have it, as a file that it leaves missing cannot be checked for staying whole.
+    pub slow_refill: f64,
     crash: f64,
     cut: f64,
     clock_jump: f64,
@@ -46,6 +48,7 @@ impl Faults {
             crash_at_sync: harsh(0.4, 0.03),
             slow_sync: sometimes(0.3, 0.2),
             program_killed: sometimes(0.4, 0.2),
+            slow_refill: sometimes(0.25, 1.0),
             crash: harsh(0.4, 0.3),
             cut: harsh(0.7, 0.5),
             clock_jump: sometimes(0.3, 0.3),

@@ -107,12 +107,13 @@ impl Process {
         what: std::fmt::Arguments<'_>,
         mut call: impl FnMut(&mut Drive, Now) -> Result<T, Stop>,
     ) -> Result<T, Errno> {
-        let value = self.call(|drive, now| {
-            let result = call(drive, now);
-            trace!(self.world, "{} {what}: {result:?}", self.label());
-            result
-        })
-        .await?;
+        let value = self
+            .call(|drive, now| {
+                let result = call(drive, now);
+                trace!(self.world, "{} {what}: {result:?}", self.label());
+                result
+            })
+            .await?;
         self.durable().await;
         Ok(value)
     }

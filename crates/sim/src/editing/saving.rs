@@ -94,7 +94,8 @@ impl Process {
             _ => Ok(None),
         };
         let unread = absent_is_fine(removed)?.filter(|it| base.as_ref().is_some_and(|b| b != it));
-        let is_slow = self.world.chance(if unread.is_some() { 0.5 } else { 0.03 });
+        let temptation = if unread.is_some() { 1.0 } else { 0.1 };
+        let is_slow = self.world.fault(self.world.faults.slow_refill * temptation);
         self.world.record.borrow_mut().removed_unread.extend(unread.map(|it| (vec![mark; 2], it)));
         // Thinking, or finding a stale folder, can take so long that the removal is sent.
         if style.vacates_the_name() && is_slow {
