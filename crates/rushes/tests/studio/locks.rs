@@ -85,8 +85,11 @@ fn count_together(step: &str) {
     let (_studio, a, b) = Studio::pair();
     a.shell("mkdir p; echo 0 > p/n; touch p/guard");
     sync(&a, &b);
+    assert_eq!(b.text("p/n"), "0\n");
+    // A workstation that asks again at once keeps the lock, so every other step leaves a gap.
     let script = format!(
-        "add() {{ n=$(cat p/n); echo $((n + 1)) > p/n; }}; for _ in $(seq {STEPS}); do {step}; done"
+        "add() {{ n=$(cat p/n); echo $((n + 1)) > p/n; }}
+         for i in $(seq {STEPS}); do {step}; (( i % 2 )) || sleep 0.03; done"
     );
     std::thread::scope(|scope| {
         [&a, &b].iter().for_each(|it| drop(scope.spawn(|| it.shell(&script))))
