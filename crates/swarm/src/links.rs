@@ -15,6 +15,7 @@ use rushes_format::MachineId;
 use rushes_office::{Office, Roster};
 use rushes_wire::{Connection, Error, Expect, Identity, Message, Priority};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::protocol::{Contact, Peers, Request, Response};
 use crate::rules::search::{OVERDUE_SILENCE, SLOW_SILENCE};
@@ -38,6 +39,7 @@ struct Link {
     address: SocketAddr,
     dialling: Dialling,
     probed_at: Option<Instant>,
+    _watching: AbortOnDropHandle<()>,
 }
 
 impl Link {
@@ -135,10 +137,13 @@ impl Links {
             })
         };
         let dialling = dialling.boxed().shared();
-        tokio::spawn(watch_for_reset(dialling.clone(), self.office.clone(), peer.id));
+        let watching = watch_for_reset(dialling.clone(), self.office.clone(), peer.id);
+        let _watching = AbortOnDropHandle::new(tokio::spawn(watching));
         let probed_at = old.and_then(|link| link.probed_at);
-        links
-            .insert(peer.id, Link { address: peer.address, dialling: dialling.clone(), probed_at });
+        links.insert(
+            peer.id,
+            Link { address: peer.address, dialling: dialling.clone(), probed_at, _watching },
+        );
         dialling
     }
 }

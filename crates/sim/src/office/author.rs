@@ -5,7 +5,7 @@ use std::rc::Rc;
 use rushes_cache::{Class, Standing};
 use rushes_format::{BlockId, Holder, MachineId};
 use rushes_office::Slot;
-use rushes_swarm::placement::{Cause, Order, Outcome, RECEIPT_HOLDERS, Vouchers, class_at};
+use rushes_swarm::placement::{Cause, Order, RECEIPT_HOLDERS, Vouchers, class_at};
 
 use super::World;
 use super::machine::{self, Process};
@@ -25,7 +25,8 @@ pub fn save_store_first(world: &World, at: usize) -> Vec<BlockId> {
     blocks
 }
 
-/// It may inherit blocks from an earlier version, and may be abandoned.
+/// It may inherit blocks from an earlier version, be abandoned, or become a side of a conflict,
+/// which the hub records on the same receipt and which must be kept as safe.
 pub fn begin_save(world: &Rc<World>, at: usize) {
     if let Some(author) = world.machines[at].process() {
         world.spawn(&author.life.clone(), save(author));
@@ -35,6 +36,7 @@ pub fn begin_save(world: &Rc<World>, at: usize) {
 async fn save(author: Rc<Process>) {
     let world = author.world.clone();
     let new = new_blocks(&world);
+    let base_number = world.committed.borrow().len();
     let base = world.committed.borrow().last().filter(|_| world.chance(0.5)).cloned();
     let inherited = base.into_iter().flatten().filter(|_| world.chance(0.7));
     let blocks: Vec<BlockId> = new.iter().copied().chain(inherited).collect();
@@ -60,11 +62,18 @@ async fn save(author: Rc<Process>) {
             } else {
                 "store-first commits"
             });
+            if world.committed.borrow().len() > base_number {
+                world.count("saves that became conflicts");
+            }
             world.committed.borrow_mut().push(blocks);
             if world.is_ambushing.replace(false) {
                 world.count("authors destroyed as they commit");
                 machine::destroy(&world, author.at);
-                machine::destroy(&world, world.between(0..world.machines.len() as u64) as usize);
+                let holds = |&at: &usize| world.machines[at].disk.borrow().contains_key(&new[0]);
+                let holders: Vec<usize> = (0..world.machines.len()).filter(holds).collect();
+                if !holders.is_empty() {
+                    machine::destroy(&world, *world.pick(&holders));
+                }
             }
             world.check_committed(1);
             break;
@@ -79,22 +88,11 @@ async fn deliver(author: &Rc<Process>, id: BlockId) {
     let roster = author.roster();
     let others = roster.members().iter().map(|member| member.id);
     let sources: Vec<MachineId> = [author.id].into_iter().chain(others).collect();
-    let order = |rank| Order {
-        id,
-        standing: Standing { class: class_at(rank), protected: true },
-        sources: sources.clone(),
-    };
-    author.hold(order(roster.rank(Slot::of(id), author.id).unwrap_or(usize::MAX))).await;
-    let mut holder_count = 0;
-    for (rank, member) in
-        roster.ranked(Slot::of(id)).enumerate().filter(|(_, member)| member.id != author.id)
-    {
-        if holder_count < RECEIPT_HOLDERS {
-            holder_count +=
-                usize::from(author.order(member.id, order(rank)).await == Outcome::Held);
-        }
-    }
-    if holder_count < RECEIPT_HOLDERS && author.has(id) && author.reaches_store() {
+    let class = class_at(roster.rank(Slot::of(id), author.id).unwrap_or(usize::MAX));
+    let standing = Standing { class, protected: true };
+    author.hold(Order { id, standing, sources: sources.clone() }).await;
+    let is_placed = author.place(id, RECEIPT_HOLDERS, sources).await;
+    if !is_placed && author.has(id) && author.reaches_store() {
         author.world.store.borrow_mut().insert(id);
     }
 }
@@ -102,7 +100,7 @@ async fn deliver(author: &Rc<Process>, id: BlockId) {
 async fn collect_vouchers(author: &Rc<Process>, blocks: &[BlockId]) -> Vouchers {
     let mut vouchers = Vouchers::new(author.id, blocks.iter().copied());
     let ask = async |machine| {
-        let peer = author.reach(machine).await?;
+        let peer = author.reach(machine).await.filter(|peer| !peer.is_leaving.get())?;
         let protected: Vec<BlockId> =
             blocks.iter().copied().filter(|&id| peer.protects(id)).collect();
         Some((Holder { machine, disk: peer.disk_id() }, protected))

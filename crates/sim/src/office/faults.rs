@@ -5,6 +5,19 @@ use std::rc::Rc;
 use super::{World, author, machine};
 use crate::executor::trace;
 
+/// Everyone shuts down within a few seconds, whatever is unarchived. Most return in the morning.
+async fn evening(world: &Rc<World>) {
+    world.count("evenings when everyone shuts down");
+    for process in world.machines.iter().filter_map(machine::Machine::process) {
+        world.spawn(&process.life.clone(), machine::shut_down(process));
+    }
+    world.wait_until(|| world.machines.iter().all(|machine| machine.process().is_none())).await;
+    world.check_committed(1);
+    (0..world.machines.len())
+        .filter(|_| world.chance(0.8))
+        .for_each(|at| machine::start(world, at));
+}
+
 /// Returns with every machine running and reachable. The store may still be down.
 pub async fn storm(world: &Rc<World>) {
     let count = world.machines.len();
@@ -17,7 +30,7 @@ pub async fn storm(world: &Rc<World>) {
 
     for _ in 0..world.between(10..40) {
         let at = anyone();
-        match world.between(0..22) {
+        match world.between(0..23) {
             0..7 => author::begin_save(world, at),
             7..11 => machine::start(world, at),
             11 => machine::crash(world, at),
@@ -41,6 +54,7 @@ pub async fn storm(world: &Rc<World>) {
                 machine::damage(world, at);
             }
             20 | 21 => machine::suspect(world, at),
+            22 if world.chance(0.3) => evening(world).await,
             _ => {}
         }
         world.pause_ms(0..800).await;

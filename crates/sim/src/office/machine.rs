@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use rushes_cache::Standing;
 use rushes_format::{BlockId, DiskId, MachineId};
-use rushes_office::{Member, Roster};
-use rushes_swarm::placement::{Announcer, Cause, Directory, Order, Outcome, archivers_before};
+use rushes_office::{Member, Roster, Slot};
+use rushes_swarm::placement::{
+    Announcer, Cause, Directory, Order, Outcome, UNARCHIVED_COPIES, archivers_before, class_at,
+};
 
 use super::World;
 use crate::Bug;
@@ -31,6 +33,7 @@ pub struct Process {
     pub id: MachineId,
     pub life: Life,
     pub lent: RefCell<BTreeSet<BlockId>>,
+    pub is_leaving: Cell<bool>,
     roster: RefCell<Arc<Roster>>,
     announcer: RefCell<Announcer>,
     directory: RefCell<Directory>,
@@ -72,6 +75,7 @@ pub fn start(world: &Rc<World>, at: usize) {
             id,
             life: Life::default(),
             lent: RefCell::default(),
+            is_leaving: Cell::new(false),
             announcer: RefCell::new(Announcer::new(id, alone.clone())),
             directory: RefCell::new(Directory::new(id, alone.clone(), world.now())),
             roster: RefCell::new(alone),
@@ -95,6 +99,22 @@ pub fn crash(world: &Rc<World>, at: usize) {
         .borrow_mut()
         .retain(|_, standing| is_synced(standing) || world.chance(0.5));
     suspect(world, at);
+}
+
+/// A clean shutdown: it offers what it protects to those who stay, and says goodbye.
+pub async fn shut_down(process: Rc<Process>) {
+    let (world, at) = (process.world.clone(), process.at);
+    world.pause_ms(0..3_000).await;
+    trace!(world, "{:?} shuts down", process.id);
+    process.is_leaving.set(true);
+    let ids: Vec<BlockId> = process.machine().disk.borrow().keys().copied().collect();
+    for id in ids.into_iter().filter(|&id| process.protects(id)) {
+        process.place(id, UNARCHIVED_COPIES, vec![process.id]).await;
+    }
+    if !process.machine().is_cut.get() {
+        world.change_members(|members| members.retain(|member| member.id != process.id));
+    }
+    crash(&world, at);
 }
 
 pub fn destroy(world: &Rc<World>, at: usize) {
@@ -186,7 +206,23 @@ impl Process {
         if self.travel().await { outcome } else { Outcome::Failed }
     }
 
+    /// Has the best-ranked `count` other machines protect a block. Says whether that many do.
+    pub async fn place(&self, id: BlockId, count: usize, sources: Vec<MachineId>) -> bool {
+        let (roster, mut holder_count) = (self.roster(), 0);
+        for (rank, member) in roster.ranked(Slot::of(id)).enumerate() {
+            if member.id != self.id && holder_count < count {
+                let standing = Standing { class: class_at(rank), protected: true };
+                let order = Order { id, standing, sources: sources.clone() };
+                holder_count += usize::from(self.order(member.id, order).await == Outcome::Held);
+            }
+        }
+        holder_count == count
+    }
+
     pub async fn hold(&self, Order { id, standing, sources }: Order) -> Outcome {
+        if self.is_leaving.get() {
+            return Outcome::Declined;
+        }
         let mut is_at_hand = self.has(id);
         for source in sources {
             is_at_hand =
@@ -280,7 +316,8 @@ impl Process {
     async fn archive(self: Rc<Self>) {
         loop {
             self.world.pause_ms(250..1_000).await;
-            let ids: Vec<BlockId> = self.machine().disk.borrow().keys().copied().collect();
+            let mut ids: Vec<BlockId> = self.machine().disk.borrow().keys().copied().collect();
+            ids.sort_by_key(|id| !self.world.wanted.borrow().contains(id));
             for id in
                 ids.into_iter().filter(|&id| self.protects(id) && !self.lent.borrow().contains(&id))
             {

@@ -7,6 +7,7 @@
 mod author;
 mod faults;
 mod machine;
+mod other_office;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ use crate::{Bug, Promise, Report, Trial};
 
 /// Longer than finding a machine dead, retelling its successor, and a few retries.
 const MENDING_MS: u64 = 15_000;
+const HOUR_MS: u64 = 3_600_000;
 
 pub struct World {
     executor: Executor,
@@ -34,8 +36,10 @@ pub struct World {
     store: RefCell<BTreeSet<BlockId>>,
     store_is_up: Cell<bool>,
     hub_is_up: Cell<bool>,
-    /// Each version's blocks.
+    /// The blocks of each version, and of each side of a conflict.
     committed: RefCell<Vec<Vec<BlockId>>>,
+    /// What the store lacks and a reader in another office is waiting for.
+    wanted: RefCell<BTreeSet<BlockId>>,
     /// The next author is to be destroyed, with one more machine, the moment that it commits.
     is_ambushing: Cell<bool>,
     message_loss: Cell<f64>,
@@ -109,6 +113,7 @@ pub fn run(trial: Trial) -> Report {
         store_is_up: Cell::new(true),
         hub_is_up: Cell::new(true),
         committed: RefCell::default(),
+        wanted: RefCell::default(),
         is_ambushing: Cell::new(false),
         message_loss: Cell::new(0.0),
         last_number: Cell::new(0),
@@ -131,8 +136,16 @@ async fn story(world: Rc<World>) {
         world.check_committed(4);
     }
 
+    // Rare, because the hour costs as much as ten whole stories.
+    if !world.store_is_up.get() && world.chance(0.03) {
+        world.count("hours with the store down");
+        world.pause_ms(HOUR_MS..HOUR_MS + 1).await;
+        world.check_committed(4);
+    }
+
     trace!(world, "the store is back");
     world.store_is_up.set(true);
+    other_office::read_latest_save(&world).await;
     world.pause_ms(2 * MENDING_MS..2 * MENDING_MS + 1).await;
     world.check_committed(usize::MAX);
     world.check(Promise::Progress, two_losses::check_nothing_protected(&world.disks()));

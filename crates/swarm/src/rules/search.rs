@@ -21,7 +21,7 @@ pub const FAILED_SILENCE: Duration = Duration::from_millis(1200);
 const MIN_SLOW_TRANSFER: Duration = Duration::from_millis(80);
 /// Multiples of this machine's usual transfer time, so that a busy LAN is not taken for a bad peer.
 const SLOW_TRANSFER_FACTOR: u32 = 3;
-const OVERDUE_TRANSFER_FACTOR: u32 = 30;
+const OVERDUE_TRANSFER_FACTOR: u32 = 20;
 /// Also bounds the list that an `Ask` carries.
 pub const MAX_SOURCES_TRIED: usize = 16;
 

@@ -119,7 +119,7 @@ pub fn report(offices: Vec<Repairs>, story: &Story) -> Report {
         "overtaken_percent",
         100.0 * total(|state| state.overtaken) as f64 / times.len().max(1) as f64,
     );
-    report.add("lost_every_copy", total(|state| state.lost_every_copy));
+    report.add("lost_every_kept_copy", total(|state| state.lost_every_copy));
     report.add("never_repaired", total(|state| state.open.len()));
     story.add_waits(&mut report, "three_copies", times);
     report

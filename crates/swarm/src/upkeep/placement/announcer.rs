@@ -58,6 +58,8 @@ pub struct Announcer {
     untold: BTreeMap<Slot, Untold>,
     /// Slots whose keeper is suspected. Its stand-in is told once, and the keeper still hears all.
     untold_to_stand_ins: BTreeSet<Slot>,
+    /// Slots in which this machine has had a copy. An earlier keeper may still count it.
+    ever_told: BTreeSet<Slot>,
     /// Keepers that lately lost a slot to a newcomer, and when.
     displaced: Vec<(Slot, Member, Duration)>,
     /// One announcement at a time goes to each keeper, so they arrive in order.
@@ -71,6 +73,7 @@ impl Announcer {
             roster,
             untold: BTreeMap::new(),
             untold_to_stand_ins: BTreeSet::new(),
+            ever_told: BTreeSet::new(),
             displaced: Vec::new(),
             awaited: BTreeSet::new(),
         };
@@ -124,8 +127,9 @@ impl Announcer {
                 return true;
             }
             let copies = untold.entries(slot, &held);
-            // Saying that a slot is empty would cost a connection to every keeper in the office.
-            if !copies.is_empty() {
+            // Saying of every empty slot that it is would cost a connection to every keeper.
+            if !copies.is_empty() || self.ever_told.contains(&slot) {
+                self.ever_told.insert(slot);
                 let empty = Announcement {
                     generation,
                     keeper_generation: keeper.generation,

@@ -100,7 +100,12 @@ impl Situation<'_> {
             Some((machine, Standing { class, protected: true }))
         };
         let copy = || {
+            // With the keeper silent, a reader soon finds only a copy that is on a ranked machine.
+            let is_ranked = |machine| self.roster.rank(Slot::of(self.id), machine).is_some();
+            let may_stray =
+                kept.iter().filter(|copy| is_ranked(copy.0)).count() + 1 >= OFFICE_COPIES;
             let readers = self.copies.iter().map(|copy| copy.0).filter(|_| goal == Goal::Repair);
+            let readers = readers.filter(|&machine| may_stray || is_ranked(machine));
             let readers =
                 readers.filter(|machine| is_willing(machine) && self.keeps_for_others(*machine));
             let is_new = |machine: &MachineId| kept.iter().all(|copy| copy.0 != *machine);

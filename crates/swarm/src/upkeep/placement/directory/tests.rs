@@ -100,7 +100,12 @@ impl Office {
     /// Runs for long enough to finish any work, and returns how many copies that made.
     fn settle(&mut self) -> usize {
         self.copied.clear();
-        for _ in 0..150 {
+        self.run_for_steps(150);
+        self.copied.len()
+    }
+
+    fn run_for_steps(&mut self, count: usize) {
+        for _ in 0..count {
             self.now += Duration::from_millis(100);
             let now = self.now;
             for id in self.machines.keys().copied().collect::<Vec<_>>() {
@@ -117,7 +122,6 @@ impl Office {
                 }
             }
         }
-        self.copied.len()
     }
 
     fn directory(&mut self, id: MachineId) -> &mut Directory {
@@ -310,5 +314,21 @@ fn a_suspect_that_is_cleared_leaves_three_copies_and_costs_none_if_cleared_at_on
         office.publish_roster();
         assert_eq!(office.settle(), 0);
         office.assert_kept(0..200, THREE);
+    }
+}
+
+#[test]
+fn a_keeper_that_regains_a_slot_does_not_count_a_copy_that_went_meanwhile() {
+    let mut office = office_with_a_written_file(4);
+    office.start(5, 1000, BTreeMap::new());
+    for id in office.machines[&MachineId(1)].held.keys().copied().collect::<Vec<_>>() {
+        office.set(1, id, None, Cause::Routine);
+    }
+    office.run_for_steps(20);
+    let roster = Roster::new(office.members.clone());
+    office.lose(5);
+    office.settle();
+    for id in ids(0..200).filter(|&id| roster.rank(Slot::of(id), MachineId(5)) == Some(0)) {
+        assert_eq!(office.standings(id).iter().filter(|it| it.class > Class::Read).count(), 3);
     }
 }
