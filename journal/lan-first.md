@@ -35,6 +35,10 @@ and in coming from many machines.
 LAN-first shows them the new one, and a read of a block that has not gone up waits 8 s and fails with
 EIO, until the link returns. Their edits of that file stay queued as long. This is its real cost.
 
+Those 8 s were first counted from each pull, which failed readers behind a link that was merely slow:
+at 125 Mbit/s beside a crowd, the far end of a read-ahead waited longer than that for its turn, in two
+runs of two. The wait now ends after 8 s in which no wanted block at all has arrived, or after 3 minutes.
+
 ## Choices
 
 - **The author sends each block once.** Sending to all three holders would take 5 s of its port for

@@ -18,8 +18,6 @@ use crate::{Bucket, walk};
 
 /// Nothing is ever deleted, so no receipt has been voided.
 const RECEIPT_EPOCH: u64 = 0;
-/// How long a pull waits for a block's holders to send it.
-const MAX_WAIT_FOR_HOLDERS: Duration = Duration::from_secs(8);
 /// With two round trips added, how long a silent machine may hold part of the window.
 const MAX_RECEIVER_SILENCE: Duration = Duration::from_millis(30);
 const MAX_SENDER_SILENCE: Duration = Duration::from_millis(500);
@@ -230,7 +228,10 @@ impl Service {
                 }
             }
         };
-        tokio::time::timeout(MAX_WAIT_FOR_HOLDERS, arrival).await.unwrap_or(Ok(None))
+        tokio::select! {
+            block = arrival => block,
+            () = self.wanted.despair() => Ok(None),
+        }
     }
 
     async fn offer(

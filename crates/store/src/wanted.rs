@@ -8,10 +8,15 @@ use std::time::Duration;
 use rushes_format::BlockId;
 use rushes_wire::Priority;
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
 const MAX_LISTED: usize = 256;
 /// Holders ask again as soon as they are answered. This is what paces them.
 const LISTING_DELAY: Duration = Duration::from_millis(25);
+/// A pull gives up once no wanted block at all has arrived for this long.
+const MAX_SILENCE: Duration = Duration::from_secs(8);
+/// Ends the wait for a lost block while other readers' blocks keep arriving.
+const MAX_WAIT: Duration = Duration::from_secs(180);
 
 #[derive(Default)]
 pub struct Wanted {
@@ -42,6 +47,14 @@ impl Wanted {
         }
     }
 
+    /// Returns when a pull should stop waiting. Over a slow uplink a block may queue for a long time
+    /// behind the rest of a reader's read-ahead, which is no reason to fail the read.
+    pub async fn despair(&self) {
+        let flowing =
+            async { while timeout(MAX_SILENCE, self.arrivals.notified()).await.is_ok() {} };
+        let _ = timeout(MAX_WAIT, flowing).await;
+    }
+
     /// Waits until any block is wanted.
     pub async fn list(&self) -> Vec<BlockId> {
         tokio::time::sleep(LISTING_DELAY).await;
@@ -64,5 +77,36 @@ impl Want<'_> {
 impl Drop for Want<'_> {
     fn drop(&mut self) {
         self.wanted.waiters.send_modify(|waiters| _ = waiters.remove(&self.place));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// How long a pull waits while `arrivals` other wanted blocks come in, five seconds apart.
+    async fn seconds_waited(arrivals: u32) -> u64 {
+        let (wanted, other, began) = (Wanted::default(), BlockId::of(b"other"), Instant::now());
+        let _want = wanted.add(other, Priority::ReadAhead);
+        let uploading = async {
+            for _ in 0..arrivals {
+                sleep(Duration::from_secs(5)).await;
+                wanted.handle_stored(other);
+            }
+        };
+        let waiting = async {
+            wanted.despair().await;
+            began.elapsed().as_secs()
+        };
+        tokio::join!(waiting, uploading).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pull_waits_while_holders_are_sending_but_not_for_ever() {
+        assert_eq!(seconds_waited(0).await, 8);
+        assert_eq!(seconds_waited(6).await, 38);
+        assert_eq!(seconds_waited(100).await, 180);
     }
 }

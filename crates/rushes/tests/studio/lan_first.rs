@@ -253,3 +253,13 @@ fn another_office_gets_what_it_waits_for_first_and_an_error_while_the_uplink_is_
     studio.heal(&["soho"]).unwrap();
     wait_until("the read works", || movie.sample(late_part, 4 * KIB).is_ok());
 }
+
+#[test]
+fn a_reader_elsewhere_waits_for_a_slow_upload_instead_of_failing() {
+    // Four holders send 2 MB/s together, so the far end of a read-ahead is 15 s away.
+    let mut spec = spec(4);
+    spec.mount_arguments.push("--upload-limit=4mbit".into());
+    let (studio, author) = without_store(&spec);
+    save(&author, RENDER);
+    archive_and_play_elsewhere(&studio, RENDER);
+}
