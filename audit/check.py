@@ -1,4 +1,4 @@
-"""Checks the five promises against a folder of records. Exits 1 if any is broken."""
+"""Checks the five promises, and locks, against a folder of records. Exits 1 if any is broken."""
 
 import argparse
 import json
@@ -6,7 +6,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from checks import exclusive_reservations, never_dropped, one_order, two_losses, whole_reads
+from checks import exclusive_reservations, locks, never_dropped, one_order, two_losses, whole_reads
 from evidence import Evidence
 
 CHECKS = {
@@ -15,11 +15,21 @@ CHECKS = {
     "whole-reads": whole_reads.check,
     "exclusive-reservations": exclusive_reservations.check,
     "two-losses": two_losses.check,
+    "locks": locks.check,
 }
 MAX_SHOWN = 10
 LARGE_BYTES = 8 << 20
 # A run that reached none of one of these has not tested the promises.
-REQUIRED = ("save", "read", "held-read", "final-read", "large save", "version side")
+REQUIRED = (
+    "save",
+    "read",
+    "held-read",
+    "final-read",
+    "large save",
+    "version side",
+    "lock",
+    "final-listing",
+)
 
 
 def violations(evidence: Evidence) -> dict[str, list[str]]:
@@ -34,6 +44,12 @@ def coverage(evidence: Evidence) -> Counter[str]:
     counts["render committed"] = sum(
         call.action == "sync" and call.succeeded and call.path != "" for call in evidence.calls
     )
+    counts["slow refill"] = sum(
+        version.number == 1 and "removed_bytes" in evidence.saves[version.content].result
+        for version in evidence.versions
+        if version.kind == "saved" and version.content in evidence.saves
+    )
+    counts["late creation"] = sum(h.versions[0].kind == "side" for h in evidence.histories)
     return counts
 
 

@@ -76,19 +76,6 @@ class Evidence:
         survey = json.loads((records / "survey.json").read_text())
         return cls(logs, survey, json.loads((records / "verify.json").read_text()))
 
-    def is_late_creation(self, save: Call) -> bool:
-        """Such a save is both its file's first version and a side, which needs a file to be by."""
-        landed = [v for v in self.versions_with[save.id] if v.kind in ("saved", "side")]
-        if [(v.number, v.kind) for v in landed] != [(1, "saved"), (2, "side")]:
-            return False
-        return landed[0].time_s == landed[1].time_s and any(
-            (call.machine, call.action) == (save.machine, "reserve")
-            and call.succeeded
-            and call.started_s < save.started_s
-            and layout.within(save.path, call.path)
-            for call in self.calls
-        )
-
     def was_wiped(self, log: list[Call]) -> bool:
         first = log[0]
         return any(o[0].machine == first.machine and o[0].disk > first.disk for o in self.logs)
@@ -111,12 +98,13 @@ def _history(found: Json) -> History:
 
 
 def _without_copies(histories: list[History]) -> list[History]:
-    """Leaves out temporary files and backups, which would give a save a second place.
+    """Leaves out empty lock files, and temporary files and backups, which would repeat a save.
 
     A file that was renamed away for good has a backup's name too, and is kept: its content was
     there first. Only the backup of a side can be earlier than its original, being another file's.
     """
-    named = [h for h in histories if not h.path.endswith(layout.TEMPORARY_SUFFIX)]
+    left_out = (layout.TEMPORARY_SUFFIX, layout.GUARD, layout.LOCK_FILE)
+    named = [h for h in histories if not h.path.endswith(left_out)]
 
     def is_copy(history: History) -> bool:
         if not history.path.endswith(layout.BACKUP_SUFFIX) or len(history.contents) != 1:

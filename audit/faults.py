@@ -3,7 +3,7 @@
 import random
 import time
 
-from render import commit_render
+from render import commit_render, read_render
 from studio import HUBS, MACHINES, OFFICES, STORE, Studio, eventually, machines_of
 
 UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
@@ -43,13 +43,26 @@ def _outages(studio: Studio, chance: random.Random) -> None:
 
 
 def _lose_two(studio: Studio, chance: random.Random) -> None:
-    """The store goes first, so that a render is only in the office when its author goes."""
-    machines = chance.sample(machines_of("soho"), 2)
+    """The store goes first, so that a render is only in the office when its author goes.
+
+    A neighbour reads it before the store is back, and the other office while it is being uploaded.
+    """
+    *machines, neighbour = chance.sample(machines_of("soho"), 3)
+
+    def read_on(machine: str) -> None:
+        if committed:
+            studio.kill_recorder(machine)
+            read_render(studio.project(machine), studio.log(machine))
+            studio.start_recorder(machine)
+
+    studio.await_hub()
     studio.lab("kill", STORE)
     studio.kill_recorder(machines[0])
-    commit_render(studio.project(machines[0]), studio.log(machines[0]))
+    committed = commit_render(studio.project(machines[0]), studio.log(machines[0]))
     studio.wipe(machines)
+    read_on(neighbour)
     studio.lab("start", STORE)
+    read_on(chance.choice(machines_of("leith")))
     eventually(lambda: studio.lab("start", *machines))
     for machine in machines:
         studio.start_recorder(machine)

@@ -13,6 +13,8 @@ STYLES = ["overwrite", "truncate", "rename-over", "rename-away", "unlink"]
 VACATING_STYLES = ["rename-away", "unlink"]
 CREATE = "create"
 WRITE_BYTES = 1 << 20
+# A name that stays empty for this long is a deletion.
+REFILL_S = 2.0
 
 
 @contextmanager
@@ -37,7 +39,13 @@ def read_rest(descriptor: int) -> bytes:
 
 
 def save(
-    path: Path, style: str, name: str, data: bytes, pause_s: float, finish: Callable[[int], None]
+    path: Path,
+    style: str,
+    name: str,
+    data: bytes,
+    pause_s: float,
+    vacant_s: float,
+    finish: Callable[[int], None],
 ) -> None:
     """Returns once `path` has `data`. `finish` gets the written file just before it is closed.
 
@@ -72,9 +80,11 @@ def save(
                 temporary.unlink(missing_ok=True)
         case "rename-away":
             path.rename(backup_of(path, name))
+            time.sleep(vacant_s)
             write(path, new)
         case "unlink":
             path.unlink()
+            time.sleep(vacant_s)
             write(path, new)
         case _:
             write(path, new)

@@ -10,12 +10,14 @@ import random
 import signal
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 import content
 import files
 import layout
+import locks
 from command import report, rushes
 from record import Call, Log
 
@@ -23,8 +25,10 @@ TERM_S = 4
 COMMAND_TIMEOUT_S = 5
 MAX_HELD_HANDLES = 3
 MAX_PAUSE_S = 0.4
+MAX_TREES = 4
+SMALL_BYTES = (100, 4_000)
 # Large saves are over the size at which an office's own receipts can commit them.
-SIZES = {(100, 4_000): 70, (60_000, 200_000): 20, (1 << 20, 3 << 20): 6, (9 << 20, 13 << 20): 4}
+SIZES = {SMALL_BYTES: 70, (60_000, 200_000): 20, (1 << 20, 3 << 20): 6, (9 << 20, 13 << 20): 4}
 
 
 class Recorder:
@@ -38,10 +42,13 @@ class Recorder:
         self.handles: list[tuple[Call, int, bytes]] = []
 
     def run(self, stop: threading.Event) -> None:
-        steps = {
+        steps: dict[Callable[[], object], float] = {
             lambda: self.read(self.any_path()): 30,
             lambda: self.edit(self.random.choice(layout.SHARED + layout.BOOKED)): 16,
             lambda: self.edit(self.random.choice(self.own)): 16,
+            lambda: self.edit_under_lock(layout.LOCKED, self.random.choice(["flock", "fcntl"])): 2,
+            self.change_trees: 8,
+            self.edit_slowly: 0.5,
             self.hold: 5,
             self.sync: 2,
             self.book: 1,
@@ -53,7 +60,7 @@ class Recorder:
             self.finish_held_read()
 
     def any_path(self) -> str:
-        paths = layout.SHARED + layout.BOOKED + self.own
+        paths = layout.COMMON + self.own
         with suppress(OSError):
             if self.random.random() < 0.2:
                 paths = [f"private/{p.name}" for p in self.project.glob("private/*.f?.dat")]
@@ -88,16 +95,74 @@ class Recorder:
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
             call.result["content"] = content.identify(start + files.read_rest(descriptor))
 
-    def edit(self, path: str) -> None:
+    def edit(self, path: str, style: str | None = None, vacant_s: float = 0) -> None:
         """Saves, sometimes from a read that was long ago."""
-        if self.bases.get(path) is None or self.random.random() < 0.8:
+        if self.bases.get(path) is None or self.random.random() < (0.5 if vacant_s else 0.8):
             self.read(path)
-        if path in self.bases and self.save(path).error == "EBUSY" and self.random.random() < 0.5:
-            keep = self.random.choice(["current", "mine"])
-            self.command("resolve", path, "--keep", keep)
+        if path not in self.bases:
+            return
+        refused = self.save(path, style=style, vacant_s=vacant_s).error == "EBUSY"
+        if refused and self.random.random() < 0.5:
+            self.command("resolve", path, "--keep", self.random.choice(["current", "mine"]))
+
+    def edit_slowly(self) -> None:
+        """Leaves a name empty for about as long as the drive waits for it to be refilled."""
+        self.edit(self.random.choice(layout.SLOW))
+        vacant_s = files.REFILL_S + self.random.uniform(-0.2, 0.8)
+        self.edit(
+            self.random.choice(layout.SLOW), self.random.choice(files.VACATING_STYLES), vacant_s
+        )
+
+    def edit_under_lock(self, path: str, kind: str, patience_s: float = 0.3) -> None:
+        with (
+            self.log.ending(self.log.begin("lock", path, kind=kind)),
+            locks.holding((self.project / path).parent, kind, patience_s),
+        ):
+            self.bases.pop(path, None)
+            self.edit(path)
+
+    def change_trees(self) -> None:
+        """Adds a file to a folder, or makes, moves or deletes one."""
+        top = self.project / layout.TREES
+        folders = [Path(folder) for folder, _, _ in os.walk(top)][1:]
+        name = f"{self.log.machine}.{self.log.disk}.{self.log.calls}"
+        if len(folders) < MAX_TREES:
+            with self.log.ending(self.log.begin("make-folder", name)):
+                (top / name).mkdir()
+            return
+        folder, other = self.random.sample(folders, 2)
+        path = str(folder.relative_to(self.project))
+        match self.random.choices(["add", "move", "delete"], [6, 3, 1])[0]:
+            case "add":
+                self.create(f"{path}/{name}.dat")
+            case "move":
+                target = (top if other.is_relative_to(folder) else other) / name
+                with self.log.ending(self.log.begin("move-folder", path, to=str(target))):
+                    folder.rename(target)
+            case _:
+                self.delete_folder(path)
+
+    def delete_folder(self, path: str) -> None:
+        """Deletes only the files that it has logged, so any other that goes was lost."""
+        found = list(os.walk(self.project / path, topdown=False))
+        names = [name for _, _, names in found for name in names]
+        with self.log.ending(self.log.begin("delete-folder", path, names=names)):
+            for folder, _, names in found:
+                for name in names:
+                    Path(folder, name).unlink()
+                Path(folder).rmdir()
+
+    def create(self, path: str, close_at_s: float = 0) -> None:
+        self.bases[path] = None
+        self.save(path, close_at_s, size=self.random.randint(*SMALL_BYTES))
 
     def save(
-        self, path: str, close_at_s: float = 0, style: str | None = None, size: int = 0
+        self,
+        path: str,
+        close_at_s: float = 0,
+        style: str | None = None,
+        size: int = 0,
+        vacant_s: float = 0,
     ) -> Call:
         base = self.bases.pop(path)
         style = files.CREATE if base is None else style or self.random.choice(files.STYLES)
@@ -115,15 +180,18 @@ class Recorder:
                 os.fsync(descriptor)
 
         with self.log.ending(call):
-            files.save(self.project / path, style, call.id, data, pause_s, finish)
+            if style in files.VACATING_STYLES:
+                # A size tells which save is there without being a read of it.
+                call.result["removed_bytes"] = (self.project / path).stat().st_size
+            files.save(self.project / path, style, call.id, data, pause_s, vacant_s, finish)
             self.bases[path] = call.id
         if call.succeeded and style == "rename-away":
             with suppress(OSError):
                 files.backup_of(self.project / path, call.id).unlink()
         return call
 
-    def sync(self, path: str = "", timeout_s: int = 1) -> None:
-        with self.log.ending(self.log.begin("sync", path)):
+    def sync(self, path: str = "", timeout_s: int = 1) -> Call:
+        with self.log.ending(self.log.begin("sync", path)) as call:
             rushes(
                 "sync",
                 self.project / path,
@@ -131,6 +199,7 @@ class Recorder:
                 f"{timeout_s}s",
                 timeout_s=COMMAND_TIMEOUT_S,
             )
+        return call
 
     def book(self) -> None:
         """Reserves, edits in the scope, and then releases, or saves after the end."""
@@ -147,9 +216,16 @@ class Recorder:
             self.reserve(scope)
             self.command("release", scope)
             return
+        if scope not in paths and self.random.random() < 0.4:
+            self.create_late(scope, end_s)
+            return
         self.read(paths[0])
         if paths[0] in self.bases:
             self.save(paths[0], close_at_s=end_s + 0.5, style="truncate")
+
+    def create_late(self, scope: str, end_s: float) -> None:
+        name = f"{self.log.machine}.{self.log.disk}.{self.log.calls}.dat"
+        self.create(f"{scope}/{name}", close_at_s=end_s + 0.5)
 
     def reserve(self, scope: str) -> bool:
         return self.command("reserve", scope, "--for", f"{TERM_S}s", term_s=TERM_S).succeeded
@@ -167,13 +243,12 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     flags.add_argument("records", type=Path, help="a folder on a disk that no fault touches")
     flags.add_argument("machine", help="the workstation's name in the studio")
     flags.add_argument("--disk", type=int, default=0, help="how often its disk has been wiped")
+    flags.add_argument("--seed", default="0")
     return flags
 
 
 def main() -> None:
-    flags = parser(__doc__)
-    flags.add_argument("--seed", default="0")
-    given = flags.parse_args()
+    given = parser(__doc__).parse_args()
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     log = Log(given.records, given.machine, given.disk)

@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import layout
 from command import CommandError, report, rushes
+from prepare import prepare
 from record import Log
 from survey import write_survey
 from view import record_view
@@ -62,8 +62,7 @@ class Studio:
     def up(self) -> None:
         offices = ",".join(f"{office}={count}" for office, count in OFFICES.items())
         self.lab("up", "--offices", offices, "--cache", "256MiB")
-        for folder in layout.FOLDERS:
-            (self.project(MACHINES[0]) / folder).mkdir(parents=True)
+        prepare(self.project(MACHINES[0]))
         for machine in MACHINES:
             rushes("sync", self.project(machine).parent)
 
@@ -82,8 +81,8 @@ class Studio:
 
         eventually(whole)
 
-    def start_recorder(self, machine: str) -> None:
-        script = Path(__file__).with_name("recorder.py")
+    def start_recorder(self, machine: str, program: str = "recorder.py") -> None:
+        script = Path(__file__).with_name(program)
         flags = [f"--disk={self.disks[machine]}", f"--seed={self.seed}"]
         self.recorders[machine] = subprocess.Popen(
             [sys.executable, script, self.project(machine), self.records, machine, *flags]
@@ -106,16 +105,24 @@ class Studio:
         """Stops the load, lets every queue drain, and gathers the rest of the evidence."""
         for recorder in self.recorders.values():
             recorder.terminate()
-        for machine, recorder in self.recorders.items():
-            if recorder.wait(RECOVERY_S) != 0:
-                raise RuntimeError(f"the recorder on {machine} failed")
+        self.settle()
         for machine in MACHINES:
-            self.drain(machine)
+            self.start_recorder(machine, "turns.py")
+        self.settle()
+        self.start_recorder(MACHINES[0], "late.py")
+        self.settle()
         for machine in MACHINES:
             record_view(self.project(machine), self.log(machine))
         write_survey(self.project(MACHINES[-1]), self.records)
         verification = report("admin", "verify", "--data", self.data(HUBS[0]))
         (self.records / "verify.json").write_text(json.dumps(verification))
+
+    def settle(self) -> None:
+        for machine, recorder in self.recorders.items():
+            if recorder.wait(RECOVERY_S) != 0:
+                raise RuntimeError(f"the recorder on {machine} failed")
+        for machine in MACHINES:
+            self.drain(machine)
 
     def drain(self, machine: str) -> None:
         eventually(lambda: rushes("sync", self.project(machine), "--archived", "--timeout", "20s"))

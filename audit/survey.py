@@ -43,7 +43,7 @@ def survey(project: Path) -> Json:
         histories = list(pool.map(lambda path: history(project, path, live=True), paths))
     if conflicts:
         rushes("resolve", project, "--keep", "current")
-    trash = [Path(entry["path"]) for entry in report("trash", project)]
+    trash = [Path(entry["path"]) for entry in report("trash", project) if not entry["folder"]]
     for number, path in enumerate(trash):
         if path.exists():
             path.rename(project / f"aside-{number}")

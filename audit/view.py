@@ -13,12 +13,15 @@ def record_view(project: Path, log: Log) -> None:
     rushes("sync", project)
     recorder = Recorder(project, log, seed="")
     private = [f"private/{path.name}" for path in project.glob("private/*.f?.dat")]
-    for path in layout.SHARED + layout.BOOKED + private:
+    for path in [*layout.COMMON, *layout.TURNS.values(), layout.RENDER, *private]:
         recorder.read(path, "final-read")
+    with log.ending(log.begin("final-listing", layout.TREES)) as call:
+        found = (project / layout.TREES).rglob("*")
+        call.result["paths"] = sorted(str(path.relative_to(project)) for path in found)
     for conflict in report("conflicts", project):
         path = str(Path(conflict["path"]).relative_to(project))
         with log.ending(log.begin("open-conflicted", path)):
-            os.close(os.open(project / path, os.O_WRONLY))
+            os.close(os.open(project / path, os.O_WRONLY | os.O_CREAT))
 
 
 if __name__ == "__main__":

@@ -99,8 +99,7 @@ def _commits(evidence: Evidence, hold: Hold) -> Iterator[str]:
             yield f"{version} was committed during {hold}"
     for save in [] if hold.maybe_extended else hold.saves:
         for version in evidence.versions_with[save.id]:
-            late = version.kind == "saved" and version.time_s > hold.until_s
-            if late and not evidence.is_late_creation(save):
+            if version.kind == "saved" and version.time_s > hold.until_s:
                 yield f"{version} was made under {hold}, came after its end, and is no conflict"
 
 

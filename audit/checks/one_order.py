@@ -6,6 +6,7 @@ from itertools import pairwise
 
 import content
 import files
+import layout
 from evidence import Evidence, History
 from record import Call
 
@@ -14,8 +15,10 @@ def check(evidence: Evidence) -> Iterator[str]:
     for history in evidence.histories:
         yield from _order(history)
         yield from _bases(evidence, history)
+        yield from _slow_refill(evidence, history)
     yield from _once_each(evidence)
     yield from _final_views(evidence)
+    yield from _final_listings(evidence)
 
 
 def _order(history: History) -> Iterator[str]:
@@ -31,10 +34,21 @@ def _bases(evidence: Evidence, history: History) -> Iterator[str]:
             base = save.arguments["base"] or _vacated_base(evidence, save)
             if base != replaced.content:
                 yield f"silent overwrite: {version} was made from {base}, and replaced {replaced}"
-    if history.path.startswith("private/"):
+    if history.path.startswith(("private/", f"{layout.TREES}/")):
         for version in history.versions:
             if version.kind == "side":
                 yield f"false conflict: {version} is in a file with one writer"
+
+
+def _slow_refill(evidence: Evidence, history: History) -> Iterator[str]:
+    """A save that became a deletion and a new file still may not remove what it had not read."""
+    for first in history.versions[:1]:
+        save = evidence.saves.get(first.content or "")
+        if first.kind != "saved" or not save or "removed_bytes" not in save.result:
+            continue
+        base = evidence.saves.get(save.arguments["base"])
+        if base and base.arguments["size"] != save.result["removed_bytes"]:
+            yield f"silent overwrite: {first} was made from {base.id}, and removed another save"
 
 
 def _vacated_base(evidence: Evidence, create: Call) -> str | None:
@@ -52,7 +66,7 @@ def _vacated_base(evidence: Evidence, create: Call) -> str | None:
 def _once_each(evidence: Evidence) -> Iterator[str]:
     landed = Counter(v.content for v in evidence.versions if v.kind in ("saved", "side"))
     for name, save in evidence.saves.items():
-        if landed[name] > 1 and not evidence.is_late_creation(save):
+        if landed[name] > 1:
             yield f"save {name} of {save.path} landed {landed[name]} times"
 
 
@@ -65,3 +79,12 @@ def _final_views(evidence: Evidence) -> Iterator[str]:
                 yield f"{call.machine} ends with {shown} at {call.path}; its history with {head}"
         if call.action == "open-conflicted" and call.error != "EBUSY":
             yield f"{call.id}: opening conflicted {call.path} to write gave {call.error}"
+
+
+def _final_listings(evidence: Evidence) -> Iterator[str]:
+    live = {h.path for h in evidence.histories if h.live and layout.within(h.path, layout.TREES)}
+    listings = [call for call in evidence.calls if call.action == "final-listing"]
+    for call in listings:
+        shown = set(call.result.get("paths", []))
+        if differing := (live - shown) | (shown ^ set(listings[0].result.get("paths", []))):
+            yield f"{call.machine} ends with other folders than the rest: {sorted(differing)}"

@@ -4,11 +4,9 @@ from collections.abc import Iterator
 
 import content
 import files
+import layout
 from evidence import READS, Evidence, Version
 from record import Call
-
-# A name that stays empty for two seconds is a deletion.
-REFILL_S = 2.0
 
 
 def check(evidence: Evidence) -> Iterator[str]:
@@ -21,7 +19,16 @@ def check(evidence: Evidence) -> Iterator[str]:
 def _may_have_vacated(save: Call) -> bool:
     if save.arguments["style"] not in files.VACATING_STYLES or save.error == "EBUSY":
         return False
-    return not save.succeeded or (save.ended_s or 0) - save.started_s >= REFILL_S
+    return not save.succeeded or (save.ended_s or 0) - save.started_s >= files.REFILL_S
+
+
+def _emptied_since(evidence: Evidence, path: str, seen: Version) -> bool:
+    """Whether the hub has deleted a file at that name, or renamed it away, since that version."""
+    return any(
+        version.place >= seen.place and (version.kind == "deleted" or version.path != path)
+        for version in evidence.versions
+        if layout.original(version.path) == path
+    )
 
 
 def _partial_versions(evidence: Evidence) -> Iterator[str]:
@@ -47,13 +54,18 @@ def _partial_versions(evidence: Evidence) -> Iterator[str]:
 
 def _reads(evidence: Evidence, log: list[Call], vacated: set[str]) -> Iterator[str]:
     seen: dict[str, Version] = {}
+    vacated_here: set[str] = set()
     for call in log:
+        if call.action == "save" and _may_have_vacated(call):
+            vacated_here.add(call.path)
         if not call.succeeded or call.action not in (*READS, "save"):
             continue
         found = call.id if call.action == "save" else call.result["content"]
         newest = seen.get(call.path)
         if found is None:
-            if newest and call.path not in vacated:
+            if not newest or call.path in vacated_here:
+                continue
+            if call.path not in vacated or not _emptied_since(evidence, call.path, newest):
                 yield f"{call.id}: {call.path} was missing, after {newest}"
             continue
         save = evidence.saves.get(content.author_save(found))
