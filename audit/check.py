@@ -29,6 +29,7 @@ REQUIRED = (
     "version side",
     "lock",
     "final-listing",
+    "late creation",
 )
 
 

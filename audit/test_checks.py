@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 import content
+import layout
 import record
 from check import violations
 from evidence import Evidence
@@ -24,6 +25,8 @@ class DoctoredRecords(unittest.TestCase):
     def setUp(self) -> None:
         self.logs: dict[tuple[str, int], list[Call]] = {}
         self.versions: list[Json] = []
+        self.path, self.live = PATH, True
+        self.earlier_files: list[Json] = []
         self.verification = {"unarchived": 0, "damaged": 0}
         self.first = self.commit(self.save("ann", None), "saved", 10)
         self.read("ben", self.first)
@@ -38,8 +41,8 @@ class DoctoredRecords(unittest.TestCase):
         return log[-1]
 
     def save(self, machine: str, base: str | None) -> Call:
-        call = self.call(machine, "save")
-        call.arguments = {"style": "truncate", "base": base}
+        call = self.call(machine, "save", self.path)
+        call.arguments = {"style": "truncate", "base": base, "size": 100}
         call.result = {"written_s": 0}
         return call
 
@@ -57,9 +60,15 @@ class DoctoredRecords(unittest.TestCase):
         times = {"since": hub_time(at_s), "until": hub_time(at_s + 10)}
         call.result["answer"] = times | {"number": number}
 
+    def history(self) -> Json:
+        return {"path": self.path, "live": self.live, "versions": self.versions}
+
+    def begin_file(self, path: str) -> None:
+        self.earlier_files.append(self.history())
+        self.path, self.versions = path, []
+
     def expect(self, *promises: str) -> None:
-        history = {"path": PATH, "live": True, "versions": self.versions}
-        survey = {"histories": [history], "open_sides": []}
+        survey = {"histories": [*self.earlier_files, self.history()], "open_sides": []}
         found = violations(Evidence(list(self.logs.values()), survey, self.verification))
         self.assertEqual(set(found), set(promises), found)
 
@@ -99,17 +108,54 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(self.logs["ann", 0][-1], "side", 40)
         self.expect("one-order")
 
-    def test_only_a_late_creation_may_be_its_own_side(self) -> None:
-        self.logs.clear()
-        self.versions.clear()
-        self.reserve("ann", "booked", 1, 0)
+    def test_a_late_creation_is_a_side_and_no_version(self) -> None:
+        self.begin_file("late/new.dat")
+        self.reserve("ann", "late", 1, 0)
         save = self.save("ann", None)
-        save.started_s = 1
-        self.commit(save, "saved", 11)
         self.commit(save, "side", 11)
         self.expect()
-        del self.logs["ann", 0][0]
+        self.versions[0]["kind"] = "saved"
+        self.expect("exclusive-reservations")
+        self.commit(save, "side", 11)
+        self.expect("exclusive-reservations", "one-order")
+
+    def test_a_slow_refill_that_removes_an_unread_save(self) -> None:
+        self.begin_file(PATH)
+        save = self.save("cat", self.first)
+        self.commit(save, "saved", 40)
+        save.result["removed_bytes"] = 100
+        self.expect()
+        save.result["removed_bytes"] = 101
         self.expect("one-order")
+
+    def test_a_file_that_goes_with_a_folder_whose_deleter_had_not_seen_it(self) -> None:
+        self.begin_file("trees/x/new.dat")
+        self.commit(self.save("ann", None), "saved", 40)
+        self.live = False
+        deletion = self.call("ben", "delete-folder", "trees/x")
+        deletion.arguments["names"] = ["old.dat"]
+        self.expect("never-dropped")
+        deletion.arguments["names"] = ["old.dat", "new.dat"]
+        self.expect()
+
+    def test_workstations_that_end_with_different_folders(self) -> None:
+        self.call("ann", "final-listing").result["paths"] = ["trees/x", "trees/x/y"]
+        self.call("ben", "final-listing").result["paths"] = ["trees/y", "trees/y/x"]
+        self.expect("one-order")
+
+    def test_a_conflict_under_a_lock(self) -> None:
+        self.begin_file(layout.TURNS["flock"])
+        base = self.commit(self.save("ann", None), "saved", 40)
+        self.commit(self.save("ann", base), "saved", 41)
+        self.expect()
+        self.commit(self.save("ben", base), "side", 42)
+        self.expect("locks")
+
+    def test_a_render_that_cannot_be_read_while_it_is_uploaded(self) -> None:
+        self.call("ben", "await-render", layout.RENDER).result["content"] = None
+        self.expect()
+        self.call("ann", "sync", layout.RENDER)
+        self.expect("two-losses")
 
     def test_a_workstation_that_never_catches_up(self) -> None:
         self.read("cat", self.first, "final-read")
@@ -134,6 +180,15 @@ class DoctoredRecords(unittest.TestCase):
     def test_a_file_that_goes_missing(self) -> None:
         self.read("ben", None)
         self.expect("whole-reads")
+
+    def test_an_interrupted_unlink_excuses_a_missing_file_only_if_it_was_committed(self) -> None:
+        interrupted = self.save("ann", self.second)
+        interrupted.arguments["style"], interrupted.ended_s = "unlink", None
+        self.read("ben", None)
+        self.expect("whole-reads")
+        self.commit(interrupted, "deleted", 40)
+        self.versions[-1]["content"] = None
+        self.expect()
 
     def test_a_read_that_mixes_two_versions(self) -> None:
         mixed = content.make(self.first, 200)[:100] + content.make(self.second, 200)[100:]
