@@ -7,9 +7,7 @@ use super::submit::Judged;
 use super::waiting::subjects;
 use crate::access::Caller;
 use crate::tree::{Node, Tree};
-use crate::{
-    Access, Audience, Change, Entry, Event, FileId, Keep, News, Outcome, TablesMut, Update, Verdict,
-};
+use crate::{Access, Audience, Entry, Event, FileId, News, Outcome, TablesMut, Update, Verdict};
 
 /// A file that this log entry has changed.
 pub(super) struct Touched {
@@ -61,9 +59,6 @@ impl<T: TablesMut> Step<'_, T> {
                 let occupant = self.tables.child(place.folder, &place.name);
                 named.extend(occupant.map(|node| (node.entry.id, None)));
             }
-        }
-        if let Change::Resolve { keep: Keep::Both(kept), .. } = judged.change {
-            named.extend(kept.iter().map(|kept| (kept.file, None)));
         }
         if let Verdict::Committed { file } | Verdict::Conflict { file, .. } = verdict
             && named.iter().all(|(other, _)| *other != file)

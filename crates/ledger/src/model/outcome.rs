@@ -8,6 +8,7 @@ use crate::{Author, ConflictReason, DrivePath, FileId, Name, OpId, ReservationId
 pub enum Outcome {
     /// Final. `updates` is the state of everything that the operation touched or named, at the
     /// reply's position even for a repeat: apply them in order, and drop the operation's overlay.
+    /// The files that a resolve makes of sides come only by the feed, as they may fit no reply.
     Decided { verdict: Verdict, updates: Vec<Update> },
     /// Nothing happened and nothing was recorded. Keep the operation, and send it again later.
     Held(Hold),

@@ -215,3 +215,31 @@ fn c18_a_folder_renamed_and_deleted_offline_stays_deleted() {
     assert!(studio.names(B, studio.project).is_empty());
     assert_eq!(studio.trash(studio.project), ["/film/new", "/film/new/f"]);
 }
+
+/// A batch whose answer is too large is sent in smaller parts, so one outcome must always fit.
+#[test]
+fn no_outcome_in_a_large_conflict_nears_the_size_of_a_reply() {
+    const MAX_REPLY_BYTES: usize = 32 << 20;
+    let (mut studio, v1) = with_file();
+    let mut save = save_of(&v1, 2);
+    let value = ByteBuf::from(vec![0; limits::MAX_XATTR_BYTES - 1]);
+    save.attributes.xattrs.insert(ByteBuf::from("x"), value);
+    studio.commit(A, save.clone());
+    save.content = Content::Symlink(ByteBuf::from(vec![b'x'; limits::MAX_SYMLINK_BYTES]));
+    let saves: Vec<_> =
+        (0..limits::MAX_SIDES / 3).map(|_| studio.submission(save.clone())).collect();
+    studio.submit(B, &saves);
+
+    let file = studio.file(v1.id).entry;
+    let keep = |side: &Side| KeptSide {
+        side: side.op,
+        file: studio.new_id(),
+        name: name(&side.version.to_string()),
+    };
+    let resolve = resolve_of(&file, Keep::Both(file.sides.iter().map(keep).collect()));
+    for change in [rename_of(&file, file.parent, "g"), resolve] {
+        let submission = studio.submission(change);
+        let bytes = rushes_format::codec::encode(&studio.submit(A, &[submission])).len();
+        assert!(bytes < MAX_REPLY_BYTES / 6, "{bytes}");
+    }
+}
