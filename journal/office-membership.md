@@ -28,6 +28,17 @@ stalled for up to 2 s at a time, nobody is convicted.
 It is not immune. While 1,000 real processes were being started on a 32-core machine with a load
 average above 200, about a tenth of them were convicted once, and rejoined.
 
+## Suspects
+
+Repair starts on suspicion, so the roster lists suspects. foca 2.0.0's source shaped that in three ways.
+
+- It notifies nobody when a suspicion begins or is refuted, so each round of gossip looks.
+- Only the machine whose probe failed times a suspicion. A machine that hears of one and misses its
+  refutation keeps it until it next hears from the suspect, up to 100 s at this size. That was harmless
+  while suspects counted as members. Now it asks the suspect itself after three seconds.
+- One late probe is enough to spread a suspicion, with the refutation about a round behind. So a
+  machine believes one only in its third round.
+
 ## Rankings
 
 Ranking 333 machines for 4,096 slots takes 1.4 million logarithms, and under 5% churn the roster

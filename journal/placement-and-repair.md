@@ -59,6 +59,37 @@ explained by reading the code, not reproduced. An author that placed past a sile
 where the third copy should be. And a holder asked for a wanted block waited for a frozen
 better-ranked one to be convicted; it now waits a quarter of a second.
 
+## Repair on suspicion
+
+Waiting for gossip's verdict put the median repair at 2.5 s, nearly all of it detection. Two ways to
+start sooner were weighed; only the second was built.
+
+- **Drop a suspect from the roster.** One line, and readers would gain too. But a keeper forgets a
+  machine that leaves, and is told again only by a new generation. So each false suspicion would be a
+  rebirth and a full retelling, and on a loaded machine they are common.
+- **Keep its rank, and stop counting its copies.** A suspected keeper's slots are listed once to the
+  next in rank, its stand-in, while the keeper is still told everything. The verdict then starts the
+  old repair all over again, and finds nothing to do. A suspicion that is missed costs time, and one
+  that is wrong costs the copies made before it is refuted.
+
+A reset connection raises a suspicion at once. With 1,000 processes the median fell from 2.5 to 1.2 s,
+and the p99 from 3.8 to 2.5 s (`1f61670` and `6d958d7`, one run each).
+
+## What the second run showed
+
+The benchmark now prints the story of its worst waits, which overturned the guesses above: one block
+again stayed at two copies, and another waited 31 s. In each, the successor put two copies in order
+and made no third. At 140 machines and 40% a minute it happened four times in two minutes, always when a
+keeper left within ten seconds of returning. Its successor had kept the slot before, and still listed
+a copy that had since gone. Holders retell only the slots in which they have something, so with a few
+blocks a machine nobody corrected it. A holder now also reports an empty slot, if it ever had a copy
+there. This had been noted as a limit and thought rare; the simulator never evicts, and missed it.
+
+All four longest reads (217 to 361 ms) met a silent keeper whose successor lacked the block. The
+successor asked the whole office, and the answer came only after 120 to 200 ms, behind some 330 TLS
+handshakes. It now asks the slot's eight ranked machines first, and repair promotes a reader's copy
+outside those eight only if the other two are inside.
+
 Repair time is nearly all detection: see [office-membership.md](office-membership.md). The benchmark's
 machines hold a few blocks each, so it does not measure copying. A departed machine with a full 1 TB
 cache is 3 GB for each of 333 others to fetch: by arithmetic, about 3 s more at 10 GbE if the disks
