@@ -36,5 +36,10 @@ def original(path: str) -> str:
     return "".join(path.partition(".dat")[:2])
 
 
+def identity(path: str) -> str:
+    """What stays the same when a file is renamed to a backup, or its folder is moved."""
+    return PurePosixPath(path).name if within(path, TREES) else original(path)
+
+
 def within(path: str, scope: str) -> bool:
     return PurePosixPath(path).is_relative_to(scope)

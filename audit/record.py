@@ -52,7 +52,7 @@ class Log:
         name = f"{self.machine}.{self.disk}.{self.calls}"
         call = Call(name, self.machine, self.disk, action, path, arguments)
         call.started_s = time.monotonic()
-        self._write(call)
+        self.write(call)
         return call
 
     @contextmanager
@@ -65,9 +65,9 @@ class Log:
         except CommandError as error:
             call.error = str(error)
         call.ended_s = time.monotonic()
-        self._write(call)
+        self.write(call)
 
-    def _write(self, call: Call) -> None:
+    def write(self, call: Call) -> None:
         self.file.write(json.dumps(vars(call)) + "\n")
         self.file.flush()
         os.fsync(self.file.fileno())

@@ -178,6 +178,10 @@ class Recorder:
             time.sleep(max(0, close_at_s - time.monotonic()))
             if self.random.random() < 0.3:
                 os.fsync(descriptor)
+                # A temporary file's sync promises nothing about the name that it is meant for.
+                call.result["synced"] = style != "rename-over"
+                self.log.write(call)
+                time.sleep(pause_s)
 
         with self.log.ending(call):
             if style in files.VACATING_STYLES:

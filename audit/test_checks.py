@@ -79,6 +79,19 @@ class DoctoredRecords(unittest.TestCase):
         self.save("ann", self.second)
         self.expect("never-dropped")
 
+    def test_a_save_that_was_synced_and_never_closed(self) -> None:
+        save = self.save("ann", self.second)
+        save.ended_s = None
+        self.expect()
+        save.result["synced"] = True
+        self.expect("never-dropped")
+
+    def test_a_conflict_on_a_current_base(self) -> None:
+        self.begin_file(layout.SHARED[0])
+        base = self.commit(self.save("ann", None), "saved", 40)
+        self.commit(self.save("ben", base), "side", 41)
+        self.expect("one-order")
+
     def test_a_save_kept_only_as_unfinished(self) -> None:
         self.commit(self.save("ann", self.second), "unfinished", 40)
         self.expect("never-dropped")

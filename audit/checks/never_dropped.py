@@ -9,13 +9,13 @@ from record import Call
 
 
 def owed(evidence: Evidence, log: list[Call]) -> list[Call]:
-    """The saves that returned, and that a later sync or the disk itself has made safe."""
+    """The saves whose close or fsync returned, and that a later sync or the disk made safe."""
     safe_scopes = set() if evidence.was_wiped(log) else {""}
     saves = []
     for call in reversed(log):
         if call.succeeded and call.action == "sync":
             safe_scopes.add(call.path)
-        if call.succeeded and call.action == "save":
+        if call.action == "save" and (call.succeeded or call.result.get("synced")):
             saves += [call] if any(within(call.path, scope) for scope in safe_scopes) else []
     return saves
 

@@ -15,6 +15,7 @@ def check(evidence: Evidence) -> Iterator[str]:
     for history in evidence.histories:
         yield from _order(history)
         yield from _bases(evidence, history)
+        yield from _false_conflicts(evidence, history)
         yield from _slow_refill(evidence, history)
     yield from _once_each(evidence)
     yield from _final_views(evidence)
@@ -34,6 +35,16 @@ def _bases(evidence: Evidence, history: History) -> Iterator[str]:
             base = save.arguments["base"] or _vacated_base(evidence, save)
             if base != replaced.content:
                 yield f"silent overwrite: {version} was made from {base}, and replaced {replaced}"
+
+
+def _false_conflicts(evidence: Evidence, history: History) -> Iterator[str]:
+    """Outside reservations, a save made from the newest version is the next one."""
+    for newest, version in pairwise(history.versions):
+        save = evidence.saves.get(version.content or "")
+        if save and (newest.kind, version.kind) == ("saved", "side"):
+            reservable = any(layout.within(save.path, scope) for scope in layout.SCOPES)
+            if save.arguments["base"] == newest.content and not reservable:
+                yield f"false conflict: {version} was made from {newest}"
     if history.path.startswith(("private/", f"{layout.TREES}/")):
         for version in history.versions:
             if version.kind == "side":

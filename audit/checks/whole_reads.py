@@ -43,7 +43,7 @@ def _partial_versions(evidence: Evidence) -> Iterator[str]:
                     save.arguments["style"]
                     for save in interrupted
                     if save.machine == version.machine
-                    and version.path.startswith(save.path)
+                    and layout.identity(version.path) == layout.identity(save.path)
                     and content.author_save(found) in (save.id, "")
                 }
                 if not (styles & {"overwrite", files.CREATE} if had_content else styles):
