@@ -2,7 +2,7 @@
 //!
 //! `/proc/PID/stat` waits while that process is inside `execve`, which may itself be waiting for
 //! this mount to answer a flush. So a thread that takes requests reads `stat` only for a caller
-//! that cannot be there. `/proc/PID/status` never waits.
+//! that cannot be there. `/proc/PID/status` and `statm` never wait.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -66,7 +66,7 @@ impl Callers {
 
 /// The process of a thread that is waiting for a write.
 pub(crate) fn process_of(thread: u32) -> Option<ProcessId> {
-    let pid = Status::read(thread)?.pid;
+    let pid = pid_of(thread)?;
     Some(ProcessId { pid, started: Stat::of_process(pid)?.started })
 }
 
@@ -79,19 +79,20 @@ pub(crate) struct Closer {
 }
 
 impl Closer {
-    pub fn inspect(thread: u32) -> Self {
+    /// `pid` is the thread's process, if that is known already.
+    pub fn inspect(thread: u32, pid: Option<u32>) -> Self {
         const SIGNAL_BITS: u32 = 0x7f;
-        let Some(Status { pid, has_memory }) = Status::read(thread) else {
-            return Self::default();
-        };
+        let Some(pid) = pid.or_else(|| pid_of(thread)) else { return Self::default() };
         // A process gives up its memory before its files.
-        let stat = (!has_memory).then(|| Stat::of_process(thread)).flatten();
+        let sizes = read_text(&format!("/proc/{thread}/statm"));
+        let is_ending = sizes.is_some_and(|sizes| sizes.starts_with("0 "));
+        let stat = is_ending.then(|| Stat::of_process(thread)).flatten();
         Self { pid, killed: stat.is_some_and(|stat| stat.wait_status & SIGNAL_BITS != 0) }
     }
 }
 
 fn inspect(sender: Sender) -> Option<Caller> {
-    let pid = Status::read(sender.thread)?.pid;
+    let pid = pid_of(sender.thread)?;
     let stat = Stat::of_process(pid)?;
     let mut ancestors = Vec::new();
     let mut parent = stat.parent;
@@ -140,18 +141,9 @@ impl Stat {
     }
 }
 
-struct Status {
-    pid: u32,
-    has_memory: bool,
-}
-
-impl Status {
-    fn read(thread: u32) -> Option<Self> {
-        let text = read_text(&format!("/proc/{thread}/status"))?;
-        let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
-        let pid = field("Tgid:")?.trim().parse().ok()?;
-        Some(Self { pid, has_memory: field("VmSize:").is_some() })
-    }
+fn pid_of(thread: u32) -> Option<u32> {
+    let text = read_text(&format!("/proc/{thread}/status"))?;
+    text.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()
 }
 
 fn read_text(path: &str) -> Option<String> {
@@ -183,6 +175,6 @@ mod tests {
         assert_eq!(caller.ancestors[0].pid, parent_id());
         assert!(caller.program.starts_with("rushes_mount"));
         assert_eq!(process_of(thread), Some(caller.process));
-        assert!(!Closer::inspect(thread).killed);
+        assert!(!Closer::inspect(thread, None).killed);
     }
 }

@@ -156,6 +156,11 @@ impl Staged {
         self.snapshots.lock().by_id.len()
     }
 
+    /// The size of the records of the latest saves, which include the bytes of small ones.
+    pub fn resident_bytes(&self) -> usize {
+        self.snapshots.lock().resident_bytes
+    }
+
     fn snapshot_ids(&self) -> Vec<SnapshotId> {
         self.snapshots.lock().by_id.keys().copied().collect()
     }

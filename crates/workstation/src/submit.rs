@@ -19,6 +19,9 @@ const REST_PER_OPERATION: Duration = Duration::from_millis(4);
 const MAX_REST: Duration = Duration::from_millis(20);
 const BURST_ALLOWANCE: Duration = Duration::from_millis(64);
 
+/// Saves that wait in the journal's log are copied into its database, so many bytes get no long rest.
+const MAX_RESTING_BYTES: usize = 256 << 10;
+
 const MAX_SYNC_PATIENCE: Duration = Duration::from_millis(2);
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -35,7 +38,10 @@ pub(crate) async fn run(parts: Arc<Parts>) {
             if batch.is_empty() {
                 break;
             }
-            let rest = (REST_PER_OPERATION * batch.len() as u32).min(MAX_REST);
+            let rest = match parts.local.staged.resident_bytes() {
+                ..=MAX_RESTING_BYTES => (REST_PER_OPERATION * batch.len() as u32).min(MAX_REST),
+                _ => REST_PER_OPERATION,
+            };
             paid_until = paid_until.max(Instant::now()) + rest;
             // In a stream the next `close` syncs the journal, and would queue behind a sync made here.
             let patience = wait.map_or(Duration::ZERO, |_| MAX_SYNC_PATIENCE);

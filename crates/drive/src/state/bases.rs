@@ -97,6 +97,8 @@ impl Memory {
     pub fn set_user(&mut self, uid: u32, base: Base) {
         self.departure = None;
         self.users.retain(|(user, _)| *user != uid);
+        // Most names have one of each, and there are many names.
+        self.users.reserve_exact(1);
         self.users.push((uid, base));
     }
 
@@ -110,6 +112,7 @@ impl Memory {
             return;
         }
         self.processes.retain(|other| other.process != process);
+        self.processes.reserve_exact(1);
         self.processes.push(record);
         if self.processes.len() > MAX_PROCESSES_PER_NAME
             && let oldest = self.processes.remove(0)

@@ -88,7 +88,9 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     bench.small_saves().context("small saves")?;
     bench.handovers().context("handing small saves over")?;
     bench.many_files(arguments.files).context("many small files")?;
-    bench.report.add("memory_with_files_mib", meters::memory_mib(&bench.author)?);
+    // The peaks that follow include this.
+    bench.report.add("author_memory_with_files_mib", meters::memory_mib(&bench.author)?);
+    bench.report.add("reader_memory_with_files_mib", meters::memory_mib(&bench.reader)?);
     bench.large_file(arguments.size_bytes).context("the large file")?;
     bench.seeks_then_offline().context("seeks")?;
     bench.report.add("machine_busy_fraction", load.busy_fraction_since()?);

@@ -29,7 +29,7 @@ impl Volume {
         let mut saved = Ok(());
         let mut killed = false;
         if let Some(writer) = &handle.writer {
-            let flush = writer.flush_by(Closer::inspect(sender.thread));
+            let flush = writer.flush_by(sender.thread);
             killed = flush.killed;
             saved = self.save(&handle, |drive, now| drive.flush(now, writer.id, flush)).await;
             self.workstation.durable().await;
@@ -128,8 +128,10 @@ impl Volume {
 }
 
 impl Writer {
-    fn flush_by(&self, closer: Closer) -> Flush {
-        let threads = self.threads.lock();
+    fn flush_by(&self, thread: u32) -> Flush {
+        let threads = self.threads.lock().clone();
+        let has_written = threads.iter().find(|(known, _)| *known == thread);
+        let closer = Closer::inspect(thread, has_written.map(|(_, process)| process.pid));
         let known =
             threads.iter().map(|&(_, process)| process).rfind(|process| process.pid == closer.pid);
         // A process that only inherited the descriptor has no say in the save.
