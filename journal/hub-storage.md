@@ -40,8 +40,60 @@ The synced file is also the snapshot. Making one is a flush, sending one streams
 and installing one is a rename. The cost is that the file cannot reuse pages while a snapshot or a
 backup is being read, so it grows by what is written meanwhile.
 
+## Damage
+
 Every row has a CRC, since redb checks its own checksums only during a repair, and a replica that
-silently read a damaged row would diverge from the others.
+silently read a damaged row would diverge from the others. Reading redb 5.0.1's source showed that
+this was not enough, in two ways.
+
+- A CRC is checked only on a row that is found. A damaged key, in a leaf or in a page above it, sends
+  the search astray, and the row seems absent: a file that is not there, or an operation not yet
+  judged. A miss now checks the rows on both sides, and that they are in order.
+- The log was verified when it was opened, and never again. On a quiet hub an entry lies there for
+  days, and is read back for a follower that has been away. Entries now have a CRC too.
+
+A damaged pointer that leads to another sound page, or a lost write that leaves an older one, is
+still not noticed. Comparing a hash of the whole state between replicas would find both.
+
+## The applying thread
+
+With ten million files the hub made 13,800 commits a second. Flat out, the thread that applies was
+busy all the time. Its profile was mostly waiting for memory: in `malloc`, and in redb's page cache.
+
+| Change | Evidence |
+|---|---|
+| Rows are read ahead on four threads, into a cache that belongs to one version of the file | redb left the applying thread's profile. On eight saturated cores the rate did not move (12,400 and 12,800 at a million files), since the work had only changed threads |
+| mimalloc | That thread's samples in 3 s flat out fell from 889 to 541. glibc's arena lock was contended, because events are freed by other threads |
+| Each entry is answered before the next is applied | Not measured alone. Answering a whole backlog at once leaves nothing to apply while the clients reply |
+
+Together, on 32 idle cores, they gave 23,600 (commit 0435445); their shares are not known. Rehearsing
+each entry on a scratch overlay would have needed no list of the rows to read, but would double the
+rules' cost, and was not built. What remains on the thread is mostly the sorted map of changes (29%)
+and looking rows up in memory (30%).
+
+## Spikes in latency
+
+Logging every sync showed that slow commits were slow syncs of the log, not slow applying, and that
+most of their time fell inside some replica's flush. redb gives the kernel all of a commit's pages in
+one `fdatasync`, and the log's sync queues behind them. The state's pages are now written out 64 at
+a time first. At 2,000 commits a second and 1,000 connections, one run each, on a disk that other
+work also used:
+
+| | One sync | Paced |
+|---|---|---|
+| A log sync during a flush, p99 and worst | 15.8 and 117 ms | 3.3 and 8.3 ms |
+| Commit p99 with 100,000 and 400,000 files | 33 and 379 ms | 7.7 and 11.0 ms |
+
+Flushing more often was considered: it shortens each burst, but not the disk's queue during it.
+
+That is not the whole cause. On the idle machine the p99 fell to 8.6 ms at 100,000 files, but was
+127 ms at ten million, where the slowest listing took only 20 ms; so it is the disk again, or the
+applying thread alone. Two suspects are left:
+
+- redb truncates a file inside a commit once the last half of it is free. Cutting off 64 MiB took 94 to
+  179 ms on that file system, and the log may shrink just after an import, which is when the
+  benchmark measures. It never shrank in two runs with about a million files.
+- Once redb's cache is full, a reader that misses may write out one of the flush's pages itself.
 
 ## What went wrong with 5,000 clients
 
