@@ -83,7 +83,8 @@ and made no third. At 140 machines and 40% a minute it happened four times in tw
 keeper left within ten seconds of returning. Its successor had kept the slot before, and still listed
 a copy that had since gone. Holders retell only the slots in which they have something, so with a few
 blocks a machine nobody corrected it. A holder now also reports an empty slot, if it ever had a copy
-there. This had been noted as a limit and thought rare; the simulator never evicts, and missed it.
+there. This had been noted as a limit and thought rare; the simulator never evicted, and missed it.
+It now has brief returns and evictions, and without the fix 20 of its first 115 seeds fail.
 
 All four longest reads (217 to 361 ms) met a silent keeper whose successor lacked the block. The
 successor asked the whole office, and the answer came only after 120 to 200 ms, behind some 330 TLS

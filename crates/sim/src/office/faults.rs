@@ -18,6 +18,18 @@ async fn evening(world: &Rc<World>) {
         .for_each(|at| machine::start(world, at));
 }
 
+/// A machine is away for long enough to be replaced, and is back for a few seconds. Meanwhile the
+/// copies that its return made spare are evicted.
+pub async fn brief_return(world: &Rc<World>, at: usize) {
+    world.count("brief returns");
+    machine::cut(world, at);
+    world.pause_ms(6_000..12_000).await;
+    machine::start(world, at);
+    world.pause_ms(0..5_000).await;
+    (0..world.machines.len()).for_each(|at| machine::evict_spares(world, at));
+    world.pause_ms(0..2_000).await;
+}
+
 /// Returns with every machine running and reachable. The store may still be down.
 pub async fn storm(world: &Rc<World>) {
     let count = world.machines.len();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use rushes_cache::Standing;
+use rushes_cache::{Class, Standing};
 use rushes_format::{BlockId, DiskId, MachineId};
 use rushes_office::{Member, Roster, Slot};
 use rushes_swarm::placement::{
@@ -139,6 +139,14 @@ pub fn damage(world: &World, at: usize) {
     ids.into_iter()
         .filter(|_| world.chance(0.5))
         .for_each(|id| process.set_copy(id, None, Cause::Loss));
+}
+
+pub fn evict_spares(world: &World, at: usize) {
+    let Some(process) = world.machines[at].process() else { return };
+    let disk = world.machines[at].disk.borrow().clone();
+    for (id, _) in disk.into_iter().filter(|(_, standing)| *standing == Class::Read.into()) {
+        process.set_copy(id, None, Cause::Routine);
+    }
 }
 
 /// Gossip comes to doubt a machine, and convicts it unless it is answering by then.

@@ -160,6 +160,9 @@ async fn story(world: Rc<World>) {
             two_losses::check_office_copies(&working_set, &world.disks()),
         );
         let victims = [(); 2].map(|()| world.between(0..everyone.end as u64) as usize);
+        if world.chance(0.5) {
+            faults::brief_return(&world, victims[0]).await;
+        }
         victims.into_iter().for_each(|at| machine::destroy(&world, at));
         world.pause_ms(0..5_000).await;
         victims.into_iter().for_each(|at| machine::start(&world, at));
