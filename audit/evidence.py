@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 
+import content
 import layout
 import record
 from record import Call, Json
@@ -26,16 +27,26 @@ class Version:
     machine: str
     time_s: float
     content: str | None
-    error: str | None = None
+    error: str | None
+    # The hub's time at its file's first version. One batch has one time, so the author's follows.
+    born_s: tuple[float, float]
 
     @property
     def became_current(self) -> bool:
         return self.kind not in ("side", "unfinished")
 
     @property
-    def place(self) -> tuple[float, int]:
-        """Orders the versions at a name, even those of successive files."""
-        return self.time_s, self.number
+    def place(self) -> tuple[float, tuple[float, float], int]:
+        return self.time_s, self.born_s, self.number
+
+    def precedes(self, other: "Version") -> bool:
+        """Orders the versions at a name, even those of successive files.
+
+        An edit can reach a file that has left the name. It has no order against its successor's
+        versions until then.
+        """
+        in_turn = (self.born_s, self.number) < (other.born_s, other.number)
+        return in_turn and self.time_s <= other.time_s
 
     def __str__(self) -> str:
         return f"{self.path} version {self.number} ({self.kind} by {self.machine}: {self.content})"
@@ -63,7 +74,7 @@ class Evidence:
         self.saves = {call.id: call for call in self.calls if call.action == "save"}
         self.open_sides: list[Json] = survey["open_sides"]
         self.verification = verification
-        self.all_histories = [_history(history) for history in survey["histories"]]
+        self.all_histories = [_history(history, self.saves) for history in survey["histories"]]
         self.histories = _without_copies(self.all_histories)
         self.versions = [version for history in self.histories for version in history.versions]
         self.versions_with: dict[str | None, list[Version]] = defaultdict(list)
@@ -81,7 +92,10 @@ class Evidence:
         return any(o[0].machine == first.machine and o[0].disk > first.disk for o in self.logs)
 
 
-def _history(found: Json) -> History:
+def _history(found: Json, saves: dict[str, Call]) -> History:
+    first = found["versions"][0]
+    save = saves.get(content.author_save(first["content"] or ""))
+    born_s = hub_seconds(first["time"]), save.started_s if save else 0
     versions = [
         Version(
             found["path"],
@@ -91,6 +105,7 @@ def _history(found: Json) -> History:
             hub_seconds(version["time"]),
             version["content"],
             version.get("error"),
+            born_s,
         )
         for version in found["versions"]
     ]

@@ -182,6 +182,16 @@ class DoctoredRecords(unittest.TestCase):
         self.read("ben", self.first)
         self.expect("whole-reads")
 
+    def test_a_read_that_goes_back_to_a_file_replaced_in_the_same_batch(self) -> None:
+        self.live = False
+        self.begin_file(PATH)
+        self.live = True
+        self.read("cat", self.second)
+        self.read("cat", self.commit(self.save("ann", None), "saved", 20))
+        self.expect()
+        self.read("cat", self.second)
+        self.expect("whole-reads")
+
     def test_a_read_from_before_ones_own_save(self) -> None:
         self.read("ann", self.first, "held-read")
         self.expect("whole-reads")

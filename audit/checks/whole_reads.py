@@ -25,7 +25,7 @@ def _may_have_vacated(save: Call) -> bool:
 def _emptied_since(evidence: Evidence, path: str, seen: Version) -> bool:
     """Whether the hub has deleted a file at that name, or renamed it away, since that version."""
     return any(
-        version.place >= seen.place and (version.kind == "deleted" or version.path != path)
+        not version.precedes(seen) and (version.kind == "deleted" or version.path != path)
         for version in evidence.versions
         if layout.original(version.path) == path
     )
@@ -81,7 +81,7 @@ def _reads(evidence: Evidence, log: list[Call], vacated: set[str]) -> Iterator[s
             continue
         elif not places:
             yield f"{call.id}: {call.path} gave {found}, which was never its current version"
-        elif newest and places[-1].place < newest.place:
+        elif newest and all(place.precedes(newest) for place in places):
             yield f"{call.id}: {call.action} went back to {places[-1]}, after {newest}"
         else:
-            seen[call.path] = next(v for v in places if not newest or v.place >= newest.place)
+            seen[call.path] = next(v for v in places if not (newest and v.precedes(newest)))
