@@ -41,6 +41,25 @@ Each of these was a wrong guess, or a near one.
 - **Processes' records** were first kept only in memory, as if a restart ended every program. The
   chaos run killed the mount alone, and an editor that lived on overwrote seven versions.
 
+## Slow refills and replaced folders
+
+A program that unlinks, thinks for three seconds and creates makes a new file, which had no base. So
+did one that renames a new folder over a bundle. A colleague's version went to the trash unseen.
+
+| Option | Why not |
+|---|---|
+| Wait longer before sending a removal | Any wait can be outlasted, and every real deletion would show late |
+| Base the removal on what was read | `rm -r` of a folder read last month would leave conflicts, and a rename has no base |
+| Compare in the workstation at the refill | Offline, it has not heard of the colleague's version |
+
+Instead the new file names its predecessor and the base, and the hub looks in the predecessor's history
+for a later version by another workstation. If there is one, that content is the new file's version and
+the save is a side. A folder's move is preceded by one such check for each path that both folders have.
+
+Only other workstations' versions count, or `mv a b`, an edit of `b` and a new `a` would conflict on a
+machine that is alone. A process's base counts as long as it runs. A user's counts for a minute, which
+is a guess at the steps of a script; after that, deleting a file is how a person starts afresh.
+
 ## Bounds
 
 Dropping a record can only make a save look current, so the bounds decide where overwrites can hide.

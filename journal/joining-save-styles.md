@@ -20,12 +20,19 @@ separate, with a table of the exceptions.
 
 The first plan was one atomic operation that made the new version and the backup together. But vim
 calls `fsync` before it deletes `f~`, so every save would have committed a backup and then a
-deletion. The backup is now a save of its own, delayed like any temporary file, and vim's is
-cancelled unsent. Colleagues see Blender's up to two seconds after the save.
+deletion. So the backup is a save of its own, and one with a temporary name is delayed like any
+temporary file and cancelled unsent.
+
+At first every backup was delayed, and colleagues saw Blender's two seconds after the save. Now any
+other backup moves behind its save in the queue and goes in the same batch, which is one log entry.
+Making the two wait for each other where they stood was rejected on paper: a folder's move queued
+between them could wait for the backup while the save waited for the move. The save waits only for the
+backup's receipt, and only two seconds, since old content may still be on its way from another office.
 
 Two people who save one Blender file offline also both make `x.blend1`. A second conflict there
 would block the next save, which begins by unlinking it. So a backup that would conflict is left out;
-its content is in the file's history.
+its content is in the file's history. So is one whose predecessor a colleague has renamed: it used to
+follow the id, and overwrote `approved.blend`.
 
 ## Wrong guesses
 
@@ -36,5 +43,8 @@ its content is in the file's history.
 - **That a name is always refilled by another file.** Renaming a file away and back made it vanish.
 - **That any unsent file may be withdrawn.** Offline, vim's first step would then have erased the
   file's earlier saves. Only scratch files are.
+- **That an emptied name may show whatever else claims it.** When two workstations had created one
+  name, unlinking one's own file uncovered the colleague's, and the program opened that. The save was
+  split in two, or refused half way. The name now stays empty until the hub has heard.
 - **That a file deleted within the wait may go without trace.** A save must at least reach the trash,
   so only temporary names, lock files and empty files go.

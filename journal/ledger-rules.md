@@ -53,3 +53,15 @@ three files in one step. The drive never needed it: it takes the unsent rename b
 never leaves its name. The backup is now a save of its own kind, which is dropped where it would
 conflict, since its content is in the original's history. The types of the first design are in
 commit 617e7cd; its rules were removed before they were committed.
+
+## A file created too late
+
+A side needs a file to stand beside, so a creation that arrived after its reservation's end was at first
+both version 1 and a side. That committed what the promise says must not be committed.
+
+An empty version 1 would show colleagues a file that nobody wrote. A spare name would make it an
+ordinary file, and no conflict. So the entry has version 0: it holds the name and the sides, and
+programs see no file there, which is what was there before. A resolve that chooses no side trashes it
+with its last content, so that everything in the trash has something to restore.
+
+Log entries from before this rule name the first edition of the rules, and replay as they were applied.

@@ -20,6 +20,12 @@ accepting the second attempt let none. So the second lookup sets its inode aside
 The prototype remembered this by file. That is not enough: after a rename-over, the second lookup
 finds a different file. It is remembered by thread alone, and the inode keeps its bytes meanwhile.
 
+That still failed with six programs saving and opening one file at once: 17 opens in four seconds. A
+writer cannot be given kept bytes, and its file could be replaced between that lookup and the open. So
+a writer's file is now opened in the lookup, and only truncated in the open. That left 14, from a
+wrong guess that a lookup which finds nothing ends the retry: the kernel drops its cached name and
+looks once more. With both, ten runs of the test had none.
+
 ## `st_ino`
 
 fuser sends one number as both the kernel's handle for an inode and `st_ino`. Patching it takes three

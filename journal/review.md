@@ -64,8 +64,6 @@ Three of these are one kind: a file that could not be read was taken for one tha
   and no command discards it.
 - A last frame whose whole header is wiped looks like the end of the log, and is dropped silently.
   What is set aside has to be put back by hand.
-- When someone deletes a folder, files in it whose names keep them on one workstation go with it.
-  Most are caches, but vim's swap files are among them.
 - A block that arrives just as a reader finds it missing stays listed as damaged until it is sent
   again. That delays its receipt and loses nothing.
 - Failing backups show only in the hub's log and its metrics.

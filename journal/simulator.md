@@ -61,29 +61,39 @@ Another 18,000 fresh seeds, from 2,000,000, were run with the changes up to de3b
 1.9 million acknowledged saves. That is weak evidence: at the earlier rate, a run of that size would
 pass one time in three.
 
-Seed 1034225 also shows a needless refusal, which remains. If a program renames its unsent new file
+Seed 1034225 also shows a needless refusal. If a program renames its unsent new file
 away, and that uncovers a colleague's conflicted file, opening the name to refill it gives EBUSY.
-The earlier save is kept.
+The earlier save is kept. It was fixed with seed 3005253, below.
 
 ## A second fresh run
 
 100,000 fresh `editing` seeds, 3,000,000 to 3,099,999, were run on a release build of f83c6b9. Four failed.
 
-Two were faults of the drive, and two of the simulator. One of each remains.
+Two were faults of the drive, and two of the simulator.
 
 | Seed | Broke | Cause | State |
 |---|---|---|---|
 | 3096559 | one-order | The drive. A disk was put back to when `x@` was still being written. The hub had had that file since, as `x`, with a later version. Unlinking `x@` withdrew the recovered save, and then based the delete on the hub's newest version, which had not been shown. So `x` went to the trash with no conflict | Fixed: saves of a file that the hub is known to have are not withdrawn, so the delete conflicts |
 | 3052523 | one-order | The simulator. The program replaced its own last save, made in a folder that the hub then merged into another. The record kept bases by the folder's node, and so expected an older save of that program in the surviving folder | Fixed: the record takes merged folders as one |
-| 3005253 | whole-reads | The drive. Two workstations created `y`. The second heard of the conflict from the feed, but lost the replies, so it still held its own `y` as another file. The conflict was resolved in its favour. Its program then unlinked `y` and created it again. The unlink uncovered the hub's `y`, so the program opened that, and the delete was not taken back. The hub knew both ids as one file, committed the delete, and made the saves a conflict | **Open.** Both saves are kept and the user is told, but the hub's history has a deletion in the middle of a save |
-| 3077275 | exclusive-reservations | The simulator. The late save did become a conflict. But the program had also moved the file out of the scope, onto another file, and that save committed first, as it may. `check_late_saves` finds a save by its bytes in any file, and took the move for the late save | **Open.** The seed still fails. The checker should follow the file and not the bytes |
+| 3005253 | whole-reads | The drive. Two workstations created `y`. The second heard of the conflict from the feed, but lost the replies, so it still held its own `y` as another file. The conflict was resolved in its favour. Its program then unlinked `y` and created it again. The unlink uncovered the hub's `y`, so the program opened that, and the delete was not taken back. The hub knew both ids as one file, committed the delete, and made the saves a conflict | Fixed in 0845c8d: an emptied name shows no other file until the hub has heard |
+| 3077275 | exclusive-reservations | The simulator. The late save did become a conflict. But the program had also moved the file out of the scope, onto another file, and that save committed first, as it may. `check_late_saves` finds a save by its bytes in any file, and took the move for the late save | Fixed in 7235b2f: versions that a later move made are left out |
 
-3005253 has the same root as the needless refusal above: emptying a name uncovers another file there
-while the step can still be taken back. The likely fix is to keep that file hidden until then. That
-changes every lookup, and has not been tried.
+A seed replays only on its own commit, so each fault of the drive is kept as a test of its rules.
 
-With the two fixes the same 100,000 seeds were run again, and only the two open ones failed. They are
-no longer fresh, so that shows no regression, and no more.
+## Slow refills
+
+Programs were then made to pause in the middle of some saves, with a checker for what those bury, and
+new files lost their exemption from the check on late saves. Of 400,000 fresh seeds from 6,000,000, at
+e381fed, 35 failed. Each was replayed with the fixes, and passed.
+
+| Seeds | Fault of | Cause |
+|---|---|---|
+| 22 | The new checker | In the four that were traced, it took content that a colleague had once written for the colleague's doing, when the program's own workstation had restored it; or the removal had been a conflict in itself |
+| 5 | A checker | A side that had been a version and was then chosen has two numbers, and a read got the older |
+| 2 | A checker | The accepted case below, with the half and the whole the other way round |
+| 3 | The hub, and the record | A backup followed its predecessor's id to another name, and overwrote it; the hub now refuses that. In one seed it was a plain move onto the last backup, which is right, and which the record had not noted |
+| 2 | The drive | An old disk repeated a lost claim on an empty file as a save, and kept an empty "refused" file |
+| 1 | The drive | A temporary file written under a reservation that had ended unheard was sent under the next one |
 
 ## A checker that could not fail
 

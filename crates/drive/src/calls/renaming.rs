@@ -20,8 +20,8 @@ struct Moving {
     current: Option<Current>,
     /// The hub has not heard of it and never will, as its saves have been taken out of the queue.
     is_withdrawn: bool,
-    /// What it was written under, if that has ended since.
-    ended_reservation: Option<ReservationId>,
+    /// What it was written under, unless it is leaving that scope in good time.
+    reservation: Option<ReservationId>,
     /// Set if it finishes a save at a name that was emptied too long ago to take that back.
     predecessor: Option<Predecessor>,
 }
@@ -169,11 +169,17 @@ impl Drive {
         let last = self.queue.last_of(file).filter(|(_, op)| op.save().is_some());
         let reservation = last.and_then(|(_, op)| op.reservation);
         turns.into_iter().flatten().for_each(|turn| drop(self.queue.remove(turn)));
-        let ended_reservation = reservation.filter(|id| !self.reservations.active.contains_key(id));
+        let reservation = reservation.filter(|id| {
+            // One that seems active may have ended unheard, and a later one must not stand in.
+            self.reservations.active.get(id).is_none_or(|held| {
+                !self.reservations.releasing.contains(id)
+                    && self.lineage(to.folder).contains(&held.scope)
+            })
+        });
         if is_withdrawn {
             self.bases.take(&Slot::of(&from));
         }
-        Moving { file, from, current, is_withdrawn, ended_reservation, predecessor: None }
+        Moving { file, from, current, is_withdrawn, reservation, predecessor: None }
     }
 
     /// Makes way for a file renamed onto `occupant`. `None` if it had no history to continue.
@@ -194,7 +200,7 @@ impl Drive {
     }
 
     fn create_at(&mut self, now: Now, caller: &Caller, moving: Moving, place: Place) {
-        let Moving { file, current, ended_reservation, predecessor, .. } = moving;
+        let Moving { file, current, reservation, predecessor, .. } = moving;
         self.bases.retire(&Slot::of(&place), Some(caller));
         self.move_drafts(file, file, &place, None);
         self.set_drafts_predecessor(file, predecessor);
@@ -203,7 +209,7 @@ impl Drive {
         let base = Base { file, version: saved.version };
         self.note_renamed_save(caller, &place, base, &saved.content);
         let save = Save { predecessor, ..Save::new(None, place, saved.content, attributes, kind) };
-        self.queue_save(now, file, saved.version, save, ended_reservation);
+        self.queue_save(now, file, saved.version, save, reservation);
     }
 
     /// To everyone else, a file that is renamed to a local name has been deleted.
@@ -222,7 +228,7 @@ impl Drive {
     }
 
     fn save_onto(&mut self, now: Now, caller: &Caller, moving: Moving, target: Target, to: Place) {
-        let Moving { file, from, current, is_withdrawn, ended_reservation, .. } = moving;
+        let Moving { file, from, current, is_withdrawn, reservation, .. } = moving;
         let node = self.nodes.node(file);
         let Some(Current { saved, attributes, .. }) = current else {
             self.nodes.bind(node, target.file);
@@ -233,7 +239,7 @@ impl Drive {
         let (content, kind) = (saved.content.clone(), Some(SaveKind::Ordinary));
         let save = Save::new(base, to.clone(), content, attributes, kind);
         let mut op = self.new_op(now, target.file, Action::Save(save));
-        op.reservation = ended_reservation.or(op.reservation);
+        op.reservation = reservation.or(op.reservation);
         let may_be_backup = !is_withdrawn && !self.is_scratch_for(&from.name, &to.name);
         if is_withdrawn {
             op.id = saved.version;

@@ -173,6 +173,9 @@ impl Drive {
             // Losing is what these are for.
             Action::Save(save)
                 if matches!(save.kind, Some(SaveKind::Backup | SaveKind::Exclusive)) => {}
+            // An old copy of this disk can repeat such a claim as an ordinary save of no bytes.
+            Action::Save(save)
+                if save.content == Content::Empty && *refusal == Refusal::NameTaken => {}
             Action::Save(_) => {
                 self.keep_here(now, op, "refused", &format!("was refused by the hub: {refusal}"))
             }

@@ -70,3 +70,18 @@ fn a_backup_whose_blocks_are_out_of_reach_delays_its_save_only_briefly() {
     a.run();
     assert_eq!(hub.history("p/f"), ["a long render", "v2"]);
 }
+
+#[test]
+fn c13_a_backup_does_not_land_on_an_old_one_that_a_colleague_has_renamed() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.save(&process(), "p/f", "v2", Style::Blender).unwrap();
+    a.disconnect();
+    b.run();
+    b.rename(&process(), "p/f1", "p/approved").unwrap();
+    b.sync();
+    a.save(&process(), "p/f", "v3", Style::Blender).unwrap();
+    a.connect();
+    a.sync();
+    assert_eq!(hub.history("p/approved"), ["v1"]);
+    assert_eq!(hub.history("p/f"), ["v1", "v2", "v3"]);
+}

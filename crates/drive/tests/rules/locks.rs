@@ -179,3 +179,18 @@ fn l9_a_viewer_is_refused_an_exclusive_lock_instead_of_waiting_for_ever() {
     assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Err(Errno::Forbidden));
     assert_eq!(lock(&mut b, &bobs, LockMode::Shared), Ok(()));
 }
+
+#[test]
+fn s7_an_old_disk_that_repeats_a_lost_claim_leaves_no_refused_file() {
+    let (_hub, mut a, mut b) = pair();
+    a.names("p");
+    let anns = open(&mut a, "p/db");
+    a.record();
+    let old_disk = a.disk.clone();
+    b.write(&process(), "p/db", "bob");
+    assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Err(Errno::Stale));
+    a.disk = old_disk;
+    a.start();
+    a.sync();
+    assert_eq!(a.names("p"), ["db"]);
+}

@@ -207,3 +207,19 @@ fn l5_resolving_a_late_creation_makes_the_file_or_frees_its_name() {
         assert!(hub.conflicts().is_empty());
     }
 }
+
+#[test]
+fn l5_a_later_reservation_does_not_cover_a_temporary_file_written_under_an_ended_one() {
+    let (hub, mut a, _b) = pair_with_file();
+    let editor = process();
+    reserve(&hub, &mut a, "p");
+    a.is_lagging = true;
+    hub.pass(2 * HOUR);
+    a.write(&editor, "p/f.tmp", "late");
+    let again = Change::Reserve { scope: hub.entry("p").id, term: HOUR };
+    a.call(|drive, now| drive.request(now, again.clone())).unwrap();
+    a.run();
+    a.rename(&editor, "p/f.tmp", "p/f").unwrap();
+    a.run();
+    assert_eq!(hub.history("p/f"), ["v1", "side:late"]);
+}

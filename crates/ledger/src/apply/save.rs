@@ -10,7 +10,7 @@ use crate::rows::RowsMut;
 use crate::tree::{Node, Tree};
 use crate::{
     Access, AttributePatch, Attributes, ConflictReason, Content, FileId, Hold, NoticeKind, OpId,
-    Refusal, Rules, Save, SaveKind, Side, TablesMut, Verdict, Version, VersionKind, keys,
+    Place, Refusal, Rules, Save, SaveKind, Side, TablesMut, Verdict, Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -45,6 +45,9 @@ impl<T: TablesMut> Step<'_, T> {
         if save.kind == SaveKind::Backup && !is_plain(op, &site, met.as_ref(), save.base) {
             return Err(Refusal::Stale.into());
         }
+        if save.kind == SaveKind::Backup && self.has_been_moved(met.as_ref(), &save.place) {
+            return Err(Refusal::Moved.into());
+        }
         let file = met.as_ref().map_or(save.file, |node| node.entry.id);
         let is_only_kept = save.kind == SaveKind::Unfinished && met.is_some();
         if !is_only_kept {
@@ -68,6 +71,13 @@ impl<T: TablesMut> Step<'_, T> {
             Some(node) => self.save_over_deleted(op, &site, &node, save.base, item),
             None => self.create(op, &site, save, item),
         })
+    }
+
+    /// Someone who has given an old backup another name means to keep it.
+    fn has_been_moved(&mut self, node: Option<&Node>, seen_at: &Place) -> bool {
+        let Some(node) = node.filter(|_| self.rules >= Rules::Second) else { return false };
+        let folder = self.site(seen_at.folder).ok().map(|site| site.folder());
+        folder != Some(self.site_of(node).folder()) || seen_at.name.key() != node.entry.name.key()
     }
 
     fn create(&mut self, op: &Op, site: &Site, save: &Save, item: Version) -> Verdict {

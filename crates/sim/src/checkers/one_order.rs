@@ -3,7 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushes_ledger::{Applied, Change, Entry, FileId, News, OpId, Submission, Update, VersionKind};
+use rushes_ledger::{
+    Applied, Change, Entry, FileId, News, OpId, Submission, Update, Version, VersionKind,
+};
 
 use super::require;
 use crate::editing::record::{Bytes, Record};
@@ -13,7 +15,8 @@ use crate::editing::{HubFile, STEADY_FILES};
 #[derive(Clone, Default)]
 pub struct Order {
     latest: BTreeMap<FileId, Entry>,
-    numbers: BTreeMap<(FileId, OpId), u64>,
+    /// A side that a resolve chooses keeps its operation, so one can have several.
+    numbers: BTreeMap<(FileId, OpId), BTreeSet<u64>>,
 }
 
 impl Order {
@@ -29,7 +32,7 @@ impl Order {
                 }
                 _ => continue,
             };
-            self.numbers.entry((new.id, new.made_by)).or_insert(new.version);
+            self.numbers.entry((new.id, new.made_by)).or_default().insert(new.version);
             let Some(old) = self.latest.insert(new.id, (**new).clone()) else { continue };
             require!(
                 old.version <= new.version,
@@ -48,9 +51,9 @@ impl Order {
         Ok(())
     }
 
-    /// The version number that `op` first gave to `file`.
-    pub fn number(&self, file: FileId, op: OpId) -> Option<u64> {
-        self.numbers.get(&(file, op)).copied()
+    /// The version numbers under which `file` has shown what `op` saved.
+    pub fn numbers(&self, file: FileId, op: OpId) -> Option<&BTreeSet<u64>> {
+        self.numbers.get(&(file, op))
     }
 }
 
@@ -60,7 +63,7 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
     let sides: BTreeSet<_> = sides.filter_map(|(_, bytes)| bytes.as_ref()).collect();
     for file in files.iter().filter(|file| file.content.is_some()) {
         check_bases(record, file, &sides)?;
-        check_refill(record, file)?;
+        check_refill(record, file, files)?;
         let mut saves =
             file.history.iter().filter(|(version, _)| version.kind == VersionKind::Saved);
         let mut made = BTreeSet::new();
@@ -82,11 +85,19 @@ pub fn check_locked(files: &[HubFile]) -> Result<(), String> {
 }
 
 /// A save in two slow steps makes a new file, and that may not bury a colleague's version either.
-fn check_refill(record: &Record, file: &HubFile) -> Result<(), String> {
+fn check_refill(record: &Record, file: &HubFile, files: &[HubFile]) -> Result<(), String> {
     let Some((first, Some(content))) = file.history.first() else { return Ok(()) };
     let Some(removed) = record.removed_unread.get(content) else { return Ok(()) };
-    let is_colleagues =
-        record.acknowledged.get(removed).is_some_and(|by| *by != first.author.machine);
+    let own = first.author.machine;
+    let is_colleagues = files.iter().any(|old| {
+        let items = || old.history.iter();
+        // Removing it may have been a conflict in itself.
+        let is_own_deletion = |(it, bytes): &(Version, Option<Bytes>)| {
+            bytes.is_none() && it.author.machine == own && !it.kind.took_effect()
+        };
+        items().any(|(it, _)| it.op == *removed && it.author.machine != own)
+            && !items().any(is_own_deletion)
+    });
     let is_undisturbed = STEADY_FILES.contains(&&*file.path) && !record.has_time_warp;
     require!(
         !(first.kind == VersionKind::Saved && is_colleagues && is_undisturbed),
@@ -102,9 +113,13 @@ fn check_refill(record: &Record, file: &HubFile) -> Result<(), String> {
 fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Result<(), String> {
     let states: Vec<_> =
         file.history.iter().filter(|(version, _)| version.kind.took_effect()).collect();
-    // A disk that was copied in the middle of a write takes its half for the finished save.
+    // A disk that was copied in the middle of a write takes its half for the finished save, and
+    // either may reach the hub under their one id.
+    let is_half_of =
+        |half: &Bytes, whole: &Bytes| whole.split_last().is_some_and(|it| it.1 == half);
     let is_same_save = |base: &Bytes, replaced: &Bytes| {
-        base == replaced || record.has_time_warp && replaced[..replaced.len() - 1] == *base
+        base == replaced
+            || record.has_time_warp && (is_half_of(base, replaced) || is_half_of(replaced, base))
     };
     for [(_, replaced), (version, content)] in states.array_windows() {
         let Some(replaced) = replaced.as_ref().filter(|it| !it.is_empty()) else { continue };

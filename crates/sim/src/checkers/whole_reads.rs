@@ -1,7 +1,7 @@
 //! whole-reads: a read gives one whole version, never older than one that the machine has shown.
 //! Once all is quiet, every machine shows exactly what the hub has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
 use rushes_ledger::{FileId, VersionKind};
@@ -28,8 +28,10 @@ pub struct Read {
 }
 
 impl Seen {
-    pub fn begin(&self, machine: MachineId, file: FileId, version: u64) -> Read {
+    /// `numbers` are those that the content has had. It is taken for the first that is not too old.
+    pub fn begin(&self, machine: MachineId, file: FileId, numbers: &BTreeSet<u64>) -> Read {
         let floor = self.newest.get(&(machine, file)).copied().unwrap_or(0);
+        let version = numbers.range(floor..).next().or(numbers.last()).copied().unwrap_or(0);
         Read { key: (machine, file), version, floor, lapses: self.lapses }
     }
 

@@ -152,6 +152,10 @@ pub struct HubFile {
 
 impl HubFile {
     pub fn is_backup(&self) -> bool {
-        self.path.ends_with(['1', '~'])
+        is_backup(&self.path)
     }
+}
+
+fn is_backup(path: &str) -> bool {
+    path.ends_with(['1', '~'])
 }

@@ -7,11 +7,11 @@ use rushes_drive::{
     Caller, Content, DraftId, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Seen,
     Stat, Stop,
 };
-use rushes_ledger::{Change, DrivePath, LockMode, Name, Outcome, ReservationId};
+use rushes_ledger::{Change, DrivePath, LockMode, Name, OpId, Outcome, ReservationId};
 
 use super::record::{Bytes, Intention};
 use super::workstation::Run;
-use super::{Tree, World};
+use super::{Tree, World, is_backup};
 use crate::executor::trace;
 use crate::{Bug, Promise};
 
@@ -38,6 +38,12 @@ pub struct File {
     pub present: Option<Bytes>,
     /// The process's own machine held this over the file when it was opened.
     pub reservation: Option<ReservationId>,
+}
+
+#[derive(Debug)]
+pub struct Shown {
+    pub version: OpId,
+    pub bytes: Bytes,
 }
 
 /// From the open until `close` is called.
@@ -177,8 +183,9 @@ impl Process {
                 }
                 let is_committed = matches!(saved.content, Content::Blocks(_));
                 let read = drive.file_id(stat.node).filter(|_| is_committed).and_then(|file| {
-                    let version = self.world.hub.borrow().order.number(file, saved.version)?;
-                    Some(self.world.record.borrow().seen.begin(self.run.machine.id, file, version))
+                    let hub = self.world.hub.borrow();
+                    let numbers = hub.order.numbers(file, saved.version)?;
+                    Some(self.world.record.borrow().seen.begin(self.run.machine.id, file, numbers))
                 });
                 Ok(Ok((bytes, read)))
             })
@@ -334,12 +341,19 @@ impl Process {
         self.displacing(drive, now, from, |drive| self.displacing(drive, now, to, rename))
     }
 
+    /// `None` for a folder, or a file that has not been saved yet.
+    fn shown_at(&self, drive: &mut Drive, now: Now, at: &Spot) -> Result<Option<Shown>, Stop> {
+        let saved = drive.lookup(now, at.folder, &at.name)?.saved;
+        Ok(saved
+            .and_then(|it| Some(Shown { version: it.version, bytes: self.bytes(&it.content)? })))
+    }
+
     /// Notes that what is shown at a name may go, and returns it.
-    fn give_up(&self, drive: &mut Drive, now: Now, at: &Spot) -> Result<Option<Bytes>, Stop> {
-        let shown = drive.lookup(now, at.folder, &at.name)?.content().and_then(|it| self.bytes(it));
-        if let Some(bytes) = &shown {
+    fn give_up(&self, drive: &mut Drive, now: Now, at: &Spot) -> Result<Option<Shown>, Stop> {
+        let shown = self.shown_at(drive, now, at)?;
+        if let Some(Shown { bytes, .. }) = &shown {
             self.world.record.borrow_mut().vacated.insert(at.path.clone(), bytes.clone());
-            self.intend(None, shown.clone(), None);
+            self.intend(None, Some(bytes.clone()), None);
         }
         Ok(shown)
     }
@@ -354,8 +368,8 @@ impl Process {
         self.world.record.borrow_mut().intentions.push(intention);
     }
 
-    /// Returns what the name held.
-    pub async fn unlink(&self, at: &Spot) -> Result<Option<Bytes>, Errno> {
+    /// Returns the version that the name held.
+    pub async fn unlink(&self, at: &Spot) -> Result<Option<Shown>, Errno> {
         self.change(format_args!("unlinks {}", at.path), |drive, now| {
             let shown = self.give_up(drive, now, at)?;
             self.displacing(drive, now, at, |drive| drive.unlink(now, at.folder, &at.name))?;
@@ -364,10 +378,18 @@ impl Process {
         .await
     }
 
-    /// Returns what the old name held.
-    pub async fn rename(&self, from: &Spot, to: &Spot) -> Result<Option<Bytes>, Errno> {
+    /// Returns the version that the old name held.
+    pub async fn rename(&self, from: &Spot, to: &Spot) -> Result<Option<Shown>, Errno> {
         self.change(format_args!("renames {} to {}", from.path, to.path), |drive, now| {
             let shown = self.give_up(drive, now, from)?;
+            // A new backup is meant to replace the last, wherever a colleague has since put that.
+            if let Some(moving) = shown.as_ref().filter(|_| is_backup(&to.path)) {
+                let last = self.shown_at(drive, now, to).ok().flatten().map(|it| it.bytes);
+                let last = last.or(self.world.record.borrow().vacated.get(&to.path).cloned());
+                if last.is_some() {
+                    self.intend(Some(moving.bytes.clone()), last, None);
+                }
+            }
             self.rename_now(drive, now, from, to).map(|()| shown)
         })
         .await
@@ -378,18 +400,15 @@ impl Process {
         self.forget(from);
         self.forget(to);
         self.change(format_args!("moves {} to {}", from.path, to.path), |drive, now| {
-            let version_at = |drive: &mut Drive, at: &Spot| {
-                Some(drive.lookup(now, at.folder, &at.name).ok()?.saved?.version)
+            let Some(moving) = self.give_up(drive, now, from)? else {
+                return self.rename_now(drive, now, from, to);
             };
-            let moving = self.give_up(drive, now, from)?;
-            if moving.is_some() {
-                self.intend(moving.clone(), None, None);
-            }
-            let before = version_at(drive, from);
+            self.intend(Some(moving.bytes.clone()), None, None);
             self.rename_now(drive, now, from, to)?;
+            let made = self.shown_at(drive, now, to).ok().flatten().map(|it| it.version);
             let mut record = self.world.record.borrow_mut();
-            record.relocated.extend(moving);
-            record.made_by_moves.extend(version_at(drive, to).filter(|it| Some(*it) != before));
+            record.made_by_moves.extend(made.filter(|it| *it != moving.version));
+            record.relocated.insert(moving.bytes);
             Ok(())
         })
         .await

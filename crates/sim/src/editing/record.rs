@@ -68,7 +68,7 @@ pub struct Record {
     /// What was last removed or renamed away from each path.
     pub vacated: BTreeMap<String, Bytes>,
     /// For a save that began by removing something other than what its program had read: that.
-    pub removed_unread: BTreeMap<Bytes, Bytes>,
+    pub removed_unread: BTreeMap<Bytes, OpId>,
     /// Contents that a program has moved to a name of its choosing, after they were saved.
     pub relocated: BTreeSet<Bytes>,
     /// The versions that such moves made of the files that they replaced.

@@ -93,10 +93,15 @@ impl Process {
             Style::Recreate => self.unlink(at).await,
             _ => Ok(None),
         };
-        let unread = absent_is_fine(removed)?.filter(|it| base.as_ref().is_some_and(|b| b != it));
+        let unread =
+            absent_is_fine(removed)?.filter(|it| base.as_ref().is_some_and(|b| *b != it.bytes));
         let temptation = if unread.is_some() { 1.0 } else { 0.1 };
         let is_slow = self.world.fault(self.world.faults.slow_refill * temptation);
-        self.world.record.borrow_mut().removed_unread.extend(unread.map(|it| (vec![mark; 2], it)));
+        self.world
+            .record
+            .borrow_mut()
+            .removed_unread
+            .extend(unread.map(|it| (vec![mark; 2], it.version)));
         // Thinking, or finding a stale folder, can take so long that the removal is sent.
         if style.vacates_the_name() && is_slow {
             self.world.pause_ms(1_500..3_000).await;
