@@ -104,6 +104,22 @@ fn status_tells_committed_from_archived_and_each_block_goes_up_once() {
 }
 
 #[test]
+fn small_frames_that_the_uplink_cannot_keep_up_with_commit_on_the_office() {
+    const FRAMES: Sequence = Sequence { seed: 2, size_bytes: 48 * MIB, frames: 24 };
+    let (studio, author) = without_store(&spec(4));
+    FRAMES.write(&author.path("shot")).unwrap();
+    let colleague = studio.workstation("soho-2");
+    let last = FRAMES.frame(&colleague.path("shot"), FRAMES.frames - 1);
+    let bytes = wait_for("the last frame is committed", || fs::read(&last.path).ok());
+    assert!(bytes == last.content.bytes(last.size_bytes as usize));
+
+    studio.start(&["store-1"]).unwrap();
+    author.rushes(&["sync", ".", "--archived", "--timeout", "60s"]);
+    studio.kill(&["store-1"]).unwrap();
+    archive_and_play_elsewhere(&studio, FRAMES);
+}
+
+#[test]
 fn holders_that_are_wiped_between_receipt_and_commit_are_not_counted() {
     let (studio, author) = without_store(&spec(4));
     fs::create_dir(author.path("shot")).unwrap();

@@ -68,7 +68,7 @@ struct Progress {
 }
 
 impl Swarm {
-    /// `size_hint` is how many bytes will be added, or a lower bound.
+    /// `size_hint` is how many bytes will be added, to it or to others like it, or a lower bound.
     pub fn publication(&self, size_hint: u64) -> Publication {
         let abandoned = self.0.stopped.child_token();
         Publication {

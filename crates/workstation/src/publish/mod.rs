@@ -34,6 +34,9 @@ const MEDIUM_PLACES: usize = 32;
 const MAX_PLACES_EACH: u64 = 16;
 const LARGE_AT_ONCE: usize = 2;
 
+/// Frames count as one large save while this many bytes of them are waiting, however small each is.
+const MIN_RENDER_BYTES: u64 = 32 << 20;
+
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 
@@ -47,6 +50,8 @@ pub(crate) struct Publisher {
     medium: Semaphore,
     large: Semaphore,
     jobs: Mutex<HashMap<Job, AbortOnDropHandle<()>>>,
+    /// The medium saves that have no receipt yet.
+    waiting_frame_bytes: AtomicU64,
     sent_bytes: AtomicU64,
     problem: Mutex<Option<String>>,
 }
@@ -57,6 +62,32 @@ enum Job {
     Blocks(FileRef),
 }
 
+/// Counts a save among the waiting frames, if it is one, until it is dropped.
+struct Waiting<'a> {
+    total_bytes: &'a AtomicU64,
+    own_bytes: u64,
+}
+
+impl<'a> Waiting<'a> {
+    fn new(total_bytes: &'a AtomicU64, size: u64) -> Self {
+        let own_bytes = if (SMALL_BYTES + 1..=MEDIUM_BYTES).contains(&size) { size } else { 0 };
+        total_bytes.fetch_add(own_bytes, Relaxed);
+        Self { total_bytes, own_bytes }
+    }
+
+    /// The size by which to choose between the store and the office, for a save of `bytes`.
+    fn weigh(&self, bytes: u64) -> u64 {
+        let total = self.total_bytes.load(Relaxed);
+        if self.own_bytes > 0 && total >= MIN_RENDER_BYTES { total } else { bytes }
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.own_bytes, Relaxed);
+    }
+}
+
 impl Publisher {
     pub fn new(sealer: Sealer) -> Self {
         Self {
@@ -65,6 +96,7 @@ impl Publisher {
             medium: Semaphore::new(MEDIUM_PLACES),
             large: Semaphore::new(LARGE_AT_ONCE),
             jobs: Mutex::default(),
+            waiting_frame_bytes: 0.into(),
             sent_bytes: 0.into(),
             problem: Mutex::default(),
         }
@@ -136,18 +168,19 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
 
 /// Tries until it succeeds, or finds that the disk has damaged the save.
 async fn publish(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRef, Receipt)> {
+    let waiting = Waiting::new(&parts.publisher.waiting_frame_bytes, size);
     let mut delay = FIRST_RETRY_DELAY;
     loop {
         // Sealing a long queue over and over, with nowhere to send it, would cost a core.
         while let news = way_changes(parts)
-            && !parts.swarm.may_commit_lan_first(size)
+            && !parts.swarm.may_commit_lan_first(waiting.weigh(size))
             && !parts.swarm.store().is_reachable()
         {
             parts.publisher.note_problem(StoreError::Unreachable.to_string());
             news.await;
         }
         let news = way_changes(parts);
-        match attempt(parts, source, size).await {
+        match attempt(parts, source, size, &waiting).await {
             Ok(published) => {
                 parts.publisher.problem.lock().take();
                 return Ok(published);
@@ -174,7 +207,12 @@ fn way_changes(parts: &Parts) -> impl Future<Output = ()> + use<> {
     }
 }
 
-async fn attempt(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRef, Receipt)> {
+async fn attempt(
+    parts: &Parts,
+    source: Source,
+    size: u64,
+    waiting: &Waiting<'_>,
+) -> io::Result<(FileRef, Receipt)> {
     let staged = &parts.local.staged;
     let load = || match source {
         Source::Snapshot(id) => staged.snapshot(id),
@@ -190,7 +228,8 @@ async fn attempt(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRe
     let lane = parts.publisher.enter_lane(work_bytes).await;
 
     let snapshot = load()?;
-    let publication = shared.take().unwrap_or_else(|| parts.swarm.publication(work_bytes));
+    let publication =
+        shared.take().unwrap_or_else(|| parts.swarm.publication(waiting.weigh(work_bytes)));
     // Boxed, so that a save which is still waiting for its lane takes little memory.
     Box::pin(seal(parts, &snapshot, publication, lane))
         .await
