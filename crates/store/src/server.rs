@@ -278,7 +278,7 @@ impl Transfer<'_> {
         // Pieces stay in one lane of the connection, so that they arrive in order.
         let lane = self.priority().min(Priority::Streaming);
         while delivered_bytes < total_bytes {
-            let patience = max_silence + 2 * delay.smoothed;
+            let patience = turn.patience(max_silence, delay);
             tokio::select! {
                 biased;
                 bytes = turn.granted() => {

@@ -126,6 +126,11 @@ impl Turn<'_> {
         self.direction.update(|schedule| schedule.handle_delivered(now, self.ticket, bytes, delay));
     }
 
+    /// How long this transfer may go without news before it counts as silent.
+    pub fn patience(&self, slack: Duration, own: RoundTrip) -> Duration {
+        slack + 2 * own.smoothed.min(self.direction.queue.lock().schedule.round_trip())
+    }
+
     pub fn silent(&self, time: Duration) {
         // Bytes that were sent just before this transfer's arrived well into its silence.
         let since = Instant::now() - time / 3;

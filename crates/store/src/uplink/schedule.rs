@@ -206,6 +206,11 @@ impl Schedule {
         self.window.queue_made_by(self.in_flight_bytes)
     }
 
+    /// The longest that a healthy machine's round trip can be at present.
+    pub fn round_trip(&self) -> Duration {
+        self.window.longest_round_trip()
+    }
+
     /// When to call `poll_grant` again if nothing else has happened.
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
         self.paused_until.filter(|until| *until > now && !self.ready.is_empty())
@@ -213,7 +218,9 @@ impl Schedule {
 
     fn measure(&mut self, ticket: Ticket, path: RoundTrip) {
         let Some(transfer) = self.transfers.get(&ticket) else { return };
+        let is_lagging = path.smoothed > 2 * self.round_trip();
         self.connection(transfer.connection).allowance_bytes = match self.grain {
+            Grain::Pieces if is_lagging => MIN_ALLOWANCE_BYTES,
             // A little over, so that TCP always has more to send and keeps growing its window.
             Grain::Pieces if path.minimum > SHORT_ROUND_TRIP => {
                 MIN_ALLOWANCE_BYTES.max(path.window_bytes * 5 / 4)

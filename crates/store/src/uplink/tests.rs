@@ -70,6 +70,15 @@ fn a_frozen_machine_is_given_no_other_block_until_it_wakes() {
 }
 
 #[test]
+fn a_machine_with_a_slow_port_gets_one_piece_at_a_time_and_is_not_waited_for() {
+    let (mut schedule, crowd) = crowded();
+    let slow = RoundTrip { smoothed: Duration::from_millis(900), ..WARM };
+    schedule.handle_delivered(Instant::now(), crowd[0], MIB, slow);
+    assert_eq!(grants(&mut schedule).iter().filter(|(ticket, _)| *ticket == crowd[0]).count(), 1);
+    assert!(schedule.round_trip() < Duration::from_millis(50), "{:?}", schedule.round_trip());
+}
+
+#[test]
 fn waiting_behind_a_moving_queue_is_not_a_stall() {
     let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
     let mut request =

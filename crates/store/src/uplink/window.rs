@@ -83,6 +83,12 @@ impl Window {
         self.bytes as u64
     }
 
+    /// The office's connections share one queue, so a longer round trip than this is one machine's
+    /// own trouble. A queue that really has grown raises it within a few deliveries.
+    pub fn longest_round_trip(&self) -> Duration {
+        self.base_delay + 2 * self.queue + 2 * TARGET_QUEUE
+    }
+
     /// How long a queue this many bytes in flight make, if the link is full.
     pub fn queue_made_by(&self, bytes: u64) -> Duration {
         let time = Duration::from_secs_f64(bytes as f64 / self.rate_bytes_per_s);
@@ -128,7 +134,8 @@ impl Window {
         self.loss = self.loss.min(2.0 * TARGET_LOSS);
         let target = self.target_queue();
         let least_queue = target.mul_f64(self.loss / TARGET_LOSS);
-        let queue = least_queue.max(path.smoothed.saturating_sub(self.base_delay));
+        let queue = path.smoothed.min(self.longest_round_trip()).saturating_sub(self.base_delay);
+        let queue = queue.max(least_queue);
         self.queue = (self.queue * 7 + queue) / 8;
         self.sample_rate(now, bytes);
         if queue > target {
