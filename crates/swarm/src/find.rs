@@ -17,7 +17,9 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::protocol::{Contact, Request, Response};
-use crate::rules::search::{Attempt, MAX_SOURCES_TRIED, SLOW_SILENCE, Search, Step};
+use crate::rules::search::{
+    Attempt, FAILED_SILENCE, MAX_SOURCES_TRIED, SLOW_SILENCE, Search, Step,
+};
 use crate::rules::spread::lot;
 use crate::{Cause, Swarm};
 
@@ -181,13 +183,24 @@ impl<'a> Finder<'a> {
         // A suspect is hedged at once, but only this machine's own probe can make it overdue.
         let roster = self.swarm.0.office.roster();
         let doubt = |peer| 2 * SLOW_SILENCE * u32::from(roster.suspects().contains(&peer));
-        let silence = |peer| links.silence(peer, probe_after).max(doubt(peer));
+        let mut longest_silence = Duration::ZERO;
+        let silence = |peer| {
+            let silence = links.silence(peer, probe_after).max(doubt(peer));
+            // A peer that lags can be overdue, but is not given up: it may have the only copy.
+            let silence = silence.max(links.lag(peer, probe_after.is_some()).min(FAILED_SILENCE));
+            longest_silence = longest_silence.max(silence);
+            silence
+        };
         for slow in self.search.handle_tick(Instant::now(), usual, silence) {
             metrics::counter!("rushes_swarm_hedges_total").increment(1);
             tracing::debug!(id = ?self.id, ?slow, "hedging");
             if let Attempt::Get(peer) | Attempt::Ask(peer) = slow {
                 links.shun(peer);
             }
+        }
+        // Machines often go together. Finding out one after another would add up the waits.
+        if longest_silence >= URGENT_TICK {
+            self.search.next_in_line().for_each(|peer| links.sound_out(self.contacts[&peer]));
         }
         for peer in self.search.overdue() {
             self.swarm.0.transfers.overdue_at.lock().insert(peer, Instant::now());

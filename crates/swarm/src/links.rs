@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rushes_format::MachineId;
 use rushes_office::{Office, Roster};
 use rushes_wire::{Connection, Error, Expect, Identity, Message, Priority};
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -23,6 +24,7 @@ use crate::rules::search::{OVERDUE_SILENCE, SLOW_SILENCE};
 /// A connection that is silent for this long is dialled afresh, because after a cut TCP's own
 /// retries grow too far apart.
 const REDIAL_SILENCE: Duration = Duration::from_secs(3);
+const TIMED_PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// How long a peer that was slow or wrong is used only as a last resort.
 const SHUN_TIME: Duration = Duration::from_secs(2);
 
@@ -38,7 +40,10 @@ pub struct Links {
 struct Link {
     address: SocketAddr,
     dialling: Dialling,
+    /// When the oldest probe went out after which nothing at all has been heard.
     probed_at: Option<Instant>,
+    /// The probe whose own answer is being timed, or was last.
+    timed_probe: Option<(Instant, JoinHandle<()>)>,
     _watching: AbortOnDropHandle<()>,
 }
 
@@ -98,6 +103,29 @@ impl Links {
         link.probed_at.map_or(Duration::ZERO, |probed_at| probed_at.elapsed())
     }
 
+    /// How long an answer from `peer` has been on its way. A very slow peer is never silent, because
+    /// the bytes that its answers queue behind keep trickling in.
+    pub fn lag(&self, peer: MachineId, may_probe: bool) -> Duration {
+        let mut links = self.links.lock();
+        let Some(link) = links.get_mut(&peer) else { return Duration::ZERO };
+        match &link.timed_probe {
+            Some((sent_at, probing)) if !probing.is_finished() => return sent_at.elapsed(),
+            Some((sent_at, _)) if sent_at.elapsed() < TIMED_PROBE_INTERVAL => {}
+            _ if !may_probe || link.probed_at.is_some() => {}
+            _ => {
+                let probing = tokio::spawn(probe(link.dialling.clone(), self.office.clone(), peer));
+                link.timed_probe = Some((Instant::now(), probing));
+            }
+        }
+        Duration::ZERO
+    }
+
+    /// Probes a peer that may soon be needed, dialling it if need be.
+    pub fn sound_out(&self, peer: Contact) {
+        drop(self.dial(peer));
+        self.silence(peer.id, Some(SLOW_SILENCE));
+    }
+
     pub fn shun(&self, peer: MachineId) {
         self.shunned.lock().insert(peer, Instant::now());
     }
@@ -142,7 +170,13 @@ impl Links {
         let probed_at = old.and_then(|link| link.probed_at);
         links.insert(
             peer.id,
-            Link { address: peer.address, dialling: dialling.clone(), probed_at, _watching },
+            Link {
+                address: peer.address,
+                dialling: dialling.clone(),
+                probed_at,
+                timed_probe: None,
+                _watching,
+            },
         );
         dialling
     }

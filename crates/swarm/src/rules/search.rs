@@ -22,6 +22,7 @@ const MIN_SLOW_TRANSFER: Duration = Duration::from_millis(80);
 /// Multiples of this machine's usual transfer time, so that a busy LAN is not taken for a bad peer.
 const SLOW_TRANSFER_FACTOR: u32 = 3;
 const OVERDUE_TRANSFER_FACTOR: u32 = 20;
+const PEERS_IN_LINE: usize = 2;
 /// Also bounds the list that an `Ask` carries.
 pub const MAX_SOURCES_TRIED: usize = 16;
 
@@ -75,6 +76,11 @@ impl Search {
 
     pub fn tried(&self) -> &[MachineId] {
         &self.tried
+    }
+
+    /// The peers to which this search would turn next.
+    pub fn next_in_line(&self) -> impl Iterator<Item = MachineId> {
+        self.keepers.iter().chain(&self.listed).copied().take(PEERS_IN_LINE)
     }
 
     /// The peers that this search no longer counts on.
