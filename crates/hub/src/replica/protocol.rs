@@ -16,7 +16,8 @@ pub type Testimony = restart_rule::Testimony<Vote, LogId>;
 pub struct ReplicaProtocol;
 
 impl rushes_wire::Protocol for ReplicaProtocol {
-    const NAME: &'static str = "rushes-replica/1";
+    /// Raise it with [`rushes_ledger::Rules`]: a replica that judged by older ones would drift.
+    const NAME: &'static str = "rushes-replica/2";
     const MAX_PAYLOAD_BYTES: usize = state::MAX_CHUNK_BYTES;
     /// The largest append, twice over for its framing.
     const MAX_HEAD_BYTES: usize =
