@@ -1,82 +1,84 @@
 # Reading the code against what it relies on
 
 Tests that kill a process cannot see a missing sync, and no test covers a call that nobody thought
-of. So the paths of one save and one read were read through, looking for three things: a lost
-acknowledged save, a wrong read, and a silent overwrite. Every finding below came from reading. No
-power was cut.
+of. So the code was read beside the sources of its libraries, looking for a lost save, a wrong read
+and a silent overwrite. Each fault below has a test that failed before its fix, unless it says otherwise.
 
-## What was compared with what
+## Libraries and the kernel
 
 | Assumption | Source opened | Result |
 |---|---|---|
-| A synchronous write reaches the mount as a write and an `fsync` | Linux `fs/fuse/file.c`: `fuse_direct_write_iter`, `fuse_write_flags` | **False** for handles that bypass the page cache |
-| An interrupt cannot overtake the lock request that it names | fuser 0.23.0, `Filesystem::interrupt` | Holds: fuser calls again once the handler has returned |
-| The log is purged only behind a synced state | openraft 0.10.2, `engine/command.rs` | Holds: a purge waits for the snapshot |
-| A state older than the purged log is refused | openraft, `storage/helper.rs` | Only when Raft starts; **an override went round it** |
-| The state may be ahead of the log after a crash | the same | Holds: openraft purges up to it, and the log store accepts that |
-| A block in a folder is synced with its name, and with any new parent | object_store 0.14.3, `local.rs` | Holds |
-| A failing S3 service gives an error soon | object_store, `client/retry.rs`, `client/mod.rs` | **False**: ten retries within three minutes |
+| A synchronous write reaches the mount as a write and an `fsync` | Linux `fs/fuse/file.c` | **False** for handles that bypass the page cache. The mount now acts on the write's flag |
+| An interrupt cannot overtake the lock request that it names | fuser 0.23.0 | Holds |
+| The log is purged only behind a synced state, and the state may be ahead of it | openraft 0.10.2, `engine/command.rs`, `storage/helper.rs` | Holds |
+| A state older than the purged log is refused | the same | Only when Raft starts; **an override went round it**. Opening the files now checks |
+| A block in a folder is synced with its name | object_store 0.14.3, `local.rs` | Holds |
+| A failing S3 service gives an error soon | object_store, `client/retry.rs` | **False**: three minutes. The store now sets shorter bounds |
+| A full disk is `SQLITE_FULL` | SQLite 3.55.0, `unixWrite` | **Only for ENOSPC.** A spent quota ended the process. Any failed write is now waited out. Only the mapping is tested, as the test machine's kernel has no quota format |
+| A damaged database is an error | SQLite, `walIndexRecover` | **False** for its WAL, which is dropped without a word. A `queue.db` older than its log is now refused |
+| `execute_batch` runs pragmas that return rows | rusqlite 0.44.0 | Holds |
+| A TLS alert is a verdict on our certificate | rustls 0.23.49, `error.rs` | **False.** One damaged record made a machine think itself shut out, and told it to join again |
+| A connection outlasts AES-GCM's limit on records | rustls, `common_state.rs` | Holds: it refreshes its keys |
+| A certificate is valid "from long ago" | rcgen 0.14.12, `certificate.rs` | **From 1975,** later than a reset clock. Now from 1970 |
+| A browser that is offered HTTP/2 gets it | axum-server 0.9.2 | Holds |
+| Damage to the hub's files is noticed | redb 5.0.1 | **Only in a repair.** A damaged key made a row seem absent, and log entries had no checksum. See [hub-storage.md](hub-storage.md) |
+| Opening the hub's state after a crash reads no data | redb, `db.rs`, `transactions.rs` | Holds |
+| A suspicion ends everywhere when it is refuted | foca 2.0.0, `lib.rs`, `member.rs` | **False**: only the prober times it. A machine now takes up one that has lasted 3 s |
+| A machine that is declared down stays down, and its verdicts do not spread | foca | Holds |
 
-The uses of redb, SQLite, foca, rustls and rcgen were read too, and nothing was found, but those
-libraries' sources were not opened for it. Also read with no finding: the order of syncs in staging,
-the journal's log and the cache; LAN-first receipts and archiving; the feed. The console, the lab,
-the simulator, locks, and the ledger's rules for reservations and members were not read.
+## The product's own rules
 
-## Fixed
+| Where | Fault | Now |
+|---|---|---|
+| Reservations | A holder who deleted the scope and made it again lost it, though it was still listed. A deleted scope could be restored inside someone else's, and an admin could not break it | The name stays reserved, and what refills it becomes the scope |
+| | Someone newly given access never heard what was reserved, or kept a reservation that had ended | A change of rights asks for them again |
+| Locks | A save by renaming gives a file a second node, and the first unlock gave away the hub's lock from under the second | It goes with the last node |
+| | A late answer to a renewal ended a lock that was granted after it | Only the lock's own renewal counts |
+| | Two holders of a shared `flock` who both asked for an exclusive one waited for ever | A failed conversion drops the old lock, as `flock(2)` allows |
+| | A viewer's exclusive `flock` waited for ever | EACCES |
+| Members | Revoking a stolen machine after `invite --replace` gave its replacement a new user and no office | The invitation records both |
+| | A leader with a slow clock renewed certificates into expired ones, which cannot be renewed | The hub dates them by the majority's clock (no test), and a machine refuses a renewal that ends sooner |
+| Commands | `restore FOLDER --at` with a mistyped year emptied the folder. `admin grant` with a mistyped name, or another letter case, hid that access remained | Refused, and said. Their tests were written with the fixes |
+| Console | Two lists stopped at 500 rows without saying so | They say so (no test) |
+| Start-up | An unreadable record, a missing `queue.db` or a missing log was taken for one that had never existed, and staged saves were deleted | Refused, or kept |
+| Saving | `fsync` through a read-only descriptor saved nothing. Renumbered frames passed for backups. A deleted folder took refused saves with it. Bytes that the disk altered in the queue were committed | Saved; ordinary files; moved to the top of the drive; [checksummed](staging.md) |
+| Store | `--new-bucket`, left in a service file, accepted an unmounted folder at every start | It names the one bucket to accept |
+| Roster | An unsynced copy replaced a synced one | Always synced (no test) |
 
-- **`O_SYNC` and `O_DSYNC` writes were not durable** on a write-only handle. For such a handle the
-  kernel sends no `fsync`; it only sets a flag on the write. The mount now acts on that flag.
-- **A start deleted the bytes of a save whose record it could not read.** One bad checksum, or one
-  missing file of several, made the rest look unclaimed. Now nothing found is deleted in that case.
-- **A missing or empty `queue.db` passed for a first start,** which disowned the log and deleted
-  every staged file. It is now refused, and so is a missing log file, which was made again empty.
-- **`rushes hub override --alone` accepted a state file older than its log.** It applied what was left
-  of the log over the gap, and began a new generation without the commits in between. Opening a
-  replica's files now checks this. The test failed before the change.
-- **An unsynced roster replaced a synced one,** so a power cut could lose the stores' addresses and
-  the revocations that an offline start needs. It is now always synced. This has no test.
-- **With S3 down, a read could wait three minutes,** because the store itself still answered. Its
-  retries and their time now have named, shorter bounds.
-- **Deleting a folder took with it a save that the hub had refused,** which is kept nowhere else. Such
-  a file now moves to the top of the drive, and its author is told.
-- **Renumbering frames was taken for making a backup,** which is dropped silently if a colleague has
-  just taken its name. A name that keeps its extension, or only changes its number, is now an
-  ordinary file, so a collision is a conflict.
-- **`fsync` through a read-only descriptor saved nothing.** It now saves what the file's open writers
-  have written, as their own `fsync` would.
-- **`--new-bucket`, left in a service file, accepted an unmounted folder at every start.** It now
-  takes the id of the one bucket to accept.
-- **A large save that the disk altered in the queue was committed.** Each run of consecutive writes
-  now has a CRC-32, kept in the snapshot's record. Sealing checks a run unless it was written in the
-  last 30 seconds, so a prompt save is not read twice. One checksum for each block would have put
-  200,000 of them into the record at every `fsync` of a 200 GB file, so runs lengthen with their offset.
-- **Damage to the last frame of the journal's log dropped that commit silently.** It still cannot be
-  told from a torn write, so both are now reported, in the log and by `rushes status`. The log file
-  and every staged file that nothing claims are kept in `set-aside`.
+For a deleted scope, ending the reservation would have been simpler. But a colleague's held save
+would then land between the holder's delete and the holder's new file, and freeze it.
 
-Three of these are one kind: a file that could not be read was taken for one that had never existed.
+Changing the ledger's rules showed a hazard: a replica applies some entries again after a restart,
+and under new rules could undo an answer that it had given. So each log entry now names the edition
+of the rules that it was proposed under, and replicas of different editions refuse each other.
 
-## Left
-
-- Staged checksums have gaps: the rest of a run that was partly rewritten before the save, anything
-  past 4,096 runs in one staged file, and a draft recovered after a crash. Only sealing checks them,
-  so this workstation's own programs can read altered bytes. A save that fails the check stays queued,
-  and no command discards it.
-- A last frame whose whole header is wiped looks like the end of the log, and is dropped silently.
-  What is set aside has to be put back by hand.
-- A block that arrives just as a reader finds it missing stays listed as damaged until it is sent
-  again. That delays its receipt and loses nothing.
-- Failing backups show only in the hub's log and its metrics.
+The console's sessions, forms and escaping, the feed's filtering by project, joining, `import` and
+`admin verify` were read with no other finding. `settings.toml`, tokens and recovery keys were tried
+with other line ends, encodings and byte-order marks. Each form worked, or was refused with its cause.
 
 ## Design
 
-A search for repeated runs of lines found little but field lists and FUSE signatures. Raising the
-limit on open files was written three times, and now has one home in `terminal`. Some unused
-functions and one unused dependency went.
+Written once now, where there were two: the step through an index that both walks of a file's tree
+take; paging through the hub's answers; listing members; turning a conflict's sides into files; a
+first replica's flags; raising the limit on open files.
 
-A file's tree is still walked in two places, `reader/src/tree.rs` and `staging/src/stored.rs`. The
-second exists so that a small edit starts no read-ahead. Moving the pure walk into `format` would
-serve both.
+| Left as it is | Why |
+|---|---|
+| Two loops over a file's tree, in `reader` and `staging` | One never waits and reports what it lacks. The other fetches as it goes, and stops at subtrees that it can reuse |
+| `Content` in both `drive` and `ledger` | Only the drive's can be staged, so the hub cannot be sent one that is |
+| The handlers in `mount/src/requests.rs` | What repeats is fuser's signatures. The file has one job, so its length is accepted |
+| Two `World`s in `sim` | They share only a `Deref` |
 
-Two files pass 500 lines, `mount/src/requests.rs` and `hub/tests/restart_model.rs`. Each has one job,
-so neither was split.
+## Left
+
+- A reservation that its holder moves into another project stays known, at its old place, to people
+  who cannot see the new one, until their workstation is next restarted. It can give them a needless EBUSY.
+- A reservation does not cover a new folder that takes the name of a deleted one above its scope.
+- Rows of `queue.db` have checksums, but a row that a damaged page has lost is not noticed. Nor is
+  an older, valid page in the hub's files.
+- `admin readdress` on a running node is undone if that node renews its certificate before its restart.
+- In `history`, a version chosen by a resolve names the side's author. Only the audit log says who chose it.
+- What is in `set-aside` has to be put back by hand.
+- A block that arrives just as a reader finds it missing stays listed as damaged until it is sent
+  again. That delays its receipt and loses nothing.
+- The lab was not read.
