@@ -84,12 +84,6 @@ impl BodyReader {
         Ok(parts)
     }
 
-    /// See [`FileReader::open_ahead`].
-    pub fn open_ahead(&self) {
-        let readers = self.readers.lock().clone();
-        readers.iter().for_each(|(_, reader)| reader.open_ahead());
-    }
-
     /// Opens a stored file's reader, unless this handle has one.
     pub async fn reader(
         &self,

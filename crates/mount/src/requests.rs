@@ -285,7 +285,6 @@ impl Filesystem for Requests {
             answer!(reply, volume.read(handle, offset, len).await, parts => {
                 reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
             });
-            volume.prepare_next_read(handle);
         });
     }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use rushes_format::{Entry, FileRef, Target};
 use rushes_wire::Priority;
@@ -29,14 +28,12 @@ pub struct FileReader {
     file: FileRef,
     frame: Option<Frame>,
     ahead: Mutex<(Runs, Lookahead)>,
-    /// Where the last read ended, if it was part of a stream and nothing was opened ahead of it yet.
-    stream_position: Mutex<Option<u64>>,
 }
 
 impl FileReader {
     pub(crate) fn new(blocks: Arc<Blocks>, file: FileRef, frame: Option<Frame>) -> Self {
         let ahead = Mutex::new((Runs::default(), Lookahead::new(blocks.clone())));
-        Self { blocks, file, frame, ahead, stream_position: Mutex::default() }
+        Self { blocks, file, frame, ahead }
     }
 
     pub fn file(&self) -> FileRef {
@@ -50,7 +47,9 @@ impl FileReader {
             return Ok(Vec::new());
         }
         let priority = self.follow(&range);
-        *self.stream_position.lock() = (priority != Priority::Waiting).then_some(range.end);
+        if priority != Priority::Waiting {
+            self.open_ahead(range.end);
+        }
         let parts = self.blocks.parts(self.file, &range, priority).await?;
         let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, &range, priority));
         Ok(futures::future::try_join_all(pieces).await?.concat())
@@ -71,10 +70,8 @@ impl FileReader {
         if was_foreseen { Priority::Streaming } else { Priority::Waiting }
     }
 
-    /// Decrypts the blocks that a stream will read next, if they are here. Call it once a read has
-    /// been answered: this thread then works while the program does, and no other has to be woken.
-    pub fn open_ahead(&self) {
-        let Some(offset) = self.stream_position.lock().take() else { return };
+    /// Decrypts the next blocks on other cores, if they are here, while the program takes this one.
+    fn open_ahead(&self, offset: u64) {
         if self.blocks.streams.load(Relaxed) > MAX_STREAMS_OPENED_AHEAD {
             return;
         }
@@ -84,8 +81,8 @@ impl FileReader {
                 && self.blocks.opened.lock().get(&(key, length)).is_none()
                 && self.blocks.swarm.has_arrived(id)
             {
-                // The read that needs the block reports any error.
-                self.blocks.data(entry, id, key, Priority::ReadAhead).now_or_never();
+                let opening = self.blocks.data(entry, id, key, Priority::ReadAhead);
+                tokio::spawn(opening);
             }
         }
     }

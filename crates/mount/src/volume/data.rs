@@ -25,13 +25,6 @@ impl Volume {
         handle.reader.read(self.workstation.readers(), offset, len.into()).await
     }
 
-    /// Gets the handle's next read ready, once the last has been answered.
-    pub fn prepare_next_read(&self, handle: FileHandle) {
-        if let Ok(handle) = self.handle(handle) {
-            handle.reader.open_ahead();
-        }
-    }
-
     /// No `offset` appends. No `sender` is the kernel, writing mapped pages back. Once the program
     /// has its answer, the caller must run what this returns.
     pub fn write(
