@@ -34,6 +34,11 @@ machine delays the first block and not later ones. Silence has three thresholds,
 has three prices: 50 ms to hedge on the LAN (nearly free), 400 ms to allow a second pull (uplink
 bytes), 1.2 s to give up (an error for the program).
 
+Silence alone missed a very slow keeper. Its answer waited 1.7 s behind the rest of a block, whose bytes
+kept arriving. So a probe's own answer is timed too. That can allow a second pull, but never ends a search,
+because the slow machine may hold the only copy. And once one peer is late, the next two are probed at
+once: two dead keepers in a row had cost 80 ms each.
+
 A machine whose own cable is out would meet a new silent peer for every block until gossip had
 dropped the whole office. It checks a dozen peers as soon as the store is in doubt, and fails reads
 at once while nobody answers.
@@ -52,3 +57,12 @@ holds the busiest of 80 under 1.4 times the sequence.
 
 Waiters must stay in the draw while the keeper pulls. Woken one by one afterwards, they would be
 served in order of arrival, and the same machines tend to ask first.
+
+## A header scan
+
+A scan of 1,000 cold frames at 20 ms made 800 a second and used half the uplink. The guess was the
+window. The store's trace showed no pull waiting, so the reader was the limit: 2.9 CPU seconds in all,
+much of it replanning 128 frames ahead, twice for each frame and again for each root that arrived.
+Following a long plan only every 6 ms (`647cfd4`) took the scan from 1.21 and 1.33 s to 0.94 and 0.89 s on
+eight cores. A third of what remains is wake-ups: each frame costs an `Ask`, a `From`, a `Get`, the block and
+a `Got`. A keeper that answered an `Ask` with a small block itself would save two of the five.

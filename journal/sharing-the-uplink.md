@@ -45,12 +45,48 @@ The sender's byte counter and `ss -ti` showed the retransmissions in one look. T
 reasoning from the code before looking. The model link in the unit tests never drops a packet, so it
 passed every one of the broken versions.
 
-## What is left
+## Losing readers
 
-Delay from other traffic that begins in the middle of a crowd is taken for the office's own, so the
-office yields to it until it has been idle for 20 s. A link that loses 1% of its packets at random
-would read as full. Neither has been measured. Both would be closed by a controller that probes for
-rate in cycles, tested against a model link with a finite buffer.
+With two readers killed and two frozen, the same 80 machines took 1.142, 1.228 and 1.066 floors. The
+guess was that keepers were slow to take over. They were not: a trace of every grant and delivery
+(`RUSHES_LOG=rushes_store::uplink=trace`) showed a hundred pulls waiting while the link stood idle.
+
+- A frozen machine held the whole window for 250 to 500 ms, and again for each further block.
+- The rate sample that spanned the silence halved the estimate, which then grew by 8% a sample. One
+  freeze took the link from 25 MB/s to 8, and it needed 3 s to come back.
+
+Now silence is judged after 30 ms and two round trips, and stops the whole connection, and the rate falls
+only to the best of the last three samples (`9905fbb`). The same faults then gave 1.018, 1.020, 1.006 and
+1.011. Each freeze still costs about 100 ms of link. Capping one machine at half the window would hide that
+too, but every block would arrive in twice the time; it was not built.
+
+A machine with a very slow port did the same harm another way. Its own round trip of 0.9 s set how long
+the store waited for it, and the link idled for 1.1 s. The R7 test caught this in 5 runs of 15 on a busy
+machine, and in none of 12 after `5764feb`, which judges every machine by the office's round trip.
+
+## Other traffic, and a lossy line
+
+Aiming at a fixed delay hands the link to any download that keeps the queue longer. Two ways out:
+
+- Drain the office's own bytes now and then, and call the delay that remains foreign. Not built: a wrong
+  reading raises the allowance, which is how `7dccefb` failed.
+- Aim at a fixed number of the office's own bytes in the queue, 15 ms of the link's best rate, as FAST TCP
+  does. Chosen: it needs no judgement of whose delay is whose.
+
+`bench crowd --case file+download` starts a plain stream of the same size beside the crowd. The link then has
+two copies to carry, so a fair share gives about 1.8. With 16 readers at 250 Mbit/s, on 8-core machines:
+
+| Round trip | Crowd, before | Crowd, after | The download, before | after |
+|---|---|---|---|---|
+| none | 1.67 | 1.27 | 1.81 | 1.80 |
+| 20 ms | 2.30 | 1.91, 1.70 | 1.23 | 1.44, 1.72 |
+
+Any retransmission used to count as a full queue. Now loss is a share, and 2% counts as a queue at its
+target. On the 80 machines at 80 ms, with 1% of packets dropped each way, a cold movie took 1.062 floors
+and frames 1.020. The old controller was not run there.
+
+What is left: a link that has really become slower looks like a shared one, so its queue is longer than
+15 ms, by at most twelve times, until the store restarts.
 
 ## A crowd beside an upload
 
@@ -59,3 +95,7 @@ a store-first 1 GiB save took 1.77 floors (`bench handoff --crowd`). Pulls now d
 the uploads in flight must be making. At 512 MiB, one run on a busy machine: 1.03 floors, and the save
 took 9.0 s where the link needs 4.5. Uploads make no such allowance, because two directions that each
 made room for the other would lengthen both queues without end. A one-way delay would serve both.
+
+Having pulls allow only for the part of the uploads' queue beyond the common target was tried, and not
+committed: the save took 13.8 s instead of 14.3, and the crowd 1.12 floors instead of 1.04 (256 MiB each,
+250 Mbit/s, one run).
