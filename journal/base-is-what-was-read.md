@@ -56,6 +56,11 @@ Instead the new file names its predecessor and the base, and the hub looks in th
 for a later version by another workstation. If there is one, that content is the new file's version and
 the save is a side. A folder's move is preceded by one such check for each path that both folders have.
 
+That looked only backwards. The independent check then showed a colleague's save that arrived after
+the refill following the old id into the backup, with no conflict. So the hub keeps a link from the old
+file to its successor, and a save says where its program opened the file. If the successor is there,
+the save is judged against it. Saves inside a folder that was renamed away still follow the folder.
+
 Only other workstations' versions count, or `mv a b`, an edit of `b` and a new `a` would conflict on a
 machine that is alone. A process's base counts as long as it runs. A user's counts for a minute, which
 is a guess at the steps of a script; after that, deleting a file is how a person starts afresh.

@@ -108,4 +108,5 @@ about one seed of 200.
 A disk image taken in the middle of a write, and put back later, recovers the half under the id that
 the finished save went on to use. The hub answers it as a repeat, and the next save replaces the
 finished one with no conflict. It stays in history. A fresh id would instead give a false conflict
-whenever such a disk is put back. The one-order checker allows exactly this case.
+whenever such a disk is put back. The one-order checker allows exactly this case, and its mirror:
+the half reaches a restored hub first, and the whole is then answered as the repeat.

@@ -64,6 +64,11 @@ pub fn trash(folder: FileId, name: &Name, child: FileId) -> Key {
     [&trash_named(folder, name), &child.0[..]].concat()
 }
 
+/// Leads to the file that took this one's path.
+pub fn successor(file: FileId) -> Key {
+    [b"o", &file.0[..]].concat()
+}
+
 pub fn conflict(file: FileId) -> Key {
     [CONFLICTS, &file.0].concat()
 }

@@ -223,9 +223,11 @@ impl Drive {
     pub(super) fn queue_draft(&mut self, now: Now, id: DraftId, mark: Mark, kind: SaveKind) {
         let draft = &self.drafts.all[&id];
         let (file, reservation) = (draft.file, draft.reservation);
+        let place = self.place_of(file).unwrap_or_else(|| draft.place.clone());
         let save = Save {
             base: draft.base,
-            place: self.place_of(file).unwrap_or_else(|| draft.place.clone()),
+            opened_at: (draft.place != place).then(|| draft.place.clone()),
+            place,
             content: mark.saved.content,
             attributes: Attributes { modified_ns: mark.modified_ns, ..draft.attributes.clone() },
             kind: (!self.is_local_file(file)).then_some(kind),

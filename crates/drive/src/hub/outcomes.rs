@@ -121,7 +121,10 @@ impl Drive {
                 Verdict::Committed { file } | Verdict::Conflict { file, .. } => file,
                 _ => op.file,
             };
-            if landed != op.file {
+            // A save that went to its name's successor leaves the old file a file of its own.
+            let lives_on =
+                updates.iter().any(|it| matches!(it, Update::Present(it) if it.id == op.file));
+            if landed != op.file && !lives_on {
                 drive.merge(op.file, landed);
             } else if matches!(
                 (&op.action, &verdict),

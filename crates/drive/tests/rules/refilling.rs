@@ -174,3 +174,34 @@ fn c2_c4_replacing_a_folder_conflicts_over_just_the_files_that_its_program_had_n
         }
     }
 }
+
+#[test]
+fn c13_a_save_that_arrives_after_a_slow_refill_conflicts_at_its_name_and_spares_the_backup() {
+    for (style, is_open) in REFILLS.map(|it| [(it, false), (it, true)]).concat() {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (anns, bobs) = (process(), process());
+        a.read(&anns, "p/f");
+        let opened = b.open_empty(&bobs, "p/f").unwrap();
+        b.put(&opened, "bob");
+        if !is_open {
+            b.disconnect();
+            b.close(&bobs, &opened);
+            b.save(&bobs, "p/f", "bob", style).unwrap();
+        }
+        empty(&mut a, &anns, true);
+        a.save(&anns, "p/f", "ann", style).unwrap();
+        if is_open {
+            b.run();
+            b.close(&bobs, &opened);
+        }
+        b.connect();
+        sync(&mut b, &mut a);
+        assert_eq!(hub.history("p/f.bak"), ["v1"], "{style:?} {is_open}");
+        assert_eq!([b.peek("p/f"), b.peek("p/f.bak")], ["ann", "v1"]);
+        assert_eq!(b.sides("p"), ["bob"], "{style:?} {is_open}");
+
+        b.read(&bobs, "p/f.bak");
+        b.write(&bobs, "p/f.bak", "meant for the backup");
+        assert_eq!(hub.history("p/f.bak"), ["v1", "meant for the backup"]);
+    }
+}

@@ -1,13 +1,16 @@
 //! A new file at the path of one that its author removed is judged by what they knew of that one.
 //!
 //! Otherwise a program that saves in two slow steps, or by replacing a folder, would put a
-//! colleague's version in the trash without anyone having seen it.
+//! colleague's version in the trash without anyone having seen it. A colleague's save that
+//! comes afterwards belongs to the path as well, and must not follow the old file into a backup.
 
 use super::{Op, Step, Stop};
+use crate::limits::MAX_SUCCESSORS;
+use crate::rows::{Rows, RowsMut};
 use crate::tree::{Node, Tree};
 use crate::{
-    Access, ConflictReason, Content, FileId, Hold, Predecessor, TablesMut, Verdict, Version,
-    VersionKind,
+    Access, ConflictReason, Content, FileId, Hold, Predecessor, Save, SaveKind, TablesMut, Verdict,
+    Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -37,6 +40,30 @@ impl<T: TablesMut> Step<'_, T> {
         Some(Version { kind: VersionKind::Restored(last.number), ..last })
     }
 
+    pub(super) fn note_successor(&mut self, predecessor: Predecessor, successor: FileId) {
+        if let Some(old) = self.tables.target(predecessor.file) {
+            self.tables.put_row(&keys::successor(old.entry.id), &successor);
+        }
+    }
+
+    /// The file that has taken `old`'s place where the save's program opened it.
+    pub(super) fn successor_for(&mut self, save: &Save, old: &Node) -> Option<Node> {
+        let place = save.opened_at.as_ref().unwrap_or(&save.place);
+        let has_stayed = old.is_live() && old.entry.place() == *place;
+        if has_stayed || save.kind != SaveKind::Ordinary {
+            return None;
+        }
+        let mut file = old.entry.id;
+        for _ in 0..MAX_SUCCESSORS {
+            let next = self.tables.target(self.tables.row(&keys::successor(file))?)?;
+            if next.is_live() && !next.entry.is_folder() && self.is_at(&next, place) {
+                return Some(next);
+            }
+            file = next.entry.id;
+        }
+        None
+    }
+
     pub(super) fn succeed(
         &mut self,
         op: &Op,
@@ -47,10 +74,12 @@ impl<T: TablesMut> Step<'_, T> {
         let (file, reason) = (old.entry.id, ConflictReason::OutdatedBase);
         let unseen = self.unseen_content(op, predecessor, &old.entry.content);
         let Some(unseen) = unseen.filter(|_| !old.entry.is_folder()) else {
+            self.note_successor(predecessor, file);
             return Ok(Verdict::Committed { file });
         };
         self.require_unreserved_file(op.caller, &old.entry).map_err(Hold::Reserved)?;
         self.require_room_for_side(op, &old, None)?;
+        self.note_successor(predecessor, file);
         // No version is made while a conflict is open.
         let Some(own) = self.brought_back(&old).filter(|_| !old.entry.is_conflicted()) else {
             return Ok(self.add_side(op, &old, None, unseen, reason));

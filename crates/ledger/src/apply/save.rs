@@ -22,6 +22,7 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Result<Verdict, Stop> {
         let own = self.tables.target(save.file);
         validate(save, own.as_ref())?;
+        let own = own.map(|node| self.successor_for(save, &node).unwrap_or(node));
         let site = match &own {
             Some(node) => self.site_of(node),
             None => self.site(save.place.folder)?,
@@ -76,8 +77,12 @@ impl<T: TablesMut> Step<'_, T> {
     /// Someone who has given an old backup another name means to keep it.
     fn has_been_moved(&mut self, node: Option<&Node>, seen_at: &Place) -> bool {
         let Some(node) = node.filter(|_| self.rules >= Rules::Second) else { return false };
-        let folder = self.site(seen_at.folder).ok().map(|site| site.folder());
-        folder != Some(self.site_of(node).folder()) || seen_at.name.key() != node.entry.name.key()
+        !self.is_at(node, seen_at)
+    }
+
+    pub(super) fn is_at(&mut self, node: &Node, place: &Place) -> bool {
+        place.name.key() == node.entry.name.key()
+            && self.site(place.folder).is_ok_and(|it| it.folder() == self.site_of(node).folder())
     }
 
     fn create(&mut self, op: &Op, site: &Site, save: &Save, item: Version) -> Verdict {
@@ -93,6 +98,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.add_version(&mut node, first);
         }
         self.settle(op, None, &mut node, folder);
+        save.predecessor.into_iter().for_each(|it| self.note_successor(it, save.file));
         match reason {
             Some(reason) => self.add_side(op, &node, None, item, reason),
             None => Verdict::Committed { file: save.file },

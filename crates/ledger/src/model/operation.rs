@@ -117,7 +117,7 @@ pub struct Save {
     /// The operation that made the version which the program read, queued or committed; `None` to
     /// create. Naming the file's own deletion brings it back with no conflict.
     pub base: Option<OpId>,
-    /// Used only to create the file, or to create it again. A save never moves a file.
+    /// Where its author sees the file, or creates it. A save never moves a file.
     pub place: Place,
     pub content: Content,
     pub attributes: Attributes,
@@ -125,6 +125,9 @@ pub struct Save {
     /// Used only to create the file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<Predecessor>,
+    /// Where its program opened the file, if someone else has moved it since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened_at: Option<Place>,
 }
 
 /// The file that had a new file's path until its author's workstation deleted or moved it. If
@@ -145,7 +148,16 @@ impl Save {
         content: Content,
         attributes: Attributes,
     ) -> Self {
-        Self { file, base, place, content, attributes, kind: SaveKind::Ordinary, predecessor: None }
+        Self {
+            file,
+            base,
+            place,
+            content,
+            attributes,
+            kind: SaveKind::Ordinary,
+            predecessor: None,
+            opened_at: None,
+        }
     }
 }
 

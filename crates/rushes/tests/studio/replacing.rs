@@ -53,6 +53,21 @@ fn c2_a_program_that_thinks_between_emptying_a_name_and_refilling_it_still_confl
 }
 
 #[test]
+fn c13_a_save_that_was_open_during_a_slow_one_does_not_follow_the_file_into_its_backup() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    let bobs = SlowSave::begun(studio.program(), &b.path("p/f"), "bob", SaveStyle::Truncate);
+    fs::rename(a.path("p/f"), a.path("p/f.bak")).unwrap();
+    wait_until("B has heard", || b.path("p/f.bak").exists());
+    a.write("p/f", "ann");
+    a.sync();
+    bobs.finish().unwrap();
+    converge(&b, &a);
+    assert_conflict(&[&a, &b], "p/f", "ann", &["bob"]);
+    assert_eq!([a.text("p/f.bak"), b.text("p/f.bak")], ["v1", "v1"]);
+}
+
+#[test]
 fn c2_a_folder_that_replaces_another_conflicts_over_what_a_colleague_saved_there() {
     let (_studio, a, b) = Studio::pair();
     share(&b, &a, ["p/cut/index", "p/cut/media/clip"]);

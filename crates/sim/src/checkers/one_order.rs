@@ -134,6 +134,15 @@ fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Res
                 true
             }
             _ if content.as_ref() == Some(replaced) => true,
+            // A plain move onto a file still applies when a colleague has renamed that file.
+            VersionKind::Saved
+                if !record.sent_as_backups.contains(&version.op)
+                    && content.clone().is_some_and(|content| {
+                        record.moved_onto_backups.contains(&(content, replaced.clone()))
+                    }) =>
+            {
+                true
+            }
             VersionKind::Deleted if sides.contains(replaced) => true,
             VersionKind::Saved | VersionKind::Deleted => record.intentions.iter().any(|it| {
                 it.machine == version.author.machine

@@ -168,6 +168,9 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
         panic!("the hub turned down a whole batch: {:?}", entry.applied.replies)
     };
     for (Submission { operation, .. }, outcome) in sent.iter().zip(outcomes) {
+        if matches!(&operation.change, Change::Save(save) if save.kind == SaveKind::Backup) {
+            world.record.borrow_mut().sent_as_backups.insert(operation.id);
+        }
         let verdict = match outcome {
             Outcome::Decided { verdict, .. } => Ok(verdict),
             Outcome::Held(hold) => Err(hold),

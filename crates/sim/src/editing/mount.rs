@@ -382,13 +382,11 @@ impl Process {
     pub async fn rename(&self, from: &Spot, to: &Spot) -> Result<Option<Shown>, Errno> {
         self.change(format_args!("renames {} to {}", from.path, to.path), |drive, now| {
             let shown = self.give_up(drive, now, from)?;
-            // A new backup is meant to replace the last, wherever a colleague has since put that.
             if let Some(moving) = shown.as_ref().filter(|_| is_backup(&to.path)) {
                 let last = self.shown_at(drive, now, to).ok().flatten().map(|it| it.bytes);
                 let last = last.or(self.world.record.borrow().vacated.get(&to.path).cloned());
-                if last.is_some() {
-                    self.intend(Some(moving.bytes.clone()), last, None);
-                }
+                let replacing = last.map(|last| (moving.bytes.clone(), last));
+                self.world.record.borrow_mut().moved_onto_backups.extend(replacing);
             }
             self.rename_now(drive, now, from, to).map(|()| shown)
         })

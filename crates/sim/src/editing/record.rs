@@ -69,6 +69,10 @@ pub struct Record {
     pub vacated: BTreeMap<String, Bytes>,
     /// For a save that began by removing something other than what its program had read: that.
     pub removed_unread: BTreeMap<Bytes, OpId>,
+    /// Contents that were moved to a backup's name, each with the one that it replaced there.
+    pub moved_onto_backups: BTreeSet<(Bytes, Bytes)>,
+    /// The operations that the hub was told are backups.
+    pub sent_as_backups: BTreeSet<OpId>,
     /// Contents that a program has moved to a name of its choosing, after they were saved.
     pub relocated: BTreeSet<Bytes>,
     /// The versions that such moves made of the files that they replaced.

@@ -77,6 +77,9 @@ pub(crate) struct Save {
     pub kind: Option<SaveKind>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<Predecessor>,
+    /// Where its program opened the file, if that is not `place`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened_at: Option<Place>,
 }
 
 impl Save {
@@ -87,7 +90,7 @@ impl Save {
         attributes: Attributes,
         kind: Option<SaveKind>,
     ) -> Self {
-        Self { base, place, content, attributes, kind, predecessor: None }
+        Self { base, place, content, attributes, kind, predecessor: None, opened_at: None }
     }
 }
 
@@ -195,7 +198,15 @@ impl Op {
     pub fn operation(&self, sealed: Option<FileRef>) -> Option<Operation> {
         let file = self.file;
         let change = match self.action.clone() {
-            Action::Save(Save { base, place, content, attributes, kind, predecessor }) => {
+            Action::Save(Save {
+                base,
+                place,
+                content,
+                attributes,
+                kind,
+                predecessor,
+                opened_at,
+            }) => {
                 let content = match content {
                     Content::Folder => ledger::Content::Folder,
                     Content::Empty => ledger::Content::Empty,
@@ -203,7 +214,7 @@ impl Op {
                     Content::Blocks(_) | Content::Staged { .. } => ledger::Content::Blocks(sealed?),
                 };
                 let save = ledger::Save::new(file, base, place, content, attributes);
-                ledger::Save { kind: kind?, predecessor, ..save }.into()
+                ledger::Save { kind: kind?, predecessor, opened_at, ..save }.into()
             }
             Action::MakeFolder { place, attributes } => {
                 Change::MakeFolder { folder: file, place, attributes }
