@@ -141,6 +141,18 @@ class DoctoredRecords(unittest.TestCase):
         save.result["removed_bytes"] = 101
         self.expect("one-order")
 
+    def test_a_save_that_follows_its_file_into_a_slow_saves_backup(self) -> None:
+        refill = self.save("cat", self.first)
+        refill.arguments["style"] = "rename-away"
+        self.path = f"{PATH}.{refill.id}~"
+        self.begin_file(PATH)
+        self.commit(refill, "saved", 15)
+        self.expect("one-order")
+        self.versions.clear()
+        self.commit(self.logs["ann", 0][1], "restored", 25)
+        self.commit(refill, "side", 25)
+        self.expect()
+
     def test_a_file_that_goes_with_a_folder_whose_deleter_had_not_seen_it(self) -> None:
         self.begin_file("trees/x/new.dat")
         self.commit(self.save("ann", None), "saved", 40)

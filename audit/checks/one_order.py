@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
+from pathlib import Path
 
 import content
 import files
@@ -17,6 +18,7 @@ def check(evidence: Evidence) -> Iterator[str]:
         yield from _bases(evidence, history)
         yield from _false_conflicts(evidence, history)
         yield from _slow_refill(evidence, history)
+        yield from _left_in_backup(evidence, history)
     yield from _once_each(evidence)
     yield from _final_views(evidence)
     yield from _final_listings(evidence)
@@ -60,6 +62,18 @@ def _slow_refill(evidence: Evidence, history: History) -> Iterator[str]:
         base = evidence.saves.get(save.arguments["base"])
         if base and base.arguments["size"] != save.result["removed_bytes"]:
             yield f"silent overwrite: {first} was made from {base.id}, and removed another save"
+
+
+def _left_in_backup(evidence: Evidence, history: History) -> Iterator[str]:
+    """A colleague's save belongs at the name, even if a slow save has renamed its file away."""
+    first = next((v for v in history.versions if v.kind != "restored"), None)
+    refill = evidence.saves.get(first.content or "") if first else None
+    if not refill or refill.arguments["style"] != "rename-away":
+        return
+    backup = str(files.backup_of(Path(refill.path), refill.id))
+    kept = [v for v in evidence.versions if v.path == backup and v.became_current and v.content]
+    if kept and kept[-1].content not in (refill.arguments["base"], *history.contents):
+        yield f"{kept[-1]} is only in the backup of {refill.id}, which had not read it"
 
 
 def _vacated_base(evidence: Evidence, create: Call) -> str | None:

@@ -70,7 +70,9 @@ def _reads(evidence: Evidence, log: list[Call], vacated: set[str]) -> Iterator[s
             continue
         save = evidence.saves.get(content.author_save(found))
         versions = evidence.versions_with[found]
-        places = sorted((v for v in versions if v.became_current), key=lambda v: v.place)
+        # A slow refill's conflict restores a content, which makes it no newer than it was.
+        current = (v for v in versions if v.became_current and v.kind != "restored")
+        places = sorted(current, key=lambda v: v.place)
         own = save is not None and (save.machine, save.disk) == (call.machine, call.disk)
         if save and save.path != call.path:
             yield f"{call.id}: {call.path} gave {found}, a save of {save.path}"
