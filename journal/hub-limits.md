@@ -25,10 +25,10 @@ In the order that we expect to meet them:
    entry. The state grows with saves, not with files. A million saves a day is about half a terabyte
    a year.
 3. **Writing the state.** In a large tree each edit rewrites several scattered pages, and one thread
-   flushes them. Up to 256 MiB of changes may wait behind a flush, and twelve seconds flat out may
-   not fill that, so **the rate above is a burst's, and the sustained rate was not measured**. The slow
-   restart suggests that flushes had fallen well behind. A disk for each replica would help; after
-   that, a log-structured store.
+   flushes them. **The rate above is a burst's.** With three replicas on one disk, flushes kept up with
+   only about 11,000 commits a second, and [commits pause](hub-storage.md#when-flushes-fall-behind)
+   once 256 MiB of changes are waiting. A disk for each replica should help; after that, a
+   log-structured store.
 4. **The thread that applies.** Its rows are [read ahead](hub-storage.md#the-applying-thread), four at a
    time, which will be too few once they come from the disk. After that comes a Raft group for each
    set of projects. Ordinary work is far below this and the last limit: 5,000 people who each save

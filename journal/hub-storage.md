@@ -86,14 +86,25 @@ work also used:
 
 Flushing more often was considered: it shortens each burst, but not the disk's queue during it.
 
-That is not the whole cause. On the idle machine the p99 fell to 8.6 ms at 100,000 files, but was
-127 ms at ten million, where the slowest listing took only 20 ms; so it is the disk again, or the
-applying thread alone. Two suspects are left:
+That is not the whole cause. On the idle machine the p99 fell to 8.6 and 9.6 ms at 100,000 files, but
+was 127 and 151 ms at ten million. We suspected redb truncating the log inside a commit, which takes 94
+to 179 ms for 64 MiB on that file system. The second run logged every stall, and showed otherwise: the
+log never shrank, and no entry took 30 ms to apply. Two flushes passed with no sync over 30 ms. During
+the third, of the same size as the second, the log's syncs on both replicas examined took 30 to 120 ms
+for four seconds, and the flush took three times as long. So the one virtual disk slowed down as a
+whole under three replicas' scattered writes. Why it does so only sometimes was not found.
 
-- redb truncates a file inside a commit once the last half of it is free. Cutting off 64 MiB took 94 to
-  179 ms on that file system, and the log may shrink just after an import, which is when the
-  benchmark measures. It never shrank in two runs with about a million files.
-- Once redb's cache is full, a reader that misses may write out one of the flush's pages itself.
+## When flushes fall behind
+
+Twelve seconds flat out fit in the 256 MiB of changes that may wait. Thirty do not, at ten million
+files: flushing 95 MiB took 11 s and 256 MiB took 18 s, with three replicas on one disk. That run
+(commit 2fd4211) made 7,700 commits a second, and stood still for 21 s.
+
+Eighteen of those seconds were a bug. Applying waited for the flush's lock, the next flush took it
+first, and applying waited for that one too, although it had made room as it began. It now looks
+again. The fix has a test, and has not been measured at that size; those flush times allow about
+11,000 a second, in bursts with pauses of about ten seconds. Slowing commits gradually, as the room
+runs out, would trade the pauses for steady latency.
 
 ## What went wrong with 5,000 clients
 

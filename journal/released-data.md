@@ -4,7 +4,7 @@ Tests against stored bytes covered single records. They did not cover what holds
 and SQLite's files, the queue's logs, spool files, the cache's file names, or a backup's parts. Nor
 did they show that these still agree with each other after a crash.
 
-So a script works in a lab with the released binary, kills it mid-work, and packs the disks (55 KB).
+So a script works in a lab with the released binary, kills it mid-work, and packs the disks (60 KB).
 Tests start today's binary on them. Building the old commit in each test run would need no archive,
 but takes minutes, and ties the tests to that commit's dependencies still building.
 

@@ -40,6 +40,7 @@ const FLUSH_BYTES: usize = 64 << 20;
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 /// Past this, applying waits for the flush that is under way.
 const MAX_UNFLUSHED_BYTES: usize = 256 << 20;
+const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A subscriber that falls further behind is told that it lagged.
 const MAX_UNREAD_ENTRIES: usize = 4096;
 
@@ -98,9 +99,10 @@ impl State {
 
     /// Returns the entry's replies, once readers can see its changes.
     pub fn apply(&self, entry: Entry) -> Result<Decided> {
-        if self.view().recent.bytes() > MAX_UNFLUSHED_BYTES {
-            drop(self.flushing.lock());
-        }
+        // The next flush may take the lock first. It makes room as it begins, so look again.
+        while self.view().recent.bytes() > MAX_UNFLUSHED_BYTES
+            && self.flushing.try_lock_for(ROOM_CHECK_INTERVAL).is_none()
+        {}
         let _applying = self.applying.lock();
         let started = Instant::now();
         let mut draft = Draft::after(self.view());
@@ -204,4 +206,27 @@ fn apply_entry(draft: &mut Draft, entry: Entry) -> Result<(Decided, Applied)> {
     draft.0.position = position;
     draft.0.progress.applied = Some(entry.log_id);
     Ok(((position, replies), Applied { after, position, events }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::types::{LogId, Vote};
+
+    #[test]
+    fn applying_waits_for_room_but_not_for_the_flush_that_made_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let state = Arc::new(State::open(&dir.path().join("state")).unwrap());
+        while state.view().recent.bytes() <= MAX_UNFLUSHED_BYTES {
+            state.view().recent.set(b"row", Some(&vec![0; 1 << 20]), 0);
+        }
+        let _one_flush_after_another = state.flushing.lock();
+        let (sender, applied) = std::sync::mpsc::channel();
+        let log_id = LogId::new(Vote::new(1, 1).leader_id, 1);
+        let (applier, entry) = (state.clone(), Entry { log_id, payload: EntryPayload::Blank });
+        std::thread::spawn(move || sender.send(applier.apply(entry).is_ok()));
+        assert!(applied.recv_timeout(Duration::from_millis(200)).is_err());
+        state.current.lock().recent = Arc::default();
+        assert!(applied.recv_timeout(Duration::from_secs(30)).unwrap());
+    }
 }
