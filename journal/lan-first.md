@@ -49,7 +49,8 @@ runs of two. The wait now ends after 8 s in which no wanted block at all has arr
   on the store's answer. The first offer uploads and the rest are answered "already stored".
 - **The decision is for each block.** One that cannot get three holders goes to the store, so a full or
   shrinking office slides into store-first with no change of mode.
-- **Saves from 8 MiB**, not hundreds: a 200 GB render is usually thousands of frames.
+- **Saves from 8 MiB**, not hundreds: a 200 GB render is usually thousands of frames. Smaller frames
+  count together once 32 MiB of them are waiting, which happens only when the uplink is behind.
 
 ## What the tests caught
 

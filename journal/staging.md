@@ -39,6 +39,32 @@ sealed early at most once: the store deletes nothing, and a disk image that is o
 otherwise upload all day. The memo takes about 100 bytes for each MiB written, which is the one part
 of a save's memory that grows with its size.
 
+## Checksums for any order of writes
+
+At first a checksum covered a run of consecutive writes. A rewrite dropped the runs that it touched,
+and a file could have only 4,096. A test of a patched header found two more gaps: the last run was left
+out of the record if the file had been truncated, or appended to just after the snapshot.
+
+| Option | Why not |
+|---|---|
+| Checksum the file at `close` | Reads it all again, and blesses whatever the disk did during an hour's render |
+| A checksum for each write | The record grows with the number of writes, at every `fsync` |
+| **One CRC for each cell of the spool, updated in place** | Chosen |
+
+A CRC is linear, so a rewrite needs only the old and the new bytes of its own range, and gaps count as
+zeros. The price is a read of what a rewrite replaces. Damage that a later write happens to cover still
+fails the check, which errs on the safe side. The model test now asserts that no saved byte lacks a
+checksum, and at once caught a spool that was replaced without being frozen.
+
+A draft that a crash left open gets its checksums in the background at the next start, so that a 200 GB
+render does not keep the drive from mounting. Damage before that cannot be told from a write that never
+reached the disk.
+
+A save that fails its check used to stay queued, with every later save of its file behind it. Instead
+of a command to discard it, it now takes the path of a save that the hub refused: it becomes a file on
+this workstation only, and `rm` discards it. A later save that was based on it becomes a conflict.
+Rebasing that one would alter an operation that the hub may have seen.
+
 ## A wrong guess
 
 Recovery first took "a first spool and no change log" to mean a new file written from its start,

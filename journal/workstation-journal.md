@@ -39,10 +39,16 @@ The price is some 250 lines of our own in the most sensitive place. In return, d
 the log is noticed: a sound frame after a bad one stops the start, where a bad last frame is only a
 torn commit. Damage to the last frame itself cannot be told from that.
 
+A last frame with a wiped header looked like the end of the log, and was dropped without a word. Each
+frame is now written with an end mark after it, in the same write, and the next frame overwrites the
+mark. A log that has frames and no mark at their end, or a mark further on, is reported and set aside.
+Two losses stay silent: a disk that returns its old contents for a whole commit, and one that wipes a
+generation's every frame and its mark. Both leave exactly what a crash just before would have left.
+
 ## Found on the way
 
 - **Batches of one.** The hub answered faster than one thread could save, so every file had its own
-  Raft entry and its own sync here. Batches now go at once for a burst, and then one in 4 ms.
+  Raft entry and its own sync here. Batches now go at once for a burst, and then one in 4 to 20 ms.
 - **Freed inodes.** A third of the CPU was ext4's `recently_deleted` scan, from making and deleting a
   spool file for each save on a file system with no journal. Small spools are now emptied and renamed.
 - **Growing the log in one write** made the kernel cache it in large pieces, and each small commit was
