@@ -71,6 +71,22 @@ fn r5_a_cut_off_office_loses_two_machines_twice_and_still_reads_everything() {
 }
 
 #[test]
+fn r5_with_the_uplink_cut_a_machine_with_no_copies_reads_from_its_neighbour() {
+    let spec = Studio::spec(&[("soho", 2)]);
+    let studio = Studio::up_after(&spec, |lab| lab.set_arguments("soho-2", &["--weight", "0"]));
+    let (reader, shot) = (studio.workstation("soho-2"), Sequence::of_frames(8, 16 * MIB, 2 * MIB));
+    save(&studio.workstation("soho-1"), shot);
+    reader.sync();
+    names_in(reader.path("shot"));
+    studio.cut(&["soho"]).unwrap();
+    // Only a new start is sure to find the store gone, as an idle link to it is not probed.
+    studio.crash_and_restart(&reader.name);
+    reader.wait_for_status("store_reachable", false);
+    assert_eq!(reader.status()["cache_bytes"], 0);
+    play(&reader, shot);
+}
+
+#[test]
 fn what_one_machine_reads_gets_three_copies_from_one_pull() {
     let studio = Studio::up(&counting_spec(&[("soho", 6), ("leith", 1)]));
     let (reader, shot) = (studio.workstation("soho-1"), Sequence::movie(2, 48 * MIB));

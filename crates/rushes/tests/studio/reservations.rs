@@ -282,9 +282,14 @@ fn l7_wrong_clocks_sleep_and_new_leaders_neither_shorten_nor_restart_a_term() {
         studio.crash_and_restart(node);
         studio.wait_for_voters().unwrap();
     }
+    // Just after a restart the replicas may still name the last leader, but only a real one syncs.
+    let leader = || {
+        b.sync();
+        studio.leader().unwrap()
+    };
     // The clock that is a day ahead does most harm in the leader.
     wait_until("hub-1 leads", || {
-        let leader = studio.leader().unwrap();
+        let leader = leader();
         if leader != "hub-1" {
             studio.crash_and_restart(&leader);
             studio.wait_for_voters().unwrap();
@@ -303,7 +308,7 @@ fn l7_wrong_clocks_sleep_and_new_leaders_neither_shorten_nor_restart_a_term() {
     a.sync();
     studio.pause(&[&a.name]).unwrap();
     for _ in 0..2 {
-        studio.crash_and_restart(&studio.leader().unwrap());
+        studio.crash_and_restart(&leader());
         studio.wait_for_voters().unwrap();
     }
     b.wait_for_status("online", true);
