@@ -171,6 +171,10 @@ impl Follower {
                 () = self.hub.online() => return,
                 () = listing_wanted.notified() => {}
             }
+            // Whoever wants the listing may have heard of the hub's return before this task did.
+            if self.hub.is_online() {
+                return;
+            }
         }
     }
 

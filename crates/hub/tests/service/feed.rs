@@ -122,5 +122,11 @@ async fn with_the_hub_gone_requests_fail_at_once_and_the_feed_resumes_later() {
     rig.restart(0).await;
     patiently(client.online()).await;
     feed.watcher().list(FileId::ROOT);
-    while !matches!(next_news(&mut feed).await, FeedItem::Listing { .. }) {}
+    loop {
+        match next_news(&mut feed).await {
+            FeedItem::Listing { .. } => break,
+            FeedItem::NotListed { error, .. } => panic!("not listed, though online: {error}"),
+            _ => {}
+        }
+    }
 }
