@@ -48,7 +48,8 @@ def _partial_versions(evidence: Evidence) -> Iterator[str]:
                 }
                 if not (styles & {"overwrite", files.CREATE} if had_content else styles):
                     yield f"{version} is not a whole save"
-            if version.became_current:
+            # A slow refill wrote at an empty name, whatever its conflict then restored there.
+            if version.became_current and version.kind != "restored":
                 had_content = bool(content.author_save(found))
 
 
