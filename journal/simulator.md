@@ -95,6 +95,15 @@ e381fed, 35 failed. Each was replayed with the fixes, and passed.
 | 2 | The drive | An old disk repeated a lost claim on an empty file as a save, and kept an empty "refused" file |
 | 1 | The drive | A temporary file written under a reservation that had ended unheard was sent under the next one |
 
+Of 300,000 more, from 7,000,000 at ecfbebe, five failed, and each passes with its fix.
+
+| Seeds | Fault of | Cause |
+|---|---|---|
+| 1 | The drive | The answer that a folder was gone arrived after a save had brought it back, and hid it for a second. It is now asked for again |
+| 2 | The record | Another local program replaced a file that was open, which the record missed because a colleague had deleted it in between |
+| 1 | A checker | It did not know that deleting the only side of a conflict with no version ends that conflict |
+| 1 | The new checker | Another local program had taken the removal back |
+
 ## A checker that could not fail
 
 Four of the five bugs planted in this scenario were caught within about ten seeds. Showing a version

@@ -153,10 +153,12 @@ impl Drive {
 
     /// `refusal` is `None` if the hub did not answer.
     pub fn handle_listing_failed(&mut self, now: Now, folder: FileId, refusal: Option<Refusal>) {
-        if self.listings.asked.remove(&folder).is_none() {
-            return;
-        }
+        let Some(asked) = self.listings.asked.remove(&folder) else { return };
         let is_gone = matches!(refusal, Some(Refusal::NotFound | Refusal::Forbidden));
+        // A refusal names no position, and a save may have brought the folder back since.
+        if is_gone && self.mirror.is_known_since(folder, asked.at_least) {
+            return self.ask_for(folder);
+        }
         self.listings.failed.retain(|_, failure| now.steady < failure.until);
         self.listings.failed.insert(folder, Failure { until: now.steady + RETRY_AFTER, is_gone });
         if is_gone {

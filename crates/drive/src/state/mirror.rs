@@ -78,6 +78,10 @@ impl Mirror {
         self.entries.get(&file).map(|mirrored| &mirrored.entry)
     }
 
+    pub fn is_known_since(&self, file: FileId, index: u64) -> bool {
+        self.entries.get(&file).is_some_and(|known| known.as_of > index)
+    }
+
     pub fn at(&self, slot: &Slot) -> Option<FileId> {
         self.listings.get(&slot.folder)?.names.get(&slot.key).copied()
     }

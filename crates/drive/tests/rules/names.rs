@@ -152,3 +152,22 @@ fn n4_a_swap_file_stays_in_a_folder_that_a_colleague_moves_out_of_sight() {
     sync(&mut b, &mut a);
     assert_eq!(a.peek("q/d/.f.swp"), "unsaved work");
 }
+
+#[test]
+fn c12_an_old_answer_that_a_folder_is_gone_does_not_hide_it_once_it_is_back() {
+    let (hub, mut a, mut b) = pair();
+    a.mkdir("p/d").unwrap();
+    a.run();
+    a.disconnect();
+    b.rmdir("p/d").unwrap();
+    b.run();
+    a.write(&process(), "p/d/f", "ann");
+    a.connect();
+    // The folder's listing is asked for now, and answered only after the save has revived it.
+    let folder = hub.entry("p/d").id;
+    a.slow_listing = Some(folder);
+    a.run();
+    a.slow_listing = None;
+    a.drive.handle_listing_failed(a.now(), folder, Some(rushes_ledger::Refusal::NotFound));
+    assert_eq!(a.peek("p/d/f"), "ann");
+}

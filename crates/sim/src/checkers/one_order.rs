@@ -26,8 +26,11 @@ impl Order {
         for event in &applied.events {
             let new = match &event.news {
                 News::File(Update::Present(new)) => new,
-                News::File(Update::Absent { file, .. }) if has_resolve => {
-                    self.latest.remove(file);
+                News::File(Update::Absent { file, .. }) => {
+                    // A conflict with no version also ends when its author deletes its one side.
+                    if has_resolve || self.latest.get(file).is_some_and(|it| !it.has_version()) {
+                        self.latest.remove(file);
+                    }
                     continue;
                 }
                 _ => continue,
@@ -90,13 +93,11 @@ fn check_refill(record: &Record, file: &HubFile, files: &[HubFile]) -> Result<()
     let Some(removed) = record.removed_unread.get(content) else { return Ok(()) };
     let own = first.author.machine;
     let is_colleagues = files.iter().any(|old| {
-        let items = || old.history.iter();
-        // Removing it may have been a conflict in itself.
-        let is_own_deletion = |(it, bytes): &(Version, Option<Bytes>)| {
-            bytes.is_none() && it.author.machine == own && !it.kind.took_effect()
-        };
-        items().any(|(it, _)| it.op == *removed && it.author.machine != own)
-            && !items().any(is_own_deletion)
+        let mut since = old.history.iter().map(|(it, _)| it).skip_while(|it| it.op != *removed);
+        // The removal may have been a conflict in itself, or another program here took it back.
+        let is_more_than_removed =
+            |it: &Version| it.author.machine == own && it.kind != VersionKind::Deleted;
+        since.next().is_some_and(|it| it.author.machine != own) && !since.any(is_more_than_removed)
     });
     let is_undisturbed = STEADY_FILES.contains(&&*file.path) && !record.has_time_warp;
     require!(

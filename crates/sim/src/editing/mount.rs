@@ -50,6 +50,7 @@ pub struct Shown {
 pub struct OpenFile {
     node: NodeId,
     draft: DraftId,
+    path: String,
     /// Another program here has opened, moved, replaced or removed it meanwhile.
     is_disturbed: bool,
 }
@@ -221,7 +222,12 @@ impl Process {
             let opened = opened?;
             let start = opened.starts_as.as_ref().and_then(|content| self.bytes(content));
             let is_disturbed = self.disturb(|other| other.draft == opened.draft);
-            let file = OpenFile { node: opened.node, draft: opened.draft, is_disturbed };
+            let file = OpenFile {
+                node: opened.node,
+                draft: opened.draft,
+                path: at.path.clone(),
+                is_disturbed,
+            };
             self.run.open_files.borrow_mut().insert(opened.handle, file);
             let mut disk = self.run.machine.disk.borrow_mut();
             let draft = disk.drafts.entry(opened.draft).or_default();
@@ -324,9 +330,13 @@ impl Process {
     ) -> Result<(), Stop> {
         let there = drive.lookup(now, at.folder, &at.name).ok();
         let there = there.and_then(|stat| drive.file_id(stat.node));
-        let open: Vec<_> = self.run.open_files.borrow().values().map(|file| file.node).collect();
-        let is_there = |node: &NodeId| there.is_some() && drive.file_id(*node) == there;
-        let displaced: Vec<_> = open.into_iter().filter(is_there).collect();
+        // A node leads nowhere once another program here has saved its deleted file back.
+        let is_there = |file: &&OpenFile| {
+            let id = drive.file_id(file.node);
+            there.is_some() && (id == there || id.is_none() && file.path == at.path)
+        };
+        let displaced: Vec<_> =
+            self.run.open_files.borrow().values().filter(is_there).map(|it| it.node).collect();
         call(drive)?;
         if self.disturb(|file| displaced.contains(&file.node)) {
             self.world.record.borrow_mut().contested.insert(at.path.clone());

@@ -33,6 +33,8 @@ pub struct Station {
     pub diverted: Vec<ledger::Submission>,
     /// The feed's news is not delivered until the drive asks for it.
     pub is_lagging: bool,
+    /// A request to list this folder is left for the test to answer.
+    pub slow_listing: Option<FileId>,
     pub(super) hub: Hub,
     machine: MachineId,
     online: bool,
@@ -61,6 +63,7 @@ impl Station {
             divert_next_batch: false,
             diverted: Vec::new(),
             is_lagging: false,
+            slow_listing: None,
             hub: hub.clone(),
             machine,
             online: true,
@@ -187,7 +190,9 @@ impl Station {
 
     fn perform(&mut self, task: Task) {
         match task {
-            Task::List(folder) if self.online => self.list_on_hub(folder),
+            Task::List(folder) if self.online && self.slow_listing != Some(folder) => {
+                self.list_on_hub(folder)
+            }
             Task::CatchUp(_) => self.is_lagging = false,
             Task::Unwatch(folder) => drop(self.watched.remove(&folder)),
             Task::Publish { source, size } => self.uploads.push((source, size)),
