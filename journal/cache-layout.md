@@ -35,6 +35,11 @@ copy seconds old, and would then flush the office's last copies ahead of them.
 The cache also leaves 2 GiB of its disk free, or a tenth of a small one, because saves are staged on
 the same disk and matter more.
 
+A large ordinary copy is written over the file of the copy that it evicts, which is four to seven
+times cheaper than removing one file and making another ([read-path.md](read-path.md)). A reader that
+had the old file open sees a wrong hash, and the rule below already covers that. A protected copy
+always gets a new file.
+
 ## Locks
 
 One lock guards the inventory and is never held across I/O. A block's file changes only under one of

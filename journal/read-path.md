@@ -48,16 +48,117 @@ each of glibc's arenas grew to hold a whole read-ahead window.
 | Default arenas | 312 MiB | 185 MiB |
 | One arena, buffers reused | 94 MiB | 89 MiB |
 
-Three `mallopt` calls did that, so neither another allocator nor a pool of buffers was built.
+Three `mallopt` calls did that. Another allocator was tried later, and lost: see below.
 
-## What is left
+## Where the CPU goes
 
-A direct read is one request at a time, so decrypting and copying took turns; the next two blocks are
-now decrypted on other cores. A cached byte still crosses memory five times: out of the block's
-file, hashed, a buffer zeroed, decrypted, and copied to the program. Those are 60% of a profile.
-The zeroing (6%) is needed because the cipher's interface wants initialised memory. The hash (8%)
-could go for blocks that this machine is about to decrypt, since GCM would catch damage, but then a
-block could reach a peer unverified.
+A crowd cost 5 to 9 CPU seconds for each GB read, and the aim was to halve that. **It was not
+halved.** It fell by a quarter to a third for a machine that reads flat out, and by under a tenth
+for a crowd that waits on its uplink.
+
+These are `perf` samples of eight cores, sorted by call stack, in CPU seconds a GB read. They cover
+the whole room, its programs and the lab's network. *Flat out* is 8 readers of 512 MiB in a warm
+office whose caches are full. *Paced* is 20 readers of a cold 128 MiB behind 250 Mbit/s. One run each.
+
+| | Flat out, `8b19359` | `aedfab6` | Paced, `8b19359` | `aedfab6` |
+|---|---|---|---|---|
+| BLAKE3 and AES, with AVX-512 | 0.34 | 0.36 | 0.43 | 0.44 |
+| TCP, and the lab's routers | 0.49 | 0.35 | 1.16 | 0.99 |
+| Writing the cache (tmpfs) | 0.43 | 0.17 | 0.66 | 0.70 |
+| Reading it | 0.15 | 0.12 | 0.01 | 0.03 |
+| FUSE | 0.26 | 0.14 | 0.32 | 0.25 |
+| Copying, zeroing and `malloc`, mostly in rustls | 0.26 | 0.20 | 0.41 | 0.36 |
+| All other code in Rushes and its libraries | 0.24 | 0.23 | 1.00 | 1.07 |
+| Sleeping and waking | 0.08 | 0.07 | 1.07 | 1.02 |
+| The program's check of every byte | 0.09 | 0.09 | 0.10 | 0.12 |
+| Page faults and the rest | 0.03 | 0.04 | 0.25 | 0.43 |
+| **All** | **2.37** | **1.75** | **5.41** | **5.40** |
+
+The profile is flat: no function has over a tenth. The two crowds move the same bytes through the same
+code, so the paced one pays for *events*. Each block read there takes about ten small messages (ask,
+answer, get, got, a raise, three of probing, two of placement news) and 70 context switches, and with
+20 machines on 8 cores every one starts with cold caches. What would close it is fewer events: asking
+for several blocks in one message, or larger blocks. Neither is built.
+
+### What was kept
+
+| Change | Why |
+|---|---|
+| Decrypt into 16 reused buffers on huge pages | No zeroing, and the kernel pins a reply's pages at a quarter of the cost. A cached read ran at 2.1 to 2.9 GB/s with them and 1.8 to 2.4 without |
+| Write a new copy over an evicted one's file | Overwriting 1 MiB files took 0.07 s a GB on ext4 and 0.11 on tmpfs; creating and removing them, 0.31 and 0.78. It does nothing until the cache is full, and less once the old pages have left memory |
+| Reno on paths under 1 ms | BBR's pacing timers cost 0.1 to 0.3 s a GB. The first attempt switched after the handshake and gained little: a socket that BBR has run stays paced. So every socket starts as Reno, and long paths switch back |
+| Wake a receiver once a frame (`SO_RCVLOWAT`), read until short rather than until empty, frames of 253 KiB | A quarter fewer `epoll_wait` calls in the paced crowd, though only 6% fewer context switches |
+
+The fear with Reno was several peers overrunning one switch port. With the port's queue cut to 256 KiB,
+one reader got 0.68 to 1.09 GB/s and waited 0.11 s at worst; under BBR, 0.33 to 0.48 GB/s and 0.20 s,
+with four times the retransmissions. With the lab's usual queue they were level (1.4 to 1.5, and 1.4
+to 1.6; some blocks were local).
+
+### What lost
+
+| Tried | Result |
+|---|---|
+| mimalloc 3.7 | Could save about 3% of the CPU. Idle memory went from 27 to 68 MiB and the peak from 91 to 209; without huge pages, 47 and 132. Only the hub uses it |
+| glibc's whole heap on huge pages | 44 MiB idle. Its one clear gain, in FUSE replies, became the reused buffers |
+| Decrypting ahead on the thread that has just replied, to save a wake-up (`e381fed`, removed in `aedfab6`) | No faster on eight busy cores. On an idle 32-core machine, a build with it read from the cache at 1.46 to 1.51 GB/s against 1.39 to 1.68 for `8b19359`, and played at 0.63 to 0.90 against 0.85 to 0.97 |
+| One FUSE thread | 1.58 GB/s from the cache, the same as four |
+| One runtime thread | 12% less CPU in the paced crowd, but a cold read needs more than two cores |
+| Direct I/O for the cache | In a trial outside Rushes, writes cost 0.13 s a GB against 0.24, but reading back ran at 2.3 GB/s, below the goal before any other work |
+| Thin LTO with one codegen unit | 5 to 8% less CPU in one run, which is within the noise. A clean build took 28 CPU minutes |
+
+Not built:
+
+- **Fewer copies in TLS.** rustls 0.23 copies a received byte three times after the kernel, and its
+  unbuffered interface still makes a `Vec` of each record. The test kernel has no kernel TLS. A record
+  layer of our own would save about a tenth, and is not worth owning.
+- **Serving a block without hashing it**, about 4%. The receiver would catch damage, but the holder
+  would never learn that its copy is bad.
+- **Not caching what was merely read**, up to a fifth. A loop would then play from the office every
+  time, and a file read once would not be there offline.
+
+### What the test machine and the benchmark add
+
+- **Untouched memory.** On these virtual machines a huge page that the guest has not used lately cost
+  2.5 s a GB to touch, against 0.04 for one just freed. That was the "page zeroing" in early profiles. A
+  growing cache pays it and a full one does not, so a crowd's first round costs more than its later ones.
+- **An unaligned buffer.** 1 MiB read into a `Vec` spans 257 pages, and the kernel's limit is 256. So
+  each read was two requests, the second of 16 bytes, which took a fifth of the time. The lab's reader
+  now aligns its buffer, as `dd` does. That is no gain in the product: a program with an unaligned
+  buffer still pays it. Comparisons between commits use one reader for both.
+- **Checking.** The reader checks each MiB before it asks for the next. That is a quarter of the time
+  of a cached read.
+
+## What limits each rate
+
+A direct read is one request at a time, so a **cached read** is a chain, whatever is decrypted ahead.
+Traced at 2.5 GB/s, a MiB took 415 µs: 63 to pin the buffer and wake a FUSE thread, 29 in Rushes, 161
+for the kernel to copy the reply, 51 to wake the program, and 112 to check. Only the 29 are ours. On
+a host with slower wake-ups or copies between cores, the same chain misses 2.4 GB/s. FUSE over
+io_uring, which answers on the caller's own core, should shorten it; it is off in the test kernel, and
+fuser lacks it.
+
+A **cold read** is that chain with the store, TLS and the cache's writes beside it: 2.9 CPU seconds a
+GB in all, on about six cores. **Playing from a warm office** is the same, under a port that carries
+1.19 GB/s, and a short pass also pays for the first two frames, before read-ahead has opened.
+
+Three alternating runs on eight cores of a busy machine (EPYC with AVX-512), one reader for both:
+
+| | Goal | `8b19359` | `aedfab6` |
+|---|---|---|---|
+| Cold read, GB/s | 1.5 | 1.33, 1.35, 1.56 | 1.81, 1.76, 2.40 |
+| Its CPU seconds a GB | | 2.57, 2.53, 1.98 | 1.84, 1.93, 1.34 |
+| Cached read, GB/s | 2.4 | 1.56, 1.59, 2.22 | 2.46, 2.17, 3.73 |
+| Its CPU seconds a GB | | 1.16, 1.18, 0.80 | 0.80, 0.93, 0.51 |
+| Warm play, disks in memory, GB/s | 1.05 | 0.95, 1.05, 0.92 | 1.12, 1.14, 1.15 |
+| Its CPU seconds a GB | | 3.31, 3.37, 2.66 | 2.30, 2.02, 1.53 |
+| 8 warm readers, third round, CPU seconds a GB | | 2.90, 3.17, 1.97 | 2.18, 2.20, 1.58 |
+
+**Sixteen warm readers** must together move 9.6 GB/s to finish in 0.2 of the floor, so on one 32-core
+machine they may spend 3.3 CPU seconds a GB, programs and routers included. On an older EPYC without
+AVX-512, AES and BLAKE3 were a quarter of that benchmark's profile and plain copies another fifth. On
+separate machines each reader needs 0.6 GB/s.
+
+The verdicts, from an idle machine, are in [performance.md](../docs/performance.md).
 
 ## Threads and listings
 
