@@ -104,6 +104,11 @@ Of 300,000 more, from 7,000,000 at ecfbebe, five failed, and each passes with it
 | 1 | A checker | It did not know that deleting the only side of a conflict with no version ends that conflict |
 | 1 | The new checker | Another local program had taken the removal back |
 
+Of 270,000 from 8,000,000, at f6d5d38, four failed, and none was the drive's fault. Two were that
+conflict with no version again. One checker took a file that had only ever been empty for one that had
+been emptied, because a side lay in between. And the simulator let the last page of an abandoned
+listing finish the next one; the runtime hands over whole listings.
+
 ## A checker that could not fail
 
 Four of the five bugs planted in this scenario were caught within about ten seeds. Showing a version

@@ -1,7 +1,7 @@
 //! A workstation's traffic with the hub and the store: lost, repeated, late and out of order.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -25,12 +25,20 @@ pub struct Link {
     /// The last log index that the feed has delivered.
     cursor: Cell<u64>,
     watched: RefCell<BTreeSet<FileId>>,
+    /// How often each folder has left the view, which ends its listing too.
+    unwatches: RefCell<BTreeMap<FileId, u64>>,
     is_sending: Cell<bool>,
 }
 
 impl Link {
     pub fn unwatch(&self, folder: FileId) {
         self.watched.borrow_mut().remove(&folder);
+        *self.unwatches.borrow_mut().entry(folder).or_default() += 1;
+    }
+
+    /// Changes when the drive gives up a listing of the folder.
+    fn listing_of(&self, folder: FileId) -> (u64, Option<u64>) {
+        (self.session.get(), self.unwatches.borrow().get(&folder).copied())
     }
 }
 
@@ -152,19 +160,19 @@ impl Run {
     /// In pages of a few entries, each from its own position, as a large folder's would come.
     pub async fn list(self: Rc<Self>, folder: FileId) {
         let (world, link, id) = (&self.world, &self.link, self.machine.id);
-        let session = link.session.get();
+        let listing = link.listing_of(folder);
         link.watched.borrow_mut().insert(folder);
         let mut last_key = None;
         let refusal = loop {
             let at_least = self.drive.borrow().position().index.max(link.cursor.get());
             travel(world).await;
-            if !self.is_connected() || link.session.get() != session {
+            if !self.is_connected() || link.listing_of(folder) != listing {
                 break None;
             }
             let question = Query::List { folder, from: Cursor::default() };
             let (position, answer) = world.hub.borrow_mut().ask_lagging(id, &question, at_least);
             travel(world).await;
-            if !self.delivers() || link.session.get() != session {
+            if !self.delivers() || link.listing_of(folder) != listing {
                 break None;
             }
             let Ok(Answer::List(mut page)) = answer else { break answer.err() };
@@ -181,8 +189,8 @@ impl Run {
                 return;
             }
         };
-        // The drive gave this one up with its connection, and may have asked again since.
-        if link.session.get() != session {
+        // The drive gave this one up, and may have asked again since.
+        if link.listing_of(folder) != listing {
             return;
         }
         trace!(world, "{} fails to list {folder:?}: {refusal:?}", id.0);
