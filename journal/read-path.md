@@ -87,7 +87,7 @@ for several blocks in one message, or larger blocks. Neither is built.
 | Decrypt into 16 reused buffers on huge pages | No zeroing, and the kernel pins a reply's pages at a quarter of the cost. A cached read ran at 2.1 to 2.9 GB/s with them and 1.8 to 2.4 without |
 | Write a new copy over an evicted one's file | Overwriting 1 MiB files took 0.07 s a GB on ext4 and 0.11 on tmpfs; creating and removing them, 0.31 and 0.78. It does nothing until the cache is full, and less once the old pages have left memory |
 | Reno on paths under 1 ms | BBR's pacing timers cost 0.1 to 0.3 s a GB. The first attempt switched after the handshake and gained little: a socket that BBR has run stays paced. So every socket starts as Reno, and long paths switch back |
-| Wake a receiver once a frame (`SO_RCVLOWAT`), read until short rather than until empty, frames of 253 KiB | A quarter fewer `epoll_wait` calls in the paced crowd, though only 6% fewer context switches |
+| Wake a receiver once a frame (`SO_RCVLOWAT`), read until short rather than until empty, frames of 253 KiB | A quarter fewer `epoll_wait` and `writev` calls in the paced crowd, though only a tenth fewer context switches |
 
 The fear with Reno was several peers overrunning one switch port. With the port's queue cut to 256 KiB,
 one reader got 0.68 to 1.09 GB/s and waited 0.11 s at worst; under BBR, 0.33 to 0.48 GB/s and 0.20 s,
