@@ -7,6 +7,7 @@ from datetime import datetime
 from pathlib import Path
 
 import content
+import files
 import layout
 import record
 from record import Call, Json
@@ -17,6 +18,12 @@ READS = ("read", "held-read", "final-read")
 def hub_seconds(text: str) -> float:
     """A time in the hub's log. There is one such clock, and it never goes back."""
     return datetime.fromisoformat(text).timestamp()
+
+
+def may_have_vacated(save: Call) -> bool:
+    if save.arguments["style"] not in files.VACATING_STYLES or save.error == "EBUSY":
+        return False
+    return not save.succeeded or (save.ended_s or 0) - save.started_s >= files.REFILL_S
 
 
 @dataclass(frozen=True)
@@ -34,6 +41,11 @@ class Version:
     @property
     def became_current(self) -> bool:
         return self.kind not in ("side", "unfinished")
+
+    @property
+    def is_deletion(self) -> bool:
+        """Either a plain one, or the side of a conflict that someone chose."""
+        return self.became_current and self.content is None
 
     @property
     def place(self) -> tuple[float, tuple[float, float], int]:

@@ -153,6 +153,15 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(refill, "side", 25)
         self.expect()
 
+    def test_a_deletion_that_nobody_made(self) -> None:
+        interrupted = self.save("ben", self.second)
+        interrupted.arguments["style"], interrupted.ended_s = "rename-away", None
+        self.commit(interrupted, "side", 40)
+        self.versions[-1]["content"] = None
+        self.expect("one-order")
+        interrupted.arguments["style"] = "unlink"
+        self.expect()
+
     def test_a_file_that_goes_with_a_folder_whose_deleter_had_not_seen_it(self) -> None:
         self.begin_file("trees/x/new.dat")
         self.commit(self.save("ann", None), "saved", 40)

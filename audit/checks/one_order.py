@@ -8,7 +8,7 @@ from pathlib import Path
 import content
 import files
 import layout
-from evidence import Evidence, History
+from evidence import Evidence, History, may_have_vacated
 from record import Call
 
 
@@ -19,6 +19,7 @@ def check(evidence: Evidence) -> Iterator[str]:
         yield from _false_conflicts(evidence, history)
         yield from _slow_refill(evidence, history)
         yield from _left_in_backup(evidence, history)
+        yield from _deletions(evidence, history)
     yield from _once_each(evidence)
     yield from _final_views(evidence)
     yield from _final_listings(evidence)
@@ -93,6 +94,25 @@ def _once_each(evidence: Evidence) -> Iterator[str]:
     for name, save in evidence.saves.items():
         if landed[name] > 1:
             yield f"save {name} of {save.path} landed {landed[name]} times"
+
+
+def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
+    """Only an unlink that was not soon refilled deletes a file at its name, or tries to."""
+    for deletion in history.versions if history.path in layout.COMMON else []:
+        if deletion.kind not in ("deleted", "side") or deletion.content or deletion.error:
+            continue
+        landed = {v.content: v.number for v in history.versions if v.kind in ("saved", "side")}
+        explained = False
+        for save in evidence.saves.values():
+            if (save.machine, save.path) != (deletion.machine, history.path):
+                continue
+            explained |= save.arguments["style"] == "unlink" and may_have_vacated(save)
+            if save.id in landed:
+                if landed[save.id] > deletion.number:
+                    break
+                explained = False
+        if not explained:
+            yield f"{deletion} is a deletion that its author did not make"
 
 
 def _final_views(evidence: Evidence) -> Iterator[str]:

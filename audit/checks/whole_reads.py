@@ -5,27 +5,21 @@ from collections.abc import Iterator
 import content
 import files
 import layout
-from evidence import READS, Evidence, Version
+from evidence import READS, Evidence, Version, may_have_vacated
 from record import Call
 
 
 def check(evidence: Evidence) -> Iterator[str]:
     yield from _partial_versions(evidence)
-    vacated = {save.path for save in evidence.saves.values() if _may_have_vacated(save)}
+    vacated = {save.path for save in evidence.saves.values() if may_have_vacated(save)}
     for log in evidence.logs:
         yield from _reads(evidence, log, vacated)
-
-
-def _may_have_vacated(save: Call) -> bool:
-    if save.arguments["style"] not in files.VACATING_STYLES or save.error == "EBUSY":
-        return False
-    return not save.succeeded or (save.ended_s or 0) - save.started_s >= files.REFILL_S
 
 
 def _emptied_since(evidence: Evidence, path: str, seen: Version) -> bool:
     """Whether the hub has deleted a file at that name, or renamed it away, since that version."""
     return any(
-        not version.precedes(seen) and (version.kind == "deleted" or version.path != path)
+        not version.precedes(seen) and (version.is_deletion or version.path != path)
         for version in evidence.versions
         if layout.original(version.path) == path
     )
@@ -57,7 +51,9 @@ def _reads(evidence: Evidence, log: list[Call], vacated: set[str]) -> Iterator[s
     seen: dict[str, Version] = {}
     vacated_here: set[str] = set()
     for call in log:
-        if call.action == "save" and _may_have_vacated(call):
+        if call.action == "save" and call.succeeded:
+            vacated_here.discard(call.path)
+        elif call.action == "save" and may_have_vacated(call):
             vacated_here.add(call.path)
         if not call.succeeded or call.action not in (*READS, "save"):
             continue
