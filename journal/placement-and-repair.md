@@ -91,6 +91,11 @@ successor asked the whole office, and the answer came only after 120 to 200 ms, 
 handshakes. It now asks the slot's eight ranked machines first, and repair promotes a reader's copy
 outside those eight only if the other two are inside.
 
+With those changes and an earlier probe of the next peers (`d88bcc0`, one run), the longest read in
+the office took 122 ms and the longest repair 3.1 s. A cold read still waits about half a second when
+its keeper is silent or new: the office is asked before the store, and one silent machine makes that
+last 400 ms. That is the price of not pulling twice.
+
 Repair time is nearly all detection: see [office-membership.md](office-membership.md). The benchmark's
 machines hold a few blocks each, so it does not measure copying. A departed machine with a full 1 TB
 cache is 3 GB for each of 333 others to fetch: by arithmetic, about 3 s more at 10 GbE if the disks
