@@ -65,6 +65,17 @@ machine's. The crowds are `lab bench crowd --readers 80 --size 128MiB --tmpfs --
 The times on the faster links say more about the machine than the blocks. The 256 KiB run met the
 heaviest load, and its slow seeks are probably that.
 
+So the same commit was run on 80 separate, otherwise idle machines: 256 MiB, a 200 Mbit/s uplink at 20 ms.
+Each cell has a movie, frames and a second movie. Cuts by content have one run, because the test's script
+stopped the store during the second.
+
+| | 256 KiB | 1 MiB | 4 MiB | By content |
+|---|---|---|---|---|
+| Slowest over the floor | 1.006, 1.004, 0.997 | 1.024, 1.005, 0.996 | 1.053, 1.062, 1.089 | 1.027 |
+| Longest gap, s | 0.25, 0.30, 0.23 | 0.41, 0.34, 0.23 | 0.68, 0.61, 1.01 | 0.53 |
+| Busiest upload over the size | 1.23, 1.24, 1.23 | 1.41, 1.29, 1.28 | 1.54, 1.46, 1.46 | 1.29 |
+| CPU, s/GB read | 11.5, 12.5, 12.1 | 8.7, 8.6, 8.6 | 7.0, 6.5, 7.5 | 6.8 |
+
 ## The choice: fixed blocks of 1 MiB
 
 256 KiB shares uploads and serves seeks with fewer bytes, but costs about half as much CPU again for

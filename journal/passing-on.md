@@ -44,13 +44,23 @@ ratio, which need less CPU.
 | Bystander's slowest seek, ms | 99, 135 | 296, 206 |
 | Machine busy | 65%, 71% | 100%, 100% |
 
+The same commit was then run on 80 separate, otherwise idle machines: 256 MiB, a 200 Mbit/s uplink at 20 ms,
+ports of about 2 Gbit/s. Each cell has a movie, frames and a second movie.
+
+| | Pass on | The keeper serves all |
+|---|---|---|
+| Slowest over the floor | 1.024, 1.005, 0.996 | 1.123, 1.038, 1.039 |
+| Busiest upload over the size | 1.41, 1.29, 1.28 | 2.26, 2.96, 2.49 |
+| Longest gap, s | 0.41, 0.34, 0.23 | 0.64, 0.44, 0.54 |
+| CPU, s/GB read | 8.7, 8.6, 8.6 | 8.3, 8.3, 8.5 |
+
 ## The choice: pass on
 
-The busiest machine uploads a third as much, in every case. On the slower links the room also finishes
-sooner and stalls for less than half as long. One port takes 0.67 s there to send a block 80 times,
+The busiest machine uploads a third to two thirds as much. On separate machines, and on the slower links,
+the room also finishes sooner and stalls less. On those links one port takes 0.67 s to send a block 80 times,
 which is most of the serving keepers' longest gap.
 
-On the faster links the times prove nothing: serving keepers won the movie and lost the frames, and
+On one machine's faster links the times prove nothing: serving keepers won the movie and lost the frames, and
 each time the loser had the busier machine. Passing on may really suffer more when CPU is short, since
 a block makes several hops in turn; these runs cannot tell.
 
