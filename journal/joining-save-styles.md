@@ -46,5 +46,8 @@ follow the id, and overwrote `approved.blend`.
 - **That an emptied name may show whatever else claims it.** When two workstations had created one
   name, unlinking one's own file uncovered the colleague's, and the program opened that. The save was
   split in two, or refused half way. The name now stays empty until the hub has heard.
+- **That a deletion may follow the id.** When a slow save's rename-away was refused, removing the
+  backup deleted the file itself; the independent check found that. A deletion now waits for the
+  verdict on an earlier rename of its file, and is withdrawn if that is a refusal.
 - **That a file deleted within the wait may go without trace.** A save must at least reach the trash,
   so only temporary names, lock files and empty files go.

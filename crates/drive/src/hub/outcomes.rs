@@ -183,9 +183,22 @@ impl Drive {
                 self.keep_here(now, op, "refused", &format!("was refused by the hub: {refusal}"))
             }
             // The hub itself tells people of refused moves and of folders that were kept.
-            Action::Rename { .. } => {}
+            Action::Rename { to, .. } => self.withdraw_removals_at(op.file, to),
             _ if matches!(refusal, Refusal::NotFound | Refusal::NotEmpty) => {}
             _ => self.tell(now, path, format!("was not changed: {refusal}")),
+        }
+    }
+
+    /// The file never got to `place`. Deleting it there, or replacing it with a newer backup, was
+    /// meant for a backup, and must not follow the id to the file that people work on.
+    fn withdraw_removals_at(&mut self, file: FileId, place: &Place) {
+        let slot = Slot::of(place);
+        for turn in self.queue.index.names.all(&slot).collect::<Vec<_>>() {
+            let op = &self.queue.ops[&turn];
+            let is_deletion = matches!(op.action, Action::Delete { version: Some(_), .. });
+            if op.file == file && (is_deletion || op.is_kind(SaveKind::Backup)) {
+                self.queue.remove(turn);
+            }
         }
     }
 

@@ -205,3 +205,31 @@ fn c13_a_save_that_arrives_after_a_slow_refill_conflicts_at_its_name_and_spares_
         assert_eq!(hub.history("p/f.bak"), ["v1", "meant for the backup"]);
     }
 }
+
+#[test]
+fn c9_removing_a_backup_whose_rename_was_refused_leaves_the_file_alone() {
+    for (saves_again, waits) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.disconnect();
+        b.write(&process(), "p/f", "bob");
+        a.write(&editor, "p/f", "1");
+        a.rename(&editor, "p/f", "p/f~").unwrap();
+        a.sync();
+        a.write(&editor, "p/f", "2");
+        a.unlink("p/f~").unwrap();
+        if saves_again {
+            a.save(&editor, "p/f", "3", Style::Vim).unwrap();
+        }
+        if waits {
+            a.sync();
+            a.restart();
+        }
+        a.connect();
+        a.run();
+        assert_eq!(a.peek("p/f"), "bob", "{saves_again} {waits}");
+        a.sync();
+        let all = ["v1", "bob", "side:1", "side:2", "side:3"];
+        assert_eq!(hub.history("p/f"), all[..4 + usize::from(saves_again)], "{waits}");
+    }
+}

@@ -68,6 +68,21 @@ fn c13_a_save_that_was_open_during_a_slow_one_does_not_follow_the_file_into_its_
 }
 
 #[test]
+fn c9_removing_the_backup_of_a_slow_offline_save_does_not_delete_the_file() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    studio.go_offline(&a);
+    b.write("p/f", "bob");
+    b.sync();
+    a.shell("cd p; echo -n 1 > f; mv f f~; sleep 2.2; echo -n 2 > f; rm f~");
+    studio.go_online(&a);
+    converge(&a, &b);
+    assert_eq!(story(&b, "p/f"), ["v1", "bob", "side:1", "side:2"]);
+    a.rushes(&["resolve", "p/f", "--keep", "mine"]);
+    assert_eq!(a.text("p/f"), "2");
+}
+
+#[test]
 fn c2_a_folder_that_replaces_another_conflicts_over_what_a_colleague_saved_there() {
     let (_studio, a, b) = Studio::pair();
     share(&b, &a, ["p/cut/index", "p/cut/media/clip"]);

@@ -107,6 +107,9 @@ impl Queue {
             | Action::Request(Change::Release { .. }) => {
                 self.index.under.before(&op.file, turn).next_back()
             }
+            // It is withdrawn if the file never gets the name that it was deleted under.
+            Action::Delete { .. } => (self.index.placements.before(&op.file, turn).rev())
+                .find(|earlier| matches!(self.ops[earlier].action, Action::Rename { .. })),
             _ => None,
         })
     }
