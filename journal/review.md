@@ -56,6 +56,19 @@ The console's sessions, forms and escaping, the feed's filtering by project, joi
 `admin verify` were read with no other finding. `settings.toml`, tokens and recovery keys were tried
 with other line ends, encodings and byte-order marks. Each form worked, or was refused with its cause.
 
+## Later changes, and the manual
+
+The changes to the nodes' code from 8b19359 to 6657c77 were read as they landed. That found a peer's
+connection that was never closed once it had been replaced, and one exemption in a checker that
+would have hidden the very bug just fixed, a backup landing on a renamed file. Both were put right.
+
+From a clean clone of d534c3f, the README's demo ran as root and left nothing behind. A studio made by
+8b19359, with a reservation and a save queued offline, was upgraded one node at a time as
+[the manual](../docs/install.md#upgrading) says. The hub paused between the second replica and the
+third, and nothing was lost. The set-up guide and the artists' commands were followed on an earlier
+build, and gave the two faults under "Commands" above. The Debian package, the systemd units, Samba,
+S3, the hub's recovery commands and the demo without root were not tried by hand.
+
 ## Design
 
 Written once now, where there were two: the step through an index that both walks of a file's tree
@@ -81,4 +94,4 @@ first replica's flags; raising the limit on open files.
 - What is in `set-aside` has to be put back by hand.
 - A block that arrives just as a reader finds it missing stays listed as damaged until it is sent
   again. That delays its receipt and loses nothing.
-- The lab was not read.
+- The lab and the office simulator were not read.
