@@ -26,6 +26,7 @@ on one otherwise idle 32-core machine. Medians, in seconds from the first byte w
 That is 3.3 times sooner, against a goal of 4. The commit follows `close` by 0.14 s and the read runs
 at the port's speed, so what is left is the write itself, which is slower while it is being sealed at
 full rate. A write of 2.9 s would meet the goal. With all eight caches on one disk it is 2.7 times.
+[The write path](write-path.md) follows that up.
 
 The LAN load is about the same, because store-first makes three office copies too. The crowd's figure
 was a surprise and its cause was not traced; archiving differs from a store-first save in its priority

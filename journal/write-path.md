@@ -1,0 +1,79 @@
+# The write path: answering before the spool
+
+## The problem
+
+A large write ran at half the disk's speed or less, a synced small file took over 1.2 ms where a sync
+takes 0.15, and a render reached the next room 3.3 times sooner than store-first, against a goal of 4.
+
+The first guess for the render was the author's port. That was wrong: holders pass blocks on, the author
+sends 1.3 copies, and the commit follows `close` by 0.13 s. The program's own `write` calls were the
+limit. A profile on ext4 gave, for each MiB and one after another: 0.26 ms in the program, 0.27 ms for
+FUSE to pin and copy it, and 0.4 ms to write it to the spool. Checksumming was about 1% of the mount's part.
+
+## What was built
+
+- **A stream of appends is answered first, and spooled meanwhile.** The 4 MiB ahead of it are set aside
+  with `fallocate`, so ENOSPC still comes from `write`. If spooling fails even so, the bytes stay in
+  memory, ride in the save's record, and the next write is refused.
+- **A small draft stays in memory** until the journal's next commit, which is usually its own `close`.
+  It then never has a spool.
+- **A stream of saves makes fewer batches,** and lets the next `close` sync for them.
+- **A frame gives up its lane** while it waits for its receipt.
+
+`close` and `fsync` promise what they did. A killed mount may now lose up to 4 MiB more of an unclosed stream.
+
+## Measured
+
+An idle 32-core virtual machine with its memory touched beforehand; three runs of each commit, in turn.
+The render is 2 GiB among 8 machines at 1 and 10 Gbit/s, with disks in memory, timed round `lab write`,
+`sync` and `lab read`. Unlike `bench handoff`, no other office reads it meanwhile.
+
+| | Goal | 8b19359 | ca501ac | The bare disk |
+|---|---|---|---|---|
+| One movie: closed, s | | 4.43, 4.69, 4.48 | 2.93, 3.10, 3.35 | |
+| A colleague has read it, s | about 4.9 | 6.68, 6.94, 6.72 | 4.60, 4.79, 5.17 | |
+| 170 frames: closed, s | | 5.29, 5.01, 5.09 | 4.20, 4.23, 4.18 | |
+| A colleague has read them, s | about 5.0 | 7.72, 7.59, 7.61 | 6.20, 6.27, 6.25 | |
+| Large write, GB/s | 1.1 | 0.66, 0.66, 0.62 | 0.82, 0.83, 0.76 | 1.75, 1.18, 1.39 |
+| 100 KB save, p50, ms | 1.5 | 2.07, 2.32, 2.21 | 1.90, 2.11, 2.12 | 0.23, 0.21, 0.21 |
+| The same, p99, ms | 4 | 3.5, 4.5, 4.8 | 4.0, 4.6, 4.2 | 0.42, 0.42, 0.35 |
+| Small files a second | 1,500 | 643, 631, 598 | 793, 808, 715 | 0.11 to 0.16 ms a sync |
+
+The 100 KB save's change is within the range of the runs. Part of the gain in the large writes and the
+reads is the lab's: its buffer was not aligned to a page, so each MiB was two requests.
+
+## What is still missed, and why
+
+- **The large write** is bound by its two stages, not by the disk: with the servers' disks in memory it
+  was 0.81 GB/s. The mount's profile is two copies, the kernel pinning the program's pages one by one,
+  and allocating the page cache. FUSE passthrough would remove a copy, but the mount would no longer see
+  the writes that it must checksum and map. Writing the spool with `O_DIRECT` from the held buffers, and
+  sealing from them, is the next thing to build.
+- **Frames** cost about 6 ms each beyond their bytes. The likely causes, not separated: a frame's first
+  two writes are spooled before they are answered, `close` waits for the stream to drain, and the last
+  reservation is wasted, which on tmpfs means pages made and freed. 700 frames of 3 MB took 10.0 s in one
+  run. Spools that are reused with their space would close it.
+- **With all eight caches on one disk** the render took 8.4 s in one run: closed at 2.7, committed at 6.7.
+  That disk syncs five copies, 10 GiB, at 1.6 GB/s, which is its own speed.
+- **Small saves** are four FUSE round trips for a new file: lookup, create, write and flush. Rewriting one
+  is five, since `O_TRUNC` makes the kernel ask for `security.capability`. About 40% of the request
+  threads' samples are in sleeping and waking, and the rest is flat, led by `malloc` at 9%. The sync takes
+  up to 0.5 ms on the disk that the store and three hubs share; with theirs in memory, one run gave 935
+  files a second and 1.73 ms. The same code on a busy machine made 1,170 to 1,210 files a second and 1.37 ms,
+  which fits the cost being idle processors waking. FUSE over io_uring answers on the caller's own core,
+  and is what could close it. This kernel has it turned off.
+- **Memory does not grow with a file's size:** writing 10 GiB peaked at 75 MiB. 50,000 new files then
+  brought it to 162 MiB, and a further large write to 192. Before two spare lists were trimmed, a heap
+  profile gave each file 715 bytes of bases, 570 of kernel inodes, 500 of changes kept for a restored hub,
+  420 of view and 310 of block records. Reading bases and decided changes from the queue's database when
+  they are needed would halve that.
+
+## What failed
+
+- **Spooling under the draft's lock.** A buffer that is not page-aligned arrives as 1 MiB less 16 bytes
+  and then 16 bytes, and the second write would wait for the first to be spooled. Held appends are now a queue.
+- **Spooling a small draft 10 ms later.** The crash test lost an unfinished save: the journal said that the
+  draft had changed before its bytes were anywhere. They are now spooled ahead of that commit.
+- **Sending a stream of small saves in groups, every 20 ms.** Three runs each on a busy machine: 804 to 893
+  files a second against 750 to 979, and a p99 of 5.6 to 6.9 ms against 3.1 to 4.7.
+- **Two request threads instead of four:** 728 to 881 files a second. One run of 1,261 had suggested it.
