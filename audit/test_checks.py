@@ -92,6 +92,20 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(self.save("ben", base), "side", 41)
         self.expect("one-order")
 
+    def test_only_the_edit_that_met_a_deletion_leaves_a_conflict_to_join(self) -> None:
+        self.begin_file(layout.SLOW[0])
+        base = self.commit(self.save("ann", None), "saved", 40)
+        unlink = self.save("ben", base)
+        unlink.arguments["style"], unlink.ended_s = "unlink", None
+        self.commit(unlink, "deleted", 41)
+        self.versions[-1]["content"] = None
+        edit = self.commit(self.save("ann", base), "saved", 42)
+        self.commit(self.save("ann", edit), "side", 43)
+        self.expect()
+        resolved = self.commit(self.save("ann", edit), "saved", 44)
+        self.commit(self.save("ann", resolved), "side", 45)
+        self.expect("one-order")
+
     def test_a_save_kept_only_as_unfinished(self) -> None:
         self.commit(self.save("ann", self.second), "unfinished", 40)
         self.expect("never-dropped")

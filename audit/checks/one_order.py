@@ -41,10 +41,14 @@ def _bases(evidence: Evidence, history: History) -> Iterator[str]:
 
 
 def _false_conflicts(evidence: Evidence, history: History) -> Iterator[str]:
-    """Outside reservations, a save made from the newest version is the next one."""
+    """Outside reservations, a save made from the newest version is the next one.
+
+    An edit of a deleted file is a version and an open conflict at once, which the next save joins.
+    """
+    revivals = [edit for before, edit in pairwise(history.current) if before.is_deletion]
     for newest, version in pairwise(history.versions):
         save = evidence.saves.get(version.content or "")
-        if save and (newest.kind, version.kind) == ("saved", "side"):
+        if save and (newest.kind, version.kind) == ("saved", "side") and newest not in revivals:
             reservable = any(layout.within(save.path, scope) for scope in layout.SCOPES)
             if save.arguments["base"] == newest.content and not reservable:
                 yield f"false conflict: {version} was made from {newest}"
