@@ -109,6 +109,10 @@ conflict with no version again. One checker took a file that had only ever been 
 been emptied, because a side lay in between. And the simulator let the last page of an abandoned
 listing finish the next one; the runtime hands over whole listings.
 
+At e8afecb, 150,000 from 9,000,000 passed. At 6657c77, two of 285,000 from 9,300,000 failed, both by
+the record. A crash came before it had noted that one program renamed another's temporary file. And it
+took a workstation's own save, queued again after a hub restore, for a read of the hub's version.
+
 ## A checker that could not fail
 
 Four of the five bugs planted in this scenario were caught within about ten seeds. Showing a version

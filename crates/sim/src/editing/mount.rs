@@ -182,7 +182,9 @@ impl Process {
                 if self.world.bug != Some(Bug::ForgetReads) {
                     drive.open_read(&self.caller, stat.node, saved.version);
                 }
-                let is_committed = matches!(saved.content, Content::Blocks(_));
+                // A save that is sent again after a hub's restore has blocks, and is still queued.
+                let is_committed = matches!(saved.content, Content::Blocks(_))
+                    && drive.queued_saves().iter().all(|it| it.id != saved.version);
                 let read = drive.file_id(stat.node).filter(|_| is_committed).and_then(|file| {
                     let hub = self.world.hub.borrow();
                     let numbers = hub.order.numbers(file, saved.version)?;
@@ -388,8 +390,14 @@ impl Process {
         .await
     }
 
-    /// Returns the version that the old name held.
-    pub async fn rename(&self, from: &Spot, to: &Spot) -> Result<Option<Shown>, Errno> {
+    /// Returns the version that the old name held. If that is not what this process had `written`
+    /// there, it is another local program's.
+    pub async fn rename(
+        &self,
+        from: &Spot,
+        to: &Spot,
+        written: Option<&Bytes>,
+    ) -> Result<Option<Shown>, Errno> {
         self.change(format_args!("renames {} to {}", from.path, to.path), |drive, now| {
             let shown = self.give_up(drive, now, from)?;
             if let Some(moving) = shown.as_ref().filter(|_| is_backup(&to.path)) {
@@ -398,7 +406,11 @@ impl Process {
                 let replacing = last.map(|last| (moving.bytes.clone(), last));
                 self.world.record.borrow_mut().moved_onto_backups.extend(replacing);
             }
-            self.rename_now(drive, now, from, to).map(|()| shown)
+            self.rename_now(drive, now, from, to)?;
+            let moved = shown.as_ref().map(|it| &it.bytes);
+            let others = moved.filter(|moved| written.is_some_and(|own| own != *moved));
+            self.world.record.borrow_mut().mingled.extend(others.into_iter().flatten());
+            Ok(shown)
         })
         .await
     }

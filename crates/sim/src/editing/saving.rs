@@ -89,7 +89,7 @@ impl Process {
             _ => None,
         };
         let removed = match style {
-            Style::Vim => self.rename(at, &at.beside("~")).await,
+            Style::Vim => self.rename(at, &at.beside("~"), None).await,
             Style::Recreate => self.unlink(at).await,
             _ => Ok(None),
         };
@@ -116,12 +116,9 @@ impl Process {
         let ending = self.fill(temporary.as_ref().unwrap_or(at), is_append, mark, base).await?;
         if let (Some(temporary), Ending::Saved(bytes)) = (&temporary, &ending) {
             if style == Style::Blender {
-                absent_is_fine(self.rename(at, &at.beside("1")).await)?;
+                absent_is_fine(self.rename(at, &at.beside("1"), None).await)?;
             }
-            self.rename(temporary, at).await?;
-            let record = &mut *self.world.record.borrow_mut();
-            let moved = record.vacated.get(&temporary.path).filter(|moved| *moved != bytes);
-            record.mingled.extend(moved.into_iter().flatten());
+            self.rename(temporary, at, Some(bytes)).await?;
         }
         Ok(ending)
     }
