@@ -14,34 +14,59 @@ Reservations were the hard part without a shared clock. Grants and versions both
 time, but a release carries none. So a recorder extends its reservation just before releasing it,
 and the checker counts the hold only up to that extension. The moment between is not checked.
 
+Locks are local while a workstation is offline, and a recorder cannot tell when that is. So exclusion
+is judged only on turns that every workstation takes at once after healing. Whether a lock holds
+across a fault is not checked.
+
 ## What was run
 
-| Where | Faults | Runs | Saves | Reads | Reservation grants |
+| Commit | Where | Runs | Saves | Reads | Reservation grants |
 |---|---|---|---|---|---|
-| One machine, 9 workstations | Kills, freezes, cuts, wiped disks | 37 of 30 to 60 s | 37,908 | 91,992 | 889 |
-| 15 separate virtual machines, 11 workstations | Power cuts, partitions, wrong clocks | 3 of 1 to 2 min | 9,353 | 23,031 | 250 |
-| One machine, at commit 4fb2725 | As above | 4 of 45 s | 4,307 | 10,731 | 98 |
-| Separate virtual machines, at 4fb2725 | As above | 1 of 2 min | 3,598 | 8,371 | 103 |
+| **6657c77** | One machine, 9 workstations; seeds 1001 to 1008 | 8 of 60 s | 10,977 | 23,957 | 237 |
+| **6657c77** | 15 separate virtual machines, 11 workstations | 3 of 150 s | 11,266 | 24,605 | 272 |
+| **6657c77** | One machine, with eight times the slow saves | 4 of 60 to 90 s | 4,720 | 10,206 | 100 |
+| e381fed to 2b468e1 | One machine | 37 of 30 to 60 s | 43,191 | 94,339 | 944 |
+| e381fed, dcb7315 | Separate virtual machines | 2 of 150 s | 7,237 | 15,532 | 151 |
+| Up to 4fb2725, with a laxer check | One machine | 41 of 30 to 60 s | 42,215 | 102,723 | 987 |
+| Up to 4fb2725, with a laxer check | Separate virtual machines | 4 of 1 to 2 min | 12,951 | 31,402 | 353 |
 
-The first two rows are of earlier builds. Counts are of calls that succeeded; grants include extensions.
+Counts are of calls that succeeded; grants include extensions. The first two rows include 780 saves
+over 8 MiB, 1,960 locks taken, 1,528 folder moves, 491 folder deletions, 66 slow refills that became
+new files and 33 late creations. **Every promise held in every run at 6657c77.** No seed was run twice;
+two rounds were judged twice, after the last correction in the table below.
 
-Power cuts dropped unsynced writes: on single workstations, whole offices, the store, all three
-replicas at once, and everything at once. One replica's clock was a day fast, at times as leader,
-and later a day slow; three workstations' were 3 to 24 hours out. In two runs the store lost
-power, a 24 MiB file was committed, its whole office lost power, and the author's disk and another
-were erased. The file was read from the other office. The studio was set up by following `docs/setup.md`.
+On one machine the faults are kills, freezes, cuts and wiped disks. On separate machines, power cuts
+dropped unsynced writes under load: on single workstations, whole offices, the store, all three
+replicas at once, and everything at once. Partitions went both ways and one way. One replica's clock
+was a day fast, and in two runs later a day slow; three workstations' were 3 to 24 hours out. Links
+were slowed, so that large saves would still be uploading when the power went. In two of the three runs
+the store lost power, a 24 MiB file was committed, its whole office lost power, and the author's disk
+and another were erased. A neighbour read the file with the store still off, and the other office read
+it during the upload, in 8 and 10 s.
 
-Three bugs planted in a running studio were each caught, by the right check alone. The unit tests
-plant more in the records.
+Three bugs planted in a running studio at 6657c77 were each caught by the right check. The unit
+tests plant more in the records. Release 0.1.0 fails the check, on the first two faults below.
 
 ## What it found
 
-No save was lost or silently overwritten, no read was mixed or went back, no reservations
-overlapped, and no version became unreadable.
+No save's bytes were lost, no read was mixed, no reservations overlapped, and no version became
+unreadable. Three of the four faults need a save that leaves its name empty for over two seconds,
+which the first workload did only by accident.
 
-One behaviour contradicted the manual. A file created under a reservation, and sent after its end,
-lands twice: as version 1, and as a side of a conflict with itself. That is intended, since a side
-needs a file to stand beside, and the manual now says so. The check allows exactly that shape.
+| Fault | Seen | Now |
+|---|---|---|
+| A file created under a reservation and sent late was version 1 as well as a side. The first check was relaxed to allow it, which was a mistake | Always | Only a side (0845c8d). Every round makes one |
+| A colleague's save followed a slow save's rename into the backup. The name had no conflict, and the colleague could read an older save of their own there | 3 of 8 rounds, and on separate machines | It is a side at the name (f6d5d38) |
+| A slow save lost its rename to a colleague's save, and then deleted its backup. That became a deletion of the file itself, so `resolve --keep mine` deleted it for everyone | Once, with eight times the slow saves | The deletion is withdrawn (6657c77) |
+| A process moves away a file that holds a save that it has not read. A colleague makes a new file there, and later moves that away too. When the process then creates the name, the conflict shows the first file's content, older than what the colleague had saved there | In a planted round; then every time, from a script with no plant | **Open at 6657c77.** Every content is kept and the conflict is shown |
+
+The last two were not caught by a check that was meant for them. One lay beside a false alarm in the
+same history, and has its own check now. The other was a stray alarm in a round whose plant should
+have broken a different promise.
+
+One more corner is not judged. If a third workstation creates the name during a slow save, that save
+conflicts with the new file only. A colleague's save that it had moved away unread stays in the backup,
+and goes to the trash with it (seed 1006).
 
 A power cut between a program's rename-away and its refill leaves the file, with its history, under
 the backup's name for everyone, as on a local disk. That happened in real runs, and is a stated limit.
@@ -55,6 +80,10 @@ Each alarm was traced in the records, and the same records were checked again af
 | A new file replaced a version | A recorder was killed after a rename-away, and its successor refilled the name within two seconds, which is one save | The refill has the interrupted save's base |
 | Someone else chose a side inside a reservation | `history` names a chosen side's author. The holder had chosen it, as one user had several workstations | The holder must have logged that resolve |
 | A save landed twice | The backup of a side was committed 2 ms before the side | Such a backup is a copy |
+| A partial version | A killed recorder's new file, in a folder that had since moved, or at a name that it had left empty for two seconds | Both are new files |
+| A save went back | A deletion and the next file at its name were in one batch, at one time | Files are ordered by birth. That alone also hid the second fault above, so it got its own check |
+| A file was missing | Someone had resolved a conflict by choosing the deletion | That empties the name |
+| A false conflict, in two rounds at 6657c77 | An edit of a deleted file is listed as saved, and opens a conflict too, which the next save joins | Only that edit may be followed by such a side |
 
 One further round gave no verdict: a recorder's last reservation rightly refused a resolve in the
 final survey. The survey now waits for it to end, and that seed was run again.
