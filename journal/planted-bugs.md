@@ -4,7 +4,7 @@ A test that has only ever passed may assert nothing. So each case of saving (S),
 reading (R), reservations and locks (L) and names (N) was broken on purpose, and its tests through
 real mounts were watched. A test's name starts with its case.
 
-The 119 bugs went into one scratch copy of `0845c8d`, each behind its own value of an environment
+The 119 bugs went into one scratch copy of `dbe25ac`, each behind its own value of an environment
 variable, so that one build served them all. With none switched on, the same tests passed. The
 tests now catch 118.
 
@@ -28,6 +28,9 @@ stayed green, and only the new one went red. The second group was found by a bug
 | S9 | One lane for all saves | Even at 5 GB. While a draft's early blocks are going, its save has not yet taken a lane | Small saves also follow a restart |
 | L6 | `release` without draining | The upload ended before the command began | The upload is slowed |
 | L8 | No lock at all, under a shared counter | A workstation that asks again at once keeps a lock file, so it passed only once | The loop leaves gaps |
+| S2 | A large save's bytes not synced | Once syncing in the background began at 2 MiB, it covered the 3 MiB save | A 1 MiB save too |
+| R5 | Peers not asked when the store is unreachable, in one run of two | After its repairs the reader may have needed nothing, or not yet have noticed the store's absence | A reader with no copies starts with the uplink cut |
+| L7 | Time by the leader's clock, in two runs of six | Replicas still named a leader that had just restarted | A `sync` proves the leader first |
 
 Two bugs were themselves wrong, and were rewritten: one cut a listing short in code that only ever
 gets whole listings, and one forged a receipt that the hub then refused.
@@ -54,9 +57,9 @@ gets whole listings, and one forged a receipt that the hub then refused.
 | S1 | An unlink or rename is sent at once, and not joined to the rest of its save | `s1_a_slow_save_in_any_style_shows_nothing_until_it_is_whole` (+2) | No such file or directory |
 | S1 | A rename over a file deletes it and moves the other in | `s1_a_slow_save_in_any_style_shows_nothing_until_it_is_whole` (+1) | p/RenameOver/f.txt got ["v2, new"], not ["v1", "v2, new"] |
 | S2 | The journal's log is not synced | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` | the 10-byte save was lost |
-| S2 | A large save's bytes are not synced | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` | the 3 MiB save was lost |
+| S2 | A large save's bytes are not synced | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` | the 1 MiB save was lost |
 | S2 | `close` does not wait for the journal | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` (+2) | p/Some(InPlace)-10 was lost |
-| S2 | `fsync` does not wait for the journal | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` (+2) | p/None-3145728 was lost |
+| S2 | `fsync` does not wait for the journal | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` (+2) | p/None-10 was lost |
 | S2 | `rename` and `unlink` do not wait for the journal | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` | p/Some(RenameOver)-10 was lost |
 | S2 | The staging folder is not synced after a new file | **none** | |
 | S3 | Every `close` of a duplicate descriptor is a save | `s3_early_closes_make_no_empty_or_half_version` (+1) | got ["", "one\n", "", "two\n"], not ["one\n", "two\n"] |
@@ -68,16 +71,16 @@ gets whole listings, and one forged a receipt that the hub then refused.
 | S5 | Whatever a killed program wrote is set aside | `s5_a_killed_program_keeps_what_it_appended_overwrote_or_created` | No such file or directory |
 | S6 | The hub does not recognise a repeat | `s6_a_save_whose_reply_is_lost_is_not_made_twice_and_the_next_follows_it` (+1) | InPlace got ["v1", "v2", "side:v2", "side:v3"], not ["v1", "v2", "v3"] |
 | S7 | Operation ids start again at each start | `s7_an_old_copy_of_a_disk_repeats_nothing_and_hides_nothing` | got ["v1", "v2", "v3"], not ["v1", "v2", "v3", "v4"] |
-| S8 | `write` hides a full disk | `s8_a_full_disk_fails_the_write_and_loses_no_queued_save` (+1) | no write failed |
+| S8 | `write` hides a full disk | `s8_a_full_disk_fails_the_write_and_loses_no_queued_save` | no write failed |
 | S8 | Eviction takes staged files too | `s8_reading_more_than_the_cache_holds_evicts_no_queued_save` | still waiting with 1 queued: No such file or directory |
 | S9 | Saves of every size share one lane | `s9_a_small_save_overtakes_one_of_5_gb` | timed out waiting until B has the small file |
-| S10 | `copy_file_range` is unsupported | `s10_a_patch_moves_its_block_and_a_copy_or_move_nothing` | a copy and a move took 101176767 bytes |
-| S10 | An edit reseals the whole file | `s10_a_patch_moves_its_block_and_a_copy_or_move_nothing` | 4 KiB took 102253601 bytes |
+| S10 | `copy_file_range` is unsupported | `s10_a_patch_moves_its_block_and_a_copy_or_move_nothing` | a copy and a move took 101150225 bytes |
+| S10 | An edit reseals the whole file | `s10_a_patch_moves_its_block_and_a_copy_or_move_nothing` | 4 KiB took 102202847 bytes |
 | S11 | A writer that reopens its file gets the last save | `s11_ffmpeg_writes_the_same_bytes_as_on_a_local_disk` | p/clip.mp4 |
 | S12 | The hub stamps a save with the commit's time | `s12_times_modes_and_xattrs_outlast_the_commit` | the times differ from those before the commit |
 | S12 | The hub drops a save's xattrs | `s12_times_modes_and_xattrs_outlast_the_commit` | p/cp: user.shot: No such attribute |
 | C1 | The hub does not check the base | `c1_two_online_saves_at_once_never_overwrite_each_other` (+4) | p/InPlace/f.txt: no conflict |
-| C1 | A side opens as the current version's content | `c1_two_online_saves_at_once_never_overwrite_each_other` (+2) | p/InPlace/f.txt got ["bob"], not ["ann"] |
+| C1 | A side opens as the current version's content | `c1_c13_a_save_in_any_style_conflicts_with_one_in_any_other` (+2) | InPlace/InPlace/f.txt got ["bob"], not ["ann"] |
 | C2 | The base is the version present at the save | `c2_a_program_saves_on_the_version_that_it_loaded` (+1) | p/InPlace/f.txt: no conflict |
 | C2 | A name refilled after its removal was sent has no base | `c2_a_program_that_thinks_between_emptying_a_name_and_refilling_it_still_conflicts` (+1) | p/unlinked/f: no conflict |
 | C3 | Any process's read counts | `c3_reads_by_other_processes_and_by_children_do_not_count` | p/InPlace/f.txt: no conflict |
@@ -93,7 +96,7 @@ gets whole listings, and one forged a receipt that the hub then refused.
 | C9 | Each later save is a side of its own | `c9_five_outdated_offline_saves_are_one_conflict_that_keeps_them_all` | p/InPlace/f.txt got ["1", "2", "3", "4", "5"], not ["5"] |
 | C10 | A conflict does not freeze its file | `c10_a_conflicted_file_refuses_every_change_before_it_is_made` (+2) | the call should have failed |
 | C10 | A rename onto an emptied name is refused for a conflict | `c10_a_conflict_that_arrives_at_any_step_of_a_save_refuses_it_whole_or_takes_it_in` | p/RenameAwayAndOnto-4-14/f.txt got Err(Some(16)), not Ok(()) |
-| C10 | Creating an emptied name is refused for a conflict | `c10_a_conflict_that_arrives_at_any_step_of_a_save_refuses_it_whole_or_takes_it_in` (+1) | p/RenameAwayAndCreate-1-7/f.txt got Err(Some(16)), not Ok(()) |
+| C10 | Creating an emptied name is refused for a conflict | `c10_a_conflict_that_arrives_at_any_step_of_a_save_refuses_it_whole_or_takes_it_in` | p/RenameAwayAndCreate-1-7/f.txt got Err(Some(16)), not Ok(()) |
 | C10 | The hub refuses a save of a conflicted file | `c10_saves_that_were_queued_open_or_begun_join_the_conflict` (+2) | p/queued/f got ["stale"], not ["stale", "ann"] |
 | C11 | A delete ignores its base | `c11_an_edit_survives_a_delete_in_either_order` | edit-first/InPlace/f.txt: no conflict |
 | C11 | An edit undoes a delete without a conflict | `c11_an_edit_survives_a_delete_in_either_order` (+1) | delete-first/InPlace/f.txt: no conflict |
@@ -110,7 +113,7 @@ gets whole listings, and one forged a receipt that the hub then refused.
 | C18 | A file deleted before it was sent is dropped | `c18_what_was_made_and_deleted_offline_stays_deleted_and_is_in_the_trash` | the trash has no file |
 | R1 | A handle reads the newest version | `r1_an_open_or_mapped_file_that_is_not_cached_keeps_its_version_whoever_saves` (+2) | Error { kind: UnexpectedEof, message: "failed to fill whole buffer" } |
 | R1 | A writer takes over the inode that a reader has open | `r1_an_open_or_mapped_file_that_is_cached_keeps_its_version_whoever_saves` (+2) | p/InPlace-soho-1-5120 got 5120, not 3145728 |
-| R1 | A handle's reads fail once its name has gone | `r1_an_open_file_outlasts_its_name` (+2) | Stale file handle |
+| R1 | A handle's reads fail once its name has gone | `r1_an_open_file_outlasts_its_name` (+3) | Stale file handle |
 | R2 | Every reader sees the draft | `r2_writers_share_a_draft_and_others_read_the_last_save` | got "draft", not "the last save" |
 | R2 | An outdated draft is shared | `r2_a_draft_of_an_outdated_version_is_not_shared` | got "ONE", not "two, from B" |
 | R2 | Writers never share a draft | `r2_writers_share_a_draft_and_others_read_the_last_save` | got "the last save", not "draft" |
@@ -120,25 +123,25 @@ gets whole listings, and one forged a receipt that the hub then refused.
 | R3 | A lagging replica answers as if the hub had lost its history | `r3_a_version_that_was_seen_is_not_taken_back_by_a_crash_or_a_lagging_replica` | got "v1", not "v2" |
 | R4 | A block that cannot be fetched reads as zeros | `r4_offline_what_is_cached_works_and_the_rest_is_an_error` (+2) | the call should have failed |
 | R4 | An unvisited folder is empty offline | `r4_offline_what_is_cached_works_and_the_rest_is_an_error` (+1) | the call should have failed |
-| R4 | An offline read waits a second before it fails | `r4_an_uncached_read_fails_within_2_s_of_a_silent_cut_and_then_within_50_ms` | the first read took 3.244617347s |
+| R4 | An offline read waits a second before it fails | `r4_an_uncached_read_fails_within_2_s_of_a_silent_cut_and_then_within_50_ms` | the first read took 3.507216777s |
 | R4 | Offline, an uncached file opens | `r4_offline_an_uncached_file_fails_at_open` | the call should have failed |
-| R5 | With the store out of reach, peers are not asked | `r5_a_cut_off_office_loses_two_machines_twice_and_still_reads_everything` | reading shot/shot.1001.dpx Input/output error (os error 5) |
+| R5 | With the store out of reach, peers are not asked | `r5_with_the_uplink_cut_a_machine_with_no_copies_reads_from_its_neighbour` (+1) | reading shot/shot.1001.dpx Input/output error (os error 5) |
 | R6 | The cache's copies are not verified | `r6_a_damaged_cache_is_read_past_and_mended` (+1) | Input/output error |
 | R6 | A peer's bytes are not verified | `r6_a_peer_that_sends_wrong_bytes_is_passed_over` | Input/output error |
 | R6 | The store's copies are not verified | `r6_a_damaged_store_is_mended_from_another_office` | Input/output error |
 | R6 | A damaged cached copy is passed over, but kept | `r6_a_damaged_cache_is_read_past_and_mended` (+1) | timed out waiting until every damaged copy is replaced |
-| R7 | A read never tries a second source while the first is open | `r7_a_room_reads_on_when_serving_peers_are_frozen` (+2) | a cold read waited 2.628693725s |
-| R7 | A second source is tried only after 1.2 s | `r7_a_room_reads_on_when_serving_peers_are_very_slow` (+2) | soho-3 waited 2.93578531s |
-| R7 | A peer's failure ends the read | `r7_a_room_reads_on_when_serving_peers_are_killed` (+1) | Input/output error |
+| R7 | A read never tries a second source while the first is open | `r7_a_room_reads_on_when_serving_peers_are_frozen` (+2) | soho-3 waited 2.008719449s |
+| R7 | A second source is tried only after 1.2 s | `r7_a_room_reads_on_when_serving_peers_are_very_slow` (+2) | soho-2 waited 2.337292777s |
+| R7 | A peer's failure ends the read | `r7_a_room_reads_on_when_serving_peers_are_killed` | Input/output error |
 | R8 | A save commits on two holders | `r8_any_one_of_three_holders_is_enough_while_the_store_has_nothing` (+1) | reading shot/shot.mov Input/output error (os error 5) |
 | R8 | Holders vouch without syncing | `r8_a_save_that_only_its_office_holds_survives_a_power_cut_there_without_its_author` | reading shot/shot.mov Input/output error (os error 5) |
 | R8 | A store-first save commits while its blocks are still on their way | `r8_the_author_and_a_neighbour_are_destroyed_as_a_store_first_save_commits` | reading shot/shot.mov Input/output error (os error 5) |
 | R8 | A holder lets go of a block before the store has it | `r8_the_author_and_a_holder_are_destroyed_while_the_store_has_nothing` | timed out waiting until every block is protected four times |
-| R9 | A keeper that lacks a block pulls it without asking the office | `r9_what_a_few_machines_warmed_is_found_when_the_room_starts` | got 124859820, not 67116357 |
+| R9 | A keeper that lacks a block pulls it without asking the office | `r9_what_a_few_machines_warmed_is_found_when_the_room_starts` | got 130079712, not 67116357 |
 | R9 | Eviction ignores whether a copy is the office's last | `r9_latecomers_pull_nothing_though_every_cache_is_smaller_than_the_sequence` | after soho-2 |
 | L1 | A scope is granted over a smaller one | `l1_no_two_granted_scopes_overlap_even_across_a_failover` | three askers were granted overlapping scopes |
 | L1 | Scopes are compared as text prefixes | `l1_a_refusal_names_the_holder_and_a_similar_name_is_no_overlap` | cannot reserve p/photos-old: /p/photos is reserved |
-| L2 | The workstation does not refuse writes in a scope | `l2_a_file_that_is_reserved_alone_refuses_every_style_of_save` (+1) | the call should have failed |
+| L2 | The workstation does not refuse writes in a scope | `l2_l4_others_are_refused_in_a_scope_above_it_and_across_its_edge` | the call should have failed |
 | L3 | The hub does not hold saves in a scope | `l3_an_offline_save_is_held_and_then_judged_by_its_base` | `sync` succeeded, and should have said "held" |
 | L4 | The workstation lets a folder above a scope move | `l2_l4_others_are_refused_in_a_scope_above_it_and_across_its_edge` | the call should have failed |
 | L4 | The hub lets a folder above a scope move | `l4_a_move_made_offline_above_a_scope_is_refused_on_return` | got [["down"], ["down"]], not [["up"], ["up"]] |
@@ -155,13 +158,13 @@ gets whole listings, and one forged a receipt that the hub then refused.
 | L8 | A lock file's removal overtakes the saves before it | `l8_a_lock_file_goes_only_after_the_saves_that_it_protected` | the call should have failed |
 | L9 | Locks are local | `l9_between_machines_a_lock_covers_the_file_and_within_one_its_bytes` (+4) | the call should have failed |
 | L9 | A superseded handle can be locked | `l9_a_lock_passes_on_after_the_saves_in_its_folder_and_not_to_an_old_handle` | got 11, not 116 |
-| L9 | An unlock overtakes the saves before it | `l9_a_lock_passes_on_after_the_saves_in_its_folder_and_not_to_an_old_handle` (+2) | the call should have failed |
+| L9 | An unlock overtakes the saves before it | `l9_a_lock_passes_on_after_the_saves_in_its_folder_and_not_to_an_old_handle` | the call should have failed |
 | L9 | A dead machine's lock never lapses | `l9_a_live_machine_keeps_its_lock_and_a_dead_ones_lapses` | timed out waiting until the lock lapses |
 | N1 | Composed and decomposed names differ | `n1_composed_and_decomposed_names_are_one_file` | No such file or directory |
 | N2 | Names that differ in case differ | `n2_names_that_differ_only_in_case_cannot_share_a_folder` | the call should have failed |
 | N3 | Control characters in names are printed as they are | `n3_hostile_names_stay_text_in_every_report` (+1) | a raw escape in `unpin`'s complaint |
 | N3 | The console takes a name as HTML | `n3_a_hostile_name_stays_text_while_it_is_resolved_warmed_and_unreserved` | timed out waiting for the page |
-| N4 | Litter is sent like any file | `n4_desktop_litter_stays_on_its_workstation` (+1) | got [".DS_Store", "Thumbs.db", "library.db-shm", "shared"], not ["shared"] |
+| N4 | Litter is sent like any file | `n4_desktop_litter_stays_on_its_workstation` (+2) | got [".DS_Store", "Thumbs.db", "library.db-shm", "shared"], not ["shared"] |
 | N5 | A hard link gives EOPNOTSUPP | `n5_hard_links_devices_and_exchanges_are_refused` | got 95, not 1 |
 | N5 | A listing is cut off at 65,536 entries | `n5_a_folder_of_100_000_entries_lists_each_once` | the listings differ from the names |
 | N5 | Removing an xattr is not sent | `n5_symlinks_and_xattrs_travel` | got ("two", "user.grade=warm user.note=\n"), not ("two", "user.note=\n") |

@@ -19,10 +19,11 @@ fn with_own_disks(spec: &Spec, names: &[&str]) -> Studio {
 fn s2_a_save_survives_a_power_cut_straight_after_close_or_fsync() {
     let studio = with_own_disks(&Studio::spec(&[("soho", 1), ("leith", 1)]), &["soho-1"]);
     let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
-    // A small save is kept in the journal, and a large one beside it. No style stands for `fsync`.
+    // A small save is kept in the journal, a larger one beside it, and the largest is also synced
+    // in the background as it is written. No style stands for `fsync`.
     let styles = SaveStyle::ALL.map(Some).into_iter().chain([None]);
     let cases: Vec<_> = (1..)
-        .zip(styles.flat_map(|style| [10, 3 * MIB].map(|size| (style, size))))
+        .zip(styles.flat_map(|style| [10, MIB, 3 * MIB].map(|size| (style, size))))
         .map(|(seed, (style, size))| {
             (style, format!("p/{style:?}-{size}"), random_bytes(seed, size))
         })
