@@ -245,6 +245,7 @@ impl Service {
         if self.bucket.has_sound(id).await? {
             return Ok(Some(Response::Stored));
         }
+        self.wanted.handle_offered(transfer.priority());
         let uplink = transfer.uplink.clone();
         let turn = transfer.queue(&uplink.up, bytes);
         transfer.run(turn, bytes, MAX_SENDER_SILENCE, |_| (Response::Send, Bytes::new())).await?;

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 const MAX_LISTED: usize = 256;
 /// Holders ask again as soon as they are answered. This is what paces them.
 const LISTING_DELAY: Duration = Duration::from_millis(25);
-/// A pull gives up once no wanted block at all has arrived for this long.
+/// A pull gives up once no wanted block at all has been offered or stored for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(8);
 /// Ends the wait for a lost block while other readers' blocks keep arriving.
 const MAX_WAIT: Duration = Duration::from_secs(180);
@@ -39,6 +39,14 @@ impl Wanted {
             waiters.insert(place, (id, priority));
         });
         Want { wanted: self, place }
+    }
+
+    /// An urgent offer shows a holder working through the list, even if nobody waits for that block
+    /// any more: a reader that is kept waiting drops its read-ahead.
+    pub fn handle_offered(&self, priority: Priority) {
+        if priority <= Priority::Streaming {
+            self.arrivals.notify_waiters();
+        }
     }
 
     pub fn handle_stored(&self, id: BlockId) {
