@@ -34,6 +34,12 @@ would block the next save, which begins by unlinking it. So a backup that would 
 its content is in the file's history. So is one whose predecessor a colleague has renamed: it used to
 follow the id, and overwrote `approved.blend`.
 
+The independent check found that a slow refill can bring back old content. A removes a file that B had
+saved unseen; B puts another at the name and takes that away too; A's refill then conflicts with the first
+file. Forgetting the removal once another file has had the name would end that, but B's unseen save would
+then be buried with nobody told, and a workstation that was offline could not know. So it stays: the
+conflict is open, and every content is kept.
+
 ## Wrong guesses
 
 - **That anything renamed away before a refill is a backup.** The simulator moved a file to an

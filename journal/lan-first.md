@@ -40,6 +40,10 @@ Those 8 s were first counted from each pull, which failed readers behind a link 
 at 125 Mbit/s beside a crowd, the far end of a read-ahead waited longer than that for its turn, in two
 runs of two. The wait now ends after 8 s in which no wanted block at all has arrived, or after 3 minutes.
 
+That was not enough: its own test still failed 19 runs of 52 under load. A reader that has waited 5 s drops
+its read-ahead, and holders went on sending those blocks, which were no longer wanted and so did not count.
+Any urgent offer now counts, and the test passed 36 runs of 36.
+
 ## Choices
 
 - **The author sends each block once.** Sending to all three holders would take 5 s of its port for
