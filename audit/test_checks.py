@@ -67,6 +67,24 @@ class DoctoredRecords(unittest.TestCase):
         self.earlier_files.append(self.history())
         self.path, self.versions = path, []
 
+    def deleted_file(self) -> str:
+        """Ann makes a file and Ben deletes it. Returns its content."""
+        self.begin_file(layout.SLOW[0])
+        base = self.commit(self.save("ann", None), "saved", 40)
+        unlink = self.save("ben", base)
+        unlink.arguments["style"], unlink.ended_s = "unlink", None
+        self.commit(unlink, "deleted", 41)
+        self.versions[-1]["content"] = None
+        return base
+
+    def resolve(self, machine: str) -> None:
+        self.call(machine, "resolve", self.path).result["answer"] = [self.path]
+
+    def commit_half(self, save: Call, kind: str, at_s: float) -> None:
+        save.ended_s = None
+        self.commit(save, kind, at_s)
+        self.versions[-1]["content"] = content.identify(content.make(save.id, 200)[:100])
+
     def expect(self, *promises: str) -> None:
         survey = {"histories": [*self.earlier_files, self.history()], "open_sides": []}
         found = violations(Evidence(list(self.logs.values()), survey, self.verification))
@@ -93,17 +111,33 @@ class DoctoredRecords(unittest.TestCase):
         self.expect("one-order")
 
     def test_only_the_edit_that_met_a_deletion_leaves_a_conflict_to_join(self) -> None:
-        self.begin_file(layout.SLOW[0])
-        base = self.commit(self.save("ann", None), "saved", 40)
-        unlink = self.save("ben", base)
-        unlink.arguments["style"], unlink.ended_s = "unlink", None
-        self.commit(unlink, "deleted", 41)
-        self.versions[-1]["content"] = None
-        edit = self.commit(self.save("ann", base), "saved", 42)
+        edit = self.commit(self.save("ann", self.deleted_file()), "saved", 42)
         self.commit(self.save("ann", edit), "side", 43)
         self.expect()
         resolved = self.commit(self.save("ann", edit), "saved", 44)
         self.commit(self.save("ann", resolved), "side", 45)
+        self.expect("one-order")
+
+    def test_only_that_edits_author_joins_its_conflict(self) -> None:
+        edit = self.commit(self.save("ann", self.deleted_file()), "saved", 42)
+        self.commit(self.save("cat", edit), "side", 43)
+        self.expect("one-order")
+
+    def test_a_save_that_joins_a_conflict_which_its_author_had_resolved(self) -> None:
+        edit = self.commit(self.save("ann", self.deleted_file()), "saved", 42)
+        self.resolve("ann")
+        self.commit(self.save("ann", edit), "side", 43)
+        self.expect("one-order")
+
+    def test_a_save_that_joins_a_conflict_which_a_colleague_had_resolved(self) -> None:
+        edit = self.commit(self.save("ann", self.deleted_file()), "saved", 42)
+        self.commit(self.save("ann", edit), "side", 44)
+        self.call("cat", "read", self.path).result["content"] = edit
+        self.resolve("cat")
+        self.begin_file(layout.SHARED[0])
+        self.commit(self.save("cat", None), "saved", 45)
+        self.expect()
+        self.versions[-1]["time"] = hub_time(43)
         self.expect("one-order")
 
     def test_a_save_kept_only_as_unfinished(self) -> None:
@@ -254,10 +288,20 @@ class DoctoredRecords(unittest.TestCase):
         self.expect("whole-reads")
 
     def test_an_interrupted_rewrite_that_becomes_the_version(self) -> None:
-        save = self.save("ann", self.second)
-        save.ended_s = None
-        self.commit(save, "saved", 40)
-        self.versions[-1]["content"] = content.identify(content.make(save.id, 200)[:100])
+        self.commit_half(self.save("ann", self.second), "saved", 40)
+        self.expect("whole-reads")
+
+    def test_only_the_refill_that_restores_a_file_may_land_in_part(self) -> None:
+        base = self.deleted_file()
+        self.commit(self.logs["ann", 0][-1], "restored", 42)
+        refill = self.save("cat", base)
+        refill.arguments["style"] = "unlink"
+        self.commit_half(refill, "side", 42)
+        self.expect()
+        self.versions[-1]["time"] = hub_time(43)
+        self.expect("whole-reads")
+        self.versions[-1]["time"] = hub_time(42)
+        self.commit_half(self.save("ann", base), "saved", 44)
         self.expect("whole-reads")
 
     def test_nested_reservations(self) -> None:

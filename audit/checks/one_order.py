@@ -8,7 +8,7 @@ from pathlib import Path
 import content
 import files
 import layout
-from evidence import Evidence, History, may_have_vacated
+from evidence import Evidence, History, Version, may_have_vacated
 from record import Call
 
 
@@ -43,19 +43,42 @@ def _bases(evidence: Evidence, history: History) -> Iterator[str]:
 def _false_conflicts(evidence: Evidence, history: History) -> Iterator[str]:
     """Outside reservations, a save made from the newest version is the next one.
 
-    An edit of a deleted file is a version and an open conflict at once, which the next save joins.
+    An edit of a deleted file is a version and an open conflict at once. Until that is resolved, its
+    author's next save joins it. Anyone else has seen the conflict with the edit, and is refused.
     """
     revivals = [edit for before, edit in pairwise(history.current) if before.is_deletion]
     for newest, version in pairwise(history.versions):
         save = evidence.saves.get(version.content or "")
-        if save and (newest.kind, version.kind) == ("saved", "side") and newest not in revivals:
+        if save and (newest.kind, version.kind) == ("saved", "side"):
             reservable = any(layout.within(save.path, scope) for scope in layout.SCOPES)
-            if save.arguments["base"] == newest.content and not reservable:
+            joins = (
+                newest in revivals
+                and newest.machine == version.machine
+                and not any(_resolves(evidence, log, newest, save) for log in evidence.logs)
+            )
+            if save.arguments["base"] == newest.content and not reservable and not joins:
                 yield f"false conflict: {version} was made from {newest}"
     if history.path.startswith(("private/", f"{layout.TREES}/")):
         for version in history.versions:
             if version.kind == "side":
                 yield f"false conflict: {version} is in a file with one writer"
+
+
+def _resolves(evidence: Evidence, log: list[Call], edit: Version, save: Call) -> bool:
+    """Whether this log shows the edit's conflict resolved before the save reached the hub.
+
+    Keeping the current content adds no version, so the resolver's next commit dates the resolve.
+    """
+    arrived_s = min(version.time_s for version in evidence.versions_with[save.id])
+    seen = resolved = False
+    for call in log:
+        seen |= edit.content in (call.id, call.result.get("content"))
+        if seen and (call.action, call.path) == ("resolve", save.path):
+            resolved |= bool(call.result.get("answer"))
+        commits = evidence.versions_with.get(call.id, [])
+        if resolved and (call is save or any(commit.time_s < arrived_s for commit in commits)):
+            return True
+    return False
 
 
 def _slow_refill(evidence: Evidence, history: History) -> Iterator[str]:

@@ -1,6 +1,7 @@
 """A read is one whole save, committed or the reader's own, and no older than any seen before."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 import content
 import files
@@ -30,6 +31,11 @@ def _partial_versions(evidence: Evidence) -> Iterator[str]:
     interrupted = [save for save in evidence.saves.values() if not save.succeeded]
     for history in evidence.histories:
         had_content = False
+        refills = [
+            side
+            for restored, side in pairwise(history.versions)
+            if (restored.kind, side.kind) == ("restored", "side") and restored.time_s == side.time_s
+        ]
         for version in history.versions:
             found = version.content or ""
             if content.is_partial(found) and version.kind in ("saved", "side"):
@@ -40,10 +46,11 @@ def _partial_versions(evidence: Evidence) -> Iterator[str]:
                     and layout.identity(version.path) == layout.identity(save.path)
                     and content.author_save(found) in (save.id, "")
                 }
-                if not (styles & {"overwrite", files.CREATE} if had_content else styles):
+                # A slow refill wrote at an empty name, whatever its conflict then restored there.
+                name_was_empty = not had_content or version in refills
+                if not (styles if name_was_empty else styles & {"overwrite", files.CREATE}):
                     yield f"{version} is not a whole save"
-            # A slow refill wrote at an empty name, whatever its conflict then restored there.
-            if version.became_current and version.kind != "restored":
+            if version.became_current:
                 had_content = bool(content.author_save(found))
 
 
