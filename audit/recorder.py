@@ -8,7 +8,6 @@ import argparse
 import os
 import random
 import signal
-import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -40,8 +39,13 @@ class Recorder:
         # when a failed call has left that uncertain.
         self.bases: dict[str, str | None] = {}
         self.handles: list[tuple[Call, int, bytes]] = []
+        self.stopping = False
 
-    def run(self, stop: threading.Event) -> None:
+    def stop(self) -> None:
+        """Called by a signal handler, so it takes no lock: the interrupted code might hold it."""
+        self.stopping = True
+
+    def run(self) -> None:
         steps: dict[Callable[[], object], float] = {
             lambda: self.read(self.any_path()): 30,
             lambda: self.edit(self.random.choice(layout.SHARED + layout.BOOKED)): 16,
@@ -54,7 +58,8 @@ class Recorder:
             self.book: 1,
         }
         mean_pause_s = self.random.choice([0.02, 0.05, 0.15])
-        while not stop.wait(self.random.expovariate(1 / mean_pause_s)):
+        while not self.stopping:
+            time.sleep(self.random.expovariate(1 / mean_pause_s))
             self.random.choices(list(steps), list(steps.values()))[0]()
         while self.handles:
             self.finish_held_read()
@@ -253,10 +258,11 @@ def parser(description: str | None) -> argparse.ArgumentParser:
 
 def main() -> None:
     given = parser(__doc__).parse_args()
-    stop = threading.Event()
-    signal.signal(signal.SIGTERM, lambda *_: stop.set())
     log = Log(given.records, given.machine, given.disk)
-    Recorder(given.project, log, f"{given.seed} {given.machine} {given.disk} {log.calls}").run(stop)
+    seed = f"{given.seed} {given.machine} {given.disk} {log.calls}"
+    recorder = Recorder(given.project, log, seed)
+    signal.signal(signal.SIGTERM, lambda *_: recorder.stop())
+    recorder.run()
 
 
 if __name__ == "__main__":
