@@ -22,27 +22,29 @@ across a fault is not checked.
 
 | Commit | Where | Runs | Saves | Reads | Reservation grants |
 |---|---|---|---|---|---|
-| **6657c77** | One machine, 9 workstations; seeds 1001 to 1008 | 8 of 60 s | 10,977 | 23,957 | 237 |
-| **6657c77** | 15 separate virtual machines, 11 workstations | 3 of 150 s | 11,266 | 24,605 | 272 |
-| **6657c77** | One machine, with eight times the slow saves | 4 of 60 to 90 s | 4,720 | 10,206 | 100 |
+| **4db7749** | One machine, 9 workstations; seeds 2001 to 2005 | 5 of 60 s | 6,949 | 15,211 | 152 |
+| **4db7749** | 15 separate virtual machines, 11 workstations | 2 of 150 to 170 s | 6,494 | 14,078 | 144 |
+| 6657c77 | One machine, 9 workstations; seeds 1001 to 1008 | 8 of 60 s | 10,977 | 23,957 | 237 |
+| 6657c77 | 15 separate virtual machines, 11 workstations | 3 of 150 s | 11,266 | 24,605 | 272 |
+| 6657c77 | One machine, with eight times the slow saves | 4 of 60 to 90 s | 4,720 | 10,206 | 100 |
 | e381fed to 2b468e1 | One machine | 37 of 30 to 60 s | 43,191 | 94,339 | 944 |
 | e381fed, dcb7315 | Separate virtual machines | 2 of 150 s | 7,237 | 15,532 | 151 |
 | Up to 4fb2725, with a laxer check | One machine | 41 of 30 to 60 s | 42,215 | 102,723 | 987 |
 | Up to 4fb2725, with a laxer check | Separate virtual machines | 4 of 1 to 2 min | 12,951 | 31,402 | 353 |
 
-Counts are of calls that succeeded; grants include extensions. The first two rows include 780 saves
-over 8 MiB, 1,960 locks taken, 1,528 folder moves, 491 folder deletions, 66 slow refills that became
-new files and 33 late creations. **Every promise held in every run at 6657c77.** No seed was run twice;
-two rounds were judged twice, after the last correction in the table below.
+Counts are of calls that succeeded; grants include extensions. The first two rows include 466 saves
+over 8 MiB, 1,247 locks taken, 875 folder moves, 303 folder deletions, 31 slow refills that became
+new files and 18 late creations. **Every promise held in every run at 4db7749 and at 6657c77.** No seed
+was run twice. Two rounds at 6657c77 were judged twice, after the last correction in the table below.
 
 On one machine the faults are kills, freezes, cuts and wiped disks. On separate machines, power cuts
 dropped unsynced writes under load: on single workstations, whole offices, the store, all three
 replicas at once, and everything at once. Partitions went both ways and one way. One replica's clock
-was a day fast, and in two runs later a day slow; three workstations' were 3 to 24 hours out. Links
-were slowed, so that large saves would still be uploading when the power went. In two of the three runs
-the store lost power, a 24 MiB file was committed, its whole office lost power, and the author's disk
+was a day fast, and in three runs later a day slow; three workstations' were 3 to 24 hours out. Links
+were slowed, so that large saves would still be uploading when the power went. In three of the five runs
+at those commits the store lost power, a 24 MiB file was committed, its whole office lost power, and the author's disk
 and another were erased. A neighbour read the file with the store still off, and the other office read
-it during the upload, in 8 and 10 s.
+it during the upload, in 8 to 10 s.
 
 Three bugs planted in a running studio at 6657c77 were each caught by the right check. The unit
 tests plant more in the records. Release 0.1.0 fails the check, on the first two faults below.
@@ -58,7 +60,7 @@ which the first workload did only by accident.
 | A file created under a reservation and sent late was version 1 as well as a side. The first check was relaxed to allow it, which was a mistake | Always | Only a side (0845c8d). Every round makes one |
 | A colleague's save followed a slow save's rename into the backup. The name had no conflict, and the colleague could read an older save of their own there | 3 of 8 rounds, and on separate machines | It is a side at the name (f6d5d38) |
 | A slow save lost its rename to a colleague's save, and then deleted its backup. That became a deletion of the file itself, so `resolve --keep mine` deleted it for everyone | Once, with eight times the slow saves | The deletion is withdrawn (6657c77) |
-| A process moves away a file that holds a save that it has not read. A colleague makes a new file there, and later moves that away too. When the process then creates the name, the conflict shows the first file's content, older than what the colleague had saved there | In a planted round; then every time, from a script with no plant | **Open at 6657c77.** Every content is kept and the conflict is shown |
+| A process moves away a file that holds a save that it has not read. A colleague makes a new file there, and later moves that away too. When the process then creates the name, the conflict shows the first file's content, older than what the colleague had saved there | In a planted round; then every time, from a script with no plant | **Not changed**, and stated under [Limits](../docs/semantics.md#limits). Every content is kept and the conflict is shown. Forgetting the removal would bury the unread save with nobody told |
 
 The last two were not caught by a check that was meant for them. One lay beside a false alarm in the
 same history, and has its own check now. The other was a stray alarm in a round whose plant should
@@ -83,7 +85,19 @@ Each alarm was traced in the records, and the same records were checked again af
 | A partial version | A killed recorder's new file, in a folder that had since moved, or at a name that it had left empty for two seconds | Both are new files |
 | A save went back | A deletion and the next file at its name were in one batch, at one time | Files are ordered by birth. That alone also hid the second fault above, so it got its own check |
 | A file was missing | Someone had resolved a conflict by choosing the deletion | That empties the name |
-| A false conflict, in two rounds at 6657c77 | An edit of a deleted file is listed as saved, and opens a conflict too, which the next save joins | Only that edit may be followed by such a side |
+| A false conflict, in two rounds at 6657c77 | An edit of a deleted file is listed as saved, and opens a conflict too, which the next save joins | Only that edit may be followed by such a side, its author's, until a log shows it resolved |
+
+Review found two of these corrections looser than they needed to be. One excused any partial version
+after a restore, and now excuses only the side committed with it. The other excused a false conflict
+even after a resolve. Keeping the current content adds no version, so the resolver's next commit dates
+it; a resolve that cannot be dated so still excuses the side. Four doctored records that the looser
+checks passed now fail (871d954). The runs at 4db7749 were judged by the stricter ones, and so, again,
+were the three at 6657c77 on separate machines and seed 1006.
+
+In one run at 4db7749 a recorder did not stop when told, after the faults. It was waiting for a lock of
+its own, between calls: its signal handler set a `threading.Event` that it was waiting on, and a
+six-line script hangs in the same way. It was killed, with three held reads unfinished, and the run was
+finished and judged as usual. The handler now sets a flag (c7fd606).
 
 One further round gave no verdict: a recorder's last reservation rightly refused a resolve in the
 final survey. The survey now waits for it to end, and that seed was run again.
