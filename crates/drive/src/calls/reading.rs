@@ -76,6 +76,11 @@ impl Drive {
         self.drafts.all.get(&draft).map(|draft| &draft.attributes)
     }
 
+    /// The ctime of a draft that has unsaved changes. Its file's is still that of the last save.
+    pub fn draft_changed_ns(&self, draft: DraftId) -> Option<i64> {
+        self.drafts.all.get(&draft).filter(|draft| draft.dirty).map(|draft| draft.live.changed_ns)
+    }
+
     /// Notes the version that a read-only open really got: it is the base of the caller's next save.
     pub fn open_read(&mut self, caller: &Caller, node: NodeId, version: OpId) {
         if let Some(file) = self.nodes.file(node) {

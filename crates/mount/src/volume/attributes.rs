@@ -76,6 +76,11 @@ pub(super) fn check_permission(sender: Sender, mode: u32, wanted: i32) -> Result
     if sender.uid == 0 || wanted & !granted == 0 { Ok(()) } else { Err(Errno::EACCES) }
 }
 
+fn changed_ns(locked: &Locked, stat: &Stat, shows: Shows) -> i64 {
+    let Shows::Draft(id) = shows else { return stat.changed_ns };
+    locked.drive.draft_changed_ns(id).unwrap_or(0).max(stat.changed_ns)
+}
+
 impl Volume {
     /// The attributes of a file's draft or of its last save, whichever `shows` names.
     pub(super) fn describe(&self, locked: &Locked, stat: &Stat, shows: Shows) -> FileAttr {
@@ -94,7 +99,7 @@ impl Volume {
                 (kind, content.map_or(0, Content::size), &stat.attributes)
             }
         };
-        self.owner.describe(stat.node, kind, size, attributes, stat.changed_ns)
+        self.owner.describe(stat.node, kind, size, attributes, changed_ns(locked, stat, shows))
     }
 
     pub async fn attributes(&self, number: INodeNo) -> Result<FileAttr> {
@@ -119,7 +124,7 @@ impl Volume {
             _ => None,
         };
         if let Some(current) = draft_attributes {
-            let changed_ns = stat.as_ref().map_or(0, |stat| stat.changed_ns);
+            let changed_ns = stat.as_ref().map_or(0, |stat| changed_ns(locked, stat, shows));
             let kind = FileType::RegularFile;
             attributes = self.owner.describe(node, kind, attributes.size, current, changed_ns);
         } else if let Some(stat) = &stat {

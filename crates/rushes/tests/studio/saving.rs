@@ -458,3 +458,20 @@ fn s12_times_modes_and_xattrs_outlast_the_commit() {
         }
     }
 }
+
+#[test]
+fn a_files_ctime_moves_when_it_is_changed_and_not_when_it_is_opened_or_closed() {
+    let (_studio, a, _b) = Studio::pair();
+    let ctime = |of: fs::Metadata| (of.ctime(), of.ctime_nsec());
+    a.write("p/f", "data");
+    a.sync();
+    let before = ctime(fs::metadata(a.path("p/f")).unwrap());
+    let file = File::options().write(true).open(a.path("p/f")).unwrap();
+    assert_eq!(ctime(file.metadata().unwrap()), before);
+    file.set_len(0).unwrap();
+    let changed = ctime(file.metadata().unwrap());
+    assert!(changed > before, "{changed:?} after truncating, and {before:?} before");
+    drop(file);
+    a.sync();
+    assert_eq!(ctime(fs::metadata(a.path("p/f")).unwrap()), changed);
+}
