@@ -88,7 +88,7 @@ fn wait_for_voters(studio: &Studio, voters: &[&str]) {
 
 /// A restarted replica counts towards a majority only once it has been let back in.
 #[track_caller]
-fn start_and_wait(studio: &Studio, hub: &str) {
+pub fn start_and_wait(studio: &Studio, hub: &str) {
     let log = studio.node(hub).unwrap().log;
     let starts =
         || std::fs::read_to_string(&log).unwrap_or_default().matches("serves clients").count();

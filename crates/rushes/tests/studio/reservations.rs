@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
+use crate::hub_faults::{commit, start_and_wait};
 use crate::support::*;
 
 fn reserve(workstation: &Workstation, scope: &str, term: &str) -> Value {
@@ -279,23 +280,31 @@ fn l7_wrong_clocks_sleep_and_new_leaders_neither_shorten_nor_restart_a_term() {
     let (a, b) = (studio.workstation("soho-1"), studio.workstation("soho-2"));
     for (node, shift) in [("hub-1", "+1d"), ("hub-2", "-1d"), ("soho-1", "+2d")] {
         fs::write(clocks.path().join(node), shift).unwrap();
-        studio.crash_and_restart(node);
-        studio.wait_for_voters().unwrap();
+        studio.kill(&[node]).unwrap();
+        match node.starts_with("hub") {
+            true => start_and_wait(&studio, node),
+            false => studio.start(&[node]).unwrap(),
+        }
     }
     // Just after a restart the replicas may still name the last leader, but only a real one syncs.
     let leader = || {
         b.sync();
         studio.leader().unwrap()
     };
-    // The clock that is a day ahead does most harm in the leader.
-    wait_until("hub-1 leads", || {
-        let leader = leader();
-        if leader != "hub-1" {
-            studio.crash_and_restart(&leader);
-            studio.wait_for_voters().unwrap();
-        }
-        leader == "hub-1"
-    });
+    // The clock that is a day ahead does most harm in the leader. With the third replica a commit
+    // behind, only hub-1 can win the election.
+    if let former = leader()
+        && former != "hub-1"
+    {
+        let third = if former == "hub-2" { "hub-3" } else { "hub-2" };
+        studio.cut(&[third]).unwrap();
+        commit(&b, "ahead");
+        studio.kill(&[&former]).unwrap();
+        studio.heal(&[third]).unwrap();
+        commit(&b, "elected");
+        start_and_wait(&studio, &former);
+    }
+    assert_eq!(leader(), "hub-1");
     a.wait_for_status("online", true);
     share(&a, &b, ["p/f"]);
     let stamped = fs::metadata(b.path("p/f")).unwrap().modified().unwrap();
