@@ -113,14 +113,16 @@ impl Volume {
     ) -> Result<FileAttr, Failure> {
         let inode = locked.inodes.get(number)?;
         let (node, shows, mut attributes) = (inode.node, inode.shows, inode.attributes);
-        if let Shows::Draft(id) = shows
-            && let Some(draft) = self.drafts.lock().get(&id)
-        {
-            attributes.size = draft.bytes.len();
-        }
+        let draft_bytes = match shows {
+            Shows::Draft(id) => self.drafts.lock().get(&id).map(|draft| draft.bytes.len()),
+            _ => None,
+        };
+        attributes.size = draft_bytes.unwrap_or(attributes.size);
         let stat = found(locked.drive.stat(locked.now, node))?;
         let draft_attributes = match shows {
-            Shows::Draft(id) => locked.drive.draft_attributes(id),
+            // Between its last release and its retirement, a draft's attributes are the file's.
+            Shows::Draft(id) => (locked.drive.draft_attributes(id))
+                .or(draft_bytes.and(stat.as_ref()).map(|stat| &stat.attributes)),
             _ => None,
         };
         if let Some(current) = draft_attributes {
