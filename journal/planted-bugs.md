@@ -35,6 +35,13 @@ stayed green, and only the new one went red. The second group was found by a bug
 Two bugs were themselves wrong, and were rewritten: one cut a listing short in code that only ever
 gets whole listings, and one forged a receipt that the hub then refused.
 
+Running the whole suite six times found two faults. One was the wait for unarchived blocks
+([lan-first.md](lan-first.md)). The other was pjdfstest's `open_trunc`, which failed once: a `stat` between
+a draft's last release and its inode's retirement got the new size with the old times, about once in 4,000
+to 40,000 tries. The first guess, that a draft showed its last save's ctime, was a real fault but not this
+one. `an_inode_that_was_emptied_and_closed_has_the_new_time` fails on the old code only when a planted pause
+widens that moment.
+
 ## What is still not shown
 
 - **A missing sync of a folder.** ext4 commits a new file's name with the file's own sync. A power

@@ -1,7 +1,7 @@
 //! What counts as a save, and that each one is kept, whole and once.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -474,4 +474,19 @@ fn a_files_ctime_moves_when_it_is_changed_and_not_when_it_is_opened_or_closed() 
     drop(file);
     a.sync();
     assert_eq!(ctime(fs::metadata(a.path("p/f")).unwrap()), changed);
+}
+
+#[test]
+fn an_inode_that_was_emptied_and_closed_has_the_new_time() {
+    let (_studio, a, _b) = Studio::pair();
+    a.write("p/f", "data");
+    a.sync();
+    // Holds the inode without opening it, as a `stat` that races with the release does.
+    let inode = File::options().read(true).custom_flags(libc::O_PATH).open(a.path("p/f")).unwrap();
+    let before = inode.metadata().unwrap().modified().unwrap();
+    drop(File::create(a.path("p/f")).unwrap());
+    a.sync();
+    let after = inode.metadata().unwrap();
+    assert_eq!(after.len(), 0);
+    assert!(after.modified().unwrap() > before);
 }
