@@ -55,5 +55,8 @@ conflict is open, and every content is kept.
 - **That a deletion may follow the id.** When a slow save's rename-away was refused, removing the
   backup deleted the file itself; the independent check found that. A deletion now waits for the
   verdict on an earlier rename of its file, and is withdrawn if that is a refusal.
+- **That a verdict naming another file is always a merge.** When a late save went to its name's new file,
+  the deletion in flight behind it was renamed too, and its verdict merged the new file back into the old.
+  That workstation could then neither write nor resolve it. The independent check found that as well.
 - **That a file deleted within the wait may go without trace.** A save must at least reach the trash,
   so only temporary names, lock files and empty files go.

@@ -124,7 +124,10 @@ impl Drive {
             // A save that went to its name's successor leaves the old file a file of its own.
             let lives_on =
                 updates.iter().any(|it| matches!(it, Update::Present(it) if it.id == op.file));
-            if landed != op.file && !lives_on {
+            // A merge renames the operations in flight, whose verdicts still name the old file.
+            let may_merge = matches!(op.action, Action::Save(_) | Action::MakeFolder { .. })
+                && drive.nodes.merged_into(landed) != op.file;
+            if landed != op.file && !lives_on && may_merge {
                 drive.merge(op.file, landed);
             } else if matches!(
                 (&op.action, &verdict),

@@ -233,3 +233,22 @@ fn c9_removing_a_backup_whose_rename_was_refused_leaves_the_file_alone() {
         assert_eq!(hub.history("p/f"), all[..4 + usize::from(saves_again)], "{waits}");
     }
 }
+
+#[test]
+fn c10_a_file_that_two_people_refilled_slowly_is_busy_and_not_gone() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    b.read(&editor, "p/f");
+    b.disconnect();
+    a.read(&editor, "p/f");
+    empty(&mut a, &editor, false);
+    a.write(&editor, "p/f", "ann");
+    a.sync();
+    b.write(&editor, "p/f", "edit");
+    empty(&mut b, &editor, false);
+    b.write(&editor, "p/f", "bob");
+    b.connect();
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/f"), "ann");
+    assert_eq!(b.save(&editor, "p/f", "again", Style::Truncate), Err(Errno::Busy));
+}
