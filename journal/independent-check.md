@@ -22,8 +22,12 @@ across a fault is not checked.
 
 | Commit | Where | Runs | Saves | Reads | Reservation grants |
 |---|---|---|---|---|---|
-| **4db7749** | One machine, 9 workstations; seeds 2001 to 2005 | 5 of 60 s | 6,949 | 15,211 | 152 |
-| **4db7749** | 15 separate virtual machines, 11 workstations | 2 of 150 to 170 s | 6,494 | 14,078 | 144 |
+| **85ff8d5** | One machine, 9 workstations; seeds 3001 to 3004 | 4 of 60 s | 5,263 | 11,587 | 121 |
+| **85ff8d5** | 15 separate virtual machines, 11 workstations | 1 of 170 s | 3,986 | 8,955 | 94 |
+| 2ca900e, 212407b | One machine, 9 workstations; seeds 3001 to 3004 at each | 8 of 60 s | 10,446 | 23,022 | 215 |
+| 2ca900e, 212407b | 15 separate virtual machines, 11 workstations | 2 of 155 s | 8,675 | 18,697 | 226 |
+| 4db7749 | One machine, 9 workstations; seeds 2001 to 2005 | 5 of 60 s | 6,949 | 15,211 | 152 |
+| 4db7749 | 15 separate virtual machines, 11 workstations | 2 of 150 to 170 s | 6,494 | 14,078 | 144 |
 | 6657c77 | One machine, 9 workstations; seeds 1001 to 1008 | 8 of 60 s | 10,977 | 23,957 | 237 |
 | 6657c77 | 15 separate virtual machines, 11 workstations | 3 of 150 s | 11,266 | 24,605 | 272 |
 | 6657c77 | One machine, with eight times the slow saves | 4 of 60 to 90 s | 4,720 | 10,206 | 100 |
@@ -32,22 +36,39 @@ across a fault is not checked.
 | Up to 4fb2725, with a laxer check | One machine | 41 of 30 to 60 s | 42,215 | 102,723 | 987 |
 | Up to 4fb2725, with a laxer check | Separate virtual machines | 4 of 1 to 2 min | 12,951 | 31,402 | 353 |
 
-Counts are of calls that succeeded; grants include extensions. The first two rows include 466 saves
+Counts are of calls that succeeded; grants include extensions. The two rows for 4db7749 include 466 saves
 over 8 MiB, 1,247 locks taken, 875 folder moves, 303 folder deletions, 31 slow refills that became
 new files and 18 late creations. **Every promise held in every run at 4db7749 and at 6657c77.** No seed
-was run twice. Two rounds at 6657c77 were judged twice, after the last correction in the table below.
+was run twice there. Two rounds at 6657c77 were judged twice, after the last correction in the table below.
 
 On one machine the faults are kills, freezes, cuts and wiped disks. On separate machines, power cuts
 dropped unsynced writes under load: on single workstations, whole offices, the store, all three
 replicas at once, and everything at once. Partitions went both ways and one way. One replica's clock
 was a day fast, and in three runs later a day slow; three workstations' were 3 to 24 hours out. Links
 were slowed, so that large saves would still be uploading when the power went. In three of the five runs
-at those commits the store lost power, a 24 MiB file was committed, its whole office lost power, and the author's disk
+at 4db7749 and 6657c77 the store lost power, a 24 MiB file was committed, its whole office lost power, and the author's disk
 and another were erased. A neighbour read the file with the store still off, and the other office read
 it during the upload, in 8 to 10 s.
 
 Three bugs planted in a running studio at 6657c77 were each caught by the right check. The unit
 tests plant more in the records. Release 0.1.0 fails the check, on the first two faults below.
+
+### The last runs
+
+**85ff8d5 failed two of its four rounds on one machine**, one on a stated limit and one on a false alarm.
+In all, four of the twelve rounds at the last three commits failed. None was run again at its commit,
+and the checker was not changed. No save's bytes were lost.
+
+| Commit, seed | Alarm | Cause | Now |
+|---|---|---|---|
+| 2ca900e, 3003 | Opening a conflicted file to write gave ESTALE | An offline workstation edited a file, deleted it and later created the name, while a colleague deleted and created it too. It could then neither write the file nor resolve it by name until its mount restarted | Fixed in 85ff8d5. A script showed it every time at 212407b, and no longer does |
+| 212407b, 3004 | A save deleted its file | The mount was killed and restarted between an unlink and the refill, 1.9 s apart. The hub saw a deletion and a new file, as after a longer gap | Not changed. The earlier history is in the trash |
+| 85ff8d5, 3002 | 18 reads went back to older content | The last fault in the next table, for the first time in an ordinary round. A mount was killed after unlinking a save that it had not read. The name was created there 8 s later, during a colleague's slow save, and went back two saves for everyone | **Not changed.** It breaks whole-reads, and is a stated limit. `resolve --keep current` then kept the older content |
+| 85ff8d5, 3003 | A save landed twice | A killed save left its backup, which was committed 1 ms before the version that it copies. The file's own history has each save once | A false alarm, going by the records. The checker still raises it |
+
+Every promise held in the three runs on separate machines. In the one at 85ff8d5 the large file was still
+queued when its author's disk was erased, so reading it with the store off was tested there only at the
+two earlier commits. All three planted bugs were caught at each of the three commits.
 
 ## What it found
 
@@ -60,7 +81,7 @@ which the first workload did only by accident.
 | A file created under a reservation and sent late was version 1 as well as a side. The first check was relaxed to allow it, which was a mistake | Always | Only a side (0845c8d). Every round makes one |
 | A colleague's save followed a slow save's rename into the backup. The name had no conflict, and the colleague could read an older save of their own there | 3 of 8 rounds, and on separate machines | It is a side at the name (f6d5d38) |
 | A slow save lost its rename to a colleague's save, and then deleted its backup. That became a deletion of the file itself, so `resolve --keep mine` deleted it for everyone | Once, with eight times the slow saves | The deletion is withdrawn (6657c77) |
-| A process moves away a file that holds a save that it has not read. A colleague makes a new file there, and later moves that away too. When the process then creates the name, the conflict shows the first file's content, older than what the colleague had saved there | In a planted round; then every time, from a script with no plant | **Not changed**, and stated under [Limits](../docs/semantics.md#limits). Every content is kept and the conflict is shown. Forgetting the removal would bury the unread save with nobody told |
+| A process moves away a file that holds a save that it has not read. A colleague makes a new file there, and later moves that away too. When the process then creates the name, the conflict shows the first file's content, older than what the colleague had saved there | In a planted round; then every time, from a script with no plant; once in an ordinary round | **Not changed**, and stated under [Limits](../docs/semantics.md#limits). Every content is kept and the conflict is shown. Forgetting the removal would bury the unread save with nobody told |
 
 The last two were not caught by a check that was meant for them. One lay beside a false alarm in the
 same history, and has its own check now. The other was a stray alarm in a round whose plant should
