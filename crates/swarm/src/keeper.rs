@@ -65,8 +65,9 @@ impl Swarm {
         let swarm = self.clone();
         async move {
             tokio::select! {
-                Ok(answer) = answer => {
-                    responder.finish(answer, Bytes::new(), Priority::Waiting);
+                answer = answer => {
+                    // A later ask displaces this one, but may be a stale one from an old connection.
+                    responder.finish(answer.unwrap_or(Response::No), Bytes::new(), Priority::Waiting);
                     tokio::time::sleep(LEASE).await;
                 }
                 () = responder.cancelled() => {}

@@ -138,3 +138,20 @@ async fn a_block_that_nobody_has_fails_for_every_reader_and_names_the_cause() {
         assert_eq!(fetch.await, Err(FetchError { id, cause: Cause::Missing }));
     }
 }
+
+/// A keeper that wakes from a freeze may read a reader's abandoned connection after its new one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_ask_that_another_from_the_same_reader_displaces_is_still_answered() {
+    let mut rig = Rig::start().await;
+    let (reader, keeper) = (rig.honest_machine(), rig.honest_machine());
+    rig.wait_until_all_have_met().await;
+    let keeper = Contact::from(reader.office().roster().member(keeper.id()).unwrap());
+    let connection = reader.0.links.connect(keeper).await.unwrap();
+    let ask = || {
+        let (id, priority) = (BlockId([9; 32]), Priority::Waiting);
+        connection.call(Request::Ask { id, priority, tried: Vec::new() }, Bytes::new(), priority)
+    };
+    let (mut live, _stale) = (ask(), ask());
+    let answer = tokio::time::timeout(Duration::from_secs(20), live.next()).await;
+    assert!(matches!(answer.expect("no answer").unwrap().head, Response::No));
+}
