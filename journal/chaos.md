@@ -63,8 +63,22 @@ the first reading: on one workstation, Blender's temporary name `scene-0.nk@` ha
 lost both. The check that caught it did so by luck of which workstation it asked, so temporary files and
 backups are now read on every workstation after every episode.
 
-## The hour
+## The long runs
 
-`rushes lab chaos --seed 11` for 3,602 s, at `b8bb9e0`: 131 episodes, 1,653 faults, 34,851 acknowledged
-saves and 91,173 checked reads, with no violation. The drive and the queue changed after that commit,
-and only short runs have been made since.
+| Commit | Seed and flags | Time | Result |
+|---|---|---|---|
+| `b8bb9e0` | 11 | 1 h | 131 episodes, 1,653 faults, 34,851 saves, 91,173 reads: no violation |
+| `6657c77` | 2701, `--uplink 100mbit` | 1 h | 118 episodes, 1,507 faults (497 during a LAN-first save), 30,397 saves, 79,987 reads: no violation |
+| `6657c77` | 2702 | 38 min | 90 clean episodes, then **a read hung for good** |
+| `4db7749` | 2703 and 2704, `--uplink 100mbit` | 40 min each | 164 episodes, 41,645 saves, 108,546 reads: no violation |
+
+The hang came in the check after episode 91, with every node up. Restarting the store did not end it. The
+reader was probing one keeper 50 times a second; that keeper had started a second before the read, answered
+every probe, and was probing nobody. So an `Ask` had gone unanswered, and an `Ask` has no time limit.
+
+Reading the keeper found one way there: a second `Ask` from the same reader displaced the first, which was
+then never answered, and the second may be the stale one. `851a1ad` answers it, with a test. That this was the
+hang is likely and not proven, and no long run has been made since. A limit on how long a waiting program's
+`Ask` may take would end any such hang, but must not make a room pull a slow block once for each reader.
+
+Chaos itself has no limit on its final reads, so it hung too, and reported nothing.

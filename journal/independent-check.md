@@ -70,6 +70,9 @@ Every promise held in the three runs on separate machines. In the one at 85ff8d5
 queued when its author's disk was erased, so reading it with the store off was tested there only at the
 two earlier commits. All three planted bugs were caught at each of the three commits.
 
+At 851a1ad, which changes only a keeper's answers, four rounds of 60 s on one machine held (seeds 4001 to
+4004). The whole-reads fault above is still in it.
+
 ## What it found
 
 No save's bytes were lost, no read was mixed, no reservations overlapped, and no version became

@@ -37,8 +37,9 @@ follow the id, and overwrote `approved.blend`.
 The independent check found that a slow refill can bring back old content. A removes a file that B had
 saved unseen; B puts another at the name and takes that away too; A's refill then conflicts with the first
 file. Forgetting the removal once another file has had the name would end that, but B's unseen save would
-then be buried with nobody told, and a workstation that was offline could not know. So it stays: the
-conflict is open, and every content is kept.
+then be buried with nobody told, and a workstation that was offline could not know. It was left, since the
+conflict is open and every content is kept. That was too easy: the check then met it in an ordinary round, where
+it broke whole-reads for everyone. It is open. The hub should judge a refill against the last file that had the name.
 
 ## Wrong guesses
 
