@@ -71,7 +71,8 @@ queued when its author's disk was erased, so reading it with the store off was t
 two earlier commits. All three planted bugs were caught at each of the three commits.
 
 At 851a1ad, which changes only a keeper's answers, four rounds of 60 s on one machine held (seeds 4001 to
-4004). The whole-reads fault above is still in it.
+4004). But the test command's own round at 85ff8d5 had met the whole-reads fault again, through a save of
+a deleted file. Both forms were then fixed: see [joining-save-styles.md](joining-save-styles.md).
 
 ## What it found
 

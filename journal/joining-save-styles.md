@@ -37,9 +37,10 @@ follow the id, and overwrote `approved.blend`.
 The independent check found that a slow refill can bring back old content. A removes a file that B had
 saved unseen; B puts another at the name and takes that away too; A's refill then conflicts with the first
 file. Forgetting the removal once another file has had the name would end that, but B's unseen save would
-then be buried with nobody told, and a workstation that was offline could not know. It was left, since the
-conflict is open and every content is kept. That was too easy: the check then met it in an ordinary round, where
-it broke whole-reads for everyone. It is open. The hub should judge a refill against the last file that had the name.
+then be buried with nobody told, and a workstation that was offline could not know. It was left at first, since the
+conflict is open and every content is kept. That was too easy: the check then met it in two ordinary rounds,
+once through a plain save of a deleted file. The hub now remembers which file last left each name, at one row
+a name, and a conflict there brings back that file's content.
 
 ## Wrong guesses
 

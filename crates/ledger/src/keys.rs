@@ -64,6 +64,11 @@ pub fn trash(folder: FileId, name: &Name, child: FileId) -> Key {
     [&trash_named(folder, name), &child.0[..]].concat()
 }
 
+/// Leads to the file that last left this name.
+pub fn departed(folder: FileId, name: &Name) -> Key {
+    [b"d", &folder.0[..], &name.key().0].concat()
+}
+
 /// Leads to the file that took this one's path.
 pub fn successor(file: FileId) -> Key {
     [b"o", &file.0[..]].concat()

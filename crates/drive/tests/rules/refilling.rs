@@ -252,3 +252,24 @@ fn c10_a_file_that_two_people_refilled_slowly_is_busy_and_not_gone() {
     assert_eq!(b.peek("p/f"), "ann");
     assert_eq!(b.save(&editor, "p/f", "again", Style::Truncate), Err(Errno::Busy));
 }
+
+#[test]
+fn r3_a_conflict_at_an_empty_name_brings_back_the_last_file_that_had_it() {
+    for (ann_removes, renames) in [(true, true), (true, false), (false, false)] {
+        let (_hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        b.write(&process(), "p/f", "old");
+        a.run();
+        empty(if ann_removes { &mut a } else { &mut b }, &process(), false);
+        sync(&mut a, &mut b);
+        b.write(&process(), "p/f", "new");
+        b.sync();
+        empty(&mut b, &process(), renames);
+        sync(&mut a, &mut b);
+        a.write(&editor, "p/f", "ann");
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/f"), "new", "{ann_removes} {renames}");
+        assert!(b.sides("p").contains(&"ann".into()), "{ann_removes} {renames}");
+    }
+}

@@ -123,7 +123,14 @@ impl<T: TablesMut> Step<'_, T> {
         self.count(old, new);
 
         if let Some(old) = old.filter(|old| old.is_live() && !stays) {
-            self.tables.delete(&keys::child(old.entry.parent, &old.entry.name));
+            let Entry { id, parent, name, .. } = &old.entry;
+            self.tables.delete(&keys::child(*parent, name));
+            if self.rules >= crate::Rules::Second
+                && old.entry.has_version()
+                && !old.entry.is_folder()
+            {
+                self.tables.put_row(&keys::departed(*parent, name), id);
+            }
         }
         if new.is_live() {
             self.tables.put_row(&keys::child(entry.parent, &entry.name), new);

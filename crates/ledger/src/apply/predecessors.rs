@@ -9,8 +9,8 @@ use crate::limits::MAX_SUCCESSORS;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Node, Tree};
 use crate::{
-    Access, ConflictReason, Content, FileId, Hold, Predecessor, Save, SaveKind, TablesMut, Verdict,
-    Version, VersionKind, keys,
+    Access, ConflictReason, Content, FileId, Hold, Place, Predecessor, Save, SaveKind, TablesMut,
+    Verdict, Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -38,6 +38,20 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn brought_back(&self, node: &Node) -> Option<Version> {
         let last = self.tables.version(node.entry.id, node.entry.version)?;
         Some(Version { kind: VersionKind::Restored(last.number), ..last })
+    }
+
+    /// What was last shown at `place`, if that was another file than `earlier`. A conflict that brought
+    /// back the earlier file's content there would take the name back in time.
+    pub(super) fn shown_since(
+        &mut self,
+        op: &Op,
+        earlier: FileId,
+        place: &Place,
+    ) -> Option<Version> {
+        let last =
+            self.tables.target(self.tables.row(&keys::departed(place.folder, &place.name))?)?;
+        let is_visible = op.caller.may(Access::Viewer, self.project(&last.entry));
+        self.brought_back(&last).filter(|_| is_visible && last.entry.id != earlier)
     }
 
     pub(super) fn note_successor(&mut self, predecessor: Predecessor, successor: FileId) {

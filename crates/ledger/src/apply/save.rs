@@ -88,7 +88,10 @@ impl<T: TablesMut> Step<'_, T> {
     fn create(&mut self, op: &Op, site: &Site, save: &Save, item: Version) -> Verdict {
         let folder = self.revive(op, site);
         let mut node = self.blank(op, save.file, save.place.clone());
-        let unseen = save.predecessor.and_then(|it| self.unseen_content(op, it, &save.content));
+        let unseen = save.predecessor.and_then(|it| {
+            let unseen = self.unseen_content(op, it, &save.content)?;
+            Some(self.shown_since(op, it.file, &save.place).unwrap_or(unseen))
+        });
         let reason = match op.is_late {
             true => Some(ConflictReason::ReservationEnded),
             false => unseen.is_some().then_some(ConflictReason::OutdatedBase),
@@ -148,10 +151,10 @@ impl<T: TablesMut> Step<'_, T> {
         let is_current = !op.is_late && (saw_deletion || base == Some(old.entry.made_by));
         if is_current {
             self.add_version(&mut node, item.clone());
-        } else {
-            if let Some(last) = self.brought_back(old) {
-                self.record(&mut node, last);
-            }
+        } else if let Some(later) = self.shown_since(op, old.entry.id, &old.entry.place()) {
+            self.add_version(&mut node, later);
+        } else if let Some(last) = self.brought_back(old) {
+            self.record(&mut node, last);
         }
         let reason = ConflictReason::EditedAndDeleted;
         if !saw_deletion {
