@@ -113,6 +113,11 @@ At e8afecb, 150,000 from 9,000,000 passed. At 6657c77, two of 285,000 from 9,300
 the record. A crash came before it had noted that one program renamed another's temporary file. And it
 took a workstation's own save, queued again after a hub restore, for a read of the hub's version.
 
+Then 100,000 from 10,000,000 passed at 6657c77, 200,000 from 11,000,000 at 76ddb60, and 100,000 from
+12,000,000 at 85ff8d5. Of 100,000 from 13,000,000 at b0db01b two failed, and both fail at 851a1ad too. In
+13006096 a save was based on a version that the record says its program had not read. In 13060079 a refused
+backup shows on one workstation only. Neither has been traced to the drive or to the checker.
+
 ## A checker that could not fail
 
 Four of the five bugs planted in this scenario were caught within about ten seeds. Showing a version
