@@ -87,7 +87,7 @@ class Evidence:
         self.open_sides: list[Json] = survey["open_sides"]
         self.verification = verification
         self.all_histories = [_history(history, self.saves) for history in survey["histories"]]
-        self.histories = _without_copies(self.all_histories)
+        self.histories = _without_copies(self.all_histories, self.saves)
         self.versions = [version for history in self.histories for version in history.versions]
         self.versions_with: dict[str | None, list[Version]] = defaultdict(list)
         for version in self.versions:
@@ -124,11 +124,28 @@ def _history(found: Json, saves: dict[str, Call]) -> History:
     return History(found["path"], found["live"], versions)
 
 
-def _without_copies(histories: list[History]) -> list[History]:
+def _may_overtake(backup: Version, saves: dict[str, Call]) -> bool:
+    """Whether the log shows a backup of a save that may still have been queued beside it.
+
+    Saves of different files do not wait for each other, so such a copy can be committed first.
+    A save that could begin a file is left out: the backup might be that very file, moved away.
+    """
+    copied = saves.get(backup.content or "")
+    if not copied or copied.arguments["style"] == files.CREATE or may_have_vacated(copied):
+        return False
+    return backup.machine == copied.machine and any(
+        (save.machine, save.disk) == (copied.machine, copied.disk)
+        and (save.arguments["style"], save.arguments["base"]) == ("rename-away", copied.id)
+        and files.backup_of(Path(copied.path), save.id) == Path(backup.path)
+        for save in saves.values()
+    )
+
+
+def _without_copies(histories: list[History], saves: dict[str, Call]) -> list[History]:
     """Leaves out empty lock files, and temporary files and backups, which would repeat a save.
 
     A file that was renamed away for good has a backup's name too, and is kept: its content was
-    there first. Only the backup of a side can be earlier than its original, being another file's.
+    there first. A copy is earlier than its original only if that is a side, or was queued with it.
     """
     left_out = (layout.TEMPORARY_SUFFIX, layout.GUARD, layout.LOCK_FILE)
     named = [h for h in histories if not h.path.endswith(left_out)]
@@ -137,9 +154,14 @@ def _without_copies(histories: list[History]) -> list[History]:
         if not history.path.endswith(layout.BACKUP_SUFFIX) or len(history.contents) != 1:
             return False
         first = history.versions[0]
+        overtakes = _may_overtake(first, saves)
         return any(
             version.content == first.content
-            and (version.time_s <= first.time_s or version.kind == "side")
+            and (
+                version.time_s <= first.time_s
+                or version.kind == "side"
+                or (overtakes and version.kind == "saved" and version is not other.versions[0])
+            )
             for other in named
             if other is not history
             for version in other.versions

@@ -85,6 +85,16 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(save, kind, at_s)
         self.versions[-1]["content"] = content.identify(content.make(save.id, 200)[:100])
 
+    def early_backup(self) -> tuple[Call, Call]:
+        """Ann saves, and is killed in her next save, whose backup is committed before the first."""
+        copied = self.save("ann", self.second)
+        self.commit(copied, "saved", 40)
+        killed = self.save("ann", copied.id)
+        killed.arguments["style"], killed.ended_s = "rename-away", None
+        self.begin_file(f"{PATH}.{killed.id}~")
+        self.commit(copied, "saved", 39.999)
+        return copied, killed
+
     def expect(self, *promises: str) -> None:
         survey = {"histories": [*self.earlier_files, self.history()], "open_sides": []}
         found = violations(Evidence(list(self.logs.values()), survey, self.verification))
@@ -167,6 +177,44 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_a_save_that_lands_twice(self) -> None:
         self.commit(self.logs["ann", 0][-1], "side", 40)
+        self.expect("one-order")
+
+    def test_a_backup_may_be_committed_before_the_queued_save_that_it_copies(self) -> None:
+        self.early_backup()
+        self.expect()
+
+    def test_a_save_with_an_early_backup_that_lands_twice_in_its_own_file(self) -> None:
+        self.early_backup()
+        own = self.earlier_files[-1]["versions"]
+        own.append(own[-1] | {"version": len(own) + 1, "kind": "side"})
+        self.expect("one-order")
+
+    def test_an_early_backup_that_no_logged_rename_explains(self) -> None:
+        _, killed = self.early_backup()
+        correct = killed.arguments
+        for doctored in ({"base": self.second}, {"style": "truncate"}):
+            killed.arguments = correct | doctored
+            self.expect("one-order")
+        killed.arguments, self.path = correct, f"{PATH}.ann.0.99~"
+        self.expect("one-order")
+
+    def test_an_early_backup_of_a_save_that_was_queued_on_another_machine(self) -> None:
+        _, killed = self.early_backup()
+        self.versions[0]["workstation"] = "ben"
+        self.expect("one-order")
+        self.versions[0]["workstation"], killed.machine = "ann", "ben"
+        self.expect("one-order")
+
+    def test_a_slow_refill_that_is_moved_away_and_then_lands_again(self) -> None:
+        copied, _ = self.early_backup()
+        copied.arguments["style"], copied.ended_s = "unlink", 3
+        self.expect("one-order")
+
+    def test_a_save_that_is_moved_away_and_then_lands_again_as_a_new_file(self) -> None:
+        copied, _ = self.early_backup()
+        self.earlier_files[-1]["versions"].pop()
+        self.begin_file(PATH)
+        self.commit(copied, "saved", 40)
         self.expect("one-order")
 
     def test_a_late_creation_is_a_side_and_no_version(self) -> None:
