@@ -16,10 +16,11 @@ pub enum Rules {
     #[default]
     First,
     Second,
+    Third,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Second;
+    pub const LATEST: Self = Self::Third;
 }
 
 /// Every command is safe to repeat.
