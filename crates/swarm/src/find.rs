@@ -28,6 +28,10 @@ const KEEPERS_ASKED: usize = 4;
 /// How often a search probes the peers that it waits on, with a program waiting and without.
 const URGENT_TICK: Duration = Duration::from_millis(20);
 const PATIENT_TICK: Duration = Duration::from_millis(300);
+/// An unanswered `Ask` is put again, at doubling intervals. Giving up on a live keeper instead
+/// would have every reader pull a block that is merely slow.
+const FIRST_ASK_PATIENCE: Duration = Duration::from_secs(2);
+const LONGEST_ASK_PATIENCE: Duration = Duration::from_secs(32);
 const CANVASS_TIMEOUT: Duration = Duration::from_millis(400);
 /// The slot's own machines are asked this much sooner. They usually have the block, and asking
 /// everyone in a large office starts hundreds of handshakes.
@@ -273,12 +277,31 @@ async fn ask(
     tried: Vec<MachineId>,
 ) -> Finding {
     let Ok(connection) = swarm.0.links.connect(keeper).await else { return Finding::Nothing };
-    let request = Request::Ask { id, priority: *urgency.borrow(), tried };
-    match connection.ask(request, Bytes::new(), Priority::Waiting).await.map(|reply| reply.head) {
+    let put = || {
+        let request = Request::Ask { id, priority: *urgency.borrow(), tried: tried.clone() };
+        connection.call(request, Bytes::new(), Priority::Waiting)
+    };
+    let (mut call, mut patience) = (put(), FIRST_ASK_PATIENCE);
+    let reply = loop {
+        match timeout(patience, call.next()).await {
+            Ok(reply) => break reply,
+            // Two machines that ranked each other differently may be waiting for each other.
+            Err(_) if outranks(swarm, keeper.id, id) => return Finding::Nothing,
+            // The new ask goes out before the old one is withdrawn, so the keeper's pull goes on.
+            Err(_) => (call, patience) = (put(), LONGEST_ASK_PATIENCE.min(2 * patience)),
+        }
+    };
+    match reply.map(|reply| reply.head) {
         Ok(Response::From(source)) if source.id != swarm.id() => Finding::Source(source),
         Ok(Response::Unobtainable(cause)) => Finding::Unobtainable(cause),
         _ => Finding::Nothing,
     }
+}
+
+fn outranks(swarm: &Swarm, peer: MachineId, id: BlockId) -> bool {
+    let roster = swarm.0.office.roster();
+    let mut above_peer = roster.ranked(Slot::of(id)).take_while(|member| member.id != peer);
+    above_peer.any(|member| member.id == swarm.id())
 }
 
 async fn get(

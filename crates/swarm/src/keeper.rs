@@ -86,7 +86,11 @@ impl Swarm {
     }
 
     pub(crate) fn handle_got(&self, id: BlockId, holder: MachineId, block_bytes: usize) {
-        self.update_round(id, |round| round.spread.handle_got(Instant::now(), holder, block_bytes));
+        self.update_round(id, |round| {
+            // It waits no longer, yet an ask of its own may be open: that of a newer search.
+            round.answer(holder, Response::No);
+            round.spread.handle_got(Instant::now(), holder, block_bytes);
+        });
     }
 
     fn update_round(&self, id: BlockId, change: impl FnOnce(&mut Round)) {

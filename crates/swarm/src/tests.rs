@@ -1,15 +1,18 @@
 //! Whole swarms in one process, for the faults that no honest node can be made to show.
 
+use std::future::ready;
 use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rushes_format::{DiskId, ReceiptKey, Sealer, StudioSecret, VerifiedBlock};
-use rushes_office::OfficeConfig;
+use rushes_office::{OfficeConfig, Slot};
 use rushes_store::{Backend, Bucket};
 use rushes_wire::testing::TestStudio;
 use rushes_wire::{Listener, Message, Responder};
+use tokio::time::timeout;
 
 use super::*;
 use crate::protocol::{Contact, Peers, Request, Response};
@@ -95,7 +98,7 @@ impl Rig {
         for (office, _) in &self.offices {
             let mut rosters = office.watch();
             let met = rosters.wait_for(|roster| roster.members().len() == addresses.len());
-            tokio::time::timeout(Duration::from_secs(60), met).await.unwrap().unwrap();
+            timeout(Duration::from_secs(60), met).await.unwrap().unwrap();
         }
     }
 }
@@ -139,19 +142,56 @@ async fn a_block_that_nobody_has_fails_for_every_reader_and_names_the_cause() {
     }
 }
 
-/// A keeper that wakes from a freeze may read a reader's abandoned connection after its new one.
+/// A block whose keeper is `keeper`.
+fn kept_by(keeper: MachineId, reader: &Swarm, blocks: Vec<VerifiedBlock>) -> VerifiedBlock {
+    let roster = reader.office().roster();
+    let is_kept = |block: &VerifiedBlock| roster.keeper(Slot::of(block.id())).unwrap().id == keeper;
+    blocks.into_iter().find(is_kept).unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn an_ask_that_another_from_the_same_reader_displaces_is_still_answered() {
+async fn a_keeper_that_answers_probes_but_has_lost_an_ask_is_asked_again() {
+    let mut rig = Rig::start().await;
+    let (blocks, reader) = (rig.stored_blocks(32).await, rig.honest_machine());
+    let (identity, _, address) = rig.join_gossip();
+    let me = Contact { id: identity.id(), address };
+    rig.wait_until_all_have_met().await;
+    let block = kept_by(me.id, &reader, blocks);
+    let (bytes, lost_ask) = (block.bytes().clone(), Mutex::new(None));
+    let forget = move |_, request: Message<Request>, responder: Responder<Peers>| {
+        let (response, payload) = match request.head {
+            Request::Ask { .. } if lost_ask.lock().is_none() => {
+                *lost_ask.lock() = Some(responder);
+                return ready(());
+            }
+            Request::Ask { .. } => (Response::From(me), Bytes::new()),
+            Request::Get { .. } => (Response::Block, bytes.clone()),
+            _ => (Response::Yes, Bytes::new()),
+        };
+        responder.finish(response, payload, Priority::Waiting);
+        ready(())
+    };
+    let _keeper = Server::bind(address, &identity).unwrap().serve(forget).start();
+    let fetch = reader.fetch(block.id(), Priority::Waiting);
+    assert_eq!(timeout(Duration::from_secs(20), fetch).await.expect("it hangs"), Ok(block));
+    assert_eq!(pulled_bytes(&[reader]), 0);
+}
+
+/// A keeper that wakes from a freeze may read a reader's abandoned connection after its new one,
+/// and a search that was dropped may report its block after a new one has begun.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_ask_that_a_stale_message_from_the_same_reader_displaces_is_still_answered() {
     let mut rig = Rig::start().await;
     let (reader, keeper) = (rig.honest_machine(), rig.honest_machine());
     rig.wait_until_all_have_met().await;
     let keeper = Contact::from(reader.office().roster().member(keeper.id()).unwrap());
     let connection = reader.0.links.connect(keeper).await.unwrap();
-    let ask = || {
-        let (id, priority) = (BlockId([9; 32]), Priority::Waiting);
-        connection.call(Request::Ask { id, priority, tried: Vec::new() }, Bytes::new(), priority)
-    };
-    let (mut live, _stale) = (ask(), ask());
-    let answer = tokio::time::timeout(Duration::from_secs(20), live.next()).await;
-    assert!(matches!(answer.expect("no answer").unwrap().head, Response::No));
+    let (id, priority) = (BlockId([9; 32]), Priority::Waiting);
+    let ask = || Request::Ask { id, priority, tried: Vec::new() };
+    for stale in [ask(), Request::Got { id, block_bytes: 1 }] {
+        let mut live = connection.call(ask(), Bytes::new(), priority);
+        let _stale = connection.call(stale, Bytes::new(), priority);
+        let answer = timeout(Duration::from_secs(20), live.next()).await;
+        assert!(matches!(answer.expect("no answer").unwrap().head, Response::No));
+    }
 }
