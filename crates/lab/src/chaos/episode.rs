@@ -26,6 +26,8 @@ pub const RENDERS: usize = 2;
 const FOLDERS: [&str; 4] = ["reel", "reel-old", "titles", "renders"];
 /// Once every fault is undone, the studio has this long to finish what it was doing.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(120);
+/// Longer than recovery's, so that a step that can say why it gave up does so first.
+const STEP_PATIENCE: Duration = Duration::from_secs(180);
 
 pub fn shared_file(index: usize) -> String {
     format!("{}/scene-{index}.nk", FOLDERS[index % (FOLDERS.len() - 1)])
@@ -85,11 +87,31 @@ impl<'a> Episode<'a> {
     }
 
     pub fn run(&self, faults: &[Fault], random: &mut StdRng) -> Result<Record> {
-        self.create_project(random).context("creating the project")?;
+        self.unless_it_hangs(|| self.create_project(random)).context("creating the project")?;
         self.work_under(faults, random)?;
         self.check_nodes()?;
-        self.drain().context("the studio did not recover")?;
-        self.read_result(random).context("reading the result")
+        self.unless_it_hangs(|| self.drain()).context("the studio did not recover")?;
+        self.unless_it_hangs(|| self.read_result(random)).context("reading the result")
+    }
+
+    /// For a step that runs while every node is up.
+    pub fn unless_it_hangs<T: Send>(&self, step: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        thread::scope(|scope| {
+            let worker = scope.spawn(step);
+            self.free_programs_unless(retry(STEP_PATIENCE, || {
+                ensure!(worker.is_finished(), "a call hangs");
+                Ok(())
+            }))?;
+            worker.join().map_err(|_| anyhow!("a step panicked"))?
+        })
+    }
+
+    /// Nothing but the end of its mount frees a program that is stuck inside it.
+    fn free_programs_unless(&self, finished: Result<()>) -> Result<()> {
+        if finished.is_err() {
+            self.lab.kill(&self.lab.state()?.nodes)?;
+        }
+        finished
     }
 
     fn create_project(&self, random: &mut StdRng) -> Result<()> {
@@ -128,11 +150,7 @@ impl<'a> Episode<'a> {
                     })
                 })
             });
-            if finished.is_err() {
-                // Nothing else frees a program that is stuck inside a mount.
-                self.lab.kill(&self.lab.state()?.nodes)?;
-            }
-            finished?;
+            self.free_programs_unless(finished)?;
             workers
                 .into_iter()
                 .try_for_each(|worker| worker.join().map_err(|_| anyhow!("an artist panicked"))?)

@@ -119,8 +119,8 @@ fn run_episodes(lab: &Lab, arguments: &Arguments) -> Result<Report> {
 
         let mut violations = check::check(&record);
         if let Some((project, histories)) = past.choose(&mut random) {
-            let now =
-                episode.histories(project, &mut random).context("rereading an old project")?;
+            let now = episode.unless_it_hangs(|| episode.histories(project, &mut random));
+            let now = now.context("rereading an old project")?;
             violations.extend(check::unchanged(histories, &now));
         }
         violations.iter().take(VIOLATIONS_SHOWN).for_each(|violation| eprintln!("{violation}"));

@@ -162,10 +162,13 @@ impl Program {
 }
 
 impl Drop for Program {
-    /// Does not wait, since a process inside a frozen mount cannot die until the mount does.
+    /// Waits elsewhere, since a process inside a frozen mount cannot die until the mount does.
     fn drop(&mut self) {
         let _ = self.child.kill();
-        let _ = self.child.try_wait();
+        if matches!(self.child.try_wait(), Ok(None)) {
+            let pid = Pid::from_child(&self.child);
+            std::thread::spawn(move || waitpid(Some(pid), WaitOptions::empty()));
+        }
     }
 }
 
