@@ -77,8 +77,19 @@ reader was probing one keeper 50 times a second; that keeper had started a secon
 every probe, and was probing nobody. So an `Ask` had gone unanswered, and an `Ask` has no time limit.
 
 Reading the keeper found one way there: a second `Ask` from the same reader displaced the first, which was
-then never answered, and the second may be the stale one. `851a1ad` answers it, with a test. That this was the
-hang is likely and not proven, and no long run has been made since. A limit on how long a waiting program's
-`Ask` may take would end any such hang, but must not make a room pull a slow block once for each reader.
+then never answered, and the second may be the stale one. `851a1ad` answers it. A second reading found another
+way, which fits a keeper that had just started better: a `Got` from a search that had been dropped took its reader
+off the waiting list, and left the newer search's `Ask` open. Both have a test. Which was the hang is not known.
 
-Chaos itself has no limit on its final reads, so it hung too, and reported nothing.
+Two ways in one small file suggested a third, so the reader no longer depends on the keeper's bookkeeping:
+
+| Option | Why, or why not |
+|---|---|
+| A time limit, then the next keeper, then the store | A block that is merely slow would be pulled by up to four keepers and then by every reader, on a link that is already too slow |
+| The keeper says "still pulling" now and then | It would say so from the very state that was wrong |
+| **The reader asks again**, after 2 s and at doubling intervals | Each `Ask` rebuilds the reader's place in the round. The new one is sent before the old is withdrawn, so the pull is never cancelled. Intervals double so that a very slow keeper's answer can still arrive |
+
+Before asking again, a reader checks that the keeper still ranks above it. Two machines that briefly disagree
+about a weight could otherwise wait for each other for good; that was reasoned, and never seen.
+
+Chaos had no limit on its final reads, so it hung too, and reported nothing. Every step now has one.
