@@ -113,16 +113,15 @@ impl Volume {
     ) -> Result<FileAttr, Failure> {
         let inode = locked.inodes.get(number)?;
         let (node, shows, mut attributes) = (inode.node, inode.shows, inode.attributes);
-        let draft_bytes = match shows {
-            Shows::Draft(id) => self.drafts.lock().get(&id).map(|draft| draft.bytes.len()),
-            _ => None,
-        };
-        attributes.size = draft_bytes.unwrap_or(attributes.size);
         let stat = found(locked.drive.stat(locked.now, node))?;
         let draft_attributes = match shows {
-            // Between its last release and its retirement, a draft's attributes are the file's.
-            Shows::Draft(id) => (locked.drive.draft_attributes(id))
-                .or(draft_bytes.and(stat.as_ref()).map(|stat| &stat.attributes)),
+            Shows::Draft(id) => {
+                let size = self.drafts.lock().get(&id).map(|draft| draft.bytes.len());
+                attributes.size = size.unwrap_or(attributes.size);
+                // Between its last release and its retirement, a draft's attributes are the file's.
+                let of_file = size.and(stat.as_ref()).map(|stat| &stat.attributes);
+                locked.drive.draft_attributes(id).or(of_file)
+            }
             _ => None,
         };
         if let Some(current) = draft_attributes {

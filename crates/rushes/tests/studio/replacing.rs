@@ -83,6 +83,27 @@ fn c9_removing_the_backup_of_a_slow_offline_save_does_not_delete_the_file() {
 }
 
 #[test]
+fn c10_a_file_that_two_people_refilled_slowly_is_busy_and_can_be_resolved() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    studio.go_offline(&b);
+    let refill = |text| format!("cd p; rm f; sleep 2.2; echo -n {text} > f");
+    a.shell(&refill("ann"));
+    a.sync();
+    b.write("p/f", "edit");
+    b.shell(&refill("bob"));
+    studio.go_online(&b);
+    converge(&b, &a);
+    assert_eq!(b.text("p/f"), "ann");
+    assert_eq!(errno(File::create(b.path("p/f"))), libc::EBUSY);
+    b.rushes(&["resolve", "p/f", "--keep", "current"]);
+    b.write("p/f", "again");
+    converge(&b, &a);
+    assert_eq!(a.text("p/f"), "again");
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
 fn c2_a_folder_that_replaces_another_conflicts_over_what_a_colleague_saved_there() {
     let (_studio, a, b) = Studio::pair();
     share(&b, &a, ["p/cut/index", "p/cut/media/clip"]);
