@@ -42,6 +42,27 @@ conflict is open and every content is kept. That was too easy: the check then me
 once through a plain save of a deleted file. The hub now remembers which file last left each name, at one row
 a name, and a conflict there brings back that file's content.
 
+## Across a crash
+
+A restart used to send a waiting unlink at once, since nothing on disk said whether the hub had had it.
+The independent check met that in an ordinary round, as a save that deleted its file. Now the queued step
+carries the bases of the name that it emptied, and loses them on disk before it is sent. A step that still
+has them at a start waits again, for two seconds more than usual, as the first call may wait that long
+for the hub. Without the bases, a shell's refill would have overwritten a colleague's unread save.
+
+An old copy of the disk can hold as waiting a step that was sent later. Online, the fresh listing shows
+that, and the step is not taken back. Offline it cannot be known. A copy made within those two seconds,
+started offline, and refilled within four, gives a needless conflict or a save under the renamed file's
+name. Refusing to join offline would have split every such save after a plain crash, which is far likelier.
+
+Crashing after each call of each style found a worse fault. The unlink was synced, but the create that
+took it back waited up to 10 ms to share a sync, so a crash there deleted the file in mid-save. The test
+of S4 had hidden that by making another save before its crash. Such a create is now synced before it
+returns, which costs vim and tar one more sync when they replace a file.
+
+A clean stop still sends the step. Holding it would keep a script's last `mv` from colleagues until
+that machine's next start, which may never come.
+
 ## Wrong guesses
 
 - **That anything renamed away before a refill is a backup.** The simulator moved a file to an

@@ -12,7 +12,9 @@ use super::joining::delay;
 use crate::state::bases::Base;
 use crate::state::drafts::{Attachment, Mark, Purpose};
 use crate::state::queue::{Action, Save};
-use crate::{Content, DraftId, Drive, Flush, HandleId, Now, Saved, SnapshotTicket, Task};
+use crate::{
+    Content, DraftId, Drive, Flush, HandleId, Now, ProcessId, Saved, SnapshotTicket, Task,
+};
 
 /// How long readers wait for a release that may follow a flush.
 const RELEASE_WAIT: Duration = Duration::from_millis(25);
@@ -21,7 +23,6 @@ impl Drive {
     pub fn flush(&mut self, now: Now, handle: HandleId, flush: Flush) -> Option<SnapshotTicket> {
         let handle = self.drafts.handles.get_mut(&handle)?;
         let id = handle.draft;
-        let draft = self.drafts.all.edit_volatile(&id)?;
         let is_opener = flush.process == handle.opener.process;
         let is_for_children = self.settings.is_shell(&handle.opener.program);
         let has_written = handle.writers.contains(&Some(flush.process));
@@ -29,20 +30,30 @@ impl Drive {
         // An opener that is no shell, and has closed its own copy, has handed the file over.
         let is_heir = handle.flushed && !is_for_children && may_have_written;
         handle.flushed |= is_opener;
+        let is_closed_by_opener = handle.flushed;
         // The death of a child that merely inherited the descriptor means nothing.
         if flush.killed && (is_opener || has_written || (is_for_children && may_have_written)) {
-            draft.live.killed = Some(flush.process);
+            self.note_killed(now, id, flush.process);
         }
+        let draft = self.drafts.all.edit_volatile(&id)?;
         if !draft.dirty || draft.is_abandoned() || draft.attachment == Attachment::Detached {
             return None;
         }
         if draft.live.written && (is_opener || is_heir) {
             return self.ticket(id, Purpose::Mark);
         }
-        if handle.flushed {
+        if is_closed_by_opener {
             draft.live.closing_until = Some(now.steady + RELEASE_WAIT);
         }
         None
+    }
+
+    fn note_killed(&mut self, now: Now, id: DraftId, writer: ProcessId) {
+        let Some(draft) = self.drafts.all.edit_volatile(&id) else { return };
+        let is_news = draft.live.killed.replace(writer).is_none();
+        if is_news && draft.live.written && self.is_first_content(id) {
+            self.tell_cut_short(now, id, "its program was killed");
+        }
     }
 
     /// For `fsync`, and before `unlock` through a writing handle.
@@ -114,11 +125,13 @@ impl Drive {
         }
     }
 
-    /// Sends the marks that the last run left, and asks for whatever else its drafts hold.
+    /// Takes up the saves that the last run was in the middle of: waits again for names to be
+    /// refilled, sends the marks, and asks for whatever else the drafts hold.
     ///
     /// After a crash, any of a draft's unsynced bytes may be missing. So they never replace
     /// content; they are kept as unfinished.
     pub fn recover_drafts(&mut self, now: Now) -> Vec<SnapshotTicket> {
+        self.resume_waits(now);
         let mut tickets = Vec::new();
         for id in self.drafts.all.keys().copied().collect::<Vec<_>>() {
             self.send_mark(now, id);
@@ -128,10 +141,10 @@ impl Drive {
                 self.finish_draft(now, id);
                 continue;
             }
-            let is_blank = match self.current(draft.file) {
-                Some(current) => current.saved.content.size() == 0,
-                None => draft.attachment == Attachment::Introduces,
-            };
+            let is_blank = self.is_first_content(id);
+            if is_blank {
+                self.tell_cut_short(now, id, "this workstation stopped");
+            }
             if let Some(draft) = self.drafts.all.edit_volatile(&id) {
                 draft.live.changes = 1;
             }
@@ -140,6 +153,29 @@ impl Drive {
             );
         }
         tickets
+    }
+
+    /// Whether the draft's file has no content that half a save could spoil.
+    fn is_first_content(&self, id: DraftId) -> bool {
+        let draft = &self.drafts.all[&id];
+        match self.current(draft.file) {
+            Some(current) => current.saved.content.size() == 0,
+            None => draft.attachment == Attachment::Introduces,
+        }
+    }
+
+    /// Half of a new file is saved, as on a local disk. But it may be the temporary file of a save
+    /// that never happened, and nothing else would say so.
+    fn tell_cut_short(&mut self, now: Now, id: DraftId, cause: &str) {
+        let draft = &self.drafts.all[&id];
+        let place = self.place_of(draft.file).filter(|_| draft.attachment != Attachment::Detached);
+        if let Some(place) = place
+            && !self.is_local_file(draft.file)
+            && !self.settings.is_lock(&place.name)
+        {
+            let text = format!("may be unfinished: {cause} while it was being written");
+            self.tell(now, self.path_to(&place), text);
+        }
     }
 
     fn ticket(&mut self, id: DraftId, purpose: Purpose) -> Option<SnapshotTicket> {

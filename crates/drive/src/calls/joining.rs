@@ -16,6 +16,8 @@ use crate::{Caller, Drive, Now};
 
 /// How long a step that may be part of a larger save stays unsent.
 const JOIN_WINDOW: Duration = Duration::from_secs(2);
+/// How long after a start a program's first call may still be waiting to hear of the hub.
+const START_ALLOWANCE: Duration = Duration::from_secs(2);
 
 /// The file that content put at a name becomes a version of.
 #[derive(Clone, Copy)]
@@ -79,16 +81,29 @@ impl Drive {
 
     /// Queues an operation that empties `from`.
     pub(super) fn vacate(&mut self, now: Now, mut op: Op, from: &Place, may_be_refilled: bool) {
-        op.progress.vacated = self.note_departure(now, op.file, from).map(Box::new);
+        let known = self.note_departure(now, op.file, from).unwrap_or_default();
         if matches!(op.action, Action::Delete { .. }) && self.settings.is_lock(&from.name) {
             // Whoever takes the lock next must find the saves that it protected.
-            op.drains = Some(from.folder);
+            (op.drains, op.vacated) = (Some(from.folder), Some(known.into()));
             self.drain_folder(now, from.folder);
         } else if may_be_refilled {
+            op.vacated = Some(known.into());
             delay(&mut op, now);
         }
         self.touch(from.folder, now.wall_ns);
         self.queue.push(op);
+    }
+
+    /// Gives a whole wait again to each step that the last run was still holding back.
+    pub(super) fn resume_waits(&mut self, now: Now) {
+        let ops = self.queue.ops.iter();
+        let waiting = ops.filter(|(_, op)| op.vacated.is_some() && op.drains.is_none());
+        for turn in waiting.map(|(turn, _)| *turn).collect::<Vec<_>>() {
+            self.queue.rewrite(turn, |op| {
+                op.progress.delayed_at = Some(now.steady);
+                op.progress.not_before = Some(now.steady + START_ALLOWANCE + JOIN_WINDOW);
+            });
+        }
     }
 
     /// The operation that emptied `place`, if it can still be taken back.
@@ -100,14 +115,24 @@ impl Drive {
         else {
             return None;
         };
-        // A lock file whose removal has not left yet is still this workstation's.
-        let is_waiting = is_delayed(op, now) || (op.progress.never_sent && op.drains.is_some());
-        let is_joinable = is_waiting
+        // A lock file's removal has no delay. Until it leaves, the lock is still this workstation's.
+        let is_waiting =
+            op.progress.not_before.map_or(op.progress.never_sent, |time| now.steady < time);
+        let is_joinable = op.vacated.is_some()
+            && is_waiting
+            && !self.has_landed(op)
             && from.folder == place.folder
             && same_spelling(&from.name, &place.name)
             && self.later_turns(op.file, turn).all(|later| self.is_incidental(later))
             && self.current(op.file).is_some();
         is_joinable.then_some(turn)
+    }
+
+    /// An old copy of this disk can hold as waiting a rename that the hub has had since. A deletion
+    /// that it has had leaves no file to join.
+    fn has_landed(&self, op: &Op) -> bool {
+        let on_the_hub = self.mirror.entry(op.file).map(|entry| entry.place());
+        !op.progress.never_sent && on_the_hub.is_some_and(|it| op.placement() == Some(Some(&it)))
     }
 
     fn later_turns(&self, file: FileId, turn: Turn) -> impl Iterator<Item = Turn> {
@@ -133,7 +158,7 @@ impl Drive {
         let (Action::Rename { version, .. } | Action::Delete { version, .. }) = op.action else {
             return None;
         };
-        if let Some(memory) = op.progress.vacated {
+        if let Some(memory) = op.vacated {
             self.bases.put_back(&Slot::of(place), *memory);
         }
         if let Action::Rename { to, .. } = op.action {
@@ -148,7 +173,7 @@ impl Drive {
     pub(super) fn undo_rename(&mut self, now: Now, file: FileId, place: &Place) -> bool {
         let own = self.joinable(now, place).filter(|turn| self.queue.ops[turn].file == file);
         let Some(op) = own.and_then(|turn| self.queue.remove(turn)) else { return false };
-        if let Some(memory) = op.progress.vacated {
+        if let Some(memory) = op.vacated {
             self.bases.put_back(&Slot::of(place), *memory);
         }
         self.touch(place.folder, now.wall_ns);

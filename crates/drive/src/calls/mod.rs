@@ -28,6 +28,7 @@ impl Drive {
             ancestors: Vec::new(),
             moved_onto: None,
             backup_of: None,
+            vacated: None,
             drains: None,
             goes_first: false,
             queued_ns: now.wall_ns,

@@ -7,6 +7,7 @@ mod names;
 mod offline;
 mod refilling;
 mod reservations;
+mod restarting;
 mod saving;
 mod scale;
 mod stored;

@@ -183,46 +183,57 @@ impl Volume {
         let caller = self.callers.identify(sender).await;
         // Once the hub has been asked for a lock file's name, only its answer counts.
         let mut was_free = false;
-        self.ask(|locked| {
-            let (folder, name) = locked.place_to_change(sender, folder, name)?;
-            locked.inodes.end_retry(sender.thread);
-            let occupant = match was_free {
-                true => None,
-                false => found(locked.drive.lookup(locked.now, folder, &name))?,
-            };
-            let (stat, writer) = match occupant {
-                None => {
-                    was_free = true;
-                    self.workstation.check_room()?;
-                    let opened = locked.drive.create(locked.now, &caller, folder, &name, mode)?;
-                    let node = opened.node;
-                    let writer = self.start_writer(locked, sender, &caller, opened, None)?;
-                    let stat = locked.drive.stat(locked.now, node);
-                    (stat.inspect_err(|_| locked.abandon(writer.id))?, writer)
-                }
-                // The rest is for a name that has appeared since the kernel looked.
-                Some(_) if flags & libc::O_EXCL != 0 => return Err(Errno::EEXIST.into()),
-                Some(stat) => match stat.content() {
-                    Some(Content::Folder | Content::Symlink(_)) => return Err(Errno::ESTALE.into()),
-                    _ => {
-                        check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
-                        let writer = self.join_draft(locked, sender, &caller, &stat, flags)?;
-                        (stat, writer)
+        let mut is_refill = false;
+        let created = self
+            .ask(|locked| {
+                let (folder, name) = locked.place_to_change(sender, folder, name)?;
+                locked.inodes.end_retry(sender.thread);
+                let occupant = match was_free {
+                    true => None,
+                    false => found(locked.drive.lookup(locked.now, folder, &name))?,
+                };
+                let (stat, writer) = match occupant {
+                    None => {
+                        was_free = true;
+                        self.workstation.check_room()?;
+                        let opened =
+                            locked.drive.create(locked.now, &caller, folder, &name, mode)?;
+                        let node = opened.node;
+                        let writer = self.start_writer(locked, sender, &caller, opened, None)?;
+                        let stat = locked.drive.stat(locked.now, node);
+                        (stat.inspect_err(|_| locked.abandon(writer.id))?, writer)
                     }
-                },
-            };
-            let shows = Shows::Draft(writer.draft.id);
-            let attributes = self.describe(locked, &stat, shows);
-            let number = locked.inodes.look_up(stat.node, shows, attributes);
-            let body = Body::Draft(writer.draft.clone());
-            let handle = self.add_handle(locked, number, stat.node, body, Some(writer));
-            Ok((
-                Entry::new(number, attributes, false),
-                handle,
-                self.writer_flags(handle, &caller, flags),
-            ))
-        })
-        .await
+                    // The rest is for a name that has appeared since the kernel looked.
+                    Some(_) if flags & libc::O_EXCL != 0 => return Err(Errno::EEXIST.into()),
+                    Some(stat) => match stat.content() {
+                        Some(Content::Folder | Content::Symlink(_)) => {
+                            return Err(Errno::ESTALE.into());
+                        }
+                        _ => {
+                            check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
+                            let writer = self.join_draft(locked, sender, &caller, &stat, flags)?;
+                            (stat, writer)
+                        }
+                    },
+                };
+                is_refill = was_free && stat.content().is_some_and(|old| old.size() > 0);
+                let shows = Shows::Draft(writer.draft.id);
+                let attributes = self.describe(locked, &stat, shows);
+                let number = locked.inodes.look_up(stat.node, shows, attributes);
+                let body = Body::Draft(writer.draft.clone());
+                let handle = self.add_handle(locked, number, stat.node, body, Some(writer));
+                Ok((
+                    Entry::new(number, attributes, false),
+                    handle,
+                    self.writer_flags(handle, &caller, flags),
+                ))
+            })
+            .await;
+        // The unlink or rename that this took back is on the disk, and a crash would send it.
+        if is_refill {
+            self.workstation.durable().await;
+        }
+        created
     }
 
     /// The bytes that `shows` names. Call it under the lock that gave `stat`.

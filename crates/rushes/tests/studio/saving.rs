@@ -70,6 +70,28 @@ fn s1_a_slow_save_in_any_style_shows_nothing_until_it_is_whole() {
 }
 
 #[test]
+fn s1_a_restart_between_emptying_a_name_and_refilling_it_still_makes_one_version() {
+    let (studio, a, b) = Studio::pair();
+    share_by_style(&a, &b, "p");
+    for (style, file) in by_style("p") {
+        let mut save = SlowSave::new(studio.program(), &a.path(&file), "v2", style);
+        while save.steps_left() > 0 && a.path(&file).exists() {
+            save.step().unwrap();
+        }
+        if save.steps_left() > 0 {
+            studio.crash_and_restart(&a.name);
+            // Long enough for the hub to hear, had the step been sent.
+            std::thread::sleep(Duration::from_millis(500));
+            assert_eq!(b.text(&file), "v1", "{file}");
+        }
+        save.finish().unwrap();
+        sync(&a, &b);
+        assert_eq!(story(&b, &file), ["v1", "v2"], "{file}");
+    }
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
 fn s2_a_save_survives_a_crash_straight_after_close_or_fsync() {
     let (studio, a, b) = Studio::pair();
     let sizes = [10, 3 * MIB];
@@ -219,7 +241,9 @@ fn check_interrupted_replacement(interrupt: impl Fn(&Studio, &Workstation, Vec<P
         } else {
             // Nothing ties a temporary file to the one that it was meant for, so it is a new file.
             assert_eq!(story(&b, &file), ["the last save"], "{file}");
-            assert_eq!(b.text(written), "half of the", "{file}");
+            assert_eq!(b.text(&written), "half of the", "{file}");
+            let told = format!("{} may be unfinished", written.display());
+            assert!(a.rushes(&["status"]).contains(&told), "{file}");
         }
         b.write(&file, "not frozen");
         sync(&b, &a);
@@ -242,6 +266,21 @@ fn s4_a_crashed_workstation_leaves_the_last_save() {
         a.write("p/other", "");
         studio.crash_and_restart(&a.name);
     });
+}
+
+/// Each has a crash of its own, since a later call's sync could cover for it.
+#[test]
+fn s4_a_crash_straight_after_a_name_is_created_again_leaves_the_last_save() {
+    let (studio, a, b) = Studio::pair();
+    share_by_style(&a, &b, "p");
+    let refills = [SaveStyle::RenameAwayAndCreate, SaveStyle::UnlinkAndCreate];
+    for (style, file) in by_style("p").filter(|(style, _)| refills.contains(style)) {
+        let mut save = SlowSave::new(studio.program(), &a.path(&file), "v2", style);
+        save.step().and_then(|()| save.step()).unwrap();
+        studio.crash_and_restart(&a.name);
+        sync(&a, &b);
+        assert_eq!([a.text(&file), b.text(&file)], ["v1"; 2], "{file}");
+    }
 }
 
 #[test]

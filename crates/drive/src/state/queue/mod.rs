@@ -2,7 +2,7 @@
 //!
 //! The queue is also the overlay on the hub's entries: what a file looks like here is found through
 //! its last operations, so queueing, cancelling or deciding one costs the same however many wait.
-//! A crash loses no change, only requests, delays and receipts.
+//! A crash loses no change, only requests, receipts and timers.
 
 mod backups;
 mod index;

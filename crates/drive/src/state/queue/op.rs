@@ -26,6 +26,10 @@ pub(crate) struct Op {
     /// The file whose old content this save keeps. It goes out with that file's next save.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup_of: Option<FileId>,
+    /// What had been read at the name that it empties, for the program that refills it. It is gone
+    /// from the disk before the operation is sent, so a restart can tell which were still waiting.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vacated: Option<Box<Memory>>,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
     /// It remakes a folder that the hub has lost. Earlier operations wait for it, so it waits for none.
@@ -106,8 +110,6 @@ pub(crate) struct Progress {
     pub delayed_at: Option<Duration>,
     /// Why the hub last put it off.
     pub hold: Option<Hold>,
-    /// What had been read at the name that it empties, for the program that refills it.
-    pub vacated: Option<Box<Memory>>,
     /// The version that a save by renaming found at its name.
     pub replaced: Option<OpId>,
     /// When a save that is ready stops waiting for its backups' receipts.

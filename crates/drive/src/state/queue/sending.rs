@@ -37,6 +37,7 @@ impl Queue {
             if let Some(due) = self.ops[&turn].progress.backups_due {
                 self.timers.remove(&(due, turn));
             }
+            self.stop_awaiting_refill(turn);
             self.update_progress(turn, |progress| {
                 *progress = Progress { in_flight: true, ..Progress::default() };
             });
@@ -151,6 +152,15 @@ impl Queue {
         op.progress.hold = None;
         self.held.remove(&turn);
         self.candidates.insert(turn);
+        self.stop_awaiting_refill(turn);
+    }
+
+    fn stop_awaiting_refill(&mut self, turn: Turn) {
+        if self.ops[&turn].vacated.is_some()
+            && let Some(op) = self.ops.edit(&turn)
+        {
+            op.vacated = None;
+        }
     }
 
     /// Cuts short the delays of the new operations that pass the test.

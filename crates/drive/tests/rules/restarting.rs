@@ -1,0 +1,116 @@
+//! Saves that a crash or a killed program interrupts between their steps.
+
+use std::time::Duration;
+
+use crate::support::*;
+
+fn empty(station: &mut Station, editor: &Caller, renames: bool) {
+    match renames {
+        true => station.rename(editor, "p/f", "p/f.bak").unwrap(),
+        false => station.unlink("p/f").unwrap(),
+    }
+    station.run();
+}
+
+#[test]
+fn s1_a_name_that_is_refilled_after_a_restart_is_one_save() {
+    for (renames, is_offline) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        empty(&mut a, &process(), renames);
+        if is_offline {
+            a.disconnect();
+        }
+        for _ in 0..2 {
+            hub.pass(Duration::from_millis(1900));
+            a.run();
+            a.restart();
+        }
+        a.run();
+        b.run();
+        assert_eq!(b.peek("p/f"), "v1");
+        a.write(&process(), "p/f", "v2");
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/f"), ["v1", "v2"], "{renames} {is_offline}");
+        assert_eq!(b.names("p").len(), 1 + usize::from(renames));
+    }
+}
+
+#[test]
+fn c5_a_refill_after_a_restart_has_its_users_base() {
+    for renames in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        b.write(&process(), "p/f", "bob");
+        a.run();
+        empty(&mut a, &shell(), renames);
+        a.restart();
+        a.write(&shell(), "p/f", "ann");
+        a.sync();
+        assert_eq!(hub.history("p/f"), ["v1", "bob", "side:ann"], "{renames}");
+    }
+}
+
+#[test]
+fn a_removal_that_is_not_refilled_after_a_restart_is_sent() {
+    let (hub, mut a, _b) = pair_with_file();
+    empty(&mut a, &process(), false);
+    a.restart();
+    hub.pass(Duration::from_secs(4));
+    a.run();
+    assert_eq!(hub.history("p/f"), ["v1", "deleted"]);
+}
+
+#[test]
+fn s6_a_step_that_may_have_reached_the_hub_is_not_taken_back_after_a_restart() {
+    for renames in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        empty(&mut a, &process(), renames);
+        (a.is_lagging, a.lose_next_reply) = (true, true);
+        a.sync();
+        a.disconnect();
+        a.restart();
+        a.write(&process(), "p/f", "new");
+        a.is_lagging = false;
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/f"), ["new"], "{renames}");
+        assert!(hub.conflicts().is_empty());
+    }
+}
+
+#[test]
+fn s7_a_step_that_an_old_disk_still_holds_back_is_not_taken_back_once_the_hub_has_had_it() {
+    for renames in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        empty(&mut a, &process(), renames);
+        let old_disk = a.disk.clone();
+        a.sync();
+        a.disk = old_disk;
+        a.start();
+        a.write(&process(), "p/f", "new");
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/f"), ["new"], "{renames}");
+        assert!(hub.conflicts().is_empty());
+    }
+}
+
+#[test]
+fn s4_s5_the_author_of_half_a_new_file_is_told_unless_it_holds_no_work() {
+    for crashes in [false, true] {
+        for (name, is_told) in
+            [("p/.f.Xy12zQ", true), ("p/new", true), ("p/.f.swp", false), ("p/f.lock", false)]
+        {
+            let (_hub, mut a, _b) = pair_with_file();
+            let editor = process();
+            let opened = a.open_empty(&editor, name).unwrap();
+            a.put(&opened, "half");
+            if crashes {
+                a.restart()
+            } else {
+                a.kill(&editor, &opened)
+            }
+            assert_eq!(a.peek(name), "half");
+            assert_eq!(a.was_told("may be unfinished"), is_told, "{name} {crashes}");
+        }
+    }
+}
