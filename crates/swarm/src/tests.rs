@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rushes_format::{DiskId, ReceiptKey, Sealer, StudioSecret, VerifiedBlock};
@@ -150,7 +151,7 @@ fn kept_by(keeper: MachineId, reader: &Swarm, blocks: Vec<VerifiedBlock>) -> Ver
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_keeper_that_answers_probes_but_has_lost_an_ask_is_asked_again() {
+async fn a_keeper_that_answers_probes_but_has_lost_an_ask_is_asked_again_with_no_break() {
     let mut rig = Rig::start().await;
     let (blocks, reader) = (rig.stored_blocks(32).await, rig.honest_machine());
     let (identity, _, address) = rig.join_gossip();
@@ -159,14 +160,17 @@ async fn a_keeper_that_answers_probes_but_has_lost_an_ask_is_asked_again() {
     let block = kept_by(me.id, &reader, blocks);
     let (bytes, lost_ask) = (block.bytes().clone(), Mutex::new(None));
     let forget = move |_, request: Message<Request>, responder: Responder<Peers>| {
-        let (response, payload) = match request.head {
-            Request::Ask { .. } if lost_ask.lock().is_none() => {
-                *lost_ask.lock() = Some(responder);
+        let (response, payload) = match (request.head, &mut *lost_ask.lock()) {
+            (Request::Ask { .. }, lost @ None) => {
+                *lost = Some(responder);
                 return ready(());
             }
-            Request::Ask { .. } => (Response::From(me), Bytes::new()),
-            Request::Get { .. } => (Response::Block, bytes.clone()),
-            _ => (Response::Yes, Bytes::new()),
+            // A keeper drops its pull as soon as no ask is open.
+            (Request::Ask { .. }, Some(lost)) if lost.cancelled().now_or_never().is_none() => {
+                (Response::From(me), Bytes::new())
+            }
+            (Request::Get { .. }, _) => (Response::Block, bytes.clone()),
+            _ => (Response::No, Bytes::new()),
         };
         responder.finish(response, payload, Priority::Waiting);
         ready(())

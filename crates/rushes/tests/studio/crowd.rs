@@ -13,12 +13,8 @@ const FILE: &str = "show/reel.mov";
 
 /// An office of `readers` behind a shaped uplink, and an author elsewhere.
 fn room(readers: usize) -> (Studio, Workstation, Vec<Workstation>) {
-    room_behind("400mbit", readers)
-}
-
-fn room_behind(uplink: &str, readers: usize) -> (Studio, Workstation, Vec<Workstation>) {
     let mut spec = Studio::spec(&[("soho", readers), ("leith", 1)]);
-    spec.links.uplink = Some(uplink.parse().unwrap());
+    spec.links.uplink = Some("400mbit".parse().unwrap());
     let studio = Studio::up(&spec);
     let room = (1..=readers).map(|n| studio.workstation(&format!("soho-{n}"))).collect();
     let author = studio.workstation("leith-1");
@@ -71,16 +67,6 @@ fn a_room_pulls_a_file_and_a_frame_sequence_once_and_shares_the_serving() {
         assert!(pulled / total_bytes(&files) < 1.10, "pulled {pulled} bytes");
         assert!(busiest as f64 / total_bytes(&files) < 3.0, "one machine sent {busiest} bytes");
     }
-}
-
-/// Readers put their question to the keeper again when it has been open for two seconds.
-#[test]
-fn a_block_that_takes_seconds_to_cross_the_uplink_is_still_pulled_once() {
-    let (studio, author, readers) = room_behind("2mbit", 5);
-    let files = [(FILE.to_owned(), random_bytes(1, MIB))];
-    publish(&author, &files, &readers);
-    let pulled = pulled_during(&studio, || read_together(&readers, &files));
-    assert!(pulled / total_bytes(&files) < 1.5, "pulled {pulled} bytes");
 }
 
 #[test]
