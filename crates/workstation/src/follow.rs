@@ -42,6 +42,10 @@ impl Following {
         self.watcher.reach(position);
     }
 
+    pub fn expect(&self, position: Position) {
+        self.watcher.expect(position);
+    }
+
     pub fn unwatch(&self, folder: FileId) {
         self.watcher.unwatch(folder);
     }

@@ -55,13 +55,14 @@ pub(crate) async fn run(parts: Arc<Parts>) {
 }
 
 async fn send(parts: Arc<Parts>, batch: Vec<Submission>, patience: Duration) {
-    let Parts { local, hub, .. } = &*parts;
+    let Parts { local, hub, following, .. } = &*parts;
     // An operation that the hub may have seen must come back unaltered after a crash.
     local.journal.durable_within(local.journal.mark(), patience).await;
     let submit =
         |part: &[Submission]| hub.submit(part.to_vec(), local.peek(|drive| drive.position()));
     let deliver = |part: &[Submission], answered: Answered<Vec<Outcome>>| {
         metrics::counter!("rushes_operations_submitted_total").increment(part.len() as u64);
+        following.expect(answered.position);
         let outcomes = ids(part).zip(answered.value);
         local.with_drive(|drive, now| drive.handle_outcomes(now, answered.position, outcomes));
     };

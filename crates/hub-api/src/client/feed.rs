@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rushes_ledger::{Entry, FileId, Position};
+use rushes_ledger::{Entry, FileId, Position, Query};
 use rushes_wire::{Call, Priority};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -116,9 +116,15 @@ impl Watcher {
     /// Makes the feed report a position at or after this one promptly, even if nothing watched
     /// has changed. Use it with [`HubClient::catch_up`].
     pub fn reach(&self, position: Position) {
+        self.expect(position);
+        self.0.lock().send(FeedOrder::Reach(position));
+    }
+
+    /// The hub has answered at this position, which may be ahead of the feed. If the hub loses it,
+    /// the feed says that history was lost.
+    pub fn expect(&self, position: Position) {
         let mut wishes = self.0.lock();
         wishes.unreached = wishes.unreached.max(Some(position));
-        wishes.send(FeedOrder::Reach(position));
     }
 }
 
@@ -185,6 +191,20 @@ impl Follower {
         }
     }
 
+    /// A restored hub may know the feed's position and have lost a later one. Resuming from that one
+    /// makes it say so.
+    async fn check_history(&mut self) -> Result<(), HubError> {
+        let unreached = self.watcher.0.lock().unreached;
+        let Some(latest) = unreached.filter(|it| it.index > self.position.index) else {
+            return Ok(());
+        };
+        match self.hub.query_or_refusal(Query::Rights, latest).await {
+            Err(HubError::HistoryLost) => self.position = latest,
+            answer => drop(answer?),
+        }
+        Ok(())
+    }
+
     fn subscribe(&self, connection: &HubConnection) -> Call<HubProtocol> {
         let mut wishes = self.watcher.0.lock();
         let has_too_many = wishes.watched.len() > MAX_WATCHED_FOLDERS;
@@ -202,6 +222,7 @@ impl Follower {
 
     /// Returns when the client leaves this connection, or the subscription fails.
     async fn follow(&mut self, connection: &HubConnection) -> Result<(), HubError> {
+        self.check_history().await?;
         let mut call = self.subscribe(connection);
         let mut listing = Vec::new();
         loop {

@@ -61,6 +61,30 @@ fn after_losing_every_replica_workstations_resubmit_what_the_backup_missed() {
     }
 }
 
+/// The feed says nothing of a folder that is not watched, so it stays at a position that the
+/// restored hub knows.
+#[test]
+fn a_lost_commit_is_resubmitted_though_the_feed_never_heard_of_it() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    commit(&a, "film/kept");
+    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    let backed_up = studio.hub_status().unwrap()["position"].take();
+    studio.kill(&["store-1"]).unwrap();
+    a.write("film/late", "film/late");
+    studio.crash_and_restart(&a.name);
+    a.wait_for_status("online", true);
+    assert_eq!(studio.hub_status().unwrap()["position"], backed_up);
+    studio.start(&["store-1"]).unwrap();
+    wait_until("it has committed", || b.path("film/late").exists());
+    studio.wipe(&["hub-1"]).unwrap();
+
+    succeed(&mut restore(&studio, &key_file, &[]));
+    studio.start(&["hub-1"]).unwrap();
+    a.sync();
+    assert_has(&b, &["film/kept", "film/late"]);
+}
+
 #[test]
 fn backups_are_on_by_default_and_hide_names_from_the_store() {
     let (studio, a, _) = Studio::pair();
