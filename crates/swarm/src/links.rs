@@ -16,7 +16,7 @@ use rushes_office::{Office, Roster};
 use rushes_wire::{Connection, Error, Expect, Identity, Message, Priority};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::protocol::{Contact, Peers, Request, Response};
 use crate::rules::search::{OVERDUE_SILENCE, SLOW_SILENCE};
@@ -44,7 +44,8 @@ struct Link {
     probed_at: Option<Instant>,
     /// The probe whose own answer is being timed, or was last.
     timed_probe: Option<(Instant, JoinHandle<()>)>,
-    _watching: AbortOnDropHandle<()>,
+    /// A call keeps its connection open, and with no link nobody would notice its silence.
+    _close_on_drop: DropGuard,
 }
 
 impl Link {
@@ -141,11 +142,7 @@ impl Links {
 
     /// Closes the connections to machines that have left.
     pub fn keep_only(&self, roster: &Roster) {
-        let mut links = self.links.lock();
-        for (_, link) in links.extract_if(|peer, _| roster.member(*peer).is_none()) {
-            // A call keeps its connection open, and with no link nobody would notice its silence.
-            link.connection().inspect(|connection| connection.close());
-        }
+        self.links.lock().retain(|peer, _| roster.member(*peer).is_some());
     }
 
     fn dial(&self, peer: Contact) -> Dialling {
@@ -165,8 +162,8 @@ impl Links {
             })
         };
         let dialling = dialling.boxed().shared();
-        let watching = watch_for_reset(dialling.clone(), self.office.clone(), peer.id);
-        let _watching = AbortOnDropHandle::new(tokio::spawn(watching));
+        let dropped = CancellationToken::new();
+        tokio::spawn(watch(dialling.clone(), dropped.clone(), self.office.clone(), peer.id));
         let probed_at = old.and_then(|link| link.probed_at);
         links.insert(
             peer.id,
@@ -175,18 +172,21 @@ impl Links {
                 dialling: dialling.clone(),
                 probed_at,
                 timed_probe: None,
-                _watching,
+                _close_on_drop: dropped.drop_guard(),
             },
         );
         dialling
     }
 }
 
-/// Also finishes the dialling if whoever began it has lost interest.
-async fn watch_for_reset(dialling: Dialling, office: Office, peer: MachineId) {
-    if let Ok(connection) = dialling.await {
-        connection.closed().await;
-        office.suspect(peer);
+/// Reports a reset, or closes the connection once its link is `dropped`. Also finishes the dialling
+/// if whoever began it has lost interest.
+async fn watch(dialling: Dialling, dropped: CancellationToken, office: Office, peer: MachineId) {
+    let Ok(connection) = dialling.await else { return };
+    tokio::select! {
+        biased;
+        () = dropped.cancelled() => connection.close(),
+        _ = connection.closed() => office.suspect(peer),
     }
 }
 

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
+use rushes_cache::Class;
 use rushes_format::{DiskId, ReceiptKey, Sealer, StudioSecret, VerifiedBlock};
-use rushes_office::{OfficeConfig, Slot};
+use rushes_office::{OfficeConfig, Roster, Slot};
 use rushes_store::{Backend, Bucket};
 use rushes_wire::testing::TestStudio;
 use rushes_wire::{Listener, Message, Responder};
@@ -197,5 +198,57 @@ async fn an_ask_that_a_stale_message_from_the_same_reader_displaces_is_still_ans
         let _stale = connection.call(stale, Bytes::new(), priority);
         let answer = timeout(Duration::from_secs(20), live.next()).await;
         assert!(matches!(answer.expect("no answer").unwrap().head, Response::No));
+    }
+}
+
+/// A restart loses the order in which blocks came, so holders may disagree on which are oldest.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn holders_whose_oldest_blocks_are_each_others_to_archive_do_not_wait_for_each_other() {
+    let mut rig = Rig::start().await;
+    let machines = [rig.honest_machine(), rig.honest_machine()];
+    rig.wait_until_all_have_met().await;
+    let (roster, sealer) = (machines[0].office().roster(), Sealer::new(StudioSecret([1; 32])));
+    let kept_by = |swarm: &Swarm| -> Vec<VerifiedBlock> {
+        let blocks = (0u32..).flat_map(|number| sealer.seal_file(&number.to_le_bytes()).1);
+        let is_its =
+            |block: &_| roster.rank(Slot::of(VerifiedBlock::id(block)), swarm.id()) == Some(0);
+        blocks.filter(is_its).take(MAX_BLOCKS_PER_PASS).collect()
+    };
+    // No block is archived while it is lent, which lets both disks fill first.
+    let blocks = machines.each_ref().map(kept_by);
+    let mut loans = Vec::new();
+    for (swarm, order) in machines.iter().zip([[1, 0], [0, 1]]) {
+        for block in order.iter().flat_map(|&keeper| &blocks[keeper]) {
+            loans.push(swarm.lend(block));
+            swarm.cache().protect(block, Class::Last).unwrap();
+        }
+    }
+    drop(loans);
+    let archived = async {
+        while machines.iter().any(|swarm| swarm.cache().usage().protected_blocks > 0) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), archived).await.expect("never archived");
+}
+
+/// Only a peer's current link is probed, so nothing else would end such a call.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_call_ends_with_its_link_even_one_that_was_still_dialling() {
+    let mut rig = Rig::start().await;
+    let (identity, office, _) = rig.join_gossip();
+    let (links, mute) = (links::Links::new(identity, office), rig.studio.workstation("soho"));
+    let ignore = |_, _, responder: Responder<Peers>| async move { responder.cancelled().await };
+    let server = Server::bind("127.0.0.1:0".parse().unwrap(), &mute).unwrap().serve(ignore).start();
+    let peer = Contact { id: mute.id(), address: server.local_addr() };
+    let leave = || links.keep_only(&Roster::new(Vec::new()));
+    let move_away = || links.sound_out(Contact { address: rig.store.local_addr(), ..peer });
+    for end_link in [&leave as &dyn Fn(), &move_away] {
+        let asking = links.ask(peer, Request::Ping, Bytes::new(), Priority::Waiting);
+        let mut asking = std::pin::pin!(asking);
+        assert!(futures::poll!(&mut asking).is_pending());
+        end_link();
+        let ended = timeout(Duration::from_secs(20), asking).await;
+        assert!(ended.expect("the call outlived its link").is_err());
     }
 }

@@ -25,7 +25,7 @@ use crate::Swarm;
 const PASS_INTERVAL: Duration = Duration::from_millis(250);
 /// Who is best changes as machines come and go, so no pass starts uploads for longer than this.
 const MAX_PASS_TIME: Duration = Duration::from_secs(5);
-const MAX_BLOCKS_PER_PASS: usize = 16_384;
+pub(crate) const MAX_BLOCKS_PER_PASS: usize = if cfg!(test) { 16 } else { 16_384 };
 /// A pass that finds nothing to do rests in proportion to the questions that it asked.
 const REST_PER_BLOCK: Duration = Duration::from_micros(300);
 /// With a reader waiting, a silent better-ranked holder is passed over before gossip convicts it.
@@ -115,16 +115,14 @@ impl Swarm {
     async fn archive_oldest_first(&self) {
         while self.cache().usage().protected_blocks > 0 {
             let _ = self.0.store.reach().wait_for(|reach| *reach == Reach::Reachable).await;
-            let mut ids = self.cache().protected();
-            ids.truncate(MAX_BLOCKS_PER_PASS);
+            let ids = self.cache().protected();
             sleep(PASS_INTERVAL).await;
             let machine_count = self.0.office.roster().members().len().max(1);
             let at_once = (OFFICE_UPLOADS_AT_ONCE / machine_count)
                 .clamp(MIN_UPLOADS_AT_ONCE, MAX_UPLOADS_AT_ONCE);
-            let rest = REST_PER_BLOCK * ids.len() as u32;
-            let mine = self.mine_to_archive(ids, MAX_PASS_TIME).await;
+            let mine = self.oldest_to_archive(&ids).await;
             if mine.is_empty() {
-                sleep(rest).await;
+                sleep(REST_PER_BLOCK * ids.len() as u32).await;
             }
             let started = Instant::now();
             let in_time = mine.into_iter().take_while(|_| started.elapsed() < MAX_PASS_TIME);
@@ -156,6 +154,18 @@ impl Swarm {
             }
             sleep(WANTED_REST_PER_MACHINE * self.0.office.roster().members().len() as u32).await;
         }
+    }
+
+    /// Looks past blocks that are all left to others. Holders may disagree on which are oldest, as
+    /// after a restart, and would then wait for each other for ever.
+    async fn oldest_to_archive(&self, oldest_first: &[BlockId]) -> Vec<BlockId> {
+        for ids in oldest_first.chunks(MAX_BLOCKS_PER_PASS) {
+            let mine = self.mine_to_archive(ids.to_vec(), MAX_PASS_TIME).await;
+            if !mine.is_empty() {
+                return mine;
+            }
+        }
+        Vec::new()
     }
 
     /// Those of `ids` that no better-ranked machine is able to archive, in the same order.

@@ -32,7 +32,7 @@ pub(super) struct Holding {
 }
 
 /// Keeps a block lent until it is dropped.
-pub(super) struct Loan<'a>(&'a Holding, BlockId);
+pub(crate) struct Loan<'a>(&'a Holding, BlockId);
 
 impl Default for Holding {
     fn default() -> Self {
@@ -45,11 +45,6 @@ impl Default for Holding {
 }
 
 impl Holding {
-    pub fn lend(&self, block: &VerifiedBlock) -> Loan<'_> {
-        self.lent.lock().entry(block.id()).or_insert((block.clone(), 0)).1 += 1;
-        Loan(self, block.id())
-    }
-
     pub fn lent(&self, id: BlockId) -> Option<VerifiedBlock> {
         self.lent.lock().get(&id).map(|(block, _)| block.clone())
     }
@@ -66,6 +61,13 @@ impl Drop for Loan<'_> {
 }
 
 impl Swarm {
+    /// Serves the block from memory, and keeps it from being archived, until the loan is dropped.
+    pub(crate) fn lend(&self, block: &VerifiedBlock) -> Loan<'_> {
+        let holding = &self.0.upkeep.holding;
+        holding.lent.lock().entry(block.id()).or_insert((block.clone(), 0)).1 += 1;
+        Loan(holding, block.id())
+    }
+
     pub(super) async fn own_copy(&self, id: BlockId) -> Option<VerifiedBlock> {
         match self.0.upkeep.holding.lent(id) {
             Some(block) => Some(block),

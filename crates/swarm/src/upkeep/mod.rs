@@ -33,6 +33,8 @@ use rushes_office::{Office, Slot};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
+#[cfg(test)]
+pub(crate) use archive::MAX_BLOCKS_PER_PASS;
 pub(crate) use messages::{Request, Response};
 pub use publish::{Publication, PublishError};
 pub use survey::WarmError;

@@ -98,7 +98,7 @@ impl Swarm {
         to_office: bool,
     ) -> Result<Vec<MachineId>, PublishError> {
         let (id, upkeep) = (block.id(), &self.0.upkeep);
-        let _loan = upkeep.holding.lend(&block);
+        let _loan = self.lend(&block);
         // The author's own copy is a bonus: a full cache must not stop a save.
         let keep = async {
             let (block, class) = (block.clone(), upkeep.class_of_read(id));
