@@ -71,11 +71,16 @@ impl Settings {
     }
 
     pub(crate) fn finish(&self, lab: &TemporaryLab, result: Result<Report>) -> Result<Report> {
-        if self.keep_logs {
+        let mut report = lab.keeping_logs_on_error(result)?;
+        // The others cover for a machine that dies, so no figure would show it.
+        for node in lab.state()?.nodes.iter().filter(|node| node.has_panicked()) {
+            report.fail(format!("{} panicked", node.name));
+        }
+        if self.keep_logs || report.has_failed() {
             lab.keep_logs();
             eprintln!("logs are kept in {}", lab.logs().display());
         }
-        lab.keeping_logs_on_error(result)
+        Ok(report)
     }
 }
 

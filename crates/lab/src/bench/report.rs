@@ -44,6 +44,10 @@ impl Report {
         self.failures.push(reason.into());
     }
 
+    pub fn has_failed(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
     /// Adds several rounds of one measurement: the median of each figure, and under `NAME_rounds`
     /// every round's.
     pub fn add_rounds(&mut self, rounds: Vec<Report>) {

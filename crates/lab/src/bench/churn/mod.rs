@@ -136,7 +136,8 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     // All that losses made the offices pull again, for repair or for a reader.
     let blocks_pulled_bytes = blocks_pulled()? - blocks_pulled_before;
     report.add("cold_bytes_read", crew.cold_bytes());
-    report.add("pulled_beyond_cold_bytes", blocks_pulled_bytes.saturating_sub(crew.cold_bytes()));
+    // Signed, so that a counter which has stopped does not pass for a perfect run.
+    report.add("pulled_beyond_cold_bytes", blocks_pulled_bytes as i64 - crew.cold_bytes() as i64);
     report.add_section("repair", repairs::report(repairs, &story));
     crew.finish(&mut report, &story)?;
     let archived = parallel::retry(ARCHIVING_PATIENCE, || {
