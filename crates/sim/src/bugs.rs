@@ -24,11 +24,18 @@ pub enum Bug {
     LetGoOnPeersWord,
     /// Keepers' orders are never sent.
     NoRepair,
+    /// Keepers send only the orders that protect unarchived blocks.
+    NoWorkingSet,
+    /// A holder goes on protecting a block that it has archived.
+    NeverLetGo,
 }
 
 impl Bug {
     pub fn scenario(self) -> Scenario {
-        if self.breaks() == Promise::TwoLosses { Scenario::Office } else { Scenario::Editing }
+        match self.breaks() {
+            Promise::TwoLosses | Promise::Progress => Scenario::Office,
+            _ => Scenario::Editing,
+        }
     }
 
     pub fn breaks(self) -> Promise {
@@ -36,7 +43,11 @@ impl Bug {
             Self::AcknowledgeBeforeSync => Promise::NeverDropped,
             Self::LastWriterWins | Self::NoPredecessors | Self::ForgetReads => Promise::OneOrder,
             Self::ShowBeforeSync => Promise::WholeReads,
-            Self::VouchBeforeSync | Self::LetGoOnPeersWord | Self::NoRepair => Promise::TwoLosses,
+            Self::VouchBeforeSync
+            | Self::LetGoOnPeersWord
+            | Self::NoRepair
+            | Self::NoWorkingSet => Promise::TwoLosses,
+            Self::NeverLetGo => Promise::Progress,
             Self::NoFencing => Promise::ExclusiveReservations,
         }
     }

@@ -63,7 +63,7 @@ async fn save(author: Rc<Process>) {
                 "store-first commits"
             });
             if world.committed.borrow().len() > base_number {
-                world.count("saves that became conflicts");
+                world.count("saves that another commit overtook");
             }
             world.committed.borrow_mut().push(blocks);
             if world.is_ambushing.replace(false) {

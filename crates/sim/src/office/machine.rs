@@ -311,9 +311,13 @@ impl Process {
                     continue;
                 }
                 let me = self.clone();
+                let is_dropped = world.bug == Some(Bug::NoWorkingSet) && !order.standing.protected;
                 world.count("orders from keepers");
                 world.spawn(&self.life, async move {
-                    let outcome = me.order(holder.id, order.clone()).await;
+                    let outcome = match is_dropped {
+                        true => Outcome::Declined,
+                        false => me.order(holder.id, order.clone()).await,
+                    };
                     me.directory.borrow_mut().handle_outcome(holder.id, &order, outcome);
                 });
             }
@@ -344,7 +348,8 @@ impl Process {
                 if is_stored {
                     self.world.store.borrow_mut().insert(id);
                 }
-                if is_stored && self.travel().await || is_theirs && is_trusting {
+                let lets_go = is_stored && self.travel().await || is_theirs && is_trusting;
+                if lets_go && self.world.bug != Some(Bug::NeverLetGo) {
                     self.set_copy(
                         id,
                         self.standing(id).map(|standing| standing.class.into()),
