@@ -106,7 +106,13 @@ async fn renew_if_due(hub: &HubClient, enrolment: &mut Enrolment, identity: &Ide
     replace(enrolment, renewed).await
 }
 
+/// `rushes admin readdress` may have stored other addresses, which are for the next start.
 async fn replace(enrolment: &mut Enrolment, new: Enrolment) -> Outcome {
-    *enrolment = spawn_blocking(move || new.save().map(|()| new)).await??;
+    let save = move || {
+        let Enrolment { listen, advertise, .. } =
+            Enrolment::load(&new.folder).unwrap_or_else(|_| new.clone());
+        Enrolment { listen, advertise, ..new.clone() }.save().map(|()| new)
+    };
+    *enrolment = spawn_blocking(save).await??;
     Ok(())
 }

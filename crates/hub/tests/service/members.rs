@@ -80,7 +80,7 @@ async fn a_workstation_cannot_act_or_sign_in_as_someone_else() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_renews_an_ageing_certificate_and_announces_a_new_address() {
+async fn a_node_renews_an_ageing_certificate_and_announces_its_address_without_undoing_the_next() {
     let rig = Rig::start(1).await;
     let token = rig.invite(Role::Store, |_| {}).await;
     let mut enrolment = rig.join(&token, "store-1").await.unwrap();
@@ -90,7 +90,9 @@ async fn a_node_renews_an_ageing_certificate_and_announces_a_new_address() {
     let soon = SystemTime::now() + Duration::from_secs(3600);
     enrolment.credentials.certificate = authority.sign(&peer, &key.unwrap(), soon).unwrap();
     enrolment.advertise = Some("moved.invalid:7701".into());
-    enrolment.save().unwrap();
+    // As `rushes admin readdress` leaves it for the next start.
+    let advertise = Some("next.invalid:7701".to_owned());
+    Enrolment { advertise: advertise.clone(), ..enrolment.clone() }.save().unwrap();
 
     let _node = HubClient::for_node(&enrolment, &enrolment.identity().unwrap());
     let stored_expiry =
@@ -101,6 +103,7 @@ async fn a_node_renews_an_ageing_certificate_and_announces_a_new_address() {
         }
     };
     patiently(renewed).await;
+    assert_eq!(Enrolment::load(&enrolment.folder).unwrap().advertise, advertise);
     let mut rosters = rig.admin.roster();
     let announced = rosters.wait_for(|roster| roster.store_addresses() == ["moved.invalid:7701"]);
     patiently(announced).await.unwrap();
