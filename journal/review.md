@@ -31,6 +31,8 @@ and a silent overwrite. Each fault below has a test that failed before its fix, 
 | Where | Fault | Now |
 |---|---|---|
 | Reservations | A holder who deleted the scope and made it again lost it, though it was still listed. A deleted scope could be restored inside someone else's, and an admin could not break it | The name stays reserved, and what refills it becomes the scope |
+| | After `rm -r` and `cp -r` of a folder above it, the scope was still listed and no longer covered | A new folder takes the deleted one's place in the reservation |
+| | One that moved into another project gave EBUSY at its old place to people who could not see the new one | They hear that it has ended, and hear of it again if it comes back |
 | | Someone newly given access never heard what was reserved, or kept a reservation that had ended | A change of rights asks for them again |
 | Locks | A save by renaming gives a file a second node, and the first unlock gave away the hub's lock from under the second | It goes with the last node |
 | | A late answer to a renewal ended a lock that was granted after it | Only the lock's own renewal counts |
@@ -38,6 +40,7 @@ and a silent overwrite. Each fault below has a test that failed before its fix, 
 | | A viewer's exclusive `flock` waited for ever | EACCES |
 | Members | Revoking a stolen machine after `invite --replace` gave its replacement a new user and no office | The invitation records both |
 | | A leader with a slow clock renewed certificates into expired ones, which cannot be renewed | The hub dates them by the majority's clock (no test), and a machine refuses a renewal that ends sooner |
+| | A renewal saved the addresses that the node had started with, and so undid `admin readdress` | It keeps the stored ones |
 | Commands | `restore FOLDER --at` with a mistyped year emptied the folder. `admin grant` with a mistyped name, or another letter case, hid that access remained | Refused, and said. Their tests were written with the fixes |
 | Console | Two lists stopped at 500 rows without saying so | They say so (no test) |
 | Start-up | An unreadable record, a missing `queue.db` or a missing log was taken for one that had never existed, and staged saves were deleted | Refused, or kept |
@@ -46,11 +49,15 @@ and a silent overwrite. Each fault below has a test that failed before its fix, 
 | Roster | An unsynced copy replaced a synced one | Always synced (no test) |
 
 For a deleted scope, ending the reservation would have been simpler. But a colleague's held save
-would then land between the holder's delete and the holder's new file, and freeze it.
+would then land between the holder's delete and the holder's new file, and freeze it. For a deleted
+folder above the scope, reserving its name too would have been simpler, but would have kept colleagues
+from everything beside the scope. So anyone may make that folder again, and only a move there is refused.
 
 Changing the ledger's rules showed a hazard: a replica applies some entries again after a restart,
 and under new rules could undo an answer that it had given. So each log entry now names the edition
 of the rules that it was proposed under, and replicas of different editions refuse each other.
+Rewriting how a reservation follows its scope left the second edition alone: 6,000 random histories gave
+the same tables before and after.
 
 The console's sessions, forms and escaping, the feed's filtering by project, joining, `import` and
 `admin verify` were read with no other finding. `settings.toml`, tokens and recovery keys were tried
@@ -84,12 +91,8 @@ first replica's flags; raising the limit on open files.
 
 ## Left
 
-- A reservation that its holder moves into another project stays known, at its old place, to people
-  who cannot see the new one, until their workstation is next restarted. It can give them a needless EBUSY.
-- A reservation does not cover a new folder that takes the name of a deleted one above its scope.
 - Rows of `queue.db` have checksums, but a row that a damaged page has lost is not noticed. Nor is
   an older, valid page in the hub's files.
-- `admin readdress` on a running node is undone if that node renews its certificate before its restart.
 - In `history`, a version chosen by a resolve names the side's author. Only the audit log says who chose it.
 - What is in `set-aside` has to be put back by hand.
 - A block that arrives just as a reader finds it missing stays listed as damaged until it is sent

@@ -98,6 +98,15 @@ pub fn scope_below(folder: FileId, id: ReservationId) -> Key {
     [b"b", &folder.0[..], &id.0.to_be_bytes()].concat()
 }
 
+/// Leads to the reservations that have a folder of this name above their scope.
+pub fn scopes_through(folder: FileId, name: &Name) -> Key {
+    [b"w", &folder.0[..], &name.key().0, b"\0"].concat()
+}
+
+pub fn scope_through(folder: FileId, name: &Name, id: ReservationId) -> Key {
+    [&scopes_through(folder, name), &id.0.to_be_bytes()[..]].concat()
+}
+
 pub fn deadline(until: Time, id: ReservationId) -> Key {
     [DEADLINES, &until.0.to_be_bytes(), &id.0.to_be_bytes()].concat()
 }

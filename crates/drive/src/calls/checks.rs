@@ -3,7 +3,7 @@
 //! Programs ignore errors from `write` and `close`, and destroy their own work. So a write is
 //! refused when its file is opened, and never later. The hub checks all this again.
 
-use rushes_ledger::{Access, FileId, Place, Refusal, Reservation};
+use rushes_ledger::{Access, FileId, Name, Place, Refusal, Reservation};
 
 use crate::state::Slot;
 use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
@@ -37,8 +37,12 @@ impl Drive {
         };
         let objection = objection.or_else(|| {
             let folder = folder?;
-            let mut others = self.others_reservations();
-            others.find(|it| it.scope == folder || it.ancestors.contains(&folder)).map(busy)
+            let is_here =
+                |(above, name): (FileId, &Name)| Slot::new(above, name) == Slot::of(place);
+            let is_in_the_way = |it: &&Reservation| {
+                it.scope == folder || it.ancestors.contains(&folder) || it.way().any(is_here)
+            };
+            self.others_reservations().find(is_in_the_way).map(busy)
         });
         self.refuse(now, place, objection)
     }

@@ -64,7 +64,9 @@ impl Drive {
             match item {
                 News::File(update) if position.index >= self.listings.floor => updates.push(update),
                 News::Reserved(reservation) => self.note_reservation(now, *reservation, position),
-                News::ReservationEnded(reservation) => self.end_reservation(now, reservation.id),
+                News::ReservationEnded(reservation) => {
+                    self.end_reservation(now, reservation.id, position)
+                }
                 News::Unlocked(file) if self.mirror.entries.contains_key(&file) => {
                     let unlocked = Invalidation::Unlocked(self.nodes.node(file));
                     self.tasks.push_back(Task::Invalidate(unlocked));
@@ -85,7 +87,7 @@ impl Drive {
             self.note_reservation(now, reservation, position);
         }
         for id in self.reservations.unconfirmed(position.index) {
-            self.end_reservation(now, id);
+            self.end_reservation(now, id, position);
         }
     }
 
@@ -115,14 +117,18 @@ impl Drive {
 
     pub(super) fn note_reservation(&mut self, now: Now, reservation: Reservation, at: Position) {
         if reservation.holder.machine == self.machine {
+            // The hub repeats a grant to its holder at any later position, even after the end.
+            if self.reservations.has_ended(reservation.id) {
+                return;
+            }
             self.next_warning_check = Some(now.steady);
         }
         self.reservations.grant(reservation, at.index);
     }
 
-    pub(super) fn end_reservation(&mut self, now: Now, id: ReservationId) {
+    pub(super) fn end_reservation(&mut self, now: Now, id: ReservationId, at: Position) {
         let was_given_back = self.reservations.releasing.contains(&id);
-        if let Some(ended) = self.reservations.end(id)
+        if let Some(ended) = self.reservations.end(id, at.index)
             && ended.holder.machine == self.machine
             && !was_given_back
         {

@@ -218,7 +218,7 @@ impl Drive {
                     self.note_reservation(now, (**granted).clone(), position)
                 }
                 (Change::Release { reservation }, Verdict::Done) => {
-                    self.end_reservation(now, *reservation)
+                    self.end_reservation(now, *reservation, position)
                 }
                 // Whoever chose this version knows of it, but a program with the file loaded does not.
                 (Change::Resolve { .. } | Change::Restore { .. }, Verdict::Committed { file }) => {

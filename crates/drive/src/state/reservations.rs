@@ -16,8 +16,8 @@ pub(crate) struct Reservations {
     by_scope: BTreeMap<FileId, ReservationId>,
     /// The log index at which each active one was last heard of.
     as_of: BTreeMap<ReservationId, u64>,
-    /// Numbers are never reused, so an end is final.
-    ended: BTreeSet<ReservationId>,
+    /// The log index at which each ended. One that only left this user's sight can come back.
+    ended: BTreeMap<ReservationId, u64>,
     /// Being given back by this workstation: new work no longer carries their numbers.
     pub releasing: BTreeSet<ReservationId>,
     pub warned: BTreeSet<ReservationId>,
@@ -35,7 +35,7 @@ impl Reservations {
 
     pub fn grant(&mut self, reservation: Reservation, index: u64) {
         let id = reservation.id;
-        if self.ended.contains(&id) || self.as_of.get(&id) > Some(&index) {
+        if self.ended.get(&id).max(self.as_of.get(&id)) > Some(&index) {
             return;
         }
         if self.active.get(&id).is_some_and(|old| old.until < reservation.until) {
@@ -48,9 +48,14 @@ impl Reservations {
         self.active.insert(id, reservation);
     }
 
+    pub fn has_ended(&self, id: ReservationId) -> bool {
+        self.ended.contains_key(&id)
+    }
+
     /// Returns it if it was thought active.
-    pub fn end(&mut self, id: ReservationId) -> Option<Reservation> {
-        self.ended.insert(id);
+    pub fn end(&mut self, id: ReservationId, index: u64) -> Option<Reservation> {
+        let ended = self.ended.entry(id).or_default();
+        *ended = index.max(*ended);
         if self.ended.len() > MAX_ENDED_REMEMBERED {
             self.ended.pop_first();
         }

@@ -114,6 +114,26 @@ fn l6_a_release_waits_for_the_scopes_saves_and_spares_open_files() {
 }
 
 #[test]
+fn a_scope_that_moves_to_a_hidden_project_frees_its_old_place_until_it_comes_back() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (user, project) = (String::from("bob"), hub.entry("p").id);
+    let access = Some(rushes_ledger::Access::Editor);
+    hub.manage(Action::Grant { user: user.clone(), project, access });
+    hub.manage(Action::SetUser { user, admin: None, all_projects: Some(false) });
+    a.mkdir("hidden").unwrap();
+    reserve(&hub, &mut a, "p/f");
+    b.run();
+    a.rename(&process(), "p/f", "hidden/f").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!([a.drive.reservations().count(), b.drive.reservations().count()], [1, 0]);
+    b.write(&process(), "p/f", "bob");
+
+    a.rename(&process(), "hidden/f", "p/g").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.open_empty(&process(), "p/g"), Err(Errno::Busy));
+}
+
+#[test]
 fn a_viewer_is_refused_at_open() {
     let (hub, _a, mut b) = pair_with_file();
     let (user, project) = (String::from("bob"), hub.entry("p").id);

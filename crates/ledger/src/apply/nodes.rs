@@ -146,7 +146,9 @@ impl<T: TablesMut> Step<'_, T> {
             self.lineages.clear();
         }
         if has_moved {
-            self.follow_move(entry.id);
+            self.follow_move(entry);
+        } else if new.is_live() && old.is_some_and(|old| !old.is_live()) {
+            self.follow_return(entry);
         }
         if new.is_live() && !stays {
             self.inherit_scope(entry);

@@ -84,6 +84,7 @@ impl<T: TablesMut> Step<'_, T> {
         let entering = self
             .reservations_over(site.ancestors.iter().copied())
             .chain(self.vacated_reservation(site.folder(), name))
+            .chain(self.reservations_through(site.folder(), name, &node.entry))
             .last();
         if let Some(reservation) = leaving {
             return Err(match entering {

@@ -1,7 +1,8 @@
 //! Reservations. Every stored one is active: those that log time has passed end before any command.
 //!
 //! A scope that its holder deletes keeps its name reserved, and whatever refills that name becomes
-//! the scope. Otherwise deleting a file and saving it again would quietly give it away.
+//! the scope. Otherwise deleting a file and saving it again would quietly give it away. The same goes
+//! for the folders above it: a new folder of a deleted one's name takes its place.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use super::{Step, invalid};
 use crate::access::Caller;
 use crate::limits::{MAX_RESERVATION_TERM, MAX_RESERVATIONS};
 use crate::rows::{Rows, RowsMut};
-use crate::tree::{Node, Tree};
+use crate::tree::{Node, Tree, project_of};
 use crate::{
     Access, Audience, Entry, FileId, Name, News, NoticeKind, Refusal, Reservation, ReservationId,
     Rules, Tables, TablesMut, Time, Verdict, keys,
@@ -32,7 +33,9 @@ fn index_keys(rules: Rules, reservation: &Reservation) -> impl Iterator<Item = k
     let below = reservation.ancestors.iter().map(move |&folder| keys::scope_below(folder, id));
     let name = reservation.name().filter(|_| rules >= Rules::Second);
     let named = name.map(|name| keys::scope_named(reservation.folder(), name));
-    below.chain(named).chain([keys::scope(scope), keys::deadline(until, id)])
+    let way = reservation.way().filter(move |_| rules >= Rules::Third);
+    let through = way.map(move |(folder, name)| keys::scope_through(folder, name, id));
+    below.chain(named).chain(through).chain([keys::scope(scope), keys::deadline(until, id)])
 }
 
 impl<T: TablesMut> Step<'_, T> {
@@ -73,6 +76,21 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn vacated_reservation(&self, folder: FileId, name: &Name) -> Option<Reservation> {
         let named = self.reservation_at(&keys::scope_named(folder, name));
         named.filter(|reservation| !self.scope_node(reservation).is_live())
+    }
+
+    /// Those whose scopes were below another folder of this name, if `arriving` is a folder.
+    pub(super) fn reservations_through(
+        &self,
+        folder: FileId,
+        name: &Name,
+        arriving: &Entry,
+    ) -> Vec<Reservation> {
+        if self.head.totals.reservations == 0 || !arriving.is_folder() {
+            return Vec::new();
+        }
+        let ids = self.tables.all(&keys::scopes_through(folder, name));
+        let through = ids.into_iter().filter_map(|id| self.reservation(id));
+        through.filter(|it| !it.ancestors.contains(&arriving.id)).collect()
     }
 
     /// Those on `id` itself or below it.
@@ -205,24 +223,74 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// Scopes move with their holder's renames.
-    pub(super) fn follow_move(&mut self, moved: FileId) {
-        for old in self.reservations_within(moved) {
-            let scope = self.scope_node(&old).entry;
-            let lineage = self.lineage(scope.parent);
-            self.unindex(&old);
-            let (ancestors, path) = (lineage.ids.clone(), lineage.path_of(&scope));
-            self.index(&Reservation { ancestors, path, ..old });
+    pub(super) fn follow_move(&mut self, moved: &Entry) {
+        for old in self.reservations_within(moved.id) {
+            let depth = old.ancestors.iter().position(|id| *id == moved.id);
+            let new = self.with_entry_at(old.clone(), depth.unwrap_or(old.ancestors.len()), moved);
+            self.relocate(old, &new);
+        }
+    }
+
+    /// A scope that comes back from the trash may not be where its reservation has gone since.
+    pub(super) fn follow_return(&mut self, entry: &Entry) {
+        if self.reservation_at(&keys::scope(entry.id)).is_some() {
+            self.follow_move(entry);
         }
     }
 
     /// For an entry that has just come to its name.
     pub(super) fn inherit_scope(&mut self, entry: &Entry) {
-        if let Some(old) = self.vacated_reservation(entry.parent, &entry.name)
-            && self.reservations_within(entry.id).is_empty()
+        let named = self.vacated_reservation(entry.parent, &entry.name);
+        let through = self.reservations_through(entry.parent, &entry.name, entry);
+        if (named.is_none() && through.is_empty()) || !self.reservations_within(entry.id).is_empty()
         {
-            let path = self.path(entry);
-            self.unindex(&old);
-            self.index(&Reservation { scope: entry.id, path, ..old });
+            return;
+        }
+        if let Some(old) = named {
+            let new = self.with_entry_at(old.clone(), old.ancestors.len(), entry);
+            return self.relocate(old, &new);
+        }
+        let lineage = self.lineage(entry.parent);
+        if self.reservations_over(lineage.ids.iter().copied()).next().is_none() {
+            through.into_iter().for_each(|old| self.reroute(old, entry));
+        }
+    }
+
+    /// `folder` takes a deleted ancestor's place. If it was moved here, it may hold more of the
+    /// way, and the scope too.
+    fn reroute(&mut self, old: Reservation, folder: &Entry) {
+        let Some(depth) = old.way().position(|(above, _)| above == folder.parent) else { return };
+        let (mut new, mut above) = (self.with_entry_at(old.clone(), depth, folder), folder.id);
+        for (rest, name) in old.path.0[depth + 1..].iter().rev().enumerate().rev() {
+            let next = self.tables.child(above, name);
+            let Some(next) = next.filter(|it| it.entry.is_folder() || rest == 0) else { break };
+            let depth = new.ancestors.len() - rest;
+            (new, above) = (self.with_entry_at(new, depth, &next.entry), next.entry.id);
+        }
+        self.relocate(old, &new);
+    }
+
+    /// With `entry`, where it now is, in place of the ancestor or the scope at `depth`.
+    fn with_entry_at(&mut self, old: Reservation, depth: usize, entry: &Entry) -> Reservation {
+        let lineage = self.lineage(entry.parent);
+        let below = old.ancestors.iter().chain([&old.scope]).skip(depth + 1);
+        let mut ancestors: Vec<_> =
+            lineage.ids.iter().chain([&entry.id]).chain(below).copied().collect();
+        let scope = ancestors.pop().expect("the entry is in it");
+        let mut path = lineage.path_of(entry);
+        path.0.extend_from_slice(&old.path.0[depth + 1..]);
+        Reservation { scope, ancestors, path, ..old }
+    }
+
+    fn relocate(&mut self, old: Reservation, new: &Reservation) {
+        if old == *new {
+            return;
+        }
+        let (from, to) = (self.project_of(&old), self.project_of(new));
+        self.unindex(&old);
+        self.index(new);
+        if from != to {
+            self.announce(Audience::LeftBehind { from, to }, News::ReservationEnded(Box::new(old)));
         }
     }
 
@@ -230,14 +298,14 @@ impl<T: TablesMut> Step<'_, T> {
         self.tables.node(reservation.scope).expect("files are never forgotten")
     }
 
-    fn audience(&mut self, reservation: &Reservation) -> Audience {
-        let scope = self.scope_node(reservation).entry;
-        Audience::Project(self.project(&scope))
+    fn project_of(&self, reservation: &Reservation) -> FileId {
+        let is_folder = self.scope_node(reservation).entry.is_folder();
+        project_of(&reservation.ancestors, reservation.scope, is_folder)
     }
 
     fn end_reservation(&mut self, reservation: Reservation) {
         self.unindex(&reservation);
-        let audience = self.audience(&reservation);
+        let audience = Audience::Project(self.project_of(&reservation));
         self.announce(audience, News::ReservationEnded(Box::new(reservation)));
     }
 
@@ -246,7 +314,7 @@ impl<T: TablesMut> Step<'_, T> {
         index_keys(self.rules, reservation)
             .for_each(|key| self.tables.put_row(&key, &reservation.id));
         self.head.totals.reservations += 1;
-        let audience = self.audience(reservation);
+        let audience = Audience::Project(self.project_of(reservation));
         self.announce(audience, News::Reserved(Box::new(reservation.clone())));
     }
 

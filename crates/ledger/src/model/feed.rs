@@ -47,6 +47,11 @@ pub enum Audience {
     Everyone,
     Project(FileId),
     User(String),
+    /// Those who lose sight of something that moves between two projects.
+    LeftBehind {
+        from: FileId,
+        to: FileId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +60,7 @@ pub enum News {
     File(Update),
     /// Granted, extended or moved.
     Reserved(Box<Reservation>),
-    /// Released, expired or broken.
+    /// Released, expired, broken, or moved out of the hearer's sight.
     ReservationEnded(Box<Reservation>),
     /// A machine gave up its lock, so waiters may try again. A lapse is not announced.
     Unlocked(FileId),

@@ -114,6 +114,12 @@ impl Reservation {
     pub fn name(&self) -> Option<&Name> {
         self.path.0.last()
     }
+
+    /// The folder and name of each of its ancestors.
+    pub fn way(&self) -> impl Iterator<Item = (FileId, &Name)> {
+        let folders = [FileId::ROOT].into_iter().chain(self.ancestors.iter().copied());
+        folders.zip(&self.path.0).take(self.ancestors.len())
+    }
 }
 
 impl std::fmt::Display for Reservation {

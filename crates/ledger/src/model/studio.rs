@@ -110,6 +110,9 @@ impl User {
             Audience::Everyone => true,
             Audience::Project(project) => self.access(*project).is_some(),
             Audience::User(name) => *name == self.name,
+            Audience::LeftBehind { from, to } => {
+                self.access(*from).is_some() && self.access(*to).is_none()
+            }
         }
     }
 }

@@ -101,6 +101,18 @@ fn walk(studio: &Studio, question: Query) -> Vec<Located> {
     items
 }
 
+/// Each is listed where its scope is, and no two holders' paths overlap.
+fn check_reservations(studio: &Studio, seed: u64) {
+    let all = studio.ask(HUB, Query::Reservations { from: Cursor::default() });
+    let Ok(Answer::Reservations(Page { items, .. })) = all else { panic!() };
+    for one in &items {
+        let scope = studio.file(one.scope);
+        assert!(scope.deleted.is_some() || scope.path == one.path, "seed {seed}: {one}");
+        let mut inside = items.iter().filter(|it| it.ancestors.contains(&one.scope));
+        assert!(inside.all(|it| it.holder == one.holder), "seed {seed}: {one}");
+    }
+}
+
 #[test]
 fn the_tree_the_trash_the_feed_and_the_totals_agree_after_any_operations() {
     for seed in 0..SEEDS {
@@ -116,6 +128,7 @@ fn the_tree_the_trash_the_feed_and_the_totals_agree_after_any_operations() {
             let batch = changes.map(|change| studio.submission(change));
             studio.submit(*[A, B].choose(&mut dice.dice).unwrap(), &batch);
             dice.follow(&studio.events);
+            check_reservations(&studio, seed);
             dice.ids.retain(|&id| id == FileId::ROOT || studio.ask(HUB, Query::File(id)).is_ok());
         }
 

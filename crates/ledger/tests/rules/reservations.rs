@@ -175,16 +175,69 @@ fn a_deleted_scope_keeps_its_name_for_its_holder_and_covers_what_refills_it() {
 #[test]
 fn l1_a_deleted_scope_is_not_brought_back_inside_another() {
     let mut studio = Studio::new();
+    // Later rules keep the new folder from being reserved at all.
+    studio.rules = Rules::Second;
     let old = studio.folder(A, studio.project, "shots");
     let file = studio.create(A, old.id, "f", 1);
     studio.reserve(A, file.id);
     studio.commit(A, delete_of(&file));
     studio.commit(A, delete_of(&old));
     let new = studio.folder(B, studio.project, "shots");
+    studio.rules = Rules::LATEST;
     studio.reserve(B, new.id);
     let restore = Change::Restore { file: file.id, version: 1, base: None };
     assert!(matches!(studio.refusal(B, restore), Refusal::Reserved(_)));
     assert!(matches!(studio.attempt(B, save_of(&file, 2)), Err(Hold::Reserved(_))));
+}
+
+/// As [`reserved`], after A has deleted all three.
+fn reserved_and_deleted() -> (Studio, [Entry; 3]) {
+    let (mut studio, entries, _) = reserved();
+    entries.iter().rev().for_each(|entry| drop(studio.commit(A, delete_of(entry))));
+    (studio, entries)
+}
+
+#[test]
+fn l2_a_scope_stays_reserved_in_a_new_folder_of_a_deleted_ones_name() {
+    for maker in [A, B] {
+        let (mut studio, _) = reserved_and_deleted();
+        let shots = studio.folder(maker, studio.project, "Shots");
+        studio.create(B, shots.id, "beside", 2);
+        let (_, making) = studio.making(shots.id, "photos");
+        assert!(matches!(studio.attempt(B, making), Err(Hold::Reserved(_))));
+        let reserve = Change::Reserve { scope: shots.id, term: HOUR };
+        assert!(matches!(studio.refusal(B, reserve), Refusal::Reserved(_)));
+
+        studio.commit(A, rename_of(&shots, studio.project, "takes"));
+        let photos = studio.folder(A, shots.id, "photos");
+        let creation = studio.creation(photos.id, "f", 3);
+        let Err(Hold::Reserved(held)) = studio.attempt(B, creation) else { panic!("not held") };
+        assert_eq!(held.path.to_string(), "/film/takes/photos");
+    }
+}
+
+#[test]
+fn l4_only_the_holder_may_move_a_folder_to_a_deleted_ones_name_above_a_scope() {
+    let (mut studio, _) = reserved_and_deleted();
+    let copy = studio.folder(B, studio.project, "copy");
+    let photos = studio.folder(B, copy.id, "photos");
+    let file = studio.create(B, photos.id, "f", 2);
+    let rename = rename_of(&copy, studio.project, "shots");
+    assert!(matches!(studio.refusal(B, rename.clone()), Refusal::Reserved(_)));
+    studio.commit(A, rename);
+    assert!(matches!(studio.attempt(B, save_of(&file, 3)), Err(Hold::Reserved(_))));
+}
+
+#[test]
+fn l1_a_scope_that_is_restored_takes_its_reservation_back_to_its_folders() {
+    let (mut studio, [old, photos, _]) = reserved_and_deleted();
+    let new = studio.folder(A, studio.project, "shots");
+    let elsewhere = studio.folder(A, studio.project, "elsewhere");
+    studio.commit(A, rename_of(&new, elsewhere.id, "shots"));
+    studio.create(A, photos.id, "g", 2);
+    let reserve = Change::Reserve { scope: old.id, term: HOUR };
+    assert!(matches!(studio.refusal(B, reserve), Refusal::Reserved(_)));
+    studio.reserve(B, elsewhere.id);
 }
 
 #[test]

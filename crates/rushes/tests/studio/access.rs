@@ -45,6 +45,20 @@ fn a_non_member_holds_a_projects_blocks_and_cannot_list_or_read_it() {
 }
 
 #[test]
+fn a_reservation_that_moves_to_a_hidden_project_leaves_its_old_name_free() {
+    let (studio, a, b) = studio_with_an_outsider();
+    grant(&studio, &b, "advert", "editor");
+    a.rushes(&["reserve", "advert/cut.txt", "--for", "1h"]);
+    b.sync();
+    assert_eq!(errno(fs::write(b.path("advert/cut.txt"), "bob")), libc::EBUSY);
+    fs::rename(a.path("advert/cut.txt"), a.path("film/cut.txt")).unwrap();
+    sync(&a, &b);
+    b.write("advert/cut.txt", "bob");
+    sync(&b, &a);
+    assert_eq!([a.text("advert/cut.txt"), a.text("film/cut.txt")], ["bob", "buy"]);
+}
+
+#[test]
 fn a_viewer_reads_and_changes_nothing() {
     let (studio, a, b) = studio_with_an_outsider();
     grant(&studio, &b, "film", "viewer");

@@ -349,3 +349,17 @@ fn a_folder_that_its_holder_deletes_and_makes_again_stays_reserved_and_pinned() 
     b.sync();
     b.write("p/cut/g", "bob");
 }
+
+#[test]
+fn a_scope_stays_reserved_when_its_holder_deletes_and_remakes_the_folder_above() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/reel/cut/f", "p/copy/cut/f"]);
+    reserve(&a, "p/reel/cut", "1h");
+    a.shell("rm -r p/reel");
+    sync(&a, &b);
+    assert_eq!(errno(fs::rename(b.path("p/copy"), b.path("p/reel"))), libc::EBUSY);
+    a.shell("cp -r p/copy p/reel");
+    sync(&a, &b);
+    assert_eq!(errno(fs::write(b.path("p/reel/cut/f"), "bob")), libc::EBUSY);
+    b.write("p/reel/beside", "bob");
+}
