@@ -165,6 +165,7 @@ fn invite_to_explore(lab: &Lab) -> Result<()> {
     println!("\nThe studio stays up until Ctrl-C. In another terminal, try:");
     println!("  ls -l {}/{PROJECT}", here.display());
     println!("  echo hello > {}/{PROJECT}/note.txt", here.display());
+    println!("  {rushes} sync {} && {rushes} sync {}", here.display(), there.display());
     println!("  cat {}/{PROJECT}/note.txt", there.display());
     println!("  {rushes} status {}", here.display());
     println!("  {rushes} lab kill --dir {dir} hub-2");

@@ -161,7 +161,7 @@ impl Spec {
         ensure!(
             rustix::process::geteuid().is_root()
                 || !(self.links.need_namespaces() || self.tmpfs_bytes.is_some()),
-            "shaped links, namespaces and --tmpfs need root: use sudo, or leave those flags out"
+            "shaped links, namespaces and --tmpfs need root: use sudo"
         );
         Ok(())
     }
