@@ -233,7 +233,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// A scope that comes back from the trash may not be where its reservation has gone since.
     pub(super) fn follow_return(&mut self, entry: &Entry) {
-        if self.reservation_at(&keys::scope(entry.id)).is_some() {
+        if self.rules >= Rules::Third && self.reservation_at(&keys::scope(entry.id)).is_some() {
             self.follow_move(entry);
         }
     }
