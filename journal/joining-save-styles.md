@@ -63,6 +63,15 @@ returns, which costs vim and tar one more sync when they replace a file.
 A clean stop still sends the step. Holding it would keep a script's last `mv` from colleagues until
 that machine's next start, which may never come.
 
+## A temporary file that is cut short
+
+Two cases meet here. S4 wants a killed replacement kept as unfinished, and S5 wants bytes at a new name
+saved as on a local disk. At first only S5 was met, and nobody was told. Now both are: the temporary file
+stays, and a second save of the same blocks goes to the history of the file that it is named after. A wrong
+guess costs one history item and changes no content. Names that hold no file's whole name, such as those
+of `sed -i` and oiiotool, get only the notice. `-journal` and `~` are left out, since restoring one of
+those as the file would do harm.
+
 ## Wrong guesses
 
 - **That anything renamed away before a refill is a backup.** The simulator moved a file to an

@@ -48,14 +48,6 @@ impl Drive {
         None
     }
 
-    fn note_killed(&mut self, now: Now, id: DraftId, writer: ProcessId) {
-        let Some(draft) = self.drafts.all.edit_volatile(&id) else { return };
-        let is_news = draft.live.killed.replace(writer).is_none();
-        if is_news && draft.live.written && self.is_first_content(id) {
-            self.tell_cut_short(now, id, "its program was killed");
-        }
-    }
-
     /// For `fsync`, and before `unlock` through a writing handle.
     pub fn sync(&mut self, now: Now, handle: HandleId) -> Option<SnapshotTicket> {
         let id = self.drafts.handles.get(&handle)?.draft;
@@ -100,6 +92,7 @@ impl Drive {
         // A new file of which nothing reached the disk still exists.
         let is_blank = draft.attachment == Attachment::Introduces && draft.mark.is_none();
         let is_last = draft.live.handles.is_empty();
+        let is_cut_short = draft.live.killed.is_some();
         match content.or((is_blank && is_last).then_some(Content::Empty)) {
             Some(snapshot) => {
                 self.queue.uploads.hold(&snapshot);
@@ -107,6 +100,9 @@ impl Drive {
                 if is_new && (purpose == Purpose::Unfinished || is_detached) {
                     self.keep_unfinished(now, id, content, changes);
                 } else if is_new {
+                    if is_cut_short {
+                        self.keep_for_original(now, id, content.clone());
+                    }
                     self.mark(id, content, changes);
                 }
                 self.queue.uploads.let_go(&snapshot);
@@ -146,36 +142,13 @@ impl Drive {
                 self.tell_cut_short(now, id, "this workstation stopped");
             }
             if let Some(draft) = self.drafts.all.edit_volatile(&id) {
-                draft.live.changes = 1;
+                (draft.live.changes, draft.live.killed) = (1, Some(ProcessId::default()));
             }
             tickets.extend(
                 self.ticket(id, if is_blank { Purpose::Send } else { Purpose::Unfinished }),
             );
         }
         tickets
-    }
-
-    /// Whether the draft's file has no content that half a save could spoil.
-    fn is_first_content(&self, id: DraftId) -> bool {
-        let draft = &self.drafts.all[&id];
-        match self.current(draft.file) {
-            Some(current) => current.saved.content.size() == 0,
-            None => draft.attachment == Attachment::Introduces,
-        }
-    }
-
-    /// Half of a new file is saved, as on a local disk. But it may be the temporary file of a save
-    /// that never happened, and nothing else would say so.
-    fn tell_cut_short(&mut self, now: Now, id: DraftId, cause: &str) {
-        let draft = &self.drafts.all[&id];
-        let place = self.place_of(draft.file).filter(|_| draft.attachment != Attachment::Detached);
-        if let Some(place) = place
-            && !self.is_local_file(draft.file)
-            && !self.settings.is_lock(&place.name)
-        {
-            let text = format!("may be unfinished: {cause} while it was being written");
-            self.tell(now, self.path_to(&place), text);
-        }
     }
 
     fn ticket(&mut self, id: DraftId, purpose: Purpose) -> Option<SnapshotTicket> {

@@ -4,6 +4,7 @@ mod attributes;
 mod backups;
 mod checks;
 mod closing;
+mod cut_short;
 mod joining;
 pub(crate) mod locks;
 mod names;

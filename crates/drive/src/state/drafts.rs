@@ -67,6 +67,7 @@ pub(crate) struct Live {
     pub written: bool,
     /// Its old content was thrown away, so half of the new is worse than none.
     pub replacing: bool,
+    /// A writer that died. After a crash, it is not known which.
     pub killed: Option<ProcessId>,
     pub tickets: u32,
     /// A descriptor was closed and made no save. Until then, readers wait for the release.

@@ -235,12 +235,10 @@ fn check_interrupted_replacement(interrupt: impl Fn(&Studio, &Workstation, Vec<P
         assert_eq!(a.text(&file), "the last save", "{file}");
         sync(&a, &b);
         assert_eq!(b.text(&file), "the last save", "{file}");
-        if written == file {
-            assert_eq!(story(&b, &file), ["the last save", "unfinished:half of the"], "{file}");
-            wait_until("the author is told", || a.rushes(&["status"]).contains(&file));
-        } else {
-            // Nothing ties a temporary file to the one that it was meant for, so it is a new file.
-            assert_eq!(story(&b, &file), ["the last save"], "{file}");
+        assert_eq!(story(&b, &file), ["the last save", "unfinished:half of the"], "{file}");
+        wait_until("the author is told", || a.rushes(&["status"]).contains(&format!("{file} ")));
+        // A temporary file had no content, so S5 applies to it as well.
+        if written != file {
             assert_eq!(b.text(&written), "half of the", "{file}");
             let told = format!("{} may be unfinished", written.display());
             assert!(a.rushes(&["status"]).contains(&told), "{file}");
