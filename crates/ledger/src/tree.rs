@@ -32,6 +32,23 @@ pub enum FileRow {
     Alias(FileId),
 }
 
+/// The file that last left a name. The row stays, as that file's history does.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Departed {
+    /// With the version that it had then.
+    Showing(FileId, u64),
+    /// As [`crate::Rules::Second`] wrote it.
+    File(FileId),
+}
+
+impl Departed {
+    pub fn file(&self) -> FileId {
+        let (Self::Showing(file, _) | Self::File(file)) = self;
+        *file
+    }
+}
+
 /// The project of `id`, given the folders above it.
 pub fn project_of(ancestors: &[FileId], id: FileId, is_folder: bool) -> FileId {
     ancestors.first().copied().unwrap_or(if is_folder { id } else { FileId::ROOT })
@@ -78,6 +95,10 @@ pub trait Tree: Tables + Sized {
 
     fn child(&self, folder: FileId, name: &Name) -> Option<Node> {
         self.row(&keys::child(folder, name))
+    }
+
+    fn departed(&self, folder: FileId, name: &Name) -> Option<Departed> {
+        self.row(&keys::departed(folder, name))
     }
 
     /// Empty for the root, and for an unknown id.

@@ -14,6 +14,8 @@ pub enum Bug {
     ForgetReads,
     /// The hub takes a slowly refilled name for one that was never used.
     NoPredecessors,
+    /// The hub judges a slow refill only against the file that has taken its name meanwhile.
+    NoPredecessorsAtTakenNames,
     /// A workstation shows news from the hub before it has recorded it.
     ShowBeforeSync,
     /// The hub ignores the reservation number that a commit carries.
@@ -41,7 +43,10 @@ impl Bug {
     pub fn breaks(self) -> Promise {
         match self {
             Self::AcknowledgeBeforeSync => Promise::NeverDropped,
-            Self::LastWriterWins | Self::NoPredecessors | Self::ForgetReads => Promise::OneOrder,
+            Self::LastWriterWins
+            | Self::NoPredecessors
+            | Self::NoPredecessorsAtTakenNames
+            | Self::ForgetReads => Promise::OneOrder,
             Self::ShowBeforeSync => Promise::WholeReads,
             Self::VouchBeforeSync
             | Self::LetGoOnPeersWord

@@ -11,7 +11,7 @@ use super::joining::delay;
 use crate::state::Slot;
 use crate::state::queue::{Action, Op, Save};
 use crate::view::Current;
-use crate::{Drive, Now};
+use crate::{Caller, Drive, Now};
 
 /// A backup goes alone if the new content takes longer than this to write, since moves and releases
 /// of the folders above it wait for it.
@@ -47,10 +47,19 @@ impl Drive {
     }
 
     /// The save that a rename onto `backup` made turns out to be the first half of a save of `file`.
-    pub(super) fn turn_into_backup(&mut self, now: Now, backup: FileId, file: FileId, of: &Name) {
-        let name = self.position_of(backup).map(|(_, name)| name);
-        let Some(name) = name.filter(|name| self.is_backup_name(name, of)) else { return };
-        let is_temporary = self.settings.is_temporary(name);
+    pub(super) fn turn_into_backup(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        backup: FileId,
+        file: FileId,
+        of: &Name,
+    ) {
+        let place = self.place_of(backup);
+        let Some(place) = place.filter(|it| self.is_backup_name(&it.name, of)) else { return };
+        let is_temporary = self.settings.is_temporary(&place.name);
+        // Making a backup is not working on it, so it leaves no base for the next one to miss.
+        self.bases.retire(&Slot::of(&place), Some(caller));
         let last = self.queue.last_of(backup);
         let Some((turn, _)) = last.filter(|(_, op)| op.progress.never_sent) else { return };
         self.queue.rewrite(turn, |op| {
@@ -64,7 +73,7 @@ impl Drive {
     }
 
     /// A backup may be dropped if it collides, so a name that a person chose must not pass for one.
-    fn is_backup_name(&self, name: &Name, of: &Name) -> bool {
+    pub(super) fn is_backup_name(&self, name: &Name, of: &Name) -> bool {
         let stem = |name: &Name| name.as_bytes().split(|&byte| byte == b'.').next().map(Vec::from);
         let is_alike = self.is_scratch_for(name, of) || stem(name) == stem(of);
         self.settings.is_temporary(name) || (is_alike && !is_same_sort(name, of))

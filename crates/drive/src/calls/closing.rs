@@ -9,6 +9,7 @@ use std::time::Duration;
 use rushes_ledger::{Attributes, FileId, OpId, SaveKind};
 
 use super::joining::delay;
+use crate::state::Slot;
 use crate::state::bases::Base;
 use crate::state::drafts::{Attachment, Mark, Purpose};
 use crate::state::queue::{Action, Save};
@@ -161,6 +162,10 @@ impl Drive {
         let Some(version) = self.take_save_id(id, changes) else { return };
         self.queue.uploads.hold(&content);
         let Some(draft) = self.drafts.all.edit(&id) else { return };
+        // Only now has the name gone to another file: one that is never saved leaves no trace.
+        if draft.attachment == Attachment::Introduces && draft.mark.is_none() {
+            self.bases.retire(&Slot::of(&draft.place), draft.live.authors.first());
+        }
         let (saved, modified_ns) = (Saved { version, content }, draft.attributes.modified_ns);
         if let Some(superseded) = draft.mark.replace(Mark { saved, modified_ns }) {
             self.queue.uploads.let_go(&superseded.saved.content);
@@ -222,7 +227,7 @@ impl Drive {
     /// A save of the draft's file has been queued, and the draft's next one follows it.
     pub(super) fn attach(&mut self, id: DraftId, version: OpId) {
         self.drafts.relink(id, |draft| {
-            draft.base = Some(version);
+            (draft.base, draft.predecessor) = (Some(version), None);
             if draft.attachment == Attachment::Introduces {
                 draft.attachment = Attachment::Attached;
             }
@@ -240,7 +245,7 @@ impl Drive {
             content: mark.saved.content,
             attributes: Attributes { modified_ns: mark.modified_ns, ..draft.attributes.clone() },
             kind: (!self.is_local_file(file)).then_some(kind),
-            predecessor: draft.predecessor.filter(|_| draft.base.is_none()),
+            predecessor: draft.predecessor,
         };
         // The file's ctime stays that of the program's last change, unless a restart has lost it.
         let changed_ns = Some(draft.live.changed_ns).filter(|time| *time != 0);

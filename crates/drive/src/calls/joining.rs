@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{FileId, Name, OpId, Place};
+use rushes_ledger::{FileId, Name, OpId, Place, Predecessor};
 
 use crate::state::Slot;
-use crate::state::bases::{Base, Memory, Origin};
+use crate::state::bases::{Base, Memory, Origin, ProcessBase};
 use crate::state::drafts::Attachment;
 use crate::state::queue::{Action, Op, Turn};
 use crate::view::same_spelling;
@@ -26,26 +26,30 @@ pub(super) struct Target {
     /// The version that was at the name.
     pub present: OpId,
     pub base: OpId,
+    /// Set if `base` is of another file, which this workstation took from the name.
+    pub predecessor: Option<Predecessor>,
 }
 
 impl Drive {
     /// What the caller last read or saved at `place`; failing that, its user; failing that,
     /// `present`.
-    pub(super) fn target(&self, caller: &Caller, place: &Place, present: Base) -> Target {
+    pub(super) fn target(&self, now: Now, caller: &Caller, place: &Place, present: Base) -> Target {
         let memory = self.bases.names.get(&Slot::of(place));
-        let remembered =
-            memory.and_then(|it| self.own_base(caller, it).or_else(|| it.of_user(caller.uid)));
+        let predecessor = self.overtaken_predecessor(now, caller, place);
+        let own = memory.and_then(|it| self.own_record(caller, it)).map(|record| record.base);
+        let remembered = (own.or_else(|| memory?.of_user(caller.uid)))
+            .or(predecessor.map(|it| Base { file: it.file, version: it.base }));
         // These come and go, and having seen an earlier one says nothing about this one.
         let is_passing =
             self.settings.is_lock(&place.name) || self.settings.is_temporary(&place.name);
         let base =
             remembered.filter(|it| !is_passing || it.file == present.file).unwrap_or(present);
-        Target { file: present.file, present: present.version, base: base.version }
+        let predecessor = predecessor.filter(|it| it.file != present.file);
+        Target { file: present.file, present: present.version, base: base.version, predecessor }
     }
 
-    pub(super) fn own_base(&self, caller: &Caller, memory: &Memory) -> Option<Base> {
-        let record = memory.of_process(caller.process);
-        record.filter(|_| !self.settings.is_shell(&caller.program)).map(|record| record.base)
+    pub(super) fn own_record(&self, caller: &Caller, memory: &Memory) -> Option<ProcessBase> {
+        memory.of_process(caller.process).filter(|_| !self.settings.is_shell(&caller.program))
     }
 
     /// The file that the caller loaded from this now empty name, and that someone else has deleted
@@ -62,12 +66,14 @@ impl Drive {
             file,
             present: version,
             base: version,
+            predecessor: None,
         })
     }
 
     pub(super) fn note_save(&mut self, authors: &[Caller], uid: u32, place: &Place, base: Base) {
         let settings = &self.settings;
         self.bases.update(&Slot::of(place), |memory| {
+            memory.departure = None;
             memory.set_user(uid, base);
             for author in authors {
                 memory.set_user(author.uid, base);
@@ -164,9 +170,9 @@ impl Drive {
         if let Action::Rename { to, .. } = op.action {
             self.leave_backup(now, op.file, old, &place.name, to);
         } else if let Some(backup) = op.moved_onto {
-            self.turn_into_backup(now, backup, op.file, &place.name);
+            self.turn_into_backup(now, caller, backup, op.file, &place.name);
         }
-        Some(self.target(caller, place, Base { file: op.file, version: version? }))
+        Some(self.target(now, caller, place, Base { file: op.file, version: version? }))
     }
 
     /// A program whose save fails puts the old file back, and then nothing has happened.
@@ -194,7 +200,7 @@ impl Drive {
                 (draft.file, draft.place) = (to, place.clone());
                 if version.is_some() {
                     (draft.base, draft.live.grown_from) = (version, version);
-                    draft.attachment = Attachment::Attached;
+                    (draft.attachment, draft.predecessor) = (Attachment::Attached, None);
                 }
             });
         }

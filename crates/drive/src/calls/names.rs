@@ -118,6 +118,7 @@ impl Drive {
         if let Some(turns) = unsent.filter(|it| self.is_disposable(now, it)) {
             turns.into_iter().for_each(|turn| drop(self.queue.remove(turn)));
             self.drafts.orphan(file);
+            self.bases.retire(&Slot::of(place), None);
         }
         match self.version_of(file) {
             Some(version) => {
@@ -126,7 +127,6 @@ impl Drive {
                 self.vacate(now, op, place, true);
             }
             None => {
-                self.bases.retire(&Slot::of(place), None);
                 self.nodes.forget(file);
                 self.touch(place.folder, now.wall_ns);
             }
@@ -144,7 +144,8 @@ impl Drive {
             op.is_local()
                 || op.is_kind(SaveKind::Backup)
                 || op.save().is_some_and(|save| {
-                    save.content == Content::Empty
+                    // Even an empty refill must be judged, as the next one will not be.
+                    (save.content == Content::Empty && save.predecessor.is_none())
                         || self.settings.is_lock(&save.place.name)
                         || (self.settings.is_temporary(&save.place.name) && is_delayed(op, now))
                 })

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{AttributePatch, Attributes, FileId, Name, OpId, Place, SaveKind};
+use rushes_ledger::{AttributePatch, Attributes, FileId, Name, OpId, Place, Predecessor, SaveKind};
 
 use super::joining::Target;
 use super::names::{exists, new_attributes};
@@ -48,9 +48,10 @@ impl Drive {
                 (self.add_draft(draft), Some(content))
             }
         };
-        let target = present.map(|present| self.target(caller, &place, present));
+        let target = present.map(|present| self.target(now, caller, &place, present));
         let is_appending = flags.append && !flags.truncate;
-        let outdated = target.filter(|it| it.base != it.present && !is_appending).map(|it| it.base);
+        let outdated = target.filter(|it| it.base != it.present && !is_appending);
+        let outdated = outdated.map(|it| (it.base, it.predecessor));
         let handle = self.add_handle(caller, draft, outdated);
         if flags.truncate {
             self.truncate_at_open(now, handle);
@@ -90,7 +91,6 @@ impl Drive {
             self.check(now, &place, None)?;
             let target = self.vanished(caller, &place);
             let predecessor = self.predecessor_at(now, caller, &place);
-            self.bases.retire(&Slot::of(&place), Some(caller));
             let file = target.map_or_else(|| self.new_file_id(), |it| it.file);
             let is_contested = self.online && self.reservation_at(file, &place).is_none();
             if self.settings.is_lock(name) && is_contested {
@@ -175,7 +175,9 @@ impl Drive {
         } else {
             self.drafts.all.edit(&handle.draft)?
         };
-        draft.base = outdated_base.or(draft.base);
+        if let Some((base, predecessor)) = outdated_base {
+            (draft.base, draft.predecessor) = (Some(base), predecessor);
+        }
         draft.dirty = true;
         draft.attributes.modified_ns = now.wall_ns;
         let live = &mut draft.live;
@@ -222,7 +224,7 @@ impl Drive {
         let current = self.current(target.file);
         let version = current.as_ref().map(|it| it.saved.version);
         let mut draft = self.new_draft(now, caller, target.file, place, version, attributes);
-        draft.base = Some(target.base);
+        (draft.base, draft.predecessor) = (Some(target.base), target.predecessor);
         draft.live.replacing = current.is_some_and(|it| it.saved.content.size() > 0);
         draft
     }
@@ -262,7 +264,7 @@ impl Drive {
         &mut self,
         caller: &Caller,
         draft: DraftId,
-        outdated_base: Option<OpId>,
+        outdated_base: Option<(OpId, Option<Predecessor>)>,
     ) -> HandleId {
         let id = HandleId(self.new_local_id());
         if let Some(draft) = self.drafts.all.edit_volatile(&draft) {

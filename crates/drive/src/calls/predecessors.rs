@@ -8,7 +8,7 @@ use std::time::Duration;
 use rushes_ledger::{FileId, NameKey, Place, Predecessor};
 
 use crate::state::Slot;
-use crate::state::bases::Memory;
+use crate::state::bases::{Base, Memory};
 use crate::state::queue::Action;
 use crate::{Caller, Drive, Now};
 
@@ -22,6 +22,8 @@ struct Former {
     /// Where its bases are kept.
     slot: Slot,
     until_ns: i64,
+    /// It left the name itself, and did not just go with its folder.
+    has_left: bool,
 }
 
 impl Drive {
@@ -42,6 +44,13 @@ impl Drive {
         known
     }
 
+    /// A user who has read nothing at a name bases a save on what is there when it begins.
+    pub(super) fn assume_read(&mut self, caller: &Caller, place: &Place, present: Base) {
+        self.bases.update(&Slot::of(place), |memory| {
+            memory.set_user(caller.uid, memory.of_user(caller.uid).unwrap_or(present));
+        });
+    }
+
     /// For a file that `caller` puts at an empty name.
     pub(super) fn predecessor_at(
         &self,
@@ -49,8 +58,18 @@ impl Drive {
         caller: &Caller,
         place: &Place,
     ) -> Option<Predecessor> {
-        let former = self.former_at(place)?;
-        self.predecessor(now, caller, &former).filter(|_| !self.settings.is_disposable(&place.name))
+        let former = self.former_at(place).filter(|_| !self.settings.is_disposable(&place.name))?;
+        self.predecessor(now, caller, &former, place.folder)
+    }
+
+    /// For a save over a file that a colleague has put at a name since it was emptied here.
+    pub(super) fn overtaken_predecessor(
+        &self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+    ) -> Option<Predecessor> {
+        self.predecessor(now, caller, &self.departed(&Slot::of(place))?, place.folder)
     }
 
     /// Has the hub judge each file in `folder`, which is about to move to `to`, against the one
@@ -73,7 +92,7 @@ impl Drive {
                 if stat.is_folder() {
                     pairs.push((file, former));
                 } else if !self.settings.is_disposable(&stat.name)
-                    && let Some(predecessor) = self.predecessor(now, caller, &former)
+                    && let Some(predecessor) = self.predecessor(now, caller, &former, folder)
                 {
                     self.queue_succession(now, file, predecessor);
                 }
@@ -96,13 +115,25 @@ impl Drive {
         }
     }
 
-    fn predecessor(&self, now: Now, caller: &Caller, former: &Former) -> Option<Predecessor> {
+    /// For a successor in `folder`. Whoever has read a later file at the name has moved on.
+    fn predecessor(
+        &self,
+        now: Now,
+        caller: &Caller,
+        former: &Former,
+        folder: FileId,
+    ) -> Option<Predecessor> {
         let memory = self.bases.names.get(&former.slot)?;
         let age_ns = now.wall_ns.saturating_sub(former.until_ns);
         let is_recent = i128::from(age_ns) <= USERS_BASE_LIFE.as_nanos().cast_signed();
-        let users = memory.last_of_user(caller.uid).filter(|_| is_recent);
-        let base = self.own_base(caller, memory).or(users)?;
-        Some(Predecessor { file: former.file, base: base.version })
+        let base = match self.own_record(caller, memory) {
+            Some(own) => (own.is_retired || !former.has_left).then_some(own.base),
+            None if !is_recent => None,
+            None if former.has_left => memory.former_of_user(caller.uid),
+            None => memory.of_user(caller.uid),
+        }?;
+        let folder = Some(former.slot.folder).filter(|it| *it != folder);
+        Some(Predecessor { file: former.file, base: base.version, folder })
     }
 
     /// What left `place` itself, or else had its path in a folder that has been replaced.
@@ -121,13 +152,14 @@ impl Drive {
     fn former_within(&self, folder: &Former, key: &NameKey) -> Option<Former> {
         let slot = Slot { folder: folder.file, key: key.clone() };
         match self.occupant(&slot) {
-            Some(file) => Some(Former { file, slot, until_ns: folder.until_ns }),
+            Some(file) => Some(Former { file, slot, until_ns: folder.until_ns, has_left: false }),
             None => self.departed(&slot),
         }
     }
 
     fn departed(&self, slot: &Slot) -> Option<Former> {
         let departure = self.bases.names.get(slot)?.departure.as_ref()?;
-        Some(Former { file: departure.file, slot: slot.clone(), until_ns: departure.wall_ns })
+        let (file, until_ns) = (departure.file, departure.wall_ns);
+        Some(Former { file, slot: slot.clone(), until_ns, has_left: true })
     }
 }

@@ -121,8 +121,13 @@ impl Drive {
             None => self.rejoin(now, caller, &to),
         };
         let is_save = moving.is_withdrawn || self.is_scratch_for(&moving.from.name, &to.name);
-        if target.is_none() && occupant.is_none() && is_save {
-            target = self.vanished(caller, &to);
+        // Making a backup is the first step of another file's save, and is no save of its own.
+        let is_backup = !is_save && self.is_backup_name(&to.name, &moving.from.name);
+        if let Some(current) = moving.current.as_ref().filter(|_| is_backup) {
+            self.assume_read(caller, &moving.from, Base { file, version: current.saved.version });
+        }
+        if target.is_none() && occupant.is_none() && !is_backup {
+            target = self.vanished(caller, &to).filter(|_| is_save);
             moving.predecessor = self.predecessor_at(now, caller, &to);
         }
         self.touch(moving.from.folder, now.wall_ns);
@@ -176,8 +181,8 @@ impl Drive {
                     && self.lineage(to.folder).contains(&held.scope)
             })
         });
-        if is_withdrawn {
-            self.bases.take(&Slot::of(&from));
+        if is_withdrawn && current.is_some() {
+            self.bases.forget_file(&Slot::of(&from), file);
         }
         Moving { file, from, current, is_withdrawn, reservation, predecessor: None }
     }
@@ -196,15 +201,15 @@ impl Drive {
         }
         self.detach_drafts(now, occupant);
         let present = Base { file: occupant, version: self.version_of(occupant)? };
-        Some(self.target(caller, place, present))
+        Some(self.target(now, caller, place, present))
     }
 
     fn create_at(&mut self, now: Now, caller: &Caller, moving: Moving, place: Place) {
         let Moving { file, current, reservation, predecessor, .. } = moving;
-        self.bases.retire(&Slot::of(&place), Some(caller));
         self.move_drafts(file, file, &place, None);
         self.set_drafts_predecessor(file, predecessor);
         let Some(Current { saved, attributes, .. }) = current else { return };
+        self.bases.retire(&Slot::of(&place), Some(caller));
         let kind = (!self.settings.is_local(&place.name)).then_some(SaveKind::Ordinary);
         let base = Base { file, version: saved.version };
         self.note_renamed_save(caller, &place, base, &saved.content);
@@ -238,6 +243,7 @@ impl Drive {
         let base = Some(if is_link { target.present } else { target.base });
         let (content, kind) = (saved.content.clone(), Some(SaveKind::Ordinary));
         let save = Save::new(base, to.clone(), content, attributes, kind);
+        let save = Save { predecessor: target.predecessor, ..save };
         let mut op = self.new_op(now, target.file, Action::Save(save));
         op.reservation = reservation.or(op.reservation);
         let may_be_backup = !is_withdrawn && !self.is_scratch_for(&from.name, &to.name);
@@ -267,7 +273,7 @@ impl Drive {
         for id in self.drafts.ids_of(file) {
             self.drafts.relink(id, |draft| {
                 (draft.file, draft.place) = (target.file, to.clone());
-                draft.base = Some(target.base);
+                (draft.base, draft.predecessor) = (Some(target.base), target.predecessor);
                 draft.reservation = reservation.or(draft.reservation);
                 if let Some(current) = &current {
                     draft.attachment = Attachment::Attached;

@@ -179,9 +179,12 @@ impl Drive {
             // Losing is what these are for.
             Action::Save(save)
                 if matches!(save.kind, Some(SaveKind::Backup | SaveKind::Exclusive)) => {}
-            // An old copy of this disk can repeat such a claim as an ordinary save of no bytes.
+            // An old copy of this disk can hold either as the ordinary save that it began as, and
+            // gets the first verdict. No ordinary save is refused for these reasons.
+            Action::Save(_) if matches!(refusal, Refusal::Stale | Refusal::Moved) => {}
             Action::Save(save)
-                if save.content == Content::Empty && *refusal == Refusal::NameTaken => {}
+                if save.content == Content::Empty
+                    && matches!(refusal, Refusal::NameTaken | Refusal::Forbidden) => {}
             Action::Save(_) => {
                 self.keep_here(now, op, "refused", &format!("was refused by the hub: {refusal}"))
             }

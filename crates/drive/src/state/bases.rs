@@ -56,7 +56,7 @@ pub(crate) struct Memory {
     /// their latest start. Using it can make a needless conflict, but never an overwrite.
     #[serde(skip)]
     dropped: Option<(Base, u64)>,
-    /// Forgotten once another file is read or saved at the name.
+    /// Forgotten once this workstation saves or moves another file there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub departure: Option<Departure>,
 }
@@ -75,9 +75,9 @@ impl Memory {
         base_of(&self.users, uid)
     }
 
-    /// The user's base, from before the departure if there has been one.
-    pub fn last_of_user(&self, uid: u32) -> Option<Base> {
-        base_of(self.departure.as_ref().map_or(&self.users, |it| &it.users), uid)
+    /// The user's base from before the departure, unless they have read a later file there.
+    pub fn former_of_user(&self, uid: u32) -> Option<Base> {
+        base_of(&self.departure.as_ref()?.users, uid).filter(|_| self.of_user(uid).is_none())
     }
 
     pub fn of_process(&self, process: ProcessId) -> Option<ProcessBase> {
@@ -95,7 +95,6 @@ impl Memory {
     }
 
     pub fn set_user(&mut self, uid: u32, base: Base) {
-        self.departure = None;
         self.users.retain(|(user, _)| *user != uid);
         // Most names have one of each, and there are many names.
         self.users.reserve_exact(1);
@@ -103,7 +102,6 @@ impl Memory {
     }
 
     pub fn set_process(&mut self, process: ProcessId, base: Base, origin: Origin) {
-        self.departure = None;
         let at = self.processes.iter().position(|record| record.process == process);
         let origin = at.map_or(origin, |at| self.processes[at].origin.max(origin));
         let record =
@@ -142,6 +140,7 @@ impl Memory {
 
     pub fn forget_users(&mut self) {
         self.users.clear();
+        self.departure = None;
     }
 
     fn records(&self) -> usize {
@@ -221,6 +220,16 @@ impl Bases {
             self.update(slot, |empty| empty.processes = unaware);
         }
         Some(memory)
+    }
+
+    /// Forgets the bases that are versions of `file`. What was known of earlier files there stays.
+    pub fn forget_file(&mut self, slot: &Slot, file: FileId) {
+        let Some(mut memory) = self.take(slot) else { return };
+        memory.users.retain(|(_, base)| base.file != file);
+        memory.processes.retain(|record| record.base.file != file);
+        if !memory.users.is_empty() || !memory.processes.is_empty() || memory.departure.is_some() {
+            self.put_back(slot, memory);
+        }
     }
 
     /// Notes that `file` has left the name, where `known` is what [`Self::retire`] returned.

@@ -20,7 +20,7 @@ pub(crate) struct Draft {
     pub attachment: Attachment,
     /// What its next save names as its base.
     pub base: Option<OpId>,
-    /// What its first save names, if that creates the file.
+    /// What its first save names, if its name was emptied here before.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<Predecessor>,
     /// The id of its next save, drawn ahead so that an old copy of this disk repeats that save
@@ -95,7 +95,7 @@ pub(crate) struct Handle {
     pub draft: DraftId,
     pub opener: Caller,
     /// What the opener last read, if that is older than what it opened, until it reads again.
-    pub outdated_base: Option<OpId>,
+    pub outdated_base: Option<(OpId, Option<Predecessor>)>,
     /// The opener has closed a descriptor.
     pub flushed: bool,
     /// Other processes that have written through it; `None` stands for the kernel's writeback.

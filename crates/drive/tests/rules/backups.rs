@@ -85,3 +85,47 @@ fn c13_a_backup_does_not_land_on_an_old_one_that_a_colleague_has_renamed() {
     assert_eq!(hub.history("p/approved"), ["v1"]);
     assert_eq!(hub.history("p/f"), ["v1", "v2", "v3"]);
 }
+
+#[test]
+fn s7_an_old_disk_that_repeats_a_backup_that_was_left_out_leaves_no_refused_file() {
+    for is_moved in [false, true] {
+        let (_hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.save(&editor, "p/f", "v2", Style::Blender).unwrap();
+        sync(&mut a, &mut b);
+        a.disconnect();
+        match is_moved {
+            true => b.rename(&process(), "p/f1", "p/approved").unwrap(),
+            false => b.write(&process(), "p/f1", "bob"),
+        }
+        b.sync();
+        a.rename(&editor, "p/f", "p/f1").unwrap();
+        a.record();
+        let old_disk = a.disk.clone();
+        a.write(&editor, "p/f", "v3");
+        a.connect();
+        a.sync();
+        a.disk = old_disk;
+        a.start();
+        sync(&mut a, &mut b);
+        assert_eq!(a.names("p"), b.names("p"), "{is_moved}");
+    }
+}
+
+#[test]
+fn c6_making_a_backup_is_no_reason_for_a_slow_save_to_conflict_over_the_next() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    for content in ["v2", "v3"] {
+        a.write(&editor, "p/f@", content);
+        a.rename(&editor, "p/f", "p/f1").unwrap();
+        a.rename(&editor, "p/f@", "p/f").unwrap();
+    }
+    sync(&mut a, &mut b);
+    b.rename(&process(), "p/f", "p/f1").unwrap();
+    b.write(&process(), "p/f", "v4");
+    sync(&mut b, &mut a);
+    a.rename(&editor, "p/f", "p/f1").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), [""; 0]);
+}

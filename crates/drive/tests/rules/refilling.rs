@@ -255,7 +255,8 @@ fn c10_a_file_that_two_people_refilled_slowly_is_busy_and_not_gone() {
 
 #[test]
 fn r3_a_conflict_at_an_empty_name_brings_back_the_last_file_that_had_it() {
-    for (ann_removes, renames) in [(true, true), (true, false), (false, false)] {
+    let ways = [(true, true), (true, false), (false, false)];
+    for (style, (ann_removes, renames)) in REFILLS.map(|it| ways.map(|way| (it, way))).concat() {
         let (_hub, mut a, mut b) = pair_with_file();
         let editor = process();
         a.read(&editor, "p/f");
@@ -267,9 +268,229 @@ fn r3_a_conflict_at_an_empty_name_brings_back_the_last_file_that_had_it() {
         b.sync();
         empty(&mut b, &process(), renames);
         sync(&mut a, &mut b);
-        a.write(&editor, "p/f", "ann");
+        a.save(&editor, "p/f", "ann", style).unwrap();
         sync(&mut a, &mut b);
-        assert_eq!(b.peek("p/f"), "new", "{ann_removes} {renames}");
-        assert!(b.sides("p").contains(&"ann".into()), "{ann_removes} {renames}");
+        let sides = if ann_removes { &["ann", "old"][..] } else { &["ann"] };
+        assert_eq!(b.peek("p/f"), "new", "{style:?} {ann_removes} {renames}");
+        assert_eq!(b.sides("p"), sides, "{style:?} {ann_removes} {renames}");
+    }
+}
+
+#[test]
+fn c2_an_unseen_save_joins_the_conflict_when_a_third_workstation_takes_the_name_first() {
+    for (style, renames) in REFILLS.map(|it| [(it, false), (it, true)]).concat() {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        b.write(&process(), "p/f", "bob");
+        a.run();
+        empty(&mut a, &editor, renames);
+        a.is_lagging = true;
+        third(&hub).write(&process(), "p/f", "cy");
+        a.save(&editor, "p/f", "ann", style).unwrap();
+        a.is_lagging = false;
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/f"), "cy", "{style:?} {renames}");
+        assert_eq!(b.sides("p"), ["ann", "bob"], "{style:?} {renames}");
+        assert!(b.was_told("conflict"), "{style:?} {renames}");
+    }
+}
+
+#[test]
+fn c2_an_unseen_save_joins_the_conflict_when_a_refill_replaces_a_third_workstations_file() {
+    for style in Style::ALL {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        b.write(&process(), "p/f", "bob");
+        a.run();
+        empty(&mut a, &editor, true);
+        third(&hub).write(&process(), "p/f", "cy");
+        a.run();
+        a.save(&editor, "p/f", "ann", style).unwrap();
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/f"), "cy", "{style:?}");
+        assert_eq!(b.sides("p"), ["ann", "bob"], "{style:?}");
+    }
+}
+
+#[test]
+fn c13_a_late_save_finds_its_name_when_a_third_workstation_took_that_first() {
+    for (style, has_heard) in REFILLS.map(|it| [(it, false), (it, true)]).concat() {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        b.disconnect();
+        b.write(&process(), "p/f", "bob");
+        empty(&mut a, &editor, true);
+        a.is_lagging = !has_heard;
+        third(&hub).write(&process(), "p/f", "cy");
+        a.run();
+        a.save(&editor, "p/f", "ann", style).unwrap();
+        a.is_lagging = false;
+        b.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/f.bak"), ["v1"], "{style:?} {has_heard}");
+        assert_eq!(b.sides("p"), ["ann", "bob"], "{style:?} {has_heard}");
+    }
+}
+
+#[test]
+fn c2_moving_any_file_onto_a_name_that_was_emptied_here_is_a_refill() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.write(&editor, "p/output", "ann");
+    b.write(&process(), "p/f", "bob");
+    a.run();
+    empty(&mut a, &editor, false);
+    a.rename(&editor, "p/output", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!((b.peek("p/f"), b.sides("p")), ("bob".into(), vec!["ann".into()]));
+}
+
+#[test]
+fn c2_replacing_a_folder_conflicts_with_a_slow_save_in_it_that_it_had_not_heard_of() {
+    for renames_onto in [false, true] {
+        let (_hub, mut a, mut b) = pair();
+        let editor = process();
+        make_bundle(&mut b, &process(), "p/cut", "v1");
+        sync(&mut b, &mut a);
+        BUNDLE.iter().for_each(|file| drop(a.read(&editor, &format!("p/cut/{file}"))));
+        a.disconnect();
+        b.unlink("p/cut/index").unwrap();
+        b.sync();
+        b.write(&process(), "p/cut/index", "bob");
+        a.rename(&editor, "p/cut", "p/cut.old").unwrap();
+        make_bundle(&mut a, &editor, if renames_onto { "p/cut.new" } else { "p/cut" }, "ann");
+        if renames_onto {
+            a.rename(&editor, "p/cut.new", "p/cut").unwrap();
+        }
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/cut/index"), "bob", "{renames_onto}");
+        assert_eq!(b.sides("p/cut"), ["ann"], "{renames_onto}");
+    }
+}
+
+#[test]
+fn c2_a_new_file_that_leaves_a_name_unsaved_does_not_erase_what_was_read_there() {
+    for (renames, is_own) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        let other = if is_own { editor.clone() } else { process() };
+        a.read(&editor, "p/f");
+        empty(&mut b, &process(), false);
+        a.run();
+        a.open_empty(&other, "p/f").unwrap();
+        b.write(&process(), "p/f", "bob");
+        a.run();
+        match renames {
+            true => a.rename(&other, "p/f", "p/f~").unwrap(),
+            false => a.unlink("p/f").unwrap(),
+        }
+        a.write(&editor, "p/f", "ann");
+        assert_eq!(hub.history("p/f"), ["bob", "side:ann"], "{renames} {is_own}");
+    }
+}
+
+#[test]
+fn c2_a_refill_that_is_given_up_leaves_the_next_one_to_be_judged() {
+    for (closes, renames) in [(false, false), (false, true), (true, false)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        b.write(&process(), "p/f", "bob");
+        a.run();
+        empty(&mut a, &editor, false);
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        if closes {
+            a.close(&editor, &opened);
+        }
+        match renames {
+            true => a.rename(&editor, "p/f", "p/f~").unwrap(),
+            false => a.unlink("p/f").unwrap(),
+        }
+        a.write(&editor, "p/f", "ann");
+        assert_eq!(hub.conflicts(), ["/p/f"], "{closes} {renames}");
+        assert_eq!(a.peek("p/f"), "bob", "{closes} {renames}");
+    }
+}
+
+#[test]
+fn c11_a_save_of_a_file_that_was_renamed_and_deleted_is_a_conflict_where_it_was_saved() {
+    for (style, has_heard) in REFILLS.map(|it| [(it, false), (it, true)]).concat() {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        a.is_lagging = !has_heard;
+        empty(&mut b, &process(), true);
+        b.unlink("p/f.bak").unwrap();
+        sync(&mut b, &mut a);
+        a.save(&editor, "p/f", "ann", style).unwrap();
+        a.is_lagging = false;
+        sync(&mut a, &mut b);
+        assert_eq!(hub.conflicts(), ["/p/f"], "{style:?} {has_heard}");
+        assert_eq!([a.peek("p/f"), b.peek("p/f")], ["ann", "ann"], "{style:?} {has_heard}");
+    }
+}
+
+#[test]
+fn c13_a_late_save_conflicts_with_a_slow_one_that_has_since_been_deleted_or_renamed() {
+    for (keeps_backup, renames, has_heard) in [
+        (false, false, false),
+        (false, false, true),
+        (false, true, false),
+        (false, true, true),
+        (true, false, false),
+        (true, true, false),
+    ] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        a.is_lagging = !has_heard;
+        empty(&mut b, &process(), true);
+        b.write(&process(), "p/f", "bob");
+        if !keeps_backup {
+            b.unlink("p/f.bak").unwrap();
+        }
+        match renames {
+            true => b.rename(&process(), "p/f", "p/g").unwrap(),
+            false => b.unlink("p/f").unwrap(),
+        }
+        sync(&mut b, &mut a);
+        a.write(&editor, "p/f", "ann");
+        a.is_lagging = false;
+        sync(&mut a, &mut b);
+        let case = format!("{keeps_backup} {renames} {has_heard}");
+        let file = if keeps_backup && renames { "/p/g" } else { "/p/f" };
+        assert_eq!(hub.conflicts(), [file], "{case}");
+        // With Bob's save safe under another name, it is only an edit of a deleted file.
+        let (current, sides) =
+            if renames && !keeps_backup { ("ann", vec![]) } else { ("bob", vec!["ann"]) };
+        assert_eq!(a.peek(file), current, "{case}");
+        assert_eq!(a.sides("p"), sides, "{case}");
+    }
+}
+
+#[test]
+fn c8_c13_a_slow_save_of_a_file_that_was_never_read_is_based_on_the_version_that_it_moved() {
+    for ann_is_first in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        if ann_is_first {
+            b.disconnect()
+        } else {
+            a.disconnect()
+        }
+        a.write(&process(), "p/f", "ann");
+        empty(&mut b, &shell(), true);
+        b.write(&shell(), "p/f", "bob");
+        if ann_is_first {
+            b.connect()
+        } else {
+            a.connect()
+        }
+        sync(&mut a, &mut b);
+        assert_eq!(hub.conflicts(), ["/p/f"], "{ann_is_first}");
     }
 }

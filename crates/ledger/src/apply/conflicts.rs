@@ -6,8 +6,8 @@ use super::{Op, Step, invalid};
 use crate::limits::MAX_SIDES;
 use crate::tree::{Node, Tree};
 use crate::{
-    Access, ConflictReason, FileId, Hold, Keep, KeptSide, NoticeKind, OpId, Place, Refusal, Side,
-    TablesMut, Verdict, Version, VersionKind,
+    Access, ConflictReason, FileId, Hold, Keep, KeptSide, NoticeKind, OpId, Place, Refusal, Rules,
+    Side, TablesMut, Verdict, Version, VersionKind,
 };
 
 /// The author's own side that a change on `base` carries on.
@@ -48,6 +48,8 @@ impl<T: TablesMut> Step<'_, T> {
         let continued = continued_side(op, old, base).map(|at| node.entry.sides.remove(at));
         let reason = continued.as_ref().map_or(reason, |side| side.reason);
         let item = self.record(&mut node, Version { kind: VersionKind::Side(reason), ..item });
+        // A side can be a colleague's save that the operation would have buried.
+        let writer = (self.rules >= Rules::Third).then(|| item.author.user.clone());
         node.entry.sides.push(Side {
             op: item.op,
             version: item.number,
@@ -60,6 +62,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.store(Some(old), &node);
         if continued.is_none() {
             let users = [&*op.caller.author.user, &node.entry.author.user];
+            let users: Vec<_> = users.into_iter().chain(writer.as_deref()).collect();
             self.notify(&op.caller.author, &users, &node.entry, NoticeKind::Conflict(reason));
         }
         Verdict::Conflict { file: node.entry.id, reason }

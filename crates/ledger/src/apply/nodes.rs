@@ -3,10 +3,10 @@
 use super::{Op, Step};
 use crate::access::Caller;
 use crate::rows::{Rows, RowsMut};
-use crate::tree::{FileRow, Node, Tree};
+use crate::tree::{Departed, FileRow, Node, Tree};
 use crate::{
     Access, Attributes, Content, Deletion, Entry, FileId, Name, NoticeKind, OpId, Place, Refusal,
-    TablesMut, Totals, Version, VersionKind, keys,
+    Rules, TablesMut, Totals, Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -123,13 +123,17 @@ impl<T: TablesMut> Step<'_, T> {
         self.count(old, new);
 
         if let Some(old) = old.filter(|old| old.is_live() && !stays) {
-            let Entry { id, parent, name, .. } = &old.entry;
+            let Entry { id, parent, name, version, .. } = &old.entry;
             self.tables.delete(&keys::child(*parent, name));
-            if self.rules >= crate::Rules::Second
-                && old.entry.has_version()
-                && !old.entry.is_folder()
+            let departed = match self.rules {
+                Rules::First => None,
+                Rules::Second => Some(Departed::File(*id)),
+                _ => Some(Departed::Showing(*id, *version)),
+            };
+            if let Some(row) =
+                departed.filter(|_| old.entry.has_version() && !old.entry.is_folder())
             {
-                self.tables.put_row(&keys::departed(*parent, name), id);
+                self.tables.put_row(&keys::departed(*parent, name), &row);
             }
         }
         if new.is_live() {

@@ -5,39 +5,114 @@
 //! comes afterwards belongs to the path as well, and must not follow the old file into a backup.
 
 use super::{Op, Step, Stop};
-use crate::limits::MAX_SUCCESSORS;
+use crate::limits::{MAX_SIDES, MAX_SUCCESSORS};
 use crate::rows::{Rows, RowsMut};
-use crate::tree::{Node, Tree};
+use crate::tree::{Departed, Node, Tree};
 use crate::{
-    Access, ConflictReason, Content, FileId, Hold, Place, Predecessor, Save, SaveKind, TablesMut,
-    Verdict, Version, VersionKind, keys,
+    Access, ConflictReason, Content, FileId, Hold, Name, Place, Predecessor, Rules, Save, SaveKind,
+    TablesMut, Verdict, Version, VersionKind, keys,
 };
 
+/// One file taking another's path, by a save or a move.
+pub(super) struct Succession {
+    /// `None` if the hub has never had it.
+    predecessor: Option<FileId>,
+    /// The predecessor's content, if another workstation has changed that since the base and the
+    /// successor would bury it. What a workstation did to its own saves is its own affair.
+    unseen: Option<Version>,
+    is_in_replaced_folder: bool,
+}
+
 impl<T: TablesMut> Step<'_, T> {
-    /// The predecessor's content, if another workstation has changed that since the base and
-    /// `successor` would bury it. What a workstation did to its own saves is its own affair.
-    pub(super) fn unseen_content(
+    /// Changes nothing.
+    pub(super) fn succession(
         &mut self,
         op: &Op,
         predecessor: Predecessor,
+        name: &Name,
         successor: &Content,
-    ) -> Option<Version> {
-        let node = self.tables.target(predecessor.file)?;
-        let is_visible = op.caller.may(Access::Viewer, self.project(&node.entry));
-        if !is_visible || node.entry.is_folder() || node.entry.content == *successor {
-            return None;
+    ) -> Succession {
+        let folder = predecessor.folder.filter(|_| self.rules >= Rules::Third);
+        // A colleague's slow save there is a file that the author may never have heard of.
+        let last_there = folder.and_then(|folder| {
+            let live = self.tables.child(folder, name).map(|node| node.entry.id);
+            live.or_else(|| Some(self.tables.departed(folder, name)?.file()))
+        });
+        let node = self.tables.target(last_there.unwrap_or(predecessor.file));
+        let unseen = node.as_ref().filter(|node| {
+            let mut since = (self.tables.history_backwards(node))
+                .filter(|item| item.kind.took_effect() && item.content.is_some())
+                .take_while(|item| item.op != predecessor.base);
+            !node.entry.is_folder()
+                && node.entry.content != *successor
+                && since.any(|item| item.author.machine != op.caller.author.machine)
+        });
+        Succession {
+            unseen: unseen.and_then(|node| self.brought_back_for(op, node, node.entry.version)),
+            predecessor: node.map(|node| node.entry.id),
+            is_in_replaced_folder: folder.is_some(),
         }
-        let is_unseen = (self.tables.history_backwards(&node))
-            .filter(|item| item.kind.took_effect() && item.content.is_some())
-            .take_while(|item| item.op != predecessor.base)
-            .any(|item| item.author.machine != op.caller.author.machine);
-        self.brought_back(&node).filter(|_| is_unseen)
+    }
+
+    /// What is current in the conflict, if a succession at the empty name `place` makes one.
+    pub(super) fn contested_content(
+        &mut self,
+        op: &Op,
+        succession: &Succession,
+        place: &Place,
+    ) -> Option<Version> {
+        let unseen = succession.unseen.clone()?;
+        Some(self.shown_since(op, succession.predecessor?, place).unwrap_or(unseen))
+    }
+
+    /// A succession can add two sides at once.
+    pub(super) fn require_room_for_succession(
+        &self,
+        succession: &Succession,
+        node: &Node,
+    ) -> Result<(), Hold> {
+        let is_full = node.entry.sides.len() + 2 > MAX_SIDES && self.rules >= Rules::Third;
+        if is_full && succession.unseen.is_some() { Err(Hold::TooManySides) } else { Ok(()) }
+    }
+
+    /// The last step, whichever file the successor has ended up in: late saves of the predecessor
+    /// will go there, and its unseen content is a side unless that file has had it already.
+    pub(super) fn conclude(
+        &mut self,
+        op: &Op,
+        succession: Succession,
+        verdict: Verdict,
+    ) -> Verdict {
+        let (Verdict::Committed { file } | Verdict::Conflict { file, .. }) = verdict else {
+            return verdict;
+        };
+        let is_third = self.rules >= Rules::Third;
+        if let Some(old) = succession.predecessor.filter(|old| *old != file || !is_third) {
+            self.tables.put_row(&keys::successor(old), &file);
+        }
+        let unseen = succession.unseen.filter(|_| is_third);
+        match unseen.and_then(|it| Some((it, self.tables.node(file)?))) {
+            Some((unseen, node)) if !self.has_had(&node, &unseen) => {
+                self.add_side(op, &node, None, unseen, ConflictReason::OutdatedBase)
+            }
+            _ => verdict,
+        }
+    }
+
+    fn has_had(&self, node: &Node, item: &Version) -> bool {
+        item.content.as_ref() == Some(&node.entry.content)
+            || self.tables.version_made_by(node, item.op).is_some()
     }
 
     /// The file's last content, as a history item that still names its author and operation.
     pub(super) fn brought_back(&self, node: &Node) -> Option<Version> {
-        let last = self.tables.version(node.entry.id, node.entry.version)?;
-        Some(Version { kind: VersionKind::Restored(last.number), ..last })
+        self.tables.version(node.entry.id, node.entry.version).map(restored)
+    }
+
+    /// Content goes from one file to another only for someone who may read it where it is.
+    fn brought_back_for(&mut self, op: &Op, node: &Node, number: u64) -> Option<Version> {
+        let is_visible = op.caller.may(Access::Viewer, self.project(&node.entry));
+        self.tables.version(node.entry.id, number).filter(|_| is_visible).map(restored)
     }
 
     /// What was last shown at `place`, if that was another file than `earlier`. A conflict that brought
@@ -48,34 +123,45 @@ impl<T: TablesMut> Step<'_, T> {
         earlier: FileId,
         place: &Place,
     ) -> Option<Version> {
-        let last =
-            self.tables.target(self.tables.row(&keys::departed(place.folder, &place.name))?)?;
-        let is_visible = op.caller.may(Access::Viewer, self.project(&last.entry));
-        self.brought_back(&last).filter(|_| is_visible && last.entry.id != earlier)
+        let (last, number) = match self.departed_from(place)? {
+            Departed::Showing(file, number) => (self.tables.node(file)?, number),
+            Departed::File(file) => {
+                self.tables.target(file).map(|it| (it.clone(), it.entry.version))?
+            }
+        };
+        self.brought_back_for(op, &last, number).filter(|_| last.entry.id != earlier)
     }
 
-    pub(super) fn note_successor(&mut self, predecessor: Predecessor, successor: FileId) {
-        if let Some(old) = self.tables.target(predecessor.file) {
-            self.tables.put_row(&keys::successor(old.entry.id), &successor);
-        }
+    fn departed_from(&mut self, place: &Place) -> Option<Departed> {
+        // A folder that has merged, or has been deleted and made again, goes on under another id.
+        let heir = self.site(place.folder).ok().filter(|_| self.rules >= Rules::Third);
+        let mut folders = heir.map(|site| site.folder()).into_iter().chain([place.folder]);
+        folders.find_map(|folder| self.tables.departed(folder, &place.name))
     }
 
-    /// The file that has taken `old`'s place where the save's program opened it.
+    /// The file that has taken `old`'s place where the save's program opened it, or failing that
+    /// the one that was last to leave there. A deleted file's save is not sent after a renamed one.
     pub(super) fn successor_for(&mut self, save: &Save, old: &Node) -> Option<Node> {
         let place = save.opened_at.as_ref().unwrap_or(&save.place);
         let has_stayed = old.is_live() && old.entry.place() == *place;
         if has_stayed || save.kind != SaveKind::Ordinary {
             return None;
         }
-        let mut file = old.entry.id;
+        let (mut file, mut last) = (old.entry.id, None);
         for _ in 0..MAX_SUCCESSORS {
-            let next = self.tables.target(self.tables.row(&keys::successor(file))?)?;
+            let next = self.tables.row(&keys::successor(file));
+            let Some(next) = next.and_then(|id| self.tables.target(id)) else { break };
             if next.is_live() && !next.entry.is_folder() && self.is_at(&next, place) {
                 return Some(next);
             }
             file = next.entry.id;
+            if self.rules >= Rules::Third
+                && self.departed_from(place).is_some_and(|it| it.file() == file)
+            {
+                last = Some(next).filter(|next| old.is_live() || !next.is_live());
+            }
         }
-        None
+        last
     }
 
     pub(super) fn succeed(
@@ -85,22 +171,33 @@ impl<T: TablesMut> Step<'_, T> {
         predecessor: Predecessor,
     ) -> Result<Verdict, Stop> {
         let old = self.live(op.caller, file, Access::Editor)?;
-        let (file, reason) = (old.entry.id, ConflictReason::OutdatedBase);
-        let unseen = self.unseen_content(op, predecessor, &old.entry.content);
-        let Some(unseen) = unseen.filter(|_| !old.entry.is_folder()) else {
-            self.note_successor(predecessor, file);
-            return Ok(Verdict::Committed { file });
+        let (entry, is_third) = (&old.entry, self.rules >= Rules::Third);
+        let mut succession = self.succession(op, predecessor, &entry.name, &entry.content);
+        succession.unseen.take_if(|it| entry.is_folder() || is_third && self.has_had(&old, it));
+        let Some(unseen) = succession.unseen.clone() else {
+            return Ok(self.conclude(op, succession, Verdict::Committed { file: entry.id }));
         };
-        self.require_unreserved_file(op.caller, &old.entry).map_err(Hold::Reserved)?;
+        self.require_unreserved_file(op.caller, entry).map_err(Hold::Reserved)?;
         self.require_room_for_side(op, &old, None)?;
-        self.note_successor(predecessor, file);
+        let reason = ConflictReason::OutdatedBase;
         // No version is made while a conflict is open.
-        let Some(own) = self.brought_back(&old).filter(|_| !old.entry.is_conflicted()) else {
-            return Ok(self.add_side(op, &old, None, unseen, reason));
+        let verdict = match self.brought_back(&old).filter(|_| !entry.is_conflicted()) {
+            None => self.add_side(op, &old, None, unseen, reason),
+            Some(own) => {
+                // A folder moves after its files are judged, so they are not at the path yet.
+                let is_there = is_third && !succession.is_in_replaced_folder;
+                let last =
+                    is_there.then(|| self.contested_content(op, &succession, &entry.place()));
+                let mut node = old.clone();
+                self.add_version(&mut node, last.flatten().unwrap_or(unseen));
+                self.store(Some(&old), &node);
+                self.add_side(op, &node, None, own, reason)
+            }
         };
-        let mut node = old.clone();
-        self.add_version(&mut node, unseen);
-        self.store(Some(&old), &node);
-        Ok(self.add_side(op, &node, None, own, reason))
+        Ok(self.conclude(op, succession, verdict))
     }
+}
+
+fn restored(item: Version) -> Version {
+    Version { kind: VersionKind::Restored(item.number), ..item }
 }

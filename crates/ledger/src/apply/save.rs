@@ -4,6 +4,7 @@ use rushes_format::Receipt;
 
 use super::conflicts::is_last_content;
 use super::folders::Site;
+use super::predecessors::Succession;
 use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_SYMLINK_BYTES;
 use crate::rows::RowsMut;
@@ -23,11 +24,13 @@ impl<T: TablesMut> Step<'_, T> {
         let own = self.tables.target(save.file);
         validate(save, own.as_ref())?;
         let own = own.map(|node| self.successor_for(save, &node).unwrap_or(node));
-        let site = match &own {
-            Some(node) => self.site_of(node),
-            None => self.site(save.place.folder)?,
+        let (site, place) = match &own {
+            Some(node) if !self.comes_back_elsewhere(op, save, node) => {
+                (self.site_of(node), node.entry.place())
+            }
+            _ => (self.site(save.place.folder)?, save.place.clone()),
         };
-        let name = own.as_ref().map_or(&save.place.name, |node| &node.entry.name);
+        let name = &place.name;
         let occupant = match &own {
             Some(node) if node.is_live() => Some(node.clone()),
             _ => self.occupant(&site, name),
@@ -51,6 +54,13 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let file = met.as_ref().map_or(save.file, |node| node.entry.id);
         let is_only_kept = save.kind == SaveKind::Unfinished && met.is_some();
+        let is_judged =
+            met.is_none() || self.rules >= Rules::Third && save.kind == SaveKind::Ordinary;
+        let succession = (save.predecessor.filter(|_| is_judged))
+            .map(|it| self.succession(op, it, &save.place.name, &save.content));
+        if let (Some(succession), Some(node)) = (&succession, &met) {
+            self.require_room_for_succession(succession, node)?;
+        }
         if !is_only_kept {
             self.require_unreserved_name(op.caller, &site.ancestors, file, name)
                 .map_err(Hold::Reserved)?;
@@ -66,12 +76,27 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let content = Some(save.content.clone());
         let item = self.item(op, VersionKind::Saved, content, save.attributes.clone());
-        Ok(match met {
+        let verdict = match met {
             Some(node) if is_only_kept => self.keep_unfinished(op, &node, item),
             Some(node) if node.is_live() => self.save_over(op, &node, save.base, item),
-            Some(node) => self.save_over_deleted(op, &site, &node, save.base, item),
-            None => self.create(op, &site, save, item),
+            Some(node) => self.save_over_deleted(op, &site, &place, &node, save.base, item),
+            None => self.create(op, &site, save, succession.as_ref(), item),
+        };
+        Ok(match succession {
+            Some(succession) => self.conclude(op, succession, verdict),
+            None => verdict,
         })
+    }
+
+    /// A file that was moved and then deleted comes back where its author saved it, and not under
+    /// a name that they may never have seen. A reserved one stays with its reserved name.
+    fn comes_back_elsewhere(&mut self, op: &Op, save: &Save, node: &Node) -> bool {
+        !node.is_live()
+            && self.rules >= Rules::Third
+            && save.kind == SaveKind::Ordinary
+            && !self.is_at(node, &save.place)
+            && op.caller.may(Access::Editor, self.project(&node.entry))
+            && self.reservations_within(node.entry.id).is_empty()
     }
 
     /// Someone who has given an old backup another name means to keep it.
@@ -85,23 +110,26 @@ impl<T: TablesMut> Step<'_, T> {
             && self.site(place.folder).is_ok_and(|it| it.folder() == self.site_of(node).folder())
     }
 
-    fn create(&mut self, op: &Op, site: &Site, save: &Save, item: Version) -> Verdict {
+    fn create(
+        &mut self,
+        op: &Op,
+        site: &Site,
+        save: &Save,
+        succession: Option<&Succession>,
+        item: Version,
+    ) -> Verdict {
         let folder = self.revive(op, site);
         let mut node = self.blank(op, save.file, save.place.clone());
-        let unseen = save.predecessor.and_then(|it| {
-            let unseen = self.unseen_content(op, it, &save.content)?;
-            Some(self.shown_since(op, it.file, &save.place).unwrap_or(unseen))
-        });
+        let earlier = succession.and_then(|it| self.contested_content(op, it, &save.place));
         let reason = match op.is_late {
             true => Some(ConflictReason::ReservationEnded),
-            false => unseen.is_some().then_some(ConflictReason::OutdatedBase),
+            false => earlier.is_some().then_some(ConflictReason::OutdatedBase),
         };
         let is_version = reason.is_none() || self.rules == Rules::First;
-        if let Some(first) = unseen.or_else(|| is_version.then(|| item.clone())) {
+        if let Some(first) = earlier.or_else(|| is_version.then(|| item.clone())) {
             self.add_version(&mut node, first);
         }
         self.settle(op, None, &mut node, folder);
-        save.predecessor.into_iter().for_each(|it| self.note_successor(it, save.file));
         match reason {
             Some(reason) => self.add_side(op, &node, None, item, reason),
             None => Verdict::Committed { file: save.file },
@@ -140,18 +168,20 @@ impl<T: TablesMut> Step<'_, T> {
         &mut self,
         op: &Op,
         site: &Site,
+        place: &Place,
         old: &Node,
         base: Option<OpId>,
         item: Version,
     ) -> Verdict {
         let folder = self.revive(op, site);
         let mut node = old.clone();
+        node.entry.name = place.name.clone();
         let deletion = node.deleted.take().expect("the file is in the trash");
         let saw_deletion = base.is_none_or(|base| base == deletion.op);
         let is_current = !op.is_late && (saw_deletion || base == Some(old.entry.made_by));
         if is_current {
             self.add_version(&mut node, item.clone());
-        } else if let Some(later) = self.shown_since(op, old.entry.id, &old.entry.place()) {
+        } else if let Some(later) = self.shown_since(op, old.entry.id, place) {
             self.add_version(&mut node, later);
         } else if let Some(last) = self.brought_back(old) {
             self.record(&mut node, last);

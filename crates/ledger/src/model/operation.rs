@@ -117,12 +117,12 @@ pub struct Save {
     /// The operation that made the version which the program read, queued or committed; `None` to
     /// create. Naming the file's own deletion brings it back with no conflict.
     pub base: Option<OpId>,
-    /// Where its author sees the file, or creates it. A save never moves a file.
+    /// Where its author sees the file, or creates it. A save never moves a live file.
     pub place: Place,
     pub content: Content,
     pub attributes: Attributes,
     pub kind: SaveKind,
-    /// Used only to create the file.
+    /// Set on the first save at a name that its author's workstation has emptied.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<Predecessor>,
     /// Where its program opened the file, if someone else has moved it since.
@@ -137,6 +137,9 @@ pub struct Predecessor {
     pub file: FileId,
     /// What the program last read or saved at that path.
     pub base: OpId,
+    /// The folder that it had the path in, if another folder has replaced that one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folder: Option<FileId>,
 }
 
 impl Save {

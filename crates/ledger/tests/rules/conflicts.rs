@@ -243,3 +243,38 @@ fn no_outcome_in_a_large_conflict_nears_the_size_of_a_reply() {
         assert!(bytes < MAX_REPLY_BYTES / 6, "{bytes}");
     }
 }
+
+/// B has saved `f`, and A, which knows only the first version, has moved it away.
+fn buried(rules: Rules) -> (Studio, Save) {
+    let (mut studio, v1) = with_file();
+    studio.rules = rules;
+    let v2 = studio.commit(B, save_of(&v1, 2));
+    studio.commit(A, rename_of(&v2, studio.project, "f.bak"));
+    let predecessor = Some(Predecessor { file: v1.id, base: v1.made_by, folder: None });
+    let refill = Save { predecessor, ..studio.creation(studio.project, "f", 4) };
+    (studio, refill)
+}
+
+#[test]
+fn a_refill_of_a_taken_name_shows_the_unseen_save_except_in_a_log_entry_of_the_second_rules() {
+    for (rules, expected) in [(Rules::Second, &[4][..]), (Rules::Third, &[4, 2])] {
+        let (mut studio, refill) = buried(rules);
+        studio.create(C, studio.project, "f", 3);
+        let file = studio.conflict(A, refill);
+        assert_eq!(sides(&file), Vec::from_iter(expected.iter().map(|tag| Some(bytes(*tag)))));
+        assert_eq!(studio.notices(B).len(), expected.len() - 1);
+    }
+}
+
+#[test]
+fn r3_a_conflict_brings_back_what_a_file_held_when_it_left_the_name() {
+    // The second rules did not note the version, and their rows must still be read.
+    for (rules, expected) in [(Rules::Second, 5), (Rules::Third, 3)] {
+        let (mut studio, refill) = buried(rules);
+        let visitor = studio.create(C, studio.project, "f", 3);
+        let visitor = studio.commit(C, rename_of(&visitor, studio.project, "g"));
+        studio.commit(C, save_of(&visitor, 5));
+        studio.rules = Rules::LATEST;
+        assert_eq!(studio.conflict(A, refill).content, bytes(expected));
+    }
+}

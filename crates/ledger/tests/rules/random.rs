@@ -50,7 +50,8 @@ impl Dice {
                 let kind =
                     kinds.get(self.dice.random_range(0..9)).copied().unwrap_or(SaveKind::Ordinary);
                 let file = if roll == 0 { new } else { file };
-                let predecessor = base.map(|base| Predecessor { file: self.id(), base });
+                let predecessor =
+                    base.map(|base| Predecessor { file: self.id(), base, folder: None });
                 let save = Save::new(file, base, place, bytes(self.dice.random()), attributes);
                 Save { kind, predecessor, ..save }.into()
             }
@@ -77,7 +78,9 @@ impl Dice {
             },
             14 => Change::SetAttributes { file, base, patch: AttributePatch::default() },
             15 => {
-                Change::Succeed { file, predecessor: Predecessor { file: self.id(), base: side } }
+                let predecessor =
+                    Predecessor { file: self.id(), base: side, folder: Some(self.id()) };
+                Change::Succeed { file, predecessor }
             }
             _ => Change::Lock { file, mode: LockMode::Exclusive, base },
         }

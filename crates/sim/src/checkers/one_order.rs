@@ -66,7 +66,7 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
     let sides: BTreeSet<_> = sides.filter_map(|(_, bytes)| bytes.as_ref()).collect();
     for file in files.iter().filter(|file| file.content.is_some()) {
         check_bases(record, file, &sides)?;
-        check_refill(record, file, files)?;
+        check_refills(record, file, files)?;
         let mut saves =
             file.history.iter().filter(|(version, _)| version.kind == VersionKind::Saved);
         let mut made = BTreeSet::new();
@@ -87,27 +87,41 @@ pub fn check_locked(files: &[HubFile]) -> Result<(), String> {
         .map_or(Ok(()), |file| Err(format!("{} has a conflict in spite of its lock", file.path)))
 }
 
-/// A save in two slow steps makes a new file, and that may not bury a colleague's version either.
-fn check_refill(record: &Record, file: &HubFile, files: &[HubFile]) -> Result<(), String> {
-    let Some((first, Some(content))) = file.history.first() else { return Ok(()) };
-    let Some(removed) = record.removed_unread.get(content) else { return Ok(()) };
-    let own = first.author.machine;
-    let is_colleagues = files.iter().any(|old| {
-        let mut since = old.history.iter().map(|(it, _)| it).skip_while(|it| it.op != *removed);
-        // The removal may have been a conflict in itself, or another program here took it back.
-        let is_more_than_removed =
-            |it: &Version| it.author.machine == own && it.kind != VersionKind::Deleted;
-        since.next().is_some_and(|it| it.author.machine != own) && !since.any(is_more_than_removed)
-    });
-    let is_undisturbed = STEADY_FILES.contains(&&*file.path) && !record.has_time_warp;
-    require!(
-        !(first.kind == VersionKind::Saved && is_colleagues && is_undisturbed),
-        "{} ({:?}): {content:?} by {:?} silently took the place of {removed:?}",
-        file.path,
-        file.id,
-        first.op
-    );
+/// A save in two slow steps may not bury a colleague's version either. Whichever file it lands in,
+/// as a version or as a side, must show that version too, or a later one of the removed file.
+fn check_refills(record: &Record, file: &HubFile, files: &[HubFile]) -> Result<(), String> {
+    if !STEADY_FILES.contains(&&*file.path) || record.has_time_warp {
+        return Ok(());
+    }
+    let has = |op| file.history.iter().any(|(it, _)| it.op == op);
+    for (save, content) in &file.history {
+        let Some(removed) = content.as_ref().and_then(|it| record.removed_unread.get(it)) else {
+            continue;
+        };
+        let own = save.author.machine;
+        let since = |old| history_from(old, *removed);
+        let is_colleagues = files.iter().map(since).any(|mut since| {
+            // The removal may have been a conflict in itself, or another program here took it back.
+            let is_more_than_removed =
+                |it: &Version| it.author.machine == own && it.kind != VersionKind::Deleted;
+            since.next().is_some_and(|it| it.author.machine != own)
+                && !since.any(is_more_than_removed)
+        });
+        let is_shown = files.iter().flat_map(since).any(|it| has(it.op));
+        let is_new = matches!(save.kind, VersionKind::Saved | VersionKind::Side(_));
+        require!(
+            !(is_new && is_colleagues) || is_shown,
+            "{} ({:?}): {content:?} by {:?} silently took the place of {removed:?}",
+            file.path,
+            file.id,
+            save.op
+        );
+    }
     Ok(())
+}
+
+fn history_from(file: &HubFile, op: OpId) -> impl Iterator<Item = &Version> {
+    file.history.iter().map(|(it, _)| it).skip_while(move |it| it.op != op)
 }
 
 /// Each version that replaced content must come from a program whose base was that content.

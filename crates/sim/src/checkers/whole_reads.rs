@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
-use rushes_ledger::{FileId, VersionKind};
+use rushes_ledger::{
+    Applied, Change, Content, FileId, News, OpId, Submission, Update, VersionKind,
+};
 
 use super::require;
 use crate::editing::record::{Bytes, Record};
@@ -57,6 +59,45 @@ impl Seen {
     pub fn forget_all(&mut self) {
         self.newest.clear();
         self.lapses += 1;
+    }
+}
+
+/// What the hub has had at each steady name, in order. Slow saves give a name several files, and
+/// version numbers say nothing across those.
+#[derive(Clone, Default)]
+pub struct Names {
+    steady: Option<FileId>,
+    shown: BTreeMap<String, Vec<(OpId, Content)>>,
+}
+
+impl Names {
+    /// Only a person's choice takes a name back to an earlier save.
+    pub fn observe(&mut self, sent: &[Submission], applied: &Applied) -> Result<(), String> {
+        let has_resolve =
+            sent.iter().any(|it| matches!(it.operation.change, Change::Resolve { .. }));
+        for event in &applied.events {
+            let News::File(Update::Present(new)) = &event.news else { continue };
+            if new.parent == FileId::ROOT && new.name.as_bytes() == b"steady" {
+                self.steady = Some(new.id);
+            }
+            let path = format!("/steady/{}", new.name);
+            if Some(new.parent) != self.steady
+                || !STEADY_FILES.contains(&&*path)
+                || !new.has_version()
+            {
+                continue;
+            }
+            let shown = self.shown.entry(path).or_default();
+            let has_changed = shown.last().is_some_and(|(_, content)| *content != new.content);
+            require!(
+                !has_changed || has_resolve || shown.iter().all(|(op, _)| *op != new.made_by),
+                "/steady/{} went back to {:?}",
+                new.name,
+                new.made_by
+            );
+            shown.push((new.made_by, new.content.clone()));
+        }
+        Ok(())
     }
 }
 

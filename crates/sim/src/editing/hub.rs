@@ -6,10 +6,12 @@ use std::time::Duration;
 use rushes_format::{MachineId, Role};
 use rushes_ledger::*;
 
+use super::mount::name;
 use super::record::{Contents, Record};
 use super::{HubFile, World};
 use crate::checkers::exclusive_reservations::Scopes;
 use crate::checkers::one_order::Order;
+use crate::checkers::whole_reads::Names;
 use crate::executor::trace;
 use crate::{Bug, Promise};
 
@@ -32,6 +34,7 @@ pub struct Hub {
     /// Rises when it is restored from a backup, which breaks every connection.
     pub era: u64,
     pub order: Order,
+    names: Names,
     scopes: Scopes,
 }
 
@@ -76,6 +79,7 @@ impl Hub {
         commands.push(Command::Submit { actor: HUB.into(), submissions: folders.collect() });
         let mut hub = Self::default();
         let entry = hub.append(Duration::ZERO, commands);
+        hub.names.observe(&[], &entry.applied).expect("there are no files yet");
         hub.scopes.observe(HUB, &[], &entry.applied).expect("nothing is reserved yet");
         hub
     }
@@ -147,6 +151,13 @@ impl Hub {
         match (bug, &mut operation.change) {
             (Some(Bug::NoFencing), _) => operation.reservation = None,
             (Some(Bug::NoPredecessors), Change::Save(save)) => save.predecessor = None,
+            (Some(Bug::NoPredecessorsAtTakenNames), Change::Save(save)) => {
+                let path = DrivePath([name("steady"), save.place.name.clone()].into());
+                if matches!(self.ask(HUB, &Query::Lookup(path)), Ok(Answer::File(it)) if it.deleted.is_none())
+                {
+                    save.predecessor = None;
+                }
+            }
             (Some(Bug::LastWriterWins), Change::Save(save)) => {
                 if let Ok(Answer::File(found)) = self.ask(HUB, &Query::File(save.file)) {
                     save.base = Some(found.entry.made_by);
@@ -187,6 +198,7 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
         trace!(world, "hub {index} from {}: {what} => {verdict:?}", machine.0);
     }
     world.check(Promise::OneOrder, hub.order.observe(sent, &entry.applied));
+    world.check(Promise::WholeReads, hub.names.observe(sent, &entry.applied));
     world.check(Promise::ExclusiveReservations, hub.scopes.observe(machine, sent, &entry.applied));
     (entry.applied.position, outcomes.clone())
 }
@@ -201,6 +213,7 @@ fn describe(
                 let Save { file, base, place: Place { folder, name }, kind, .. } = &**save;
                 let bytes = world.contents.borrow().open(&save.content).unwrap_or_default();
                 write!(f, "{id:?} {kind:?} {bytes:?} to {file:?} ({folder:?}/{name}) on {base:?}")?;
+                save.predecessor.iter().try_for_each(|it| write!(f, " after {it:?}"))?;
             }
             _ => write!(f, "{id:?} {change:?}")?,
         }

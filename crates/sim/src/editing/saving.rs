@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rushes_drive::{Errno, OpenFlags};
 
-use super::mount::{Process, Spot};
+use super::mount::{Process, Shown, Spot};
 use super::record::Bytes;
 
 /// A name that is refilled within this time was never missing for anyone else.
@@ -79,10 +79,6 @@ impl Process {
         base: Option<Bytes>,
     ) -> Result<Ending, Errno> {
         let started = self.world.now();
-        let absent_is_fine = |result| match result {
-            Err(Errno::NotFound) => Ok(None),
-            other => other,
-        };
         let temporary = match style {
             Style::RenameOver(suffix) => Some(at.beside(&format!(".{mark}{suffix}"))),
             Style::Blender => Some(at.beside("@")),
@@ -93,18 +89,9 @@ impl Process {
             Style::Recreate => self.unlink(at).await,
             _ => Ok(None),
         };
-        let unread =
-            absent_is_fine(removed)?.filter(|it| base.as_ref().is_some_and(|b| *b != it.bytes));
-        let temptation = if unread.is_some() { 1.0 } else { 0.1 };
-        let is_slow = self.world.fault(self.world.faults.slow_refill * temptation);
-        self.world
-            .record
-            .borrow_mut()
-            .removed_unread
-            .extend(unread.map(|it| (vec![mark; 2], it.version)));
-        // Thinking, or finding a stale folder, can take so long that the removal is sent.
-        if style.vacates_the_name() && is_slow {
-            self.world.pause_ms(1_500..3_000).await;
+        if matches!(style, Style::Vim | Style::Recreate) {
+            let unread = self.dawdle(removed, base.as_ref()).await?;
+            self.note_refill(unread, mark);
         }
         _ = self.stat(at).await;
         if style.vacates_the_name() && self.world.now() - started > PROMPT_REFILL {
@@ -113,14 +100,42 @@ impl Process {
             possible.into_iter().for_each(|it| it.extend([Some(vec![]), Some(vec![mark])]));
         }
         let is_append = style == Style::Append;
-        let ending = self.fill(temporary.as_ref().unwrap_or(at), is_append, mark, base).await?;
+        let ending =
+            self.fill(temporary.as_ref().unwrap_or(at), is_append, mark, base.clone()).await?;
         if let (Some(temporary), Ending::Saved(bytes)) = (&temporary, &ending) {
+            let mut unread = None;
             if style == Style::Blender {
-                absent_is_fine(self.rename(at, &at.beside("1"), None).await)?;
+                let removed = self.rename(at, &at.beside("1"), None).await;
+                unread = self.dawdle(removed, base.as_ref()).await?;
             }
             self.rename(temporary, at, Some(bytes)).await?;
+            // Only now, as a temporary file that is left behind is the next program's to move.
+            self.note_refill(unread, mark);
         }
         Ok(ending)
+    }
+
+    /// Follows the step that empties a name. Thinking, or finding a stale folder, can take so long
+    /// that the removal is sent. Returns what was removed, if that is not what the program had read.
+    async fn dawdle(
+        &self,
+        removed: Result<Option<Shown>, Errno>,
+        base: Option<&Bytes>,
+    ) -> Result<Option<Shown>, Errno> {
+        let removed = removed
+            .or_else(|errno| if errno == Errno::NotFound { Ok(None) } else { Err(errno) })?;
+        let unread = removed.filter(|it| base.is_some_and(|base| *base != it.bytes));
+        let temptation = if unread.is_some() { 1.0 } else { 0.1 };
+        if self.world.fault(self.world.faults.slow_refill * temptation) {
+            self.world.count("slow refills");
+            self.world.pause_ms(1_500..3_000).await;
+        }
+        Ok(unread)
+    }
+
+    fn note_refill(&self, unread: Option<Shown>, mark: u32) {
+        let unread = unread.map(|it| (vec![mark; 2], it.version));
+        self.world.record.borrow_mut().removed_unread.extend(unread);
     }
 
     async fn fill(

@@ -27,33 +27,36 @@ pub struct Shared {
 #[derive(Clone, Default)]
 pub struct Hub(pub Rc<RefCell<Shared>>);
 
+fn applicant(id: MachineId, name: &str) -> Applicant {
+    let public_key = id.0.to_le_bytes().to_vec().into();
+    Applicant { id, name: name.into(), address: None, public_key }
+}
+
 impl Hub {
     pub fn new() -> Self {
         let hub = Self::default();
-        let applicant = |id: MachineId, name: &str| Applicant {
-            id,
-            name: name.into(),
-            address: None,
-            public_key: id.0.to_le_bytes().to_vec().into(),
-        };
         hub.run(Command::Found(applicant(HUB, "hub-1")));
+        hub.enrol(&[(1, "ann"), (2, "bob")]);
+        hub
+    }
+
+    pub fn enrol(&self, machines: &[(u64, &str)]) {
         let invitation = Invitation {
-            id: InvitationId([0; 32]),
+            id: InvitationId([machines[0].0 as u8 - 1; 32]),
             role: Role::Workstation,
             office: Some("soho".into()),
             user: None,
             all_projects: true,
             admin: false,
-            uses_left: 2,
+            uses_left: machines.len() as u32,
             expires: Time(u64::MAX),
             replace: None,
         };
-        hub.manage(Action::Invite(invitation.clone()));
-        for (id, name) in [(1, "ann"), (2, "bob")] {
+        self.manage(Action::Invite(invitation.clone()));
+        for &(id, name) in machines {
             let applicant = applicant(MachineId(id), name);
-            hub.run(Command::Join { invitation: invitation.id, applicant });
+            self.run(Command::Join { invitation: invitation.id, applicant });
         }
-        hub
     }
 
     pub fn time(&self) -> Time {

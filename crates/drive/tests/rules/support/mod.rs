@@ -28,6 +28,12 @@ pub fn pair_with_file() -> (Hub, Station, Station) {
     (hub, a, b)
 }
 
+/// Cy's workstation, beside a [`pair`].
+pub fn third(hub: &Hub) -> Station {
+    hub.enrol(&[(3, "cy")]);
+    Station::new(hub, 3)
+}
+
 pub fn sync(first: &mut Station, second: &mut Station) {
     first.sync();
     second.sync();
