@@ -63,18 +63,55 @@ The console's sessions, forms and escaping, the feed's filtering by project, joi
 `admin verify` were read with no other finding. `settings.toml`, tokens and recovery keys were tried
 with other line ends, encodings and byte-order marks. Each form worked, or was refused with its cause.
 
+## Waits that could last for ever
+
+After [a read hung](chaos.md) with every node up, each wait in `wire`, `hub-api`, the hub's feed and
+admission, `store`, `swarm`, `reader`, `workstation` and `mount` was read with one question: what ends it?
+Four had no answer. Each has a test that failed before its fix.
+
+| Wait | Why it did not end | Now |
+|---|---|---|
+| A reader's `Ask` | A late `Got` from the same reader took it off the keeper's list, unanswered | It is answered |
+| A call to a peer whose link was replaced, or dropped while it was dialling | Only the current link is probed | A connection closes with its link |
+| Archiving | A holder looked at its oldest 16,384 blocks only. A restart sorts them by day and id, so two holders could each see only blocks that they left to the other | It looks further |
+| Submitting to a restored hub | The feed resumed from its own position. After a commit in a folder that it did not watch, the hub could know that position and have lost the commit. Nobody was told, and **the save was never sent again** | The feed first checks the latest position that an answer gave |
+
+The simulator could not find the last two: it has its own stand-ins for archiving and for the feed.
+
+For the last, every answer could have been followed by a request to bring the feed up to it. That costs two
+more messages a batch, and still leaves a gap. Resuming always from the answer's position would list every folder
+again at most failovers. The check costs one question, and only when the feed was behind.
+
 ## Later changes, and the manual
 
 The changes to the nodes' code from 8b19359 to 6657c77 were read as they landed. That found a peer's
 connection that was never closed once it had been replaced, and one exemption in a checker that
 would have hidden the very bug just fixed, a backup landing on a renamed file. Both were put right.
 
-From a clean clone of d534c3f, the README's demo ran as root and left nothing behind. A studio made by
+From a clean clone of ffe3625, the README's demo ran as root and left nothing behind. Its hints, pasted
+together, read a note before it was committed, and the README did not name `iproute2`. Both are mended. The set-up
+guide for one machine, the artists' commands and building the Debian package worked. A studio made by
 8b19359, with a reservation and a save queued offline, was upgraded one node at a time as
 [the manual](../docs/install.md#upgrading) says. The hub paused between the second replica and the
-third, and nothing was lost. The set-up guide and the artists' commands were followed on an earlier
-build, and gave the two faults under "Commands" above. The Debian package, the systemd units, Samba,
-S3, the hub's recovery commands and the demo without root were not tried by hand.
+third, and nothing was lost. An earlier trial of the manual gave the two faults under "Commands" above.
+
+Without root, the demo started its hub and store, and stopped at the first mount with the right advice: the test
+machine's `/dev/fuse` is root's alone. So no mount by another user has been tried. Nor, by hand, have installing the
+package, the systemd units, Samba, S3 or the hub's recovery commands.
+
+## The lab and the office simulator
+
+They were read for checks that cannot fail, and for figures that do not measure what their names say.
+
+| Found | Now |
+|---|---|
+| A benchmark that reported a lost save, or a difference from its oracle, deleted its logs | They are kept |
+| No benchmark noticed a node that had panicked, since the others cover for it | The run fails |
+| `pulled_beyond_cold_bytes` would have read 0 if the store's counter had stopped | It goes negative |
+| The simulator's checks of the working set and of letting go had never been seen to fail | Each catches a planted bug |
+| It counted "saves that became conflicts", and has no conflicts | They are "saves that another commit overtook" |
+
+A bystander makes 20 seeks a round at most, and `single` 22 cold reads, so their p99 is the worst one.
 
 ## Design
 
@@ -97,4 +134,6 @@ first replica's flags; raising the limit on open files.
 - What is in `set-aside` has to be put back by hand.
 - A block that arrives just as a reader finds it missing stays listed as damaged until it is sent
   again. That delays its receipt and loses nothing.
-- The lab and the office simulator were not read.
+- A listing that was asked for before a reset of the feed can be older than the workstation's position. It is then
+  dropped, and for a second a folder that was never opened gives EIO. This was found by reading, and not reproduced.
+- Chaos counts reads that fail during its faults, and sets no limit on them. Only the final reads must succeed.
