@@ -112,11 +112,12 @@ fn r8_the_author_and_a_neighbour_are_destroyed_as_a_store_first_save_commits() {
     }
 }
 
-#[test]
-fn r9_what_a_few_machines_warmed_is_found_when_the_room_starts() {
-    // Fifteen start for each that warmed, so a latecomer outranks the holders of nearly every block.
-    let studio = Studio::up(&counting_spec(&[("soho", 64), ("leith", 1)]));
-    let latecomers: Vec<String> = (5..=64).map(|number| format!("soho-{number}")).collect();
+/// Fifteen start for each that warmed, so a latecomer outranks the holders of nearly every block.
+fn check_warming_outlasts_the_rooms_start(warmers: usize, one_reader_in: usize, cache_bytes: u64) {
+    let machines = warmers * 16;
+    let spec = Spec { cache_bytes, ..counting_spec(&[("soho", machines), ("leith", 1)]) };
+    let studio = Studio::up(&spec);
+    let latecomers: Vec<_> = (warmers + 1..=machines).map(|it| format!("soho-{it}")).collect();
     studio.stop(&latecomers).unwrap();
     let (warmer, shot) = (studio.workstation("soho-1"), Sequence::of_frames(4, 64 * MIB, 4 * MIB));
     save(&studio.workstation("leith-1"), shot);
@@ -128,11 +129,22 @@ fn r9_what_a_few_machines_warmed_is_found_when_the_room_starts() {
 
     studio.start(&latecomers).unwrap();
     studio.wait_for_offices().unwrap();
-    for reader in latecomers.iter().step_by(15).map(|name| studio.workstation(name)) {
+    for reader in latecomers.iter().step_by(one_reader_in).map(|name| studio.workstation(name)) {
         reader.sync();
         play(&reader, shot);
     }
     assert_eq!(pulled_bytes(&studio), after_warming);
+}
+
+#[test]
+fn r9_what_a_few_machines_warmed_is_found_when_the_room_starts() {
+    check_warming_outlasts_the_rooms_start(4, 15, 256 * MIB);
+}
+
+#[test]
+#[ignore = "runs 321 workstations; see docs/testing.md"]
+fn r9_what_twenty_machines_warmed_is_found_by_each_of_300_more() {
+    check_warming_outlasts_the_rooms_start(20, 1, 32 * MIB);
 }
 
 #[test]
