@@ -62,9 +62,10 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
 async fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     let mut report = Report::default();
     report.add("connections", arguments.connections);
+    announce(format!("enrolling {} workstations", arguments.connections));
     let clients = Clients::enrol(lab, arguments.connections, seed).await?;
     for (name, files) in [("small", SMALL_TREE_FILES), ("large", arguments.files)] {
-        eprintln!("measuring with {files} files");
+        announce(format!("importing up to {files} files"));
         let mut section = Report::default();
         section.add("import_files_per_second", clients.fill(files).await?);
         section.add("files", clients.files_at_hub().await?);
@@ -85,6 +86,7 @@ async fn measure_load(
     arguments: &Arguments,
     report: &mut Report,
 ) -> Result<()> {
+    announce("committing at a steady rate");
     let alone = clients.clone().commit(Pace::PerSecond(100), arguments.time / 5).await?;
     report.add_latencies("lone_commit", &alone.latencies);
 
@@ -95,6 +97,7 @@ async fn measure_load(
     report.add_latencies("commit", &commits.latencies);
     report.add_latencies("listing_of_1000", &listings.latencies);
 
+    announce("committing flat out");
     let leader = lab.node(&lab.leader()?)?;
     let (load, cpu_seconds) = (MachineLoad::now()?, meters::cpu_seconds(&leader)?);
     let flat_out = clients.clone().commit(Pace::FlatOut, arguments.time).await?;
@@ -119,6 +122,7 @@ async fn measure_recovery(lab: &Lab, clients: &Clients, arguments: &Arguments) -
     let victim = lab.leader()?;
     let load = |time| tokio::spawn(clients.clone().commit(Pace::PerSecond(arguments.rate), time));
 
+    announce("killing the leader");
     let commits = load(FAILOVER_WINDOW);
     tokio::time::sleep(FAILOVER_WINDOW / 6).await;
     lab.kill(&[&victim])?;
@@ -126,8 +130,10 @@ async fn measure_recovery(lab: &Lab, clients: &Clients, arguments: &Arguments) -
     report.add("failover_gap_seconds", commits.longest_gap.as_secs_f64());
     report.add_latencies("failover_commit", &commits.latencies);
 
+    announce("restarting it");
     report.add("restart_seconds", start_and_wait(lab, &victim)?.as_secs_f64());
 
+    announce("replacing it");
     lab.wipe(&[&victim])?;
     let commits = load(arguments.time);
     report.add("replacement_seconds", start_and_wait(lab, &victim)?.as_secs_f64());
@@ -154,6 +160,11 @@ fn start_and_wait(lab: &Lab, name: &str) -> Result<Duration> {
         Ok(())
     })?;
     Ok(started.elapsed())
+}
+
+/// A full-size run takes many minutes, and progress bars show only on a terminal.
+fn announce(step: impl std::fmt::Display) {
+    eprintln!("{} {step}", humantime::format_rfc3339_seconds(std::time::SystemTime::now()));
 }
 
 /// The bench stands in for the store, which also has this key.
