@@ -45,9 +45,11 @@ impl RaftStateMachine<Types> for StateMachine {
             // Each is answered before the next is applied, so that its senders' next commands are
             // already waiting when the last is done.
             for (entry, responder) in entries {
-                let replies = state.apply(entry)?;
-                if let Some(responder) = responder {
-                    responder.send(replies);
+                match responder {
+                    Some(responder) => {
+                        state.apply_throttled(entry, |replies| responder.send(replies))?
+                    }
+                    None => drop(state.apply(entry)?),
                 }
             }
             Ok(())

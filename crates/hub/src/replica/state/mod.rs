@@ -10,6 +10,7 @@ mod file;
 mod machine;
 mod paced;
 mod snapshot;
+mod throttle;
 mod view;
 
 use std::path::{Path, PathBuf};
@@ -27,6 +28,7 @@ use changes::Changes;
 pub use file::{StateFile, sync_folder_of};
 pub use machine::{Snapshot, StateMachine};
 pub use snapshot::{MAX_CHUNK_BYTES, export, import, remove_if_present};
+use throttle::Throttle;
 #[cfg(test)]
 pub use view::Progress;
 use view::{Draft, PROGRESS_KEY};
@@ -38,8 +40,9 @@ use super::types::{Decided, Entry, StoredMembership, on_disk};
 const FLUSH_BYTES: usize = 64 << 20;
 /// Bounds how much of the log a restart replays when few changes arrive.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
-/// Past this, applying waits for the flush that is under way.
-const MAX_UNFLUSHED_BYTES: usize = 256 << 20;
+/// Past this, applying waits for the flush that is under way. The leader's [`Throttle`] keeps to
+/// about two thirds of it, so that a follower with slower flushes still has room.
+const MAX_UNFLUSHED_BYTES: usize = 384 << 20;
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A subscriber that falls further behind is told that it lagged.
 const MAX_UNREAD_ENTRIES: usize = 4096;
@@ -62,6 +65,7 @@ pub struct State {
     /// it, and not whichever busy thread happens to drop the last old view.
     flushing: Mutex<Option<(Arc<Changes>, StateFile)>>,
     flush_wanted: Notify,
+    throttle: Mutex<Throttle>,
     applied: broadcast::Sender<Arc<Applied>>,
     applied_index: watch::Sender<u64>,
 }
@@ -76,6 +80,7 @@ impl State {
             applying: Mutex::default(),
             flushing: Mutex::default(),
             flush_wanted: Notify::new(),
+            throttle: Mutex::default(),
             applied: broadcast::Sender::new(MAX_UNREAD_ENTRIES),
         })
     }
@@ -124,6 +129,17 @@ impl State {
         Ok(replies)
     }
 
+    /// Applies an entry that this replica proposed, and then pauses if flushes are falling behind.
+    /// No other entry is slowed: a follower's backlog would only lengthen a failover.
+    pub fn apply_throttled(&self, entry: Entry, answer: impl FnOnce(Decided)) -> Result<()> {
+        let (started, before) = (Instant::now(), self.view().recent.bytes());
+        answer(self.apply(entry)?);
+        let after = self.view().recent.bytes();
+        let least = self.throttle.lock().time_for(before, after, started);
+        std::thread::sleep(least.saturating_sub(started.elapsed()));
+        Ok(())
+    }
+
     fn announce(&self, applied: Applied) {
         self.applied_index.send_replace(applied.position.index);
         let _no_subscribers = self.applied.send(Arc::new(applied));
@@ -148,12 +164,14 @@ impl State {
             current.clone()
         };
         let started = Instant::now();
+        self.throttle.lock().flush_began(started);
         let file = (view.flushing)
             .write_to(&view.file)
             .with_context(|| format!("cannot write {}", self.path.display()))?;
         let mut current = self.current.lock();
         (current.flushing, current.file) = (Arc::default(), file);
         drop(current);
+        self.throttle.lock().flush_took(started.elapsed());
         *retired = Some((view.flushing, view.file));
         metrics::histogram!("rushes_hub_flush_seconds").record(started.elapsed());
         Ok(())
