@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 use redb::{Cursor, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 
 use super::paced::PacedFile;
@@ -19,6 +19,8 @@ const PAGE_CACHE_BYTES: usize = 512 << 20;
 /// Rows that were read ahead, and those that every commit needs: members, users and folders.
 const ROW_CACHE_BYTES: u64 = 32 << 20;
 const TYPICAL_CACHED_ROW_BYTES: u64 = 256;
+/// The rest is for rows that were read only once, as those read ahead are until they are applied.
+const OFTEN_READ_SHARE: f64 = 0.5;
 
 pub type Row = (Vec<u8>, Vec<u8>);
 type RowCache = Cache<Box<[u8]>, Option<Vec<u8>>, RowBytes>;
@@ -84,9 +86,7 @@ impl StateFile {
         change(&mut transaction.open_table(ROWS)?)?;
         transaction.commit()?;
         let rows = Arc::new(database.begin_read()?.open_table(ROWS)?);
-        let row_count = (ROW_CACHE_BYTES / TYPICAL_CACHED_ROW_BYTES) as usize;
-        let lately_read = Arc::new(Cache::with_weighter(row_count, ROW_CACHE_BYTES, RowBytes));
-        Ok(Self { rows, lately_read, database, path })
+        Ok(Self { rows, lately_read: Arc::new(empty_row_cache()?), database, path })
     }
 
     /// Atomically takes the place of the file at `path`, whose open versions stay readable.
@@ -146,6 +146,15 @@ impl StateFile {
     }
 }
 
+fn empty_row_cache() -> Result<RowCache> {
+    let options = OptionsBuilder::new()
+        .estimated_items_capacity((ROW_CACHE_BYTES / TYPICAL_CACHED_ROW_BYTES) as usize)
+        .weight_capacity(ROW_CACHE_BYTES)
+        .hot_allocation(OFTEN_READ_SHARE)
+        .build()?;
+    Ok(Cache::with_options(options, RowBytes, Default::default(), Default::default()))
+}
+
 #[derive(Clone)]
 struct RowBytes;
 
@@ -167,4 +176,25 @@ fn with_checksum<'a>(key: &[u8], value: &[u8], buffer: &'a mut Vec<u8>) -> &'a [
     buffer.extend_from_slice(value);
     checksum::append(key, buffer);
     buffer
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_that_were_read_ahead_stay_in_a_full_cache_until_they_are_needed() {
+        const ROWS_AHEAD: usize = 10_000;
+        let dir = tempfile::tempdir().unwrap();
+        let file = StateFile::open(&dir.path().join("state")).unwrap();
+        let keys: Vec<_> = (0..200_000u64).map(|row| [row.to_be_bytes(); 20].concat()).collect();
+        let mut lost = 0;
+        for (ahead, needed) in keys[ROWS_AHEAD..].iter().zip(&keys) {
+            file.get(ahead).unwrap();
+            lost += usize::from(!file.lately_read.contains_key(&**needed));
+            file.get(needed).unwrap();
+        }
+        // The first were never read ahead.
+        assert_eq!(lost, ROWS_AHEAD);
+    }
 }
