@@ -28,13 +28,15 @@ impl Drive {
         }
     }
 
-    pub(super) fn tell_cut_short(&mut self, now: Now, id: DraftId, cause: &str) {
+    /// Where the draft's file is, unless it has gone, is a lock, or stays on this workstation.
+    fn place_of_work(&self, id: DraftId) -> Option<Place> {
         let draft = &self.drafts.all[&id];
-        let place = self.place_of(draft.file).filter(|_| draft.attachment != Attachment::Detached);
-        if let Some(place) = place
-            && !self.is_local_file(draft.file)
-            && !self.settings.is_lock(&place.name)
-        {
+        let is_shared = draft.attachment != Attachment::Detached && !self.is_local_file(draft.file);
+        self.place_of(draft.file).filter(|it| is_shared && !self.settings.is_lock(&it.name))
+    }
+
+    pub(super) fn tell_cut_short(&mut self, now: Now, id: DraftId, cause: &str) {
+        if let Some(place) = self.place_of_work(id) {
             let text = format!("may be unfinished: {cause} while it was being written");
             self.tell(now, self.path_to(&place), text);
         }
@@ -42,7 +44,7 @@ impl Drive {
 
     pub(super) fn keep_for_original(&mut self, now: Now, id: DraftId, content: Content) {
         let draft = &self.drafts.all[&id];
-        let original = self.place_of(draft.file).and_then(|it| self.original_of(&it));
+        let original = self.place_of_work(id).and_then(|it| self.original_of(&it));
         let Some((file, place)) = original.filter(|_| content != Content::Empty) else { return };
         let (base, kind) = (self.version_of(file), Some(SaveKind::Unfinished));
         let save = Save::new(base, place, content, draft.attributes.clone(), kind);

@@ -118,7 +118,8 @@ fn s4_s5_the_author_of_half_a_new_file_is_told_unless_it_holds_no_work() {
 #[test]
 fn s4_half_a_temporary_file_is_kept_in_the_history_of_the_file_that_it_is_named_after() {
     let meant = [".f.x.Xy12zQ", "f.x@", "f.x.tmp", ".f.x.42.tmp"].map(|name| (name, true));
-    let others = ["f.x-journal", "f.x~", "f.x.new", "g.tmp"].map(|name| (name, false));
+    let others = ["f.x-journal", "f.x~", "f.x.new", "g.tmp", ".f.go.swp", ".f.x.lock"]
+        .map(|name| (name, false));
     for (name, is_kept) in [meant, others].concat() {
         for crashes in [false, true] {
             let (hub, mut a, _b) = pair_with_file();
