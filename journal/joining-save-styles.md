@@ -55,9 +55,10 @@ that, and the step is not taken back. Offline it cannot be known. A copy made wi
 started offline, and refilled within four, gives a needless conflict or a save under the renamed file's
 name. Refusing to join offline would have split every such save after a plain crash, which is far likelier.
 
-Crashing after each call of each style found a worse fault. The unlink was synced, but the create that
+Asking what is on disk after each call found a worse fault. The unlink was synced, but the create that
 took it back waited up to 10 ms to share a sync, so a crash there deleted the file in mid-save. The test
-of S4 had hidden that by making another save before its crash. Such a create is now synced before it
+of S4 had hidden that by making another save before its crash; one now cuts the power after every call of
+every style. Such a create is now synced before it
 returns, which costs vim and tar one more sync when they replace a file.
 
 A clean stop still sends the step. Holding it would keep a script's last `mv` from colleagues until

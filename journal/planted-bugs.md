@@ -6,7 +6,7 @@ real mounts were watched. A test's name starts with its case.
 
 The 119 bugs went into one scratch copy of `dbe25ac`, each behind its own value of an environment
 variable, so that one build served them all. With none switched on, the same tests passed. The
-tests now catch 118.
+tests now catch 118. Four more were planted later, for tests written with their fixes, and were caught.
 
 ## What the tests first missed
 
@@ -46,12 +46,12 @@ widens that moment.
 
 - **A missing sync of a folder.** ext4 commits a new file's name with the file's own sync. A power
   cut also keeps or drops whole writes here, and never tears one.
-- **S4, for the styles that write a temporary file.** Nothing ties that file to the one that it was
-  meant for. The original stays at its last save, and the bytes are kept as a new file, as in S5,
-  so nobody is told.
+- **S4, between a save's steps.** A program that dies after its unlink or rename-away and before its
+  refill leaves the name empty, as on a local disk.
 - **C10, after a long pause.** A save joins the conflict if it refills the name within two seconds
   of emptying it. Rounds that take longer are not counted.
-- **R9 at its full size.** Four machines warm and 60 start, where the case has 20 and 300.
+- **R9 at its full size, in CI.** There four machines warm and 60 start. With 20 and 300 it passed its one run,
+  at 991c247, in 78 s: each latecomer read the 64 MiB in turn, and the store sent nothing more.
 - **C15 without its check for cycles.** A cycle could make the hub's walks endless, so only the
   refusal's report was broken.
 
@@ -63,6 +63,7 @@ widens that moment.
 |---|---|---|---|
 | S1 | An unlink or rename is sent at once, and not joined to the rest of its save | `s1_a_slow_save_in_any_style_shows_nothing_until_it_is_whole` (+2) | No such file or directory |
 | S1 | A rename over a file deletes it and moves the other in | `s1_a_slow_save_in_any_style_shows_nothing_until_it_is_whole` (+1) | p/RenameOver/f.txt got ["v2, new"], not ["v1", "v2, new"] |
+| S1 | An unlink or rename that a start finds waiting is sent at once | `s1_a_restart_between_emptying_a_name_and_refilling_it_still_makes_one_version` | No such file or directory |
 | S2 | The journal's log is not synced | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` | the 10-byte save was lost |
 | S2 | A large save's bytes are not synced | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` | the 1 MiB save was lost |
 | S2 | `close` does not wait for the journal | `s2_a_save_survives_a_power_cut_straight_after_close_or_fsync` (+2) | p/Some(InPlace)-10 was lost |
@@ -75,6 +76,8 @@ widens that moment.
 | S4 | A kill is taken for a `close` | `s4_a_killed_program_leaves_the_last_save` (+1) | p/Truncate/f.txt got "half of the", not "the last save" |
 | S4 | Recovery saves a half-written replacement | `s4_a_crashed_workstation_leaves_the_last_save` | p/Truncate/f.txt got "half of the", not "the last save" |
 | S4 | Unfinished bytes are dropped | `s4_a_crashed_workstation_leaves_the_last_save` (+1) | p/Truncate/f.txt got ["the last save"], not ["the last save", "unfinished:half of the"] |
+| S4 | The create that takes back an unlink or rename is not synced | `s4_a_power_cut_after_any_call_of_a_save_changes_nothing_that_others_read` | p/RenameAwayAndCreate-2/f.txt was missing |
+| S4 | Half a temporary file is not kept for its original | `s4_a_killed_rsync_leaves_the_last_save_and_its_own_work_in_history` | never told "was left unfinished" |
 | S5 | Whatever a killed program wrote is set aside | `s5_a_killed_program_keeps_what_it_appended_overwrote_or_created` | No such file or directory |
 | S6 | The hub does not recognise a repeat | `s6_a_save_whose_reply_is_lost_is_not_made_twice_and_the_next_follows_it` (+1) | InPlace got ["v1", "v2", "side:v2", "side:v3"], not ["v1", "v2", "v3"] |
 | S7 | Operation ids start again at each start | `s7_an_old_copy_of_a_disk_repeats_nothing_and_hides_nothing` | got ["v1", "v2", "v3"], not ["v1", "v2", "v3", "v4"] |
@@ -105,6 +108,7 @@ widens that moment.
 | C10 | A rename onto an emptied name is refused for a conflict | `c10_a_conflict_that_arrives_at_any_step_of_a_save_refuses_it_whole_or_takes_it_in` | p/RenameAwayAndOnto-4-14/f.txt got Err(Some(16)), not Ok(()) |
 | C10 | Creating an emptied name is refused for a conflict | `c10_a_conflict_that_arrives_at_any_step_of_a_save_refuses_it_whole_or_takes_it_in` | p/RenameAwayAndCreate-1-7/f.txt got Err(Some(16)), not Ok(()) |
 | C10 | The hub refuses a save of a conflicted file | `c10_saves_that_were_queued_open_or_begun_join_the_conflict` (+2) | p/queued/f got ["stale"], not ["stale", "ann"] |
+| C10 | A deletion's verdict merges a file back into the one that it succeeded | `c10_a_file_that_two_people_refilled_slowly_is_busy_and_can_be_resolved` | got ESTALE, not EBUSY |
 | C11 | A delete ignores its base | `c11_an_edit_survives_a_delete_in_either_order` | edit-first/InPlace/f.txt: no conflict |
 | C11 | An edit undoes a delete without a conflict | `c11_an_edit_survives_a_delete_in_either_order` (+1) | delete-first/InPlace/f.txt: no conflict |
 | C12 | A folder that is not empty is deleted | `c12_work_in_a_deleted_folder_survives_and_both_people_are_told` | No such file or directory |

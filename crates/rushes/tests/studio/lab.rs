@@ -191,12 +191,34 @@ fn the_demo_reads_everything_through_a_lost_machine() {
 
 #[test]
 fn the_crowd_benchmark_checks_every_byte_and_counts_one_pull() {
-    let flags = ["--readers=4", "--size=64MiB", "--case=frames+staggered", "--json"];
-    let report: Value =
-        serde_json::from_str(&succeed(rushes(&["lab", "bench", "crowd"]).args(flags))).unwrap();
+    let report = bench(&["crowd", "--readers=4", "--size=64MiB", "--case=frames+staggered"]);
     let case = &report["frames+staggered"];
     assert_eq!(case["bytes_checked"], 4 * 64 * MIB);
     assert!((0.98..1.25).contains(&case["uplink_over_one_copy"].as_f64().unwrap()), "{report}");
+}
+
+fn bench(arguments: &[&str]) -> Value {
+    serde_json::from_str(&succeed(rushes(&["lab", "bench"]).args(arguments).arg("--json"))).unwrap()
+}
+
+#[test]
+fn queues_that_are_replayed_together_end_as_the_oracle_says_even_if_the_leader_is_killed() {
+    let report = bench(&["reconnect", "--workstations=8"]);
+    for run in [&report["undisturbed"], &report["leader_killed"]] {
+        assert_eq!(run["outcomes_that_differ_from_the_oracle"], 0, "{report}");
+        assert!(run["saves"] == 200 && run["conflicted_files"].as_u64() > Some(0), "{report}");
+    }
+}
+
+#[test]
+fn a_render_is_read_in_its_office_and_begun_in_another_before_it_has_gone_up_once() {
+    let report = bench(&["handoff", "--size=32MiB", "--machines=5", "--uplink=40mbit"]);
+    let figure = |name: &str| report["lan_first"][name].as_f64().unwrap();
+    for sooner in ["colleague_has_read_it_seconds", "other_office_first_byte_seconds"] {
+        assert!(figure(sooner) < figure("archived_seconds"), "{report}");
+    }
+    assert_eq!(report["lan_first"]["author_may_shut_down"], true);
+    assert!(figure("uplink_out_over_size") < 1.25, "{report}");
 }
 
 #[test]

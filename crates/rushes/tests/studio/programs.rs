@@ -1,8 +1,12 @@
 //! Real programs: alone each works as on a local disk, and interleaved none loses an edit.
 
 use std::fs;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
 
 use crate::support::*;
 
@@ -144,6 +148,29 @@ fn rsync_loses_no_edit() {
 #[test]
 fn rsync_in_place_loses_no_edit() {
     check_round_trip("rsync -a --inplace $work/f.wav p/");
+}
+
+#[test]
+fn s4_a_killed_rsync_leaves_the_last_save_and_its_own_work_in_history() {
+    let (studio, a, b) = pair();
+    share(&a, &b, ["p/f.wav"]);
+    let (source, new) = (studio.scratch().join("f.wav"), random_bytes(1, 32 * MIB));
+    fs::write(&source, &new).unwrap();
+    let mut rsync = Command::new("rsync");
+    rsync.arg("--bwlimit=500").arg(source).arg(a.path("p")).process_group(0);
+    let mut rsync = rsync.spawn().unwrap();
+    wait_until("some is written", || !a.shell("find p -name '.f.wav.*' -size +0").is_empty());
+    // Its receiver is the one that writes, and would tidy up if it outlived the others.
+    let group = Pid::from_raw(rsync.id() as i32);
+    [Signal::SIGSTOP, Signal::SIGKILL].into_iter().for_each(|it| killpg(group, it).unwrap());
+    rsync.wait().unwrap();
+
+    assert_told(&a, "was left unfinished");
+    b.sync();
+    assert_eq!(b.text("p/f.wav"), "v1");
+    let [_, unfinished] = &b.history("p/f.wav")[..] else { panic!("not two items") };
+    let kept = fs::read(unfinished["file"].as_str().unwrap()).unwrap();
+    assert!(unfinished["kind"] == "unfinished" && !kept.is_empty() && new.starts_with(&kept));
 }
 
 #[test]

@@ -266,21 +266,6 @@ fn s4_a_crashed_workstation_leaves_the_last_save() {
     });
 }
 
-/// Each has a crash of its own, since a later call's sync could cover for it.
-#[test]
-fn s4_a_crash_straight_after_a_name_is_created_again_leaves_the_last_save() {
-    let (studio, a, b) = Studio::pair();
-    share_by_style(&a, &b, "p");
-    let refills = [SaveStyle::RenameAwayAndCreate, SaveStyle::UnlinkAndCreate];
-    for (style, file) in by_style("p").filter(|(style, _)| refills.contains(style)) {
-        let mut save = SlowSave::new(studio.program(), &a.path(&file), "v2", style);
-        save.step().and_then(|()| save.step()).unwrap();
-        studio.crash_and_restart(&a.name);
-        sync(&a, &b);
-        assert_eq!([a.text(&file), b.text(&file)], ["v1"; 2], "{file}");
-    }
-}
-
 #[test]
 fn s4_a_killed_child_spoils_its_shells_redirection() {
     let (_studio, a, b) = Studio::pair();
