@@ -2,7 +2,7 @@
 
 import json
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from pathlib import Path
 
@@ -13,6 +13,8 @@ import record
 from record import Call, Json
 
 READS = ("read", "held-read", "final-read")
+# The checker's own kind, for a side that repeats what a slow save had taken from the name.
+RECALLED = "recalled"
 
 
 def hub_seconds(text: str) -> float:
@@ -40,7 +42,12 @@ class Version:
 
     @property
     def became_current(self) -> bool:
-        return self.kind not in ("side", "unfinished")
+        return self.kind not in ("side", "unfinished", RECALLED)
+
+    @property
+    def is_landing(self) -> bool:
+        """Whether a save arrived here, as opposed to an earlier content being used again."""
+        return self.kind in ("saved", "side")
 
     @property
     def is_deletion(self) -> bool:
@@ -87,6 +94,7 @@ class Evidence:
         self.open_sides: list[Json] = survey["open_sides"]
         self.verification = verification
         self.all_histories = [_history(history, self.saves) for history in survey["histories"]]
+        _mark_recalled(self.all_histories, self.saves)
         self.histories = _without_copies(self.all_histories, self.saves)
         self.versions = [version for history in self.histories for version in history.versions]
         self.versions_with: dict[str | None, list[Version]] = defaultdict(list)
@@ -122,6 +130,36 @@ def _history(found: Json, saves: dict[str, Call]) -> History:
         for version in found["versions"]
     ]
     return History(found["path"], found["live"], versions)
+
+
+def _mark_recalled(histories: list[History], saves: dict[str, Call]) -> None:
+    """When a slow save meets a newer file, a colleague's save that it took away unread is a side.
+
+    That side is committed with the slow save's, and repeats the last content of an earlier file.
+    """
+    last_contents = [v for h in histories for v in [v for v in h.current if v.content][-1:]]
+
+    def is_recalled(side: Version, history: History) -> bool:
+        return any(
+            (last.content, last.machine) == (side.content, side.machine)
+            and layout.original(last.path) == layout.original(side.path)
+            and last.time_s <= side.time_s
+            and all(last is not version for version in history.versions)
+            for last in last_contents
+        ) and any(
+            (other.kind, other.time_s) == ("side", side.time_s)
+            and other.machine != side.machine
+            and (refill := saves.get(content.author_save(other.content or "")))
+            and refill.arguments["style"] in (*files.VACATING_STYLES, files.CREATE)
+            and refill.arguments["base"] != side.content
+            for other in history.versions
+        )
+
+    for history in histories:
+        history.versions = [
+            replace(v, kind=RECALLED) if v.kind == "side" and is_recalled(v, history) else v
+            for v in history.versions
+        ]
 
 
 def _may_overtake(backup: Version, saves: dict[str, Call]) -> bool:

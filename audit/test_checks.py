@@ -77,8 +77,9 @@ class DoctoredRecords(unittest.TestCase):
         self.versions[-1]["content"] = None
         return base
 
-    def resolve(self, machine: str) -> None:
-        self.call(machine, "resolve", self.path).result["answer"] = [self.path]
+    def resolve(self, machine: str, keep: str = "current") -> None:
+        call = self.call(machine, "resolve", self.path)
+        call.arguments["flags"], call.result["answer"] = ["--keep", keep], [self.path]
 
     def commit_half(self, save: Call, kind: str, at_s: float) -> None:
         save.ended_s = None
@@ -94,6 +95,16 @@ class DoctoredRecords(unittest.TestCase):
         self.begin_file(f"{PATH}.{killed.id}~")
         self.commit(copied, "saved", 39.999)
         return copied, killed
+
+    def created_during_a_slow_save(self) -> Call:
+        """Cat moves Ann's second save away unread, and Dan creates the name before she does."""
+        refill = self.save("cat", self.first)
+        refill.arguments["style"] = "rename-away"
+        self.path = f"{PATH}.{refill.id}~"
+        self.begin_file(PATH)
+        self.commit(self.save("dan", None), "saved", 40)
+        self.commit(refill, "side", 41)
+        return refill
 
     def expect(self, *promises: str) -> None:
         survey = {"histories": [*self.earlier_files, self.history()], "open_sides": []}
@@ -175,6 +186,18 @@ class DoctoredRecords(unittest.TestCase):
         interrupted.arguments["base"] = self.first
         self.expect("one-order")
 
+    def test_a_creation_replaces_a_restored_content_only_if_its_author_had_seen_it(self) -> None:
+        base = self.deleted_file()
+        self.commit(self.logs["ann", 0][-1], "restored", 42)
+        read = self.call("cat", "read", self.path)
+        self.commit(self.save("cat", None), "saved", 43)
+        read.result["content"] = None
+        self.expect("one-order")
+        read.result["content"] = base
+        self.expect()
+        del self.versions[1:3]
+        self.expect("one-order")
+
     def test_a_save_that_lands_twice(self) -> None:
         self.commit(self.logs["ann", 0][-1], "side", 40)
         self.expect("one-order")
@@ -245,9 +268,57 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(refill, "saved", 15)
         self.expect("one-order")
         self.versions.clear()
-        self.commit(self.logs["ann", 0][1], "restored", 25)
-        self.commit(refill, "side", 25)
+        self.commit(self.logs["ann", 0][1], "restored", 35)
+        self.commit(refill, "side", 35)
         self.expect()
+
+    def test_a_later_save_that_lands_in_a_slow_saves_backup(self) -> None:
+        refill = self.save("cat", self.second)
+        refill.arguments["style"] = "rename-away"
+        self.commit(self.save("dan", None), "side", 40)
+        self.path = f"{PATH}.{refill.id}~"
+        self.begin_file(PATH)
+        self.commit(refill, "saved", 41)
+        self.expect()
+        self.versions[-1]["time"] = hub_time(39)
+        self.expect("one-order")
+
+    def test_an_unread_save_is_a_side_when_a_slow_save_meets_a_new_file(self) -> None:
+        self.created_during_a_slow_save()
+        self.expect("one-order")
+        self.commit(self.logs["ann", 0][1], "side", 41)
+        self.expect()
+
+    def test_only_that_slow_save_may_bring_it_back_and_only_the_last_content(self) -> None:
+        refill = self.created_during_a_slow_save()
+        self.commit(self.logs["ann", 0][1], "side", 42)
+        self.expect("one-order")
+        self.versions[-1]["time"] = hub_time(41)
+        for doctored in ({"base": self.second}, {"style": "truncate"}):
+            correct, refill.arguments = refill.arguments, refill.arguments | doctored
+            self.expect("one-order")
+            refill.arguments = correct
+        self.commit(self.logs["ann", 0][0], "side", 41)
+        self.expect("one-order")
+
+    def test_an_unread_save_that_its_successor_replaced_may_stay_in_the_backup(self) -> None:
+        self.created_during_a_slow_save()
+        self.logs["dan", 0][0].arguments["base"] = self.second
+        self.expect()
+
+    def test_a_late_creation_goes_to_the_trash_only_by_a_resolve(self) -> None:
+        self.begin_file(layout.BOOKED[1])
+        self.commit(self.save("ann", None), "side", 40)
+        self.commit(self.call("ben", "read"), "deleted", 41)
+        self.logs["ben", 0].pop()
+        self.versions[-1]["content"] = None
+        self.resolve("ann")
+        self.resolve("ben", "mine")
+        self.expect("one-order")
+        self.resolve("ben")
+        self.expect()
+        self.versions[0]["kind"] = "saved"
+        self.expect("one-order")
 
     def test_a_deletion_that_nobody_made(self) -> None:
         interrupted = self.save("ben", self.second)

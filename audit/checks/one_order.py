@@ -18,7 +18,7 @@ def check(evidence: Evidence) -> Iterator[str]:
         yield from _bases(evidence, history)
         yield from _false_conflicts(evidence, history)
         yield from _slow_refill(evidence, history)
-        yield from _left_in_backup(evidence, history)
+        yield from _backups(evidence, history)
         yield from _deletions(evidence, history)
     yield from _once_each(evidence)
     yield from _final_views(evidence)
@@ -36,7 +36,7 @@ def _bases(evidence: Evidence, history: History) -> Iterator[str]:
         save = evidence.saves.get(content.author_save(version.content or ""))
         if save and version.kind == "saved" and replaced.content:
             base = save.arguments["base"] or _vacated_base(evidence, save)
-            if base != replaced.content:
+            if base != replaced.content and not _read_before_deletion(evidence, save, replaced):
                 yield f"silent overwrite: {version} was made from {base}, and replaced {replaced}"
 
 
@@ -92,23 +92,28 @@ def _slow_refill(evidence: Evidence, history: History) -> Iterator[str]:
             yield f"silent overwrite: {first} was made from {base.id}, and removed another save"
 
 
-def _left_in_backup(evidence: Evidence, history: History) -> Iterator[str]:
+def _backups(evidence: Evidence, history: History) -> Iterator[str]:
     """A colleague's save belongs at the name, even if a slow save has renamed its file away."""
-    first = next((v for v in history.versions if v.kind != "restored"), None)
-    refill = evidence.saves.get(first.content or "") if first else None
-    if not refill or refill.arguments["style"] != "rename-away":
-        return
-    backup = str(files.backup_of(Path(refill.path), refill.id))
-    kept = [v for v in evidence.versions if v.path == backup and v.became_current and v.content]
-    if kept and kept[-1].content not in (refill.arguments["base"], *history.contents):
-        yield f"{kept[-1]} is only in the backup of {refill.id}, which had not read it"
+    for landed in history.versions:
+        refill = evidence.saves.get(landed.content or "")
+        if not refill or not landed.is_landing or refill.arguments["style"] != "rename-away":
+            continue
+        backup = str(files.backup_of(Path(refill.path), refill.id))
+        moved = [v for v in evidence.versions if v.path == backup and v.content]
+        for version in moved:
+            if version.is_landing and version.time_s > landed.time_s:
+                yield f"{version} was saved at {refill.path}, and landed in an earlier backup"
+        # Whoever saved from a content knew of it, and replaced it on purpose.
+        saves = [evidence.saves[name] for name in history.contents if name in evidence.saves]
+        known = {*history.contents, *(save.arguments["base"] for save in saves)}
+        for kept in [version for version in moved if version.became_current][-1:]:
+            if kept.machine != refill.machine and kept.content not in known:
+                yield f"{kept} is only in the backup of {refill.id}, which had not read it"
 
 
 def _vacated_base(evidence: Evidence, create: Call) -> str | None:
     """Refilling a name that one's own interrupted save had emptied finishes that save."""
-    log = next(log for log in evidence.logs if create in log)
-    earlier = [c for c in log[: log.index(create)] if (c.action, c.path) == ("save", create.path)]
-    for save in reversed(earlier):
+    for save in (call for call in _earlier_calls(evidence, create) if call.action == "save"):
         if save.succeeded:
             break
         if save.arguments["style"] in files.VACATING_STYLES:
@@ -116,8 +121,23 @@ def _vacated_base(evidence: Evidence, create: Call) -> str | None:
     return None
 
 
+def _read_before_deletion(evidence: Evidence, create: Call, replaced: Version) -> bool:
+    """A conflict may bring back the very content that a creation's author had last seen there."""
+    if create.arguments["base"] or replaced.kind != "restored":
+        return False
+    earlier = (call for call in _earlier_calls(evidence, create) if call.succeeded)
+    seen = (call.id if call.action == "save" else call.result.get("content") for call in earlier)
+    return next(filter(None, seen), None) == replaced.content
+
+
+def _earlier_calls(evidence: Evidence, later: Call) -> list[Call]:
+    """What that disk's log has at the same name before a call, the latest first."""
+    log = next(log for log in evidence.logs if later in log)
+    return [call for call in reversed(log[: log.index(later)]) if call.path == later.path]
+
+
 def _once_each(evidence: Evidence) -> Iterator[str]:
-    landed = Counter(v.content for v in evidence.versions if v.kind in ("saved", "side"))
+    landed = Counter(v.content for v in evidence.versions if v.is_landing)
     for name, save in evidence.saves.items():
         if landed[name] > 1:
             yield f"save {name} of {save.path} landed {landed[name]} times"
@@ -128,7 +148,9 @@ def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
     for deletion in history.versions if history.path in layout.COMMON else []:
         if deletion.kind not in ("deleted", "side") or deletion.content or deletion.error:
             continue
-        landed = {v.content: v.number for v in history.versions if v.kind in ("saved", "side")}
+        landed = {v.content: v.number for v in history.versions if v.is_landing}
+        if _discards_late_creation(evidence, history, deletion):
+            continue
         explained = False
         for save in evidence.saves.values():
             if (save.machine, save.path) != (deletion.machine, history.path):
@@ -140,6 +162,21 @@ def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
                 explained = False
         if not explained:
             yield f"{deletion} is a deletion that its author did not make"
+
+
+def _discards_late_creation(evidence: Evidence, history: History, deletion: Version) -> bool:
+    """Keeping the current content of a file that is only sides puts it in the trash."""
+    return (
+        deletion.kind == "deleted"
+        and history.versions[0].kind == "side"
+        and deletion is history.current[0]
+        and any(
+            (call.machine, call.action, call.path) == (deletion.machine, "resolve", history.path)
+            and "current" in call.arguments["flags"]
+            and (call.result.get("answer") or not call.succeeded)
+            for call in evidence.calls
+        )
+    )
 
 
 def _final_views(evidence: Evidence) -> Iterator[str]:

@@ -38,7 +38,7 @@ def _partial_versions(evidence: Evidence) -> Iterator[str]:
         ]
         for version in history.versions:
             found = version.content or ""
-            if content.is_partial(found) and version.kind in ("saved", "side"):
+            if content.is_partial(found) and version.is_landing:
                 styles = {
                     save.arguments["style"]
                     for save in interrupted
