@@ -120,7 +120,7 @@ fn s4_half_a_temporary_file_is_kept_in_the_history_of_the_file_that_it_is_named_
     let meant = [".f.x.Xy12zQ", "f.x@", "f.x.tmp", ".f.x.42.tmp"].map(|name| (name, true));
     let others = ["f.x-journal", "f.x~", "f.x.new", "g.tmp", ".f.go.swp", ".f.x.lock"]
         .map(|name| (name, false));
-    for (name, is_kept) in [meant, others].concat() {
+    for (name, is_kept) in meant.into_iter().chain(others) {
         for crashes in [false, true] {
             let (hub, mut a, _b) = pair_with_file();
             let (editor, temporary) = (process(), format!("p/{name}"));
