@@ -195,10 +195,14 @@ impl Drive {
         place: &Place,
         version: Option<OpId>,
     ) {
+        let moved = self.version_of(from);
         for id in self.drafts.ids_of(from) {
             self.drafts.relink(id, |draft| {
                 (draft.file, draft.place) = (to, place.clone());
-                if version.is_some() {
+                // A writer that had missed the content which moved has missed its copy too.
+                let is_outdated = draft.mark.is_none()
+                    && draft.base.zip(moved).is_some_and(|(base, moved)| base != moved);
+                if version.is_some() && !is_outdated {
                     (draft.base, draft.live.grown_from) = (version, version);
                     (draft.attachment, draft.predecessor) = (Attachment::Attached, None);
                 }

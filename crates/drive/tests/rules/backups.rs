@@ -129,3 +129,24 @@ fn c6_making_a_backup_is_no_reason_for_a_slow_save_to_conflict_over_the_next() {
     a.sync();
     assert_eq!(hub.conflicts(), [""; 0]);
 }
+
+#[test]
+fn c2_a_file_that_is_moved_while_it_is_open_keeps_its_writers_base() {
+    for is_replacing in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        if is_replacing {
+            a.write(&process(), "p/g", "other");
+        }
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "ann");
+        b.write(&process(), "p/f", "bob");
+        a.run();
+        a.rename(&process(), "p/f", "p/g").unwrap();
+        a.symlink("p/f", "g").unwrap();
+        a.close(&editor, &opened);
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/g").last().unwrap(), "side:ann", "{is_replacing}");
+        assert_eq!(b.peek("p/g"), "bob");
+    }
+}

@@ -17,6 +17,8 @@ use crate::{
 pub(super) struct Succession {
     /// `None` if the hub has never had it.
     predecessor: Option<FileId>,
+    /// The file that late saves of the predecessor are for.
+    addressed_as: Option<FileId>,
     /// The predecessor's content, if another workstation has changed that since the base and the
     /// successor would bury it. What a workstation did to its own saves is its own affair.
     unseen: Option<Version>,
@@ -38,7 +40,10 @@ impl<T: TablesMut> Step<'_, T> {
             let live = self.tables.child(folder, name).map(|node| node.entry.id);
             live.or_else(|| Some(self.tables.departed(folder, name)?.file()))
         });
-        let node = self.tables.target(last_there.unwrap_or(predecessor.file));
+        let file = last_there.unwrap_or(predecessor.file);
+        let target = self.tables.target(file);
+        // If its move met another file, what that one held was never at this name.
+        let node = if self.rules >= Rules::Third { self.tables.node(file) } else { target.clone() };
         let unseen = node.as_ref().filter(|node| {
             let mut since = (self.tables.history_backwards(node))
                 .filter(|item| item.kind.took_effect() && item.content.is_some())
@@ -50,6 +55,7 @@ impl<T: TablesMut> Step<'_, T> {
         Succession {
             unseen: unseen.and_then(|node| self.brought_back_for(op, node, node.entry.version)),
             predecessor: node.map(|node| node.entry.id),
+            addressed_as: target.map(|node| node.entry.id),
             is_in_replaced_folder: folder.is_some(),
         }
     }
@@ -87,7 +93,7 @@ impl<T: TablesMut> Step<'_, T> {
             return verdict;
         };
         let is_third = self.rules >= Rules::Third;
-        if let Some(old) = succession.predecessor.filter(|old| *old != file || !is_third) {
+        if let Some(old) = succession.addressed_as.filter(|old| *old != file || !is_third) {
             self.tables.put_row(&keys::successor(old), &file);
         }
         let unseen = succession.unseen.filter(|_| is_third);
@@ -180,12 +186,14 @@ impl<T: TablesMut> Step<'_, T> {
         self.require_unreserved_file(op.caller, entry).map_err(Hold::Reserved)?;
         self.require_room_for_side(op, &old, None)?;
         let reason = ConflictReason::OutdatedBase;
-        // No version is made while a conflict is open.
-        let verdict = match self.brought_back(&old).filter(|_| !entry.is_conflicted()) {
+        // A folder moves after its files are judged, so they are not at the path yet.
+        let is_there = is_third && !succession.is_in_replaced_folder;
+        let is_shown = is_there && !self.touched.get(&entry.id).is_some_and(|it| it.has_arrived);
+        // No version is made while a conflict is open, and a name does not go back.
+        let verdict = match self.brought_back(&old).filter(|_| !entry.is_conflicted() && !is_shown)
+        {
             None => self.add_side(op, &old, None, unseen, reason),
             Some(own) => {
-                // A folder moves after its files are judged, so they are not at the path yet.
-                let is_there = is_third && !succession.is_in_replaced_folder;
                 let last =
                     is_there.then(|| self.contested_content(op, &succession, &entry.place()));
                 let mut node = old.clone();

@@ -15,15 +15,20 @@ pub(super) struct Touched {
     entry: Option<Entry>,
     /// The folders that it has been in, with the project that it belonged to there.
     former: BTreeMap<FileId, FileId>,
+    /// It has come to its name in this entry, so nobody else has seen it there.
+    pub has_arrived: bool,
 }
 
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn touch(&mut self, old: Option<&Node>, new: &Node) {
         let old = old.filter(|old| old.is_live());
         let left = old.map(|old| (old.entry.parent, self.project(&old.entry)));
-        let untouched = || Touched { entry: None, former: BTreeMap::new() };
+        let untouched = || Touched { entry: None, former: BTreeMap::new(), has_arrived: false };
         let touched = self.touched.entry(new.entry.id).or_insert_with(untouched);
         touched.former.extend(left);
+        touched.has_arrived |= old.is_none_or(|old| {
+            (old.entry.parent, &old.entry.name) != (new.entry.parent, &new.entry.name)
+        });
         touched.entry = new.is_live().then(|| new.entry.clone());
     }
 
@@ -34,7 +39,7 @@ impl<T: TablesMut> Step<'_, T> {
             news: News::File(update),
         };
         let (mut absent, mut present) = (Vec::new(), Vec::new());
-        for (file, Touched { entry, mut former }) in std::mem::take(&mut self.touched) {
+        for (file, Touched { entry, mut former, .. }) in std::mem::take(&mut self.touched) {
             if let Some(entry) = entry {
                 former.remove(&entry.parent);
                 present.push(event(self.project(&entry), Update::Present(Box::new(entry))));

@@ -278,3 +278,33 @@ fn r3_a_conflict_brings_back_what_a_file_held_when_it_left_the_name() {
         assert_eq!(studio.conflict(A, refill).content, bytes(expected));
     }
 }
+
+#[test]
+fn r3_a_move_that_others_have_seen_is_not_undone_by_the_conflict_that_follows_it() {
+    let (mut studio, Save { predecessor, .. }) = buried(Rules::LATEST);
+    let finished = studio.create(A, studio.project, "f@", 4);
+    let file = studio.commit(A, rename_of(&finished, studio.project, "f")).id;
+    let entry = studio.conflict(A, Change::Succeed { file, predecessor: predecessor.unwrap() });
+    assert_eq!((&entry.content, sides(&entry)), (&bytes(4), vec![Some(bytes(2))]));
+}
+
+#[test]
+fn a_refill_is_judged_by_the_file_that_left_and_not_by_a_backup_that_it_collided_with() {
+    for is_outdated in [false, true] {
+        let (mut studio, v1) = with_file();
+        studio.create(C, studio.project, "f.bak", 9);
+        if is_outdated {
+            studio.commit(B, save_of(&v1, 2));
+        }
+        studio.conflict(A, rename_of(&v1, studio.project, "f.bak"));
+        let predecessor = Some(Predecessor { file: v1.id, base: v1.made_by, folder: None });
+        let refill = Save { predecessor, ..studio.creation(studio.project, "f", 4) };
+        let file = refill.file;
+        studio.attempt(A, refill).unwrap();
+        let expected = if is_outdated { &[2, 4][..] } else { &[4] };
+        assert_eq!(
+            studio.history(file),
+            Vec::from_iter(expected.iter().map(|it| Some(bytes(*it))))
+        );
+    }
+}

@@ -67,6 +67,66 @@ fn c13_a_save_that_was_open_during_a_slow_one_does_not_follow_the_file_into_its_
     assert_eq!([a.text("p/f.bak"), b.text("p/f.bak")], ["v1", "v1"]);
 }
 
+/// Ann's editors have read each file and missed Bob's save, and have emptied its name long ago.
+fn stalled_saves(studio: &Studio, a: &Workstation, b: &Workstation) -> Vec<(String, SlowSave)> {
+    use SaveStyle::*;
+    let styles = [(RenameAwayAndCreate, 1), (UnlinkAndCreate, 1), (RenameAwayAndOnto, 4)];
+    let stall = |(style, steps)| {
+        let (file, mut editor) = (format!("p/{style:?}/f"), studio.program());
+        share(b, a, [&file]);
+        editor.read(a.path(&file)).unwrap();
+        b.write(&file, "bob");
+        converge(b, a);
+        let mut save = SlowSave::new(editor, &a.path(&file), "ann", style);
+        (0..steps).for_each(|_| save.step().unwrap());
+        wait_until("B has heard", || !b.path(&file).exists());
+        (file, save)
+    };
+    styles.map(stall).into()
+}
+
+#[test]
+fn r3_a_slow_save_does_not_take_its_name_back_past_a_file_that_came_and_went() {
+    let (studio, a, b) = Studio::pair();
+    for (file, save) in stalled_saves(&studio, &a, &b) {
+        b.write(&file, "later");
+        converge(&b, &a);
+        fs::remove_file(b.path(&file)).unwrap();
+        converge(&b, &a);
+        save.finish().unwrap();
+        converge(&a, &b);
+        assert_conflict(&[&a, &b], &file, "later", &["ann", "bob"]);
+    }
+}
+
+#[test]
+fn c2_a_slow_save_that_finds_its_name_taken_still_shows_the_save_that_it_removed() {
+    let studio = Studio::with_offices(&[("soho", 1), ("leith", 2)]);
+    let [a, b, c] = ["soho-1", "leith-1", "leith-2"].map(|name| studio.workstation(name));
+    for (file, save) in stalled_saves(&studio, &a, &b) {
+        c.write(&file, "cy");
+        converge(&c, &a);
+        save.finish().unwrap();
+        converge(&a, &b);
+        assert_conflict(&[&a, &b], &file, "cy", &["ann", "bob"]);
+    }
+    assert_told(&b, "conflict");
+}
+
+#[test]
+fn c11_a_save_of_a_deleted_file_does_not_bring_back_the_backup_of_a_slow_one() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    let mut editor = studio.program();
+    editor.read(a.path("p/f")).unwrap();
+    b.shell("cd p; mv f f~; sleep 2.2; echo -n bob > f; rm f~ f");
+    converge(&b, &a);
+    editor.save(a.path("p/f"), "ann", SaveStyle::Truncate).unwrap();
+    converge(&a, &b);
+    assert_conflict(&[&a, &b], "p/f", "bob", &["ann"]);
+    assert!(!b.path("p/f~").exists());
+}
+
 #[test]
 fn c9_removing_the_backup_of_a_slow_offline_save_does_not_delete_the_file() {
     let (studio, a, b) = Studio::pair();
