@@ -145,14 +145,20 @@ def _mark_recalled(histories: list[History], saves: dict[str, Call]) -> None:
             and layout.original(last.path) == layout.original(side.path)
             and last.time_s <= side.time_s
             and all(last is not version for version in history.versions)
+            and not (last.number == 1 and _may_overtake(last, saves))
+            and any(took_unread(other, side, last) for other in history.versions)
             for last in last_contents
-        ) and any(
-            (other.kind, other.time_s) == ("side", side.time_s)
-            and other.machine != side.machine
-            and (refill := saves.get(content.author_save(other.content or "")))
+        )
+
+    def took_unread(other: Version, side: Version, last: Version) -> bool:
+        refill = saves.get(content.author_save(other.content or ""))
+        return (
+            refill is not None
+            and (other.kind, other.time_s) == ("side", side.time_s)
+            # A chosen or restored version names its content's author, not who made it current.
+            and (other.machine != last.machine or last.kind != "saved")
             and refill.arguments["style"] in (*files.VACATING_STYLES, files.CREATE)
-            and refill.arguments["base"] != side.content
-            for other in history.versions
+            and side.content not in (refill.id, refill.arguments["base"])
         )
 
     for history in histories:
@@ -195,6 +201,7 @@ def _without_copies(histories: list[History], saves: dict[str, Call]) -> list[Hi
         overtakes = _may_overtake(first, saves)
         return any(
             version.content == first.content
+            and version.kind != RECALLED
             and (
                 version.time_s <= first.time_s
                 or version.kind == "side"

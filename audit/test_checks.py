@@ -99,7 +99,7 @@ class DoctoredRecords(unittest.TestCase):
     def created_during_a_slow_save(self) -> Call:
         """Cat moves Ann's second save away unread, and Dan creates the name before she does."""
         refill = self.save("cat", self.first)
-        refill.arguments["style"] = "rename-away"
+        refill.arguments["style"], refill.ended_s = "rename-away", 3
         self.path = f"{PATH}.{refill.id}~"
         self.begin_file(PATH)
         self.commit(self.save("dan", None), "saved", 40)
@@ -301,6 +301,17 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(self.logs["ann", 0][0], "side", 41)
         self.expect("one-order")
 
+    def test_a_side_with_a_backup_is_not_taken_for_one_brought_back(self) -> None:
+        copied, _ = self.early_backup()
+        self.versions[0]["time"] = hub_time(40)
+        self.earlier_files[-1]["versions"][-1]["kind"] = "side"
+        other = self.save("cat", self.first)
+        other.arguments["style"] = "unlink"
+        self.commit(other, "side", 40)
+        self.earlier_files[-1]["versions"].append(self.versions.pop() | {"version": 5})
+        self.read("dan", copied.id)
+        self.expect("whole-reads")
+
     def test_an_unread_save_that_its_successor_replaced_may_stay_in_the_backup(self) -> None:
         self.created_during_a_slow_save()
         self.logs["dan", 0][0].arguments["base"] = self.second
@@ -318,6 +329,19 @@ class DoctoredRecords(unittest.TestCase):
         self.resolve("ben")
         self.expect()
         self.versions[0]["kind"] = "saved"
+        self.expect("one-order")
+
+    def test_a_deleted_backup_returns_to_its_name_only_with_a_colleagues_save(self) -> None:
+        slow = self.save("ben", self.second)
+        slow.arguments["style"], slow.ended_s = "rename-away", None
+        self.commit(slow, "deleted", 40)
+        self.versions[-1]["content"] = None
+        self.expect("one-order")
+        self.commit(self.save("cat", self.second), "saved", 41)
+        self.expect()
+        self.versions[-2]["kind"] = "side"
+        self.expect("one-order")
+        self.versions[-2]["kind"], self.versions[-1]["workstation"] = "deleted", "ben"
         self.expect("one-order")
 
     def test_a_deletion_that_nobody_made(self) -> None:

@@ -155,13 +155,23 @@ def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
         for save in evidence.saves.values():
             if (save.machine, save.path) != (deletion.machine, history.path):
                 continue
-            explained |= save.arguments["style"] == "unlink" and may_have_vacated(save)
+            explained |= may_have_vacated(save) and (
+                save.arguments["style"] == "unlink" or _brought_back(history, deletion)
+            )
             if save.id in landed:
                 if landed[save.id] > deletion.number:
                     break
                 explained = False
         if not explained:
             yield f"{deletion} is a deletion that its author did not make"
+
+
+def _brought_back(history: History, deletion: Version) -> bool:
+    """A slow save's backup may be deleted, and then return to the name with a colleague's save."""
+    later = [v for v in history.versions if v.number > deletion.number and v.is_landing]
+    return deletion.kind == "deleted" and any(
+        version.content and version.machine != deletion.machine for version in later[:1]
+    )
 
 
 def _discards_late_creation(evidence: Evidence, history: History, deletion: Version) -> bool:
