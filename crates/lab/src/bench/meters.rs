@@ -56,6 +56,22 @@ pub fn floor(lab: &Lab, receiver: &Node, size_bytes: u64) -> Result<Floor> {
     Ok(Floor { seconds, uplink_bytes: (lab.traffic(office)? - before).rx_bytes })
 }
 
+/// Machines that have just started prime their connections. A floor measured beside that would be
+/// too kind, and the bytes would be counted as a reader's.
+pub fn wait_for_quiet_uplink(lab: &Lab, office: &str) -> Result<()> {
+    const QUIET_TIME: Duration = Duration::from_secs(1);
+    const MAX_QUIET_BYTES: u64 = MIB / 4;
+    const MAX_WAITS: u32 = 120;
+    for _ in 0..MAX_WAITS {
+        let before = lab.traffic(office)?;
+        thread::sleep(QUIET_TIME);
+        if (lab.traffic(office)? - before).rx_bytes < MAX_QUIET_BYTES {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("the uplink of {office} is busy, though nothing is being read")
+}
+
 fn process_file(node: &Node, name: &str) -> Result<String> {
     let pid = node.pid.with_context(|| format!("{} is not running", node.name))?;
     Ok(format!("/proc/{pid}/{name}"))

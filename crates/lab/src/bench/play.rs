@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use super::footage::{ELSEWHERE, Footage, ROOM, catch_up};
 use super::meters::{self, MachineLoad};
 use super::{Report, Settings};
-use crate::load::{Sequence, Viewer};
+use crate::load::{Sequence, Viewer, Viewing};
 use crate::units::{KIB, MIB, Rate, parse_duration, parse_size};
 use crate::{Lab, Links, Spec, TemporaryLab};
 
@@ -95,6 +95,7 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     let mut report = Report::default();
 
     let scanned = publish("scanned", arguments.scanned_bytes(), arguments.headers)?;
+    meters::wait_for_quiet_uplink(lab, ROOM)?;
     let before = lab.traffic(ROOM)?;
     let scanner = Viewer { headers: true, ..Viewer::default() };
     let scan = scanner.view(&scanned.sequence, &scanned.folder(&room[0]))?;
@@ -107,7 +108,7 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     for (name, viewer) in [("cold_forwards", forwards), ("cold_backwards", backwards)] {
         let cold = publish(name, arguments.cold_bytes(), arguments.frames)?;
         let viewing = viewer.view(&cold.sequence, &cold.folder(&room[0]))?;
-        report.add(&format!("{name}_late_frames"), viewing.late_frames);
+        add_lateness(&mut report, name, &viewing);
     }
 
     let warm = publish("warm", arguments.warm_bytes(), arguments.frames)?;
@@ -123,9 +124,14 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
         [("warm_forwards", forwards, &room[1]), ("warm_backwards", backwards, &room[2])]
     {
         let viewing = viewer.view(&warm.sequence, &warm.folder(player))?;
-        report.add(&format!("{name}_late_frames"), viewing.late_frames);
+        add_lateness(&mut report, name, &viewing);
     }
     report.add("warm_uplink_bytes", (lab.traffic(ROOM)? - before).rx_bytes);
     report.add("machine_busy_fraction", load.busy_fraction_since()?);
     Ok(report)
+}
+
+fn add_lateness(report: &mut Report, pass: &str, viewing: &Viewing) {
+    report.add(&format!("{pass}_late_frames"), viewing.late_frames);
+    report.add(&format!("{pass}_slowest_frame_seconds"), viewing.slowest_frame_seconds);
 }

@@ -53,6 +53,8 @@ pub struct Viewing {
     /// The longest wait for an open and a read, or for a read.
     pub longest_gap_seconds: f64,
     pub late_frames: u64,
+    /// With a frame rate: the longest that a frame took, from when it was due to be asked for.
+    pub slowest_frame_seconds: f64,
 }
 
 impl Viewing {
@@ -101,8 +103,9 @@ impl Viewer {
             };
             self.read_frame(&frame, &mut buffer, on_read)
                 .with_context(|| format!("reading {}", frame.path.display()))?;
-            viewing.late_frames +=
-                u64::from(asked_for.is_some_and(|at| at.elapsed() > self.buffer));
+            let took = asked_for.map_or(Duration::ZERO, |at| at.elapsed());
+            viewing.late_frames += u64::from(took > self.buffer);
+            viewing.slowest_frame_seconds = viewing.slowest_frame_seconds.max(took.as_secs_f64());
         }
         viewing.seconds = began.elapsed().as_secs_f64();
         Ok(viewing)

@@ -102,6 +102,7 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
 
 fn measure(lab: &Lab, arguments: &Arguments, spec: &Spec, seed: u64) -> Result<Report> {
     let room = lab.workstations(ROOM)?;
+    meters::wait_for_quiet_uplink(lab, ROOM)?;
     let floor = meters::floor(lab, &room[0], arguments.size_bytes)?;
     let mut report = Report::default();
     report.add("readers", arguments.readers);
