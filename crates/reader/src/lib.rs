@@ -3,6 +3,7 @@
 //! `pattern` predicts, `lookahead` fetches the prediction, and `file` answers reads. This crate
 //! does not know where blocks come from, nor anything of FUSE, drafts or versions.
 
+mod batch;
 mod file;
 mod lookahead;
 mod pattern;

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -15,9 +15,11 @@ use rushes_format::{BlockId, Entry, FileRef, Index, Target};
 use rushes_swarm::Fetch;
 use rushes_wire::Priority;
 use tokio::sync::watch;
+use tokio::time::sleep_until;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Blocks;
+use crate::batch::Batch;
 use crate::pattern::{Budget, REORDER_BYTES};
 use crate::tree::{self, Node, Part};
 
@@ -37,6 +39,10 @@ const INDEX_LEAD: u64 = 2;
 /// a second. Pausing in between also sends its requests in batches.
 const PAUSE_PER_SPAN: Duration = Duration::from_micros(50);
 const MIN_PAUSE: Duration = Duration::from_millis(2);
+/// How long later data is held back for an index block that is on its way, so that it does not take
+/// the place of that index's own data. The round trips are those of a cold connection.
+const INDEX_PATIENCE: Duration = Duration::from_millis(20);
+const INDEX_PATIENCE_ROUND_TRIPS: u32 = 4;
 /// A paused program gives its share back. What was fetched stays in the disk cache.
 pub const IDLE_TIME: Duration = Duration::from_secs(5);
 
@@ -102,22 +108,22 @@ impl Blocks {
 /// The blocks of the current plan.
 struct Held {
     blocks: Arc<Blocks>,
-    data: HashMap<BlockId, HeldData>,
+    /// With each block's length.
+    data: HashMap<BlockId, (HeldData, u64)>,
     indexes: HashMap<Node, HeldIndex>,
 }
 
 enum HeldData {
-    InMemory {
-        _fetch: Fetch,
-    },
+    InMemory(Fetch),
     /// Let go of as soon as it arrives, which leaves it in the disk cache.
-    OnDisk {
-        _fetching: AbortOnDropHandle<()>,
-    },
+    OnDisk(AbortOnDropHandle<()>),
 }
 
 enum HeldIndex {
-    Fetching(Fetch),
+    Fetching {
+        fetch: Fetch,
+        since: Instant,
+    },
     Open(Arc<Index>),
     /// The read that needs it will try again, and report the error.
     Failed,
@@ -130,9 +136,13 @@ impl Held {
     }
 
     async fn run(mut self, mut plan: watch::Receiver<Vec<Span>>) {
+        let (mut last_pass, mut awaited_bytes) = (None, 0);
         loop {
-            let spans = plan.borrow_and_update().clone();
-            self.hold(&spans);
+            let (spans, now) = (plan.borrow_and_update().clone(), Instant::now());
+            let elapsed = last_pass.replace(now).map_or(Duration::MAX, |last| now - last);
+            let arrived_bytes = awaited_bytes - self.awaited_bytes();
+            let resume_at = self.hold(&spans, Batch::new(now, elapsed, arrived_bytes));
+            awaited_bytes = self.awaited_bytes();
             let pause = PAUSE_PER_SPAN * spans.len() as u32;
             if pause >= MIN_PAUSE {
                 tokio::time::sleep(pause).await;
@@ -141,15 +151,25 @@ impl Held {
                 biased;
                 changed = plan.changed() => if changed.is_err() { return },
                 Some(_) = self.next_index() => {}
-                () = tokio::time::sleep(IDLE_TIME) => return,
+                () = sleep_until(resume_at.unwrap_or(Instant::now() + IDLE_TIME).into()) => {
+                    if resume_at.is_none() { return }
+                }
             }
             self.open_arrived_indexes().await;
         }
     }
 
+    fn awaited_bytes(&self) -> u64 {
+        let awaited = self.data.values().filter(|(held, _)| match held {
+            HeldData::InMemory(fetch) => fetch.outcome().is_none(),
+            HeldData::OnDisk(fetching) => !fetching.is_finished(),
+        });
+        awaited.map(|(_, length)| length).sum()
+    }
+
     async fn next_index(&self) -> Option<impl Sized> {
         let fetching = self.indexes.values().filter_map(|held| match held {
-            HeldIndex::Fetching(fetch) => Some(fetch.block()),
+            HeldIndex::Fetching { fetch, .. } => Some(fetch.block()),
             _ => None,
         });
         fetching.collect::<FuturesUnordered<_>>().next().await
@@ -157,7 +177,7 @@ impl Held {
 
     async fn open_arrived_indexes(&mut self) {
         for (node, held) in &mut self.indexes {
-            let HeldIndex::Fetching(fetch) = held else { continue };
+            let HeldIndex::Fetching { fetch, .. } = held else { continue };
             *held = match fetch.outcome() {
                 None => continue,
                 Some(Err(_)) => HeldIndex::Failed,
@@ -169,11 +189,14 @@ impl Held {
         }
     }
 
-    fn hold(&mut self, spans: &[Span]) {
+    /// Returns when to go on, if any data had to wait for a later batch.
+    fn hold(&mut self, spans: &[Span], mut batch: Batch) -> Option<Instant> {
         let mut old_data = std::mem::take(&mut self.data);
         let mut old_indexes = std::mem::take(&mut self.indexes);
         let Self { blocks, data, indexes } = self;
         let mut memory_left = blocks.share_of(MEMORY_BUDGET_BYTES) + 2 * REORDER_BYTES;
+        let round_trip = blocks.swarm.store().round_trip();
+        let patience = INDEX_PATIENCE + INDEX_PATIENCE_ROUND_TRIPS * round_trip;
         for Span { file, range } in spans {
             let lead = (range.end - range.start).saturating_mul(INDEX_LEAD);
             let reach = range.start.saturating_sub(REORDER_BYTES)..range.end.saturating_add(lead);
@@ -181,14 +204,18 @@ impl Held {
                 let held = indexes.entry(*node).or_insert_with(|| {
                     let cached = || blocks.cached_index(node).map(HeldIndex::Open);
                     let fetch = || blocks.swarm.fetch(node.id(), Priority::ReadAhead);
-                    old_indexes
-                        .remove(node)
-                        .or_else(cached)
-                        .unwrap_or_else(|| HeldIndex::Fetching(fetch()))
+                    old_indexes.remove(node).or_else(cached).unwrap_or_else(|| {
+                        HeldIndex::Fetching { fetch: fetch(), since: Instant::now() }
+                    })
                 });
                 if let HeldIndex::Open(index) = held { Some(index.clone()) } else { None }
             };
             for (offset, part) in tree::parts(*file, &reach, lookup) {
+                if let Some(node) = part.unread().filter(|_| offset < range.end)
+                    && let Some(HeldIndex::Fetching { since, .. }) = indexes.get(&node)
+                {
+                    batch.handle_unread_index(*since + patience);
+                }
                 let Part::Entry(Entry { length, target: Target::Data { id, .. } }) = part else {
                     continue;
                 };
@@ -196,21 +223,23 @@ impl Held {
                     continue;
                 }
                 let fetch = || blocks.swarm.fetch(id, Priority::ReadAhead);
-                let held = match old_data.remove(&id) {
+                let held = match old_data.remove(&id).map(|(held, _)| held) {
                     // Blocks just behind are kept for reads that arrive late, but never fetched.
                     held if offset + length <= range.start => held,
-                    held @ Some(HeldData::InMemory { .. }) => held,
-                    _ if memory_left > 0 => Some(HeldData::InMemory { _fetch: fetch() }),
+                    held @ Some(HeldData::InMemory(_)) => held,
+                    None if !blocks.swarm.cache().contains(id) && !batch.admit(length) => None,
+                    _ if memory_left > 0 => Some(HeldData::InMemory(fetch())),
                     None if !blocks.swarm.cache().contains(id) => {
                         let fetching = tokio::spawn(fetch().into_future().map(drop));
-                        Some(HeldData::OnDisk { _fetching: AbortOnDropHandle::new(fetching) })
+                        Some(HeldData::OnDisk(AbortOnDropHandle::new(fetching)))
                     }
                     held => held,
                 };
                 memory_left = memory_left.saturating_sub(length);
-                data.extend(held.map(|held| (id, held)));
+                data.extend(held.map(|held| (id, (held, length))));
             }
         }
+        batch.resume_at()
     }
 }
 
