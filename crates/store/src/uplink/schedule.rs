@@ -14,6 +14,8 @@ const MIN_PIECE_BYTES: u64 = 128 * 1024;
 const PIECES_PER_WINDOW: u64 = 8;
 /// Even a cold connection is given this much, so that a small file needs one grant.
 const MIN_ALLOWANCE_BYTES: u64 = 128 * 1024;
+/// Covers a waiting program's block, and the next that it needs: a root leads to an index or to data.
+const MAKING_WAY_TIME: Duration = Duration::from_millis(150);
 /// How far the pace may be caught up after a late timer.
 const MAX_BURST: Duration = Duration::from_millis(4);
 
@@ -56,6 +58,8 @@ pub struct Schedule {
     transfers: BTreeMap<Ticket, Transfer>,
     connections: BTreeMap<ConnectionId, Connection>,
     ready: BTreeMap<(Priority, Ticket), ConnectionId>,
+    /// Until then the link's queue is kept short, for a program that waits or has just waited.
+    making_way_until: Option<Instant>,
     in_flight_bytes: u64,
     tickets_issued: u64,
     paused_until: Option<Instant>,
@@ -72,6 +76,7 @@ impl Schedule {
             transfers: BTreeMap::new(),
             connections: BTreeMap::new(),
             ready: BTreeMap::new(),
+            making_way_until: None,
             in_flight_bytes: 0,
             tickets_issued: 0,
             paused_until: None,
@@ -165,7 +170,13 @@ impl Schedule {
             let has_room = connection.in_flight_bytes < connection.allowance_bytes;
             !connection.stalled && (has_room || is_first_byte(*priority))
         })?;
-        let limit = self.window.bytes() * if is_first_byte(priority) { 2 } else { 1 };
+        let limit = match priority {
+            Priority::Waiting => 2 * self.window.bytes(),
+            _ if self.making_way_until.is_some_and(|until| now < until) => {
+                self.window.bytes_beside_waiting()
+            }
+            _ => self.window.bytes(),
+        };
         let transfer = &self.transfers[&ticket];
         let mut granted = transfer.ungranted_bytes;
         let has_room = match self.grain {
@@ -182,6 +193,9 @@ impl Schedule {
         (has_room && is_due).then(|| {
             let from = self.paused_until.unwrap_or(now).max(now - MAX_BURST);
             self.paused_until = Some(from + self.window.pause_after(granted));
+            if is_first_byte(priority) && self.grain == Grain::Pieces {
+                self.making_way_until = Some(now + MAKING_WAY_TIME);
+            }
             self.grants += 1;
             let grant = self.grants;
             self.update(ticket, |transfer| {

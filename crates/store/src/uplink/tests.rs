@@ -44,6 +44,19 @@ fn a_waiting_program_overtakes_a_crowd() {
 }
 
 #[test]
+fn the_queue_is_kept_short_while_a_program_waits_and_refills_afterwards() {
+    let (mut schedule, now) = (Schedule::new(Grain::Pieces, Duration::ZERO), Instant::now());
+    let root = schedule.handle_request(now, None, WARM, Priority::Waiting, 1);
+    assert_eq!(schedule.poll_grant(now), Some((root, 1)));
+    schedule.handle_end(root);
+    schedule.handle_request(now, machine(1), WARM, Priority::Streaming, MIB);
+    let mut granted_at =
+        |now| std::iter::from_fn(|| schedule.poll_grant(now)).map(|(_, bytes)| bytes).sum::<u64>();
+    assert_eq!(granted_at(now), 2 * SMALL_PIECE);
+    assert_eq!(granted_at(now + Duration::from_secs(1)), 3 * SMALL_PIECE);
+}
+
+#[test]
 fn a_raised_pull_goes_next() {
     let (mut schedule, crowd) = crowded();
     schedule.handle_raise(crowd[20], Priority::Streaming);
@@ -117,12 +130,14 @@ struct Link {
     download: Duration,
     /// The share of bytes sent twice, whatever the load.
     loss: f64,
+    /// Some program is waiting for a small file all the while.
+    has_bystander: bool,
 }
 
 impl Link {
     /// Sends 20 s worth of blocks. Returns the share of the link that they used, and its last queue.
     fn run(self) -> (f64, Duration) {
-        let Link { bytes_per_s, minimum, foreign, download, loss } = self;
+        let Link { bytes_per_s, minimum, foreign, download, loss, has_bystander } = self;
         let base = minimum + foreign;
         let mut schedule = Schedule::new(Grain::Pieces, minimum);
         let mut path = RoundTrip { smoothed: base, minimum, window_bytes: 1 << 30, ..WARM };
@@ -132,7 +147,7 @@ impl Link {
             .for_each(|_| _ = schedule.handle_request(start, None, path, Priority::ReadAhead, MIB));
         let (mut now, mut link_free, mut queue) = (start, start, Duration::ZERO);
         let mut unsent_bytes = blocks * MIB;
-        let mut flying = VecDeque::new();
+        let (mut flying, mut next_small_file) = (VecDeque::new(), start);
         let download_piece = Duration::from_millis(1);
         let mut download_room = if download.is_zero() { download } else { download + base };
         loop {
@@ -141,6 +156,11 @@ impl Link {
                 link_free = now + queue + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
                 flying.push_back((link_free + base, ticket, bytes, base + queue));
             };
+            if has_bystander && unsent_bytes > 0 && now >= next_small_file {
+                next_small_file = now + Duration::from_millis(50);
+                schedule.handle_request(now, None, path, Priority::Waiting, 1000);
+                unsent_bytes += 1000;
+            }
             while let Some((ticket, bytes)) = schedule.poll_grant(now) {
                 send(Some(ticket), bytes);
                 unsent_bytes -= bytes;
@@ -187,6 +207,17 @@ fn any_link_stays_full_with_a_short_queue() {
         let (used, queue) = link.run();
         assert!(used > 0.97 && queue < Duration::from_millis(40), "{link:?}: {used}, {queue:?}");
     }
+}
+
+#[test]
+fn a_bystander_who_never_stops_does_not_empty_the_link() {
+    for link in links(&[12.5e6, 31e6, 125e6, 1250e6], &[0, 20, 80]) {
+        let (used, _) = Link { has_bystander: true, ..link }.run();
+        assert!(used > 0.97, "{link:?}: {used}");
+    }
+    let shared = Link { download: Duration::from_millis(40), ..links(&[125e6], &[0])[0] };
+    let (used, _) = Link { has_bystander: true, ..shared }.run();
+    assert!(used > 0.2, "beside a download: {used}");
 }
 
 #[test]

@@ -13,6 +13,9 @@ use rushes_wire::RoundTrip;
 
 /// The queue aimed for when the office has the link to itself. It also covers the time both ends take to be scheduled.
 const TARGET_QUEUE: Duration = Duration::from_millis(15);
+/// The queue aimed for while a program waits. Its connection has usually been idle, so TCP starts
+/// slowly, and a block goes through the queue seven times.
+const URGENT_QUEUE: Duration = Duration::from_millis(3);
 /// A link that has become slower looks like a shared one, so the longer queue has a bound.
 const MAX_TARGET_STRETCH: f64 = 12.0;
 /// Losing this share counts like a queue at its target. It is all that a full, shallow buffer shows,
@@ -81,6 +84,14 @@ impl Window {
 
     pub fn bytes(&self) -> u64 {
         self.bytes as u64
+    }
+
+    /// The smaller window that keeps the link full with hardly any queue. On a shared link it is
+    /// little smaller: the room would only go to the other traffic.
+    pub fn bytes_beside_waiting(&self) -> u64 {
+        let round_trip = self.base_delay + self.target_queue();
+        let share = 1.0 - (TARGET_QUEUE - URGENT_QUEUE).div_duration_f64(round_trip);
+        (self.bytes * share).max(MIN_WINDOW_BYTES) as u64
     }
 
     /// The office's connections share one queue, so a longer round trip than this is one machine's
