@@ -70,6 +70,10 @@ pub enum Request {
         name: String,
     },
     ListObjects,
+    /// Answered like a `Pull` of the lowest priority, but with padding, which opens TCP's windows.
+    Prime {
+        transfer: TransferId,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

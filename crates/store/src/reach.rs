@@ -21,6 +21,8 @@ const UNREACHABLE_TICKS: u32 = 11;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Attempts overlap, so that the end of a cut is noticed without waiting for one to time out.
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// Over a shorter path than this, TCP's slow start costs too little to be worth priming for.
+const MIN_PRIMED_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
@@ -50,16 +52,29 @@ impl Line {
     }
 
     pub async fn maintain(&self, identity: Identity, mut addresses: watch::Receiver<Vec<String>>) {
+        let mut was_lost_while_priming = false;
         loop {
             let connections = Arc::new(self.connect(&identity, &mut addresses).await);
             self.connections.send_replace(Some(connections.clone()));
+            // Priming may be what ended the last one, on a bad line or with a store of release 0.1.0.
+            let mut is_priming = !was_lost_while_priming;
+            let priming = async {
+                if is_priming {
+                    let _ =
+                        self.reach.subscribe().wait_for(|reach| *reach == Reach::Reachable).await;
+                    is_priming = prime(connections.first()).await.is_err();
+                }
+                std::future::pending().await
+            };
             let was_reset = tokio::select! {
+                never = priming => never,
                 () = self.listen(connections.first()) => false,
                 reason = connections.first().closed() => {
                     tracing::debug!(%reason, "lost the store");
                     *self.reach.borrow() == Reach::Reachable
                 }
             };
+            was_lost_while_priming = is_priming;
             self.set(if was_reset { Reach::Doubtful } else { Reach::Unreachable });
             self.connections.send_replace(None);
             connections.close();
@@ -132,6 +147,28 @@ impl Line {
             }
             std::mem::replace(old, reach) != reach
         });
+    }
+}
+
+/// Takes a long connection through TCP's slow start while nobody is waiting. Otherwise a room's first
+/// read would take every keeper's connection through it, at seven round trips for a block.
+async fn prime(connection: &Connection<Store>) -> rushes_wire::Result<()> {
+    if connection.round_trip().is_none_or(|path| path.minimum < MIN_PRIMED_ROUND_TRIP) {
+        return Ok(());
+    }
+    let transfer = rand::random();
+    let mut call = connection.call(Request::Prime { transfer }, Bytes::new(), Priority::Waiting);
+    loop {
+        let bytes = match call.next().await {
+            Ok(piece) => piece.payload.len() as u64,
+            Err(rushes_wire::Error::Ended) => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        connection.notify(
+            Request::Received { transfer, bytes },
+            Bytes::new(),
+            Priority::Waiting,
+        )?;
     }
 }
 

@@ -22,6 +22,9 @@ const RECEIPT_EPOCH: u64 = 0;
 const MAX_RECEIVER_SILENCE: Duration = Duration::from_millis(30);
 const MAX_SENDER_SILENCE: Duration = Duration::from_millis(500);
 const DAMAGED_PER_PING: usize = 16;
+/// Most of TCP's slow start. With more, BBR would take its share of the link while others were being
+/// primed for the link's rate, and the connection would stay that slow.
+static PADDING: [u8; 256 << 10] = [0; 256 << 10];
 
 /// Adds the store's protocol to `server`.
 pub fn serve(server: Server, bucket: Bucket, receipt_key: ReceiptKey) -> Server {
@@ -95,13 +98,15 @@ impl Service {
         request: &Message<Request>,
     ) -> Option<(TransferId, watch::Receiver<Progress>)> {
         let mut transfers = self.transfers.lock();
+        let mut start = |transfer, priority| {
+            let (sender, progress) = watch::channel(Progress { priority, delivered_bytes: 0 });
+            transfers.insert((from, transfer), sender);
+            Some((transfer, progress))
+        };
         let (transfer, priority, bytes) = match request.head {
             Request::Pull { transfer, priority, .. }
-            | Request::Offer { transfer, priority, .. } => {
-                let (sender, progress) = watch::channel(Progress { priority, delivered_bytes: 0 });
-                transfers.insert((from, transfer), sender);
-                return Some((transfer, progress));
-            }
+            | Request::Offer { transfer, priority, .. } => return start(transfer, priority),
+            Request::Prime { transfer } => return start(transfer, Priority::Warming),
             Request::Raise { transfer, priority } => (transfer, Some(priority), 0),
             Request::Received { transfer, bytes } => (transfer, None, bytes),
             Request::Put { transfer, .. } => (transfer, None, request.payload.len() as u64),
@@ -130,6 +135,7 @@ impl Service {
             Request::Pull { id, .. } => {
                 unless_cancelled(responder, self.pull(peer, id, transfer())).await?
             }
+            Request::Prime { .. } => unless_cancelled(responder, prime(transfer())).await?,
             Request::Offer { id, bytes, .. } => {
                 unless_cancelled(responder, self.offer(id, bytes, transfer())).await?
             }
@@ -195,11 +201,7 @@ impl Service {
         let Some(block) = self.load(id, &mut transfer.progress).await? else {
             return Ok(Some(Response::NotFound));
         };
-        let mut unsent = block.bytes().clone();
-        let block_bytes = unsent.len() as u64;
-        let turn = transfer.queue(&uplink.down, block_bytes);
-        let piece = |bytes: u64| (Response::Piece { block_bytes }, unsent.split_to(bytes as usize));
-        transfer.run(turn, block_bytes, MAX_RECEIVER_SILENCE, piece).await?;
+        transfer.send(block.bytes().clone()).await?;
         count_bytes("rushes_store_sent_bytes_total", peer, block.bytes().len());
         Ok(None)
     }
@@ -266,6 +268,14 @@ impl Transfer<'_> {
         self.responder.round_trip().unwrap_or_default()
     }
 
+    /// Sends the bytes in pieces, as the office's uplink has room for them.
+    async fn send(&mut self, mut unsent: Bytes) -> Result<()> {
+        let (uplink, block_bytes) = (self.uplink.clone(), unsent.len() as u64);
+        let turn = self.queue(&uplink.down, block_bytes);
+        let piece = |bytes: u64| (Response::Piece { block_bytes }, unsent.split_to(bytes as usize));
+        self.run(turn, block_bytes, MAX_RECEIVER_SILENCE, piece).await
+    }
+
     /// Sends `reply` for each grant, and tells the schedule how the transfer fares, until it is done.
     async fn run(
         &mut self,
@@ -307,6 +317,12 @@ impl Transfer<'_> {
         }
         Ok(())
     }
+}
+
+async fn prime(mut transfer: Transfer<'_>) -> Result<Option<Response>> {
+    let uplink = transfer.uplink.clone();
+    let _room = uplink.room_to_prime.acquire().await?;
+    transfer.send(Bytes::from_static(&PADDING)).await.map(|()| None)
 }
 
 async fn unless_cancelled(

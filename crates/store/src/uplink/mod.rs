@@ -17,10 +17,13 @@ use tokio::sync::{Semaphore, mpsc};
 /// Blocks read from the bucket and waiting for the link, for each priority. This bounds the store's
 /// memory, and hides the bucket's latency.
 const MAX_LOADED_BLOCKS: usize = 192;
+/// Few enough that they seldom fill the link, which would teach each that it is slow.
+const MAX_PRIMED_AT_ONCE: usize = 8;
 
 pub struct Uplink {
     pub down: Direction,
     pub up: Direction,
+    pub room_to_prime: Semaphore,
     loading: [Semaphore; Priority::ALL.len()],
 }
 
@@ -56,6 +59,7 @@ impl Uplink {
         Self {
             down: Direction { queue: queue(Grain::Pieces), opposite: Some(up.clone()) },
             up: Direction { queue: up, opposite: None },
+            room_to_prime: Semaphore::new(MAX_PRIMED_AT_ONCE),
             loading: Priority::ALL.map(|_| Semaphore::new(MAX_LOADED_BLOCKS)),
         }
     }
