@@ -28,3 +28,10 @@ A follower on another core could wake, read the old position, find nothing to se
 sleep until its idle timer. `lab bench single` showed it: in half the runs a small save appeared on
 the other workstation after exactly 10 s. The service's own tests missed it because a later commit
 always woke the follower again. The position is now read under the lock that queues the event.
+
+A feed that resumed was taken to need no listing, since it had missed nothing. But it covers only the
+folders that it watches. One first used while the hub was away, after a restart, was answered from disk,
+and the kernel kept those answers for its full minute, even past `rushes sync`. The independent check found a
+colleague's file missing that way. Such folders are now listed whenever the feed returns, and the kernel
+forgets a folder a second after its listing has failed. Not caching those answers at all would have been
+simpler, and would have slowed every call of a day spent offline.

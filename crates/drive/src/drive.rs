@@ -175,11 +175,12 @@ impl Drive {
     /// On the steady clock. It may be in the past.
     pub fn next_timer(&self) -> Option<Duration> {
         let timers = [self.queue.next_timer(), self.locks.next_renewal, self.next_warning_check];
-        timers.into_iter().flatten().min()
+        timers.into_iter().flatten().chain(self.listings.next_retry()).min()
     }
 
     pub fn handle_timer(&mut self, now: Now) {
         self.queue.run_timers(now.steady);
+        self.end_failures(now);
         if self.locks.next_renewal.is_some_and(|time| time <= now.steady) {
             self.renew_locks(now);
         }

@@ -12,7 +12,9 @@ impl Drive {
     /// notices after `last_notice` should follow.
     pub fn handle_online(&mut self, now: Now, resumed: bool) {
         self.online = true;
-        if !resumed {
+        if resumed {
+            self.refresh_used_folders();
+        } else {
             self.listings.floor = self.standing.position.index;
             self.locks.feed_index = 0;
             self.locks.ahead_of_feed.clear();

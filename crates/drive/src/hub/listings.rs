@@ -43,6 +43,10 @@ impl Listings {
         self.asked.contains_key(&folder)
     }
 
+    pub fn next_retry(&self) -> Option<Duration> {
+        self.failed.values().map(|failure| failure.until).min()
+    }
+
     pub(super) fn forget(&mut self, folder: FileId) {
         self.asked.remove(&folder);
     }
@@ -159,7 +163,6 @@ impl Drive {
         if is_gone && self.mirror.is_known_since(folder, asked.at_least) {
             return self.ask_for(folder);
         }
-        self.listings.failed.retain(|_, failure| now.steady < failure.until);
         self.listings.failed.insert(folder, Failure { until: now.steady + RETRY_AFTER, is_gone });
         if is_gone {
             let index = self.standing.position.index;
@@ -177,6 +180,14 @@ impl Drive {
         }
         if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
             listing.freshness = Freshness::Stale;
+        }
+    }
+
+    /// The kernel keeps what a folder showed while its listing had failed, so it would never ask.
+    pub(crate) fn end_failures(&mut self, now: Now) {
+        let over = self.listings.failed.extract_if(.., |_, failure| failure.until <= now.steady);
+        for (folder, _) in over.collect::<Vec<_>>() {
+            self.invalidate_folder(folder);
         }
     }
 
@@ -198,7 +209,13 @@ impl Drive {
     pub(super) fn distrust_folders(&mut self) {
         self.abandon_listings();
         self.mirror.listings.values_volatile().for_each(|it| it.freshness = Freshness::Stale);
-        let listings = self.mirror.listings.iter();
+        self.refresh_used_folders();
+    }
+
+    /// The feed says nothing of a stale folder, and programs may have been shown it as it was.
+    pub(super) fn refresh_used_folders(&mut self) {
+        let listings =
+            self.mirror.listings.iter().filter(|(_, it)| it.freshness == Freshness::Stale);
         let mut used: Vec<_> =
             listings.filter_map(|(id, it)| Some((Reverse(it.used?), *id))).collect();
         used.sort_unstable();

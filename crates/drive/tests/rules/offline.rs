@@ -135,3 +135,34 @@ fn removing_an_old_disks_temporary_file_spares_the_file_that_it_became() {
     assert_eq!(b.peek("p/new"), "v2");
     assert_eq!(hub.conflicts().len(), 1);
 }
+
+#[test]
+fn a_folder_that_was_used_unchecked_is_checked_when_the_same_feed_resumes() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    b.restart();
+    a.write(&process(), "p/new", "v1");
+    b.drive.handle_offline(b.now());
+    assert_eq!(b.stat("p/new"), Err(Errno::NotFound));
+    b.drive.handle_online(b.now(), true);
+    b.run();
+    let is_of_it = |it: &Invalidation| matches!(it, Invalidation::Name { name, .. } if name.as_bytes() == b"new");
+    assert!(b.invalidations.iter().any(is_of_it));
+}
+
+#[test]
+fn the_kernel_forgets_what_a_folder_showed_while_its_listing_had_failed() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (folder, node) = (hub.entry("p").id, b.stat("p").unwrap().node);
+    b.restart();
+    b.slow_listing = Some(folder);
+    a.write(&process(), "p/new", "v1");
+    let name = Name::new("new").unwrap();
+    assert!(matches!(b.drive.lookup(b.now(), node, &name), Err(Stop::Need(_))));
+    b.run();
+    b.drive.handle_listing_failed(b.now(), folder, None);
+    assert_eq!(b.stat("p/new"), Err(Errno::NotFound));
+    b.invalidations.clear();
+    hub.pass(b.drive.next_timer().unwrap() - b.now().steady);
+    b.run();
+    assert_eq!(b.invalidations, [Invalidation::Folder(node)]);
+}

@@ -111,6 +111,25 @@ fn r3_a_version_that_was_seen_is_not_taken_back_by_a_crash_or_a_lagging_replica(
 }
 
 #[test]
+fn what_an_unchecked_folder_showed_while_the_hub_was_away_is_put_right_when_it_returns() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/d/edited", "p/d/deleted", "p/d/renamed", "p/d/locked"]);
+    studio.crash_and_restart(&a.name);
+    a.sync();
+    b.shell(
+        "cd p/d; echo new > new; echo more >> edited; rm deleted; mv renamed to; chmod 400 locked",
+    );
+    b.sync();
+    // By name, since listing the folder would have it checked.
+    let survey = "cd p/d; stat -c '%n %s %a' new edited deleted renamed to locked 2>&1 || true";
+    studio.go_offline(&a);
+    assert_ne!(a.shell(survey), b.shell(survey));
+    studio.go_online(&a);
+    a.sync();
+    assert_eq!(a.shell(survey), b.shell(survey));
+}
+
+#[test]
 fn r3_a_newer_version_that_is_not_cached_is_an_error_and_never_the_older_one() {
     let (studio, a, b) = Studio::pair();
     share(&b, &a, ["p/f"]);
