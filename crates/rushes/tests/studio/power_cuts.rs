@@ -53,30 +53,33 @@ fn s2_a_save_survives_a_power_cut_straight_after_close_or_fsync() {
     assert_no_conflicts(&[&a, &b]);
 }
 
-/// What others could read after a call is what they read after a cut there. That is found in a
-/// rehearsal, since anything between the call and the cut might sync the journal.
+/// Nothing comes between a call and its cut, since anything might sync the journal.
 #[test]
 fn s4_a_power_cut_after_any_call_of_a_save_changes_nothing_that_others_read() {
     let studio = with_own_disks(&Studio::spec(&[("soho", 1), ("leith", 1)]), &["soho-1"]);
     let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
-    let begin = |file: &str, style| {
-        share(&a, &b, [file]);
-        SlowSave::new(studio.program(), &a.path(file), "v2", style)
-    };
-    let read = |on: &Workstation, file: &str| fs::read_to_string(on.path(file)).ok();
-    for (style, file) in by_style("rehearsal") {
-        let mut rehearsal = begin(&file, style);
-        let after_each_call: Vec<_> = (0..rehearsal.steps_left())
-            .map(|_| rehearsal.step().map(|()| read(&a, &file)).unwrap())
-            .collect();
-        for (calls, expected) in (1..).zip(after_each_call) {
+    for style in SaveStyle::ALL {
+        // A name that its program has emptied and not yet refilled stays empty, as on a local disk.
+        let after_each_call = match style {
+            SaveStyle::InPlace | SaveStyle::Truncate => "v1 v1 v2",
+            SaveStyle::RenameOver => "v1 v1 v1 v2",
+            SaveStyle::RenameAwayAndCreate => "gone v1 v1 v2 v2",
+            SaveStyle::RenameAwayAndOnto => "v1 v1 v1 gone v2",
+            SaveStyle::UnlinkAndCreate => "gone v1 v1 v2",
+        };
+        for (calls, expected) in (1..).zip(after_each_call.split(' ')) {
             let file = format!("p/{style:?}-{calls}/f.txt");
-            let mut save = begin(&file, style);
+            share(&a, &b, [&file]);
+            let mut save = SlowSave::new(studio.program(), &a.path(&file), "v2", style);
             (0..calls).for_each(|_| save.step().unwrap());
             cut_power(&studio, &[&a.name]);
             studio.start(&[&a.name]).unwrap();
             sync(&a, &b);
-            assert_eq!([read(&a, &file), read(&b, &file)], [expected.clone(), expected], "{file}");
+            let read = |on: &Workstation| match on.path(&file).try_exists().unwrap() {
+                true => on.text(&file),
+                false => "gone".into(),
+            };
+            assert_eq!([read(&a), read(&b)], [expected; 2], "{file}");
         }
     }
     assert_no_conflicts(&[&a, &b]);
