@@ -494,3 +494,47 @@ fn c8_c13_a_slow_save_of_a_file_that_was_never_read_is_based_on_the_version_that
         assert_eq!(hub.conflicts(), ["/p/f"], "{ann_is_first}");
     }
 }
+
+#[test]
+fn c13_a_save_that_was_open_comes_back_where_it_was_opened_and_not_at_the_backup() {
+    for refills in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "ann");
+        empty(&mut b, &process(), true);
+        a.run();
+        a.disconnect();
+        a.close(&editor, &opened);
+        if refills {
+            b.write(&process(), "p/f", "bob");
+        }
+        b.unlink(if refills { "p/f" } else { "p/f.bak" }).unwrap();
+        b.sync();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.conflicts(), ["/p/f"], "{refills}");
+    }
+}
+
+#[test]
+fn c9_removing_a_backup_that_has_come_back_as_the_file_leaves_the_file_alone() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let mut c = third(&hub);
+    c.names("p");
+    [&mut a, &mut c].into_iter().for_each(Station::disconnect);
+    empty(&mut b, &process(), true);
+    b.disconnect();
+    empty(&mut c, &process(), false);
+    c.connect();
+    c.sync();
+    a.write(&process(), "p/f", "ann");
+    a.connect();
+    a.sync();
+    b.write(&process(), "p/f", "bob");
+    b.unlink("p/f.bak").unwrap();
+    b.connect();
+    sync(&mut b, &mut a);
+    assert_eq!(hub.history("p/f"), ["v1", "deleted", "ann", "side:bob"]);
+    assert_eq!(b.peek("p/f"), "ann");
+}

@@ -114,7 +114,7 @@ pub fn requests() -> Vec<Request> {
             Change::Unlock { file },
         ],
         vec![
-            Change::Delete { file, base: Some(op(4)) },
+            Change::Delete { file, base: Some(op(4)), from: None },
             Change::Restore { file, version: 1, base: None },
             Change::Reserve { scope: inner, term: Duration::from_secs(9) },
             Change::Release { reservation: ReservationId(2) },

@@ -148,7 +148,7 @@ impl<T: TablesMut> Step<'_, T> {
     /// The file that has taken `old`'s place where the save's program opened it, or failing that
     /// the one that was last to leave there. A deleted file's save is not sent after a renamed one.
     pub(super) fn successor_for(&mut self, save: &Save, old: &Node) -> Option<Node> {
-        let place = save.opened_at.as_ref().unwrap_or(&save.place);
+        let place = save.known_as();
         let has_stayed = old.is_live() && old.entry.place() == *place;
         if has_stayed || save.kind != SaveKind::Ordinary {
             return None;

@@ -28,7 +28,8 @@ impl<T: TablesMut> Step<'_, T> {
             Some(node) if !self.comes_back_elsewhere(op, save, node) => {
                 (self.site_of(node), node.entry.place())
             }
-            _ => (self.site(save.place.folder)?, save.place.clone()),
+            Some(_) => (self.site(save.known_as().folder)?, save.known_as().clone()),
+            None => (self.site(save.place.folder)?, save.place.clone()),
         };
         let name = &place.name;
         let occupant = match &own {
@@ -94,9 +95,18 @@ impl<T: TablesMut> Step<'_, T> {
         !node.is_live()
             && self.rules >= Rules::Third
             && save.kind == SaveKind::Ordinary
-            && !self.is_at(node, &save.place)
+            && !self.is_at(node, save.known_as())
             && op.caller.may(Access::Editor, self.project(&node.entry))
             && self.reservations_within(node.entry.id).is_empty()
+    }
+
+    /// Removing a backup must not follow the id to a file that has got its own name back.
+    fn is_back_elsewhere(&mut self, node: &Node, base: Option<OpId>, from: &Place) -> bool {
+        self.rules >= Rules::Third
+            && !self.is_at(node, from)
+            && (self.tables.history_backwards(node))
+                .skip_while(|it| it.kind != VersionKind::Deleted)
+                .any(|it| Some(it.op) == base)
     }
 
     /// Someone who has given an old backup another name means to keep it.
@@ -227,6 +237,7 @@ impl<T: TablesMut> Step<'_, T> {
         op: &Op,
         file: FileId,
         base: Option<OpId>,
+        from: Option<&Place>,
     ) -> Result<Verdict, Stop> {
         let node = self.tables.target(file).ok_or(Refusal::NotFound)?;
         op.caller.require(Access::Editor, self.project(&node.entry))?;
@@ -234,6 +245,9 @@ impl<T: TablesMut> Step<'_, T> {
             self.require_unreserved_file(op.caller, &node.entry).map_err(Hold::Reserved)?;
             if node.entry.is_folder() {
                 return self.delete_folder(op, &node);
+            }
+            if from.is_some_and(|from| self.is_back_elsewhere(&node, base, from)) {
+                return Err(Refusal::Moved.into());
             }
             if is_last_content(op, &node, base) {
                 self.discard(op, &node);

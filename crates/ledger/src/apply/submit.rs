@@ -105,7 +105,7 @@ impl<T: TablesMut> Step<'_, T> {
                 self.set_attributes(op, *file, *base, patch)
             }
             Change::Rename { file, from, to } => self.rename(op, *file, from, to),
-            Change::Delete { file, base } => self.delete(op, *file, *base),
+            Change::Delete { file, base, from } => self.delete(op, *file, *base, from.as_ref()),
             Change::Succeed { file, predecessor } => self.succeed(op, *file, *predecessor),
             Change::Resolve { file, current, seen, keep } => {
                 Ok(self.resolve(op, *file, *current, seen, keep)?)

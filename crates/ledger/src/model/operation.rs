@@ -65,6 +65,9 @@ pub enum Change {
     Delete {
         file: FileId,
         base: Option<OpId>,
+        /// Where its author saw it. Refused if it has been deleted there and is back elsewhere.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        from: Option<Place>,
     },
     /// `file` takes its predecessor's path by a move, its own or a folder's. It becomes a conflict
     /// if a [`Save`] with this predecessor would have, and is otherwise left as it is.
@@ -143,6 +146,11 @@ pub struct Predecessor {
 }
 
 impl Save {
+    /// The name by which its program knew the file.
+    pub fn known_as(&self) -> &Place {
+        self.opened_at.as_ref().unwrap_or(&self.place)
+    }
+
     /// An ordinary save.
     pub fn new(
         file: FileId,

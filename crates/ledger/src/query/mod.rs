@@ -197,7 +197,9 @@ impl<T: Tables> View<'_, T> {
             Some(then) if !node.is_live() || then.content.as_ref() != Some(&node.entry.content) => {
                 Change::Restore { file, version: then.number, base }
             }
-            None if node.is_live() && !node.entry.is_folder() => Change::Delete { file, base },
+            None if node.is_live() && !node.entry.is_folder() => {
+                Change::Delete { file, base, from: None }
+            }
             _ => return None,
         };
         Some(RestoreStep { path: self.locate(node)?.path, change })

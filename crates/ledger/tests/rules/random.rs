@@ -64,7 +64,7 @@ impl Dice {
                 from: known.map_or(self.place(), |it| it.place()),
                 to: place,
             },
-            9 | 10 => Change::Delete { file, base },
+            9 | 10 => Change::Delete { file, base, from: Some(self.place()) },
             11 => {
                 let both = Keep::Both(vec![KeptSide { side, file: new, name: place.name }]);
                 let keep =

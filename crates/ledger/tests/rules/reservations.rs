@@ -88,7 +88,7 @@ fn l5_a_late_creation_that_its_author_deletes_goes_to_the_trash() {
     let creation = studio.creation(photos.id, "new.tmp", 3);
     let created = studio.conflict(A, creation);
     let (file, base) = (created.id, Some(created.sides[0].op));
-    assert_eq!(studio.commit(A, Change::Delete { file, base }).content, bytes(3));
+    assert_eq!(studio.commit(A, Change::Delete { file, base, from: None }).content, bytes(3));
     assert_eq!((studio.trash(photos.id).len(), studio.totals().conflicts), (1, 0));
 }
 

@@ -31,7 +31,8 @@ fn what_depends_on_a_save_without_a_receipt_waits_and_the_rest_does_not() {
     let first = Submission { receipt: None, ..studio.submission(save_of(&v1, 2)) };
     let first_id = first.operation.id;
     let second = studio.submission(Save { base: Some(first_id), ..save_of(&v1, 3) });
-    let removal = studio.submission(Change::Delete { file: studio.project, base: None });
+    let removal =
+        studio.submission(Change::Delete { file: studio.project, base: None, from: None });
     let other = studio.creation(studio.project, "g", 4);
     let mut batch = [first, second, studio.submission(other), removal];
 

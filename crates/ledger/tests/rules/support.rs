@@ -46,7 +46,7 @@ pub fn save_of(entry: &Entry, tag: u8) -> Save {
 }
 
 pub fn delete_of(entry: &Entry) -> Change {
-    Change::Delete { file: entry.id, base: Some(entry.made_by) }
+    Change::Delete { file: entry.id, base: Some(entry.made_by), from: Some(entry.place()) }
 }
 
 pub fn rename_of(entry: &Entry, folder: FileId, to: &str) -> Change {

@@ -81,8 +81,14 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
 }
 
 /// Programs that take turns under a lock, all of them online, never conflict.
-pub fn check_locked(files: &[HubFile]) -> Result<(), String> {
-    let conflicted = files.iter().find(|file| file.path.starts_with("/locked") && file.sides > 0);
+pub fn check_locked(record: &Record, files: &[HubFile]) -> Result<(), String> {
+    // A conflict over a backup also strands the temporary files of the saves that it stops.
+    let is_stuck = files.iter().any(|it| {
+        it.sides > 0 && record.slow_backups.contains(&it.path) && it.path.starts_with("/locked")
+    });
+    let is_locked =
+        |path: &str| path.starts_with("/locked") && !(is_stuck && path.ends_with(['1', '@']));
+    let conflicted = files.iter().find(|file| is_locked(&file.path) && file.sides > 0);
     conflicted
         .map_or(Ok(()), |file| Err(format!("{} has a conflict in spite of its lock", file.path)))
 }
@@ -108,7 +114,19 @@ fn check_refills(record: &Record, file: &HubFile, files: &[HubFile]) -> Result<(
                 && !since.any(is_more_than_removed)
         });
         let is_shown = files.iter().flat_map(since).any(|it| has(it.op));
-        let is_new = matches!(save.kind, VersionKind::Saved | VersionKind::Side(_));
+        // If its steps were joined it removed nothing, and is only where its file's name has led.
+        let is_joined = |old: &HubFile| {
+            record.sent_for.get(&save.op) == Some(&old.id)
+                && history_from(old, *removed).next().is_some()
+        };
+        // Another program here can have been first to refill the name, by its own base.
+        let mut earlier = file.history.iter().take_while(|(it, _)| it.number < save.number);
+        let is_first = earlier.all(|(it, _)| it.author.machine != own)
+            && (save.number == 1
+                || !content.as_ref().is_some_and(|it| record.overtaken.contains(it)));
+        let is_new = is_first
+            && matches!(save.kind, VersionKind::Saved | VersionKind::Side(_))
+            && !files.iter().any(is_joined);
         require!(
             !(is_new && is_colleagues) || is_shown,
             "{} ({:?}): {content:?} by {:?} silently took the place of {removed:?}",

@@ -53,7 +53,8 @@ impl Process {
     }
 
     async fn any_file(&self) -> Result<Spot, Errno> {
-        match self.world.chance(0.35) {
+        // A slow save matters only if others come to its name in the meantime.
+        match self.world.chance(0.35_f64.max(self.world.faults.slow_refill)) {
             true => self.spot(self.world.pick::<&str>(&STEADY_FILES)).await,
             false => self.mixed_file().await,
         }

@@ -179,8 +179,10 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
         panic!("the hub turned down a whole batch: {:?}", entry.applied.replies)
     };
     for (Submission { operation, .. }, outcome) in sent.iter().zip(outcomes) {
-        if matches!(&operation.change, Change::Save(save) if save.kind == SaveKind::Backup) {
-            world.record.borrow_mut().sent_as_backups.insert(operation.id);
+        if let Change::Save(save) = &operation.change {
+            let mut record = world.record.borrow_mut();
+            record.sent_for.insert(operation.id, save.file);
+            record.sent_as_backups.extend((save.kind == SaveKind::Backup).then_some(operation.id));
         }
         let verdict = match outcome {
             Outcome::Decided { verdict, .. } => Ok(verdict),

@@ -126,7 +126,7 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     world.check(Promise::NeverDropped, never_dropped::check(&record, &files));
     world.check(Promise::OneOrder, one_order::check(&record, &files));
     if world.faults.is_fair_weather {
-        world.check(Promise::OneOrder, one_order::check_locked(&files));
+        world.check(Promise::OneOrder, one_order::check_locked(&record, &files));
     }
     world.check(Promise::WholeReads, whole_reads::check_versions(&record, &files));
     world.check(

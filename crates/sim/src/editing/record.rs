@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::{BlockId, BlockKey, FileRef, MachineId};
-use rushes_ledger::{Content, OpId, ReservationId};
+use rushes_ledger::{Content, FileId, OpId, ReservationId};
 
 use crate::checkers::whole_reads::Seen;
 
@@ -69,6 +69,14 @@ pub struct Record {
     pub vacated: BTreeMap<String, Bytes>,
     /// For a save that began by removing something other than what its program had read: that.
     pub removed_unread: BTreeMap<Bytes, OpId>,
+    /// Those of them whose name another program on their machine opened in the meantime.
+    pub overtaken: BTreeSet<Bytes>,
+    /// The last save to have opened each path on each machine.
+    pub last_opener: BTreeMap<(MachineId, String), u32>,
+    /// The file that each save was sent for, whichever it landed in.
+    pub sent_for: BTreeMap<OpId, FileId>,
+    /// Backups that a slow save has made. Such a move is a save of the backup, with a base.
+    pub slow_backups: BTreeSet<String>,
     /// Contents that were moved to a backup's name, each with the one that it replaced there.
     pub moved_onto_backups: BTreeSet<(Bytes, Bytes)>,
     /// The operations that the hub was told are backups.

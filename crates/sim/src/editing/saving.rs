@@ -79,6 +79,14 @@ impl Process {
         base: Option<Bytes>,
     ) -> Result<Ending, Errno> {
         let started = self.world.now();
+        let key = (self.run.machine.id, at.path.clone());
+        let last_opener = || self.world.record.borrow().last_opener.get(&key).copied();
+        let opener_before = last_opener();
+        let note_overtaking = || {
+            if last_opener() != opener_before {
+                self.world.record.borrow_mut().overtaken.insert(vec![mark; 2]);
+            }
+        };
         let temporary = match style {
             Style::RenameOver(suffix) => Some(at.beside(&format!(".{mark}{suffix}"))),
             Style::Blender => Some(at.beside("@")),
@@ -99,15 +107,22 @@ impl Process {
             let possible = record.private.get_mut(&at.path);
             possible.into_iter().for_each(|it| it.extend([Some(vec![]), Some(vec![mark])]));
         }
+        note_overtaking();
         let is_append = style == Style::Append;
         let ending =
             self.fill(temporary.as_ref().unwrap_or(at), is_append, mark, base.clone()).await?;
         if let (Some(temporary), Ending::Saved(bytes)) = (&temporary, &ending) {
             let mut unread = None;
             if style == Style::Blender {
-                let removed = self.rename(at, &at.beside("1"), None).await;
+                let backup = at.beside("1");
+                let removed = self.rename(at, &backup, None).await;
+                let moved = self.world.now();
                 unread = self.dawdle(removed, base.as_ref()).await?;
+                if self.world.now() - moved > PROMPT_REFILL {
+                    self.world.record.borrow_mut().slow_backups.insert(backup.path);
+                }
             }
+            note_overtaking();
             self.rename(temporary, at, Some(bytes)).await?;
             // Only now, as a temporary file that is left behind is the next program's to move.
             self.note_refill(unread, mark);
@@ -147,6 +162,7 @@ impl Process {
     ) -> Result<Ending, Errno> {
         let world = &self.world;
         let file = self.open(at, OpenFlags { append, truncate: !append }).await?;
+        world.record.borrow_mut().last_opener.insert((self.run.machine.id, at.path.clone()), mark);
         world.pause_ms(0..2).await;
         let half = self.write(&file, mark);
         // An append is based on the version that it extends, whatever the program once read.

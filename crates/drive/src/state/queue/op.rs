@@ -223,7 +223,9 @@ impl Op {
             }
             Action::SetAttributes { base, patch } => Change::SetAttributes { file, base, patch },
             Action::Rename { from, to, .. } => Change::Rename { file, from, to },
-            Action::Delete { version, .. } => Change::Delete { file, base: version },
+            Action::Delete { version, from } => {
+                Change::Delete { file, base: version, from: Some(from) }
+            }
             Action::Succeed(predecessor) => Change::Succeed { file, predecessor },
             Action::Request(change) => change,
         };
