@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from layout import BACKUP_SUFFIX, TEMPORARY_SUFFIX
+from record import Call
 
 STYLES = ["overwrite", "truncate", "rename-over", "rename-away", "unlink"]
 # These leave the name empty for a moment.
@@ -92,3 +93,9 @@ def save(
 
 def backup_of(path: Path, name: str) -> Path:
     return path.with_name(f"{path.name}.{name}{BACKUP_SUFFIX}")
+
+
+def may_have_vacated(save: Call) -> bool:
+    if save.arguments["style"] not in VACATING_STYLES or save.error == "EBUSY":
+        return False
+    return not save.succeeded or (save.ended_s or 0) - save.started_s >= REFILL_S

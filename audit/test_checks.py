@@ -4,6 +4,7 @@ import tempfile
 import unittest
 from datetime import UTC, datetime
 from pathlib import Path
+from unittest.mock import patch
 
 import content
 import layout
@@ -214,11 +215,10 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_an_early_backup_that_no_logged_rename_explains(self) -> None:
         _, killed = self.early_backup()
-        correct = killed.arguments
         for doctored in ({"base": self.second}, {"style": "truncate"}):
-            killed.arguments = correct | doctored
-            self.expect("one-order")
-        killed.arguments, self.path = correct, f"{PATH}.ann.0.99~"
+            with patch.dict(killed.arguments, doctored):
+                self.expect("one-order")
+        self.path = f"{PATH}.ann.0.99~"
         self.expect("one-order")
 
     def test_an_early_backup_of_a_save_that_was_queued_on_another_machine(self) -> None:
@@ -295,9 +295,8 @@ class DoctoredRecords(unittest.TestCase):
         self.expect("one-order")
         self.versions[-1]["time"] = hub_time(41)
         for doctored in ({"base": self.second}, {"style": "truncate"}):
-            correct, refill.arguments = refill.arguments, refill.arguments | doctored
-            self.expect("one-order")
-            refill.arguments = correct
+            with patch.dict(refill.arguments, doctored):
+                self.expect("one-order")
         self.commit(self.logs["ann", 0][0], "side", 41)
         self.expect("one-order")
 
@@ -317,6 +316,20 @@ class DoctoredRecords(unittest.TestCase):
         self.logs["dan", 0][0].arguments["base"] = self.second
         self.expect()
 
+    def test_only_its_own_disks_save_may_stay_unread_in_a_backup(self) -> None:
+        refill = self.created_during_a_slow_save()
+        refill.machine = self.versions[-1]["workstation"] = "ann"
+        self.expect()
+        refill.disk = 1
+        self.expect("one-order")
+
+    def test_a_save_that_lands_again_ahead_of_a_slow_save(self) -> None:
+        refill = self.created_during_a_slow_save()
+        self.versions.pop()
+        self.commit(self.logs["ann", 0][1], "side", 41)
+        self.commit(refill, "side", 41)
+        self.expect("one-order")
+
     def test_a_late_creation_goes_to_the_trash_only_by_a_resolve(self) -> None:
         self.begin_file(layout.BOOKED[1])
         self.commit(self.save("ann", None), "side", 40)
@@ -333,16 +346,23 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_a_deleted_backup_returns_to_its_name_only_with_a_colleagues_save(self) -> None:
         slow = self.save("ben", self.second)
-        slow.arguments["style"], slow.ended_s = "rename-away", None
+        slow.arguments["style"], slow.ended_s = "rename-away", 3
+        slow.result["removed_bytes"] = 100
         self.commit(slow, "deleted", 40)
-        self.versions[-1]["content"] = None
-        self.expect("one-order")
+        deletion = self.versions[-1]
+        deletion["content"] = None
         self.commit(self.save("cat", self.second), "saved", 41)
+        revival = self.versions[-1]
+        self.commit(slow, "side", 42)
         self.expect()
-        self.versions[-2]["kind"] = "side"
-        self.expect("one-order")
-        self.versions[-2]["kind"], self.versions[-1]["workstation"] = "deleted", "ben"
-        self.expect("one-order")
+        for target, doctored in (
+            (deletion, {"kind": "side"}),
+            (revival, {"workstation": "ben"}),
+            (slow.result, {"removed_bytes": 101}),
+            (vars(slow), {"error": "EIO"}),
+        ):
+            with patch.dict(target, doctored):
+                self.expect("one-order")
 
     def test_a_deletion_that_nobody_made(self) -> None:
         interrupted = self.save("ben", self.second)

@@ -8,7 +8,9 @@ from pathlib import Path
 import content
 import files
 import layout
-from evidence import Evidence, History, Version, may_have_vacated
+from evidence import Evidence
+from files import may_have_vacated
+from history import History, Version
 from record import Call
 
 
@@ -107,7 +109,9 @@ def _backups(evidence: Evidence, history: History) -> Iterator[str]:
         saves = [evidence.saves[name] for name in history.contents if name in evidence.saves]
         known = {*history.contents, *(save.arguments["base"] for save in saves)}
         for kept in [version for version in moved if version.became_current][-1:]:
-            if kept.machine != refill.machine and kept.content not in known:
+            source = evidence.saves.get(content.author_save(kept.content or ""))
+            own = source and (source.machine, source.disk) == (refill.machine, refill.disk)
+            if not own and kept.content not in known:
                 yield f"{kept} is only in the backup of {refill.id}, which had not read it"
 
 
@@ -156,7 +160,8 @@ def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
             if (save.machine, save.path) != (deletion.machine, history.path):
                 continue
             explained |= may_have_vacated(save) and (
-                save.arguments["style"] == "unlink" or _brought_back(history, deletion)
+                save.arguments["style"] == "unlink"
+                or _brought_back(evidence, history, deletion, save)
             )
             if save.id in landed:
                 if landed[save.id] > deletion.number:
@@ -166,11 +171,20 @@ def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
             yield f"{deletion} is a deletion that its author did not make"
 
 
-def _brought_back(history: History, deletion: Version) -> bool:
-    """A slow save's backup may be deleted, and then return to the name with a colleague's save."""
-    later = [v for v in history.versions if v.number > deletion.number and v.is_landing]
-    return deletion.kind == "deleted" and any(
-        version.content and version.machine != deletion.machine for version in later[:1]
+def _brought_back(evidence: Evidence, history: History, deletion: Version, slow: Call) -> bool:
+    """A slow save's backup may be deleted, and then return to the name with a colleague's save.
+
+    A recorder deletes a backup only after a save that succeeded. Its size tells which file it was.
+    """
+    index = history.versions.index(deletion)
+    earlier = (evidence.saves.get(v.content or "") for v in history.versions[:index])
+    sizes = {save.arguments["size"] for save in earlier if save}
+    later = [v for v in history.versions[index + 1 :] if v.is_landing]
+    return (
+        deletion.kind == "deleted"
+        and slow.succeeded
+        and slow.result.get("removed_bytes") in sizes
+        and any(version.content and version.machine != deletion.machine for version in later[:1])
     )
 
 

@@ -6,7 +6,9 @@ from itertools import pairwise
 import content
 import files
 import layout
-from evidence import READS, Evidence, Version, may_have_vacated
+from evidence import READS, Evidence
+from files import may_have_vacated
+from history import Version
 from record import Call
 
 
