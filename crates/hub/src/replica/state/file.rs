@@ -33,18 +33,16 @@ pub struct StateFile {
     /// It belongs to this version, so nothing in it ever goes stale.
     lately_read: Arc<RowCache>,
     database: Arc<Database>,
-    paced: PacedFile,
     path: Arc<PathBuf>,
 }
 
 impl StateFile {
     pub fn open(path: &Path) -> Result<Self> {
-        let paced = PacedFile::open(path)?;
         let database = Database::builder()
             .set_cache_size(PAGE_CACHE_BYTES)
-            .create_with_backend(paced.clone())?;
+            .create_with_backend(PacedFile::open(path)?)?;
         let (database, path) = (Arc::new(database), Arc::new(path.to_owned()));
-        Self::commit(database, paced, path, |_| Ok(()))
+        Self::commit(database, path, |_| Ok(()))
     }
 
     /// Syncs `changes`, where no value means a removal, and returns the version that has them.
@@ -52,63 +50,21 @@ impl StateFile {
         &self,
         changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> Result<Self> {
-        use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-        let changes: Vec<_> = changes.collect();
-        let done = AtomicUsize::new(0);
-        let insert = |table: &mut redb::Table<&[u8], &[u8]>, changes: &[(&[u8], Option<&[u8]>)]| {
+        Self::commit(self.database.clone(), self.path.clone(), |table| {
             let mut stored = Vec::new();
-            for &(key, value) in changes {
+            for (key, value) in changes {
                 match value {
                     Some(value) => drop(table.insert(key, with_checksum(key, value, &mut stored))?),
                     None => drop(table.remove(key)?),
                 }
-                done.fetch_add(1, Relaxed);
             }
-            anyhow::Ok(())
-        };
-        let nap = |ms| std::thread::sleep(std::time::Duration::from_millis(ms));
-        std::thread::scope(|scope| {
-            {
-                scope.spawn(|| {
-                    let mut at = 0;
-                    while at < changes.len() {
-                        let d = done.load(Relaxed);
-                        if at > d + 4000 {
-                            nap(2);
-                            continue;
-                        }
-                        if at < d {
-                            at = d + 200;
-                            continue;
-                        }
-                        for it in changes[at..].iter().take(64) {
-                            drop(self.rows.get(it.0));
-                        }
-                        at += 64;
-                    }
-                });
-            }
-            {
-                scope.spawn(|| {
-                    while done.load(Relaxed) < changes.len() {
-                        nap(100);
-                        self.paced.write_out_all().unwrap();
-                    }
-                });
-            }
-            for chunk in changes.chunks(20_000) {
-                let mut transaction = self.database.begin_write()?;
-                transaction.set_durability(redb::Durability::None)?;
-                insert(&mut transaction.open_table(ROWS)?, chunk)?;
-                transaction.commit()?;
-            }
-            Self::commit(self.database.clone(), self.paced.clone(), self.path.clone(), |_| Ok(()))
+            Ok(())
         })
     }
 
     /// Syncs rows that are in order and come after all that the file has, filling pages densely.
     pub fn append(&self, rows: impl Iterator<Item = Result<Row>>) -> Result<Self> {
-        Self::commit(self.database.clone(), self.paced.clone(), self.path.clone(), |table| {
+        Self::commit(self.database.clone(), self.path.clone(), |table| {
             let mut end = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
             let mut stored = Vec::new();
             for row in rows {
@@ -121,7 +77,6 @@ impl StateFile {
 
     fn commit(
         database: Arc<Database>,
-        paced: PacedFile,
         path: Arc<PathBuf>,
         change: impl FnOnce(&mut redb::Table<&[u8], &[u8]>) -> Result<()>,
     ) -> Result<Self> {
@@ -131,7 +86,7 @@ impl StateFile {
         change(&mut transaction.open_table(ROWS)?)?;
         transaction.commit()?;
         let rows = Arc::new(database.begin_read()?.open_table(ROWS)?);
-        Ok(Self { rows, lately_read: Arc::new(empty_row_cache()?), database, paced, path })
+        Ok(Self { rows, lately_read: Arc::new(empty_row_cache()?), database, path })
     }
 
     /// Atomically takes the place of the file at `path`, whose open versions stay readable.

@@ -8,7 +8,6 @@ use std::io;
 use std::ops::{Bound, Range};
 use std::os::fd::AsRawFd;
 use std::path::Path;
-use std::sync::Arc;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -22,40 +21,18 @@ const MAX_WRITE_BYTES: u64 = 32 << 10;
 
 type Result<T> = std::result::Result<T, BackendError>;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct PacedFile {
-    backend: Arc<FileBackend>,
-    file: Arc<File>,
-    unsynced: Arc<Mutex<Vec<Range<u64>>>>,
+    backend: FileBackend,
+    file: File,
+    unsynced: Mutex<Vec<Range<u64>>>,
 }
 
 impl PacedFile {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Self {
-            backend: FileBackend::new(file.try_clone()?).into(),
-            file: file.into(),
-            unsynced: Arc::default(),
-        })
-    }
-
-    pub fn write_out_all(&self) -> io::Result<()> {
-        let mut pages = std::mem::take(&mut *self.unsynced.lock());
-        pages.sort_unstable_by_key(|page| page.start);
-        let writes = pages.into_iter().coalesce(|first, second| {
-            match second.start == first.end && second.end - first.start <= MAX_WRITE_BYTES {
-                true => Ok(first.start..second.end),
-                false => Err((first, second)),
-            }
-        });
-        let writes = writes.collect_vec();
-        let groups = writes.chunks(WRITES_AT_ONCE).collect_vec();
-        for group in groups {
-            // The kernel reports a failed write only once, so the sync would not repeat this error.
-            self.write_out(group[0].start..group[group.len() - 1].end)?;
-        }
-        Ok(())
+        Ok(Self { backend: FileBackend::new(file.try_clone()?), file, unsynced: Mutex::default() })
     }
 
     /// Waits until the disk has taken these bytes, which is short of making them durable.
@@ -78,7 +55,18 @@ impl StorageBackend for PacedFile {
     }
 
     fn sync_data(&self) -> Result<()> {
-        self.write_out_all()?;
+        let mut pages = std::mem::take(&mut *self.unsynced.lock());
+        pages.sort_unstable_by_key(|page| page.start);
+        let writes = pages.into_iter().coalesce(|first, second| {
+            match second.start == first.end && second.end - first.start <= MAX_WRITE_BYTES {
+                true => Ok(first.start..second.end),
+                false => Err((first, second)),
+            }
+        });
+        for group in writes.collect_vec().chunks(WRITES_AT_ONCE) {
+            // The kernel reports a failed write only once, so the sync would not repeat this error.
+            self.write_out(group[0].start..group[group.len() - 1].end)?;
+        }
         self.backend.sync_data()
     }
 
