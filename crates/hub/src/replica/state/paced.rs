@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 
-/// Enough to keep an SSD busy, and about a millisecond of its time.
-const WRITES_AT_ONCE: usize = 64;
+/// Enough to keep a disk busy. A sync of the log waits behind these several times over.
+const WRITES_AT_ONCE: usize = 16;
 /// Neighbouring pages count as one write, up to this size.
 const MAX_WRITE_BYTES: u64 = 32 << 10;
 
