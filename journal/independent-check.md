@@ -62,7 +62,7 @@ and the checker was not changed. No save's bytes were lost.
 | Commit, seed | Alarm | Cause | Now |
 |---|---|---|---|
 | 2ca900e, 3003 | Opening a conflicted file to write gave ESTALE | An offline workstation edited a file, deleted it and later created the name, while a colleague deleted and created it too. It could then neither write the file nor resolve it by name until its mount restarted | Fixed in 85ff8d5. A script showed it every time at 212407b, and no longer does |
-| 212407b, 3004 | A save deleted its file | The mount was killed and restarted between an unlink and the refill, 1.9 s apart. The hub saw a deletion and a new file, as after a longer gap | Not changed. The earlier history is in the trash |
+| 212407b, 3004 | A save deleted its file | The mount was killed and restarted between an unlink and the refill, 1.9 s apart. The hub saw a deletion and a new file, as after a longer gap | Fixed in bd4ea87: [the step waits again](joining-save-styles.md#across-a-crash) |
 | 85ff8d5, 3002 | 18 reads went back to older content | The last fault in the next table, for the first time in an ordinary round. A mount was killed after unlinking a save that it had not read. The name was created there 8 s later, during a colleague's slow save, and went back two saves for everyone | **Not changed.** It breaks whole-reads, and is a stated limit. `resolve --keep current` then kept the older content |
 | 85ff8d5, 3003 | A save landed twice | A killed save left its backup, which was committed 1 ms before the version that it copies. The file's own history has each save once | A false alarm, going by the records. The checker still raises it |
 
