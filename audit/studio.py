@@ -1,6 +1,7 @@
 """A lab with a recorder on every workstation."""
 
 import json
+import signal
 import subprocess
 import sys
 import time
@@ -119,7 +120,8 @@ class Studio:
 
     def settle(self) -> None:
         for machine, recorder in self.recorders.items():
-            if recorder.wait(RECOVERY_S) != 0:
+            # One that has only just been started has no handler yet, and has made no call.
+            if recorder.wait(RECOVERY_S) not in (0, -signal.SIGTERM):
                 raise RuntimeError(f"the recorder on {machine} failed")
         for machine in MACHINES:
             self.drain(machine)
