@@ -385,6 +385,13 @@ impl Process {
         self.change(format_args!("unlinks {}", at.path), |drive, now| {
             let shown = self.give_up(drive, now, at)?;
             self.displacing(drive, now, at, |drive| drive.unlink(now, at.folder, &at.name))?;
+            // Removing a tree can take the temporary file of another program's save with it.
+            let temporary = shown.as_ref().filter(|_| at.path.ends_with('@'));
+            self.world
+                .record
+                .borrow_mut()
+                .mingled
+                .extend(temporary.iter().flat_map(|it| &it.bytes));
             Ok(shown)
         })
         .await
