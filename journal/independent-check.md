@@ -63,7 +63,7 @@ and the checker was not changed. No save's bytes were lost.
 |---|---|---|---|
 | 2ca900e, 3003 | Opening a conflicted file to write gave ESTALE | An offline workstation edited a file, deleted it and later created the name, while a colleague deleted and created it too. It could then neither write the file nor resolve it by name until its mount restarted | Fixed in 85ff8d5. A script showed it every time at 212407b, and no longer does |
 | 212407b, 3004 | A save deleted its file | The mount was killed and restarted between an unlink and the refill, 1.9 s apart. The hub saw a deletion and a new file, as after a longer gap | Fixed in bd4ea87: [the step waits again](joining-save-styles.md#across-a-crash) |
-| 85ff8d5, 3002 | 18 reads went back to older content | The last fault in the next table, for the first time in an ordinary round. A mount was killed after unlinking a save that it had not read. The name was created there 8 s later, during a colleague's slow save, and went back two saves for everyone | **Not changed.** It breaks whole-reads, and is a stated limit. `resolve --keep current` then kept the older content |
+| 85ff8d5, 3002 | 18 reads went back to older content | The last fault in the next table, for the first time in an ordinary round. A mount was killed after unlinking a save that it had not read. The name was created there 8 s later, during a colleague's slow save, and went back two saves for everyone | It broke whole-reads, and `resolve --keep current` then kept the older content. Fixed in b0db01b, and for a move onto the name in 673e643 |
 | 85ff8d5, 3003 | A save landed twice | A killed save left its backup, which was committed 1 ms before the version that it copies. The file's own history has each save once | A false alarm, going by the records. The checker still raises it |
 
 Every promise held in the three runs on separate machines. In the one at 85ff8d5 the large file was still
@@ -85,15 +85,15 @@ which the first workload did only by accident.
 | A file created under a reservation and sent late was version 1 as well as a side. The first check was relaxed to allow it, which was a mistake | Always | Only a side (0845c8d). Every round makes one |
 | A colleague's save followed a slow save's rename into the backup. The name had no conflict, and the colleague could read an older save of their own there | 3 of 8 rounds, and on separate machines | It is a side at the name (f6d5d38) |
 | A slow save lost its rename to a colleague's save, and then deleted its backup. That became a deletion of the file itself, so `resolve --keep mine` deleted it for everyone | Once, with eight times the slow saves | The deletion is withdrawn (6657c77) |
-| A process moves away a file that holds a save that it has not read. A colleague makes a new file there, and later moves that away too. When the process then creates the name, the conflict shows the first file's content, older than what the colleague had saved there | In a planted round; then every time, from a script with no plant; once in an ordinary round | **Not changed**, and stated under [Limits](../docs/semantics.md#limits). Every content is kept and the conflict is shown. Forgetting the removal would bury the unread save with nobody told |
+| A process moves away a file that holds a save that it has not read. A colleague makes a new file there, and later moves that away too. When the process then creates the name, the conflict shows the first file's content, older than what the colleague had saved there | In a planted round; then every time, from a script with no plant; once in an ordinary round | The conflict shows what the name last showed (b0db01b), and the unread save is a side of it (673e643) |
 
 The last two were not caught by a check that was meant for them. One lay beside a false alarm in the
 same history, and has its own check now. The other was a stray alarm in a round whose plant should
 have broken a different promise.
 
-One more corner is not judged. If a third workstation creates the name during a slow save, that save
-conflicts with the new file only. A colleague's save that it had moved away unread stays in the backup,
-and goes to the trash with it (seed 1006).
+One more corner was not judged at first. If a third workstation created the name during a slow save, that
+save conflicted with the new file only. A colleague's save that it had moved away unread stayed in the backup,
+and went to the trash with it (seed 1006). Since 673e643 it is a side: see [slow-saves.md](slow-saves.md).
 
 A power cut between a program's rename-away and its refill leaves the file, with its history, under
 the backup's name for everyone, as on a local disk. That happened in real runs, and is a stated limit.

@@ -40,7 +40,7 @@ file. Forgetting the removal once another file has had the name would end that, 
 then be buried with nobody told, and a workstation that was offline could not know. It was left at first, since the
 conflict is open and every content is kept. That was too easy: the check then met it in two ordinary rounds,
 once through a plain save of a deleted file. The hub now remembers which file last left each name, at one row
-a name, and a conflict there brings back that file's content.
+a name, and a conflict there brings back that file's content. [slow-saves.md](slow-saves.md) has what followed.
 
 ## Across a crash
 

@@ -116,7 +116,30 @@ took a workstation's own save, queued again after a hub restore, for a read of t
 Then 100,000 from 10,000,000 passed at 6657c77, 200,000 from 11,000,000 at 76ddb60, and 100,000 from
 12,000,000 at 85ff8d5. Of 100,000 from 13,000,000 at b0db01b two failed, and both fail at 851a1ad too. In
 13006096 a save was based on a version that the record says its program had not read. In 13060079 a refused
-backup shows on one workstation only. Neither has been traced to the drive or to the checker.
+backup shows on one workstation only. Both were the drive's, and each trace is the same up to its fault with 673e643.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 13006096 | A program renamed away a new file that had never been saved. That erased every base at the name, and uncovered a colleague's version, which another program then overwrote | Bases change only when a file is saved at the name, and a withdrawn file takes only its own with it |
+| 13060079 | A move was turned into a backup after the disk had been copied, and the hub left it out. The old disk sent it again as an ordinary save, got that verdict, and kept a "refused" file | Verdicts that only a backup or a claim can get are taken as such |
+
+## Crowded names
+
+A slow save's checker looked only at a file's first version, and Blender's style never paused between its
+renames. Now every style pauses in the gap, the checker follows the save into any file, and another one
+requires that a name never goes back to an earlier file. Three people seldom met at one name, so seeds
+were also run in a crowded variant, with every seed slow and most work on two names.
+
+| Found by | Fault of | Cause |
+|---|---|---|
+| 4 of 15,000 | The drive | Making a backup left a base at its name, so a later slow save conflicted there |
+| The crowded runs | The hub | The two wrong guesses in [slow-saves.md](slow-saves.md#wrong-guesses) |
+| 16085635 | The drive | A file that was moved while it was open took the copy's version as its base, though its writer had missed that content |
+| Most of the rest | The wider checker | The save's steps had been joined, or another local program had refilled the name first, so it had removed nothing |
+| The crowded runs | The record | Another local program removed a temporary file during the pause |
+
+The checker of names has no planted bug: forgetting each name's last file passed 8,000 seeds, as steady
+files are never deleted for good. It has been seen to fail on the hub's first wrong guess.
 
 ## A checker that could not fail
 
