@@ -81,11 +81,11 @@ def without_copies(histories: list[History], saves: dict[str, Call]) -> list[His
         overtakes = _may_overtake(first, saves)
         return any(
             version.content == first.content
-            and version.kind != RECALLED
+            and version.is_landing
             and (
                 version.time_s <= first.time_s
                 or version.kind == "side"
-                or (overtakes and version.kind == "saved" and version is not other.versions[0])
+                or (overtakes and version is not other.versions[0])
             )
             for other in named
             if other is not history

@@ -330,6 +330,36 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(refill, "side", 41)
         self.expect("one-order")
 
+    def test_a_queued_save_that_lands_in_a_backup_gives_way_to_the_names_file(self) -> None:
+        self.begin_file(layout.SLOW[0])
+        winner = self.commit(self.save("dan", None), "saved", 40)
+        name = self.versions
+        self.begin_file(self.path)
+        base = self.commit(self.save("cat", None), "saved", 41)
+        queued = self.save("ann", base)
+        self.commit(queued, "saved", 42)
+        self.call("ann", "read", self.path).result["content"] = winner
+        self.expect("whole-reads")
+        refill = self.save("cat", base)
+        refill.arguments["style"] = "unlink"
+        self.earlier_files[-1], self.versions = self.history(), name
+        self.commit(refill, "side", 43)
+        self.commit(queued, "side", 43)
+        self.expect()
+        for machine, found in (("ann", [base]), ("ben", [queued.id, winner])):
+            with patch.dict(self.logs, {(machine, 0): self.logs[machine, 0][:-1]}):
+                for each in found:
+                    self.call(machine, "read", self.path).result["content"] = each
+                self.expect("whole-reads")
+
+    def test_a_restored_content_does_not_make_its_first_file_a_copy(self) -> None:
+        self.begin_file(f"{layout.SLOW[0]}.ben.0.9~")
+        created = self.save("ann", None)
+        self.commit(created, "saved", 40)
+        self.begin_file(layout.SLOW[0])
+        self.commit(created, "restored", 40)
+        self.expect()
+
     def test_a_late_creation_goes_to_the_trash_only_by_a_resolve(self) -> None:
         self.begin_file(layout.BOOKED[1])
         self.commit(self.save("ann", None), "side", 40)
