@@ -56,7 +56,7 @@ impl Drive {
     /// or moved out of sight. Saving it contests the deletion.
     pub(super) fn vanished(&self, caller: &Caller, place: &Place) -> Option<Target> {
         let record = self.bases.names.get(&Slot::of(place))?.of_process(caller.process)?;
-        let Base { file, version } = record.base;
+        let (file, version) = (self.nodes.merged_into(record.base.file), record.base.version);
         let is_disposable = self.settings.is_disposable(&place.name);
         let is_known = self.mirror.entries.contains_key(&file)
             || self.queue.last_of(file).is_some()

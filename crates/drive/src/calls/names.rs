@@ -110,12 +110,15 @@ impl Drive {
     }
 
     pub(super) fn remove_file(&mut self, now: Now, file: FileId, place: &Place) {
+        // What is still being written to a backup was meant for its file, and needs a history.
+        let is_open_backup = self.drafts.of(file).any(|(_, it)| !it.live.handles.is_empty())
+            && self.queue.last_of(file).is_some_and(|(_, op)| op.is_kind(SaveKind::Backup));
         self.detach_drafts(now, file);
         // An old disk can hold as unsent a file that the hub has had since. Its saves must stay, or
         // the delete would be based on a version that nobody here has been shown.
         let unsent =
             self.unsent_creation(file).filter(|_| !self.mirror.entries.contains_key(&file));
-        if let Some(turns) = unsent.filter(|it| self.is_disposable(now, it)) {
+        if let Some(turns) = unsent.filter(|it| !is_open_backup && self.is_disposable(now, it)) {
             turns.into_iter().for_each(|turn| drop(self.queue.remove(turn)));
             self.drafts.orphan(file);
             self.bases.retire(&Slot::of(place), None);

@@ -150,3 +150,15 @@ fn c2_a_file_that_is_moved_while_it_is_open_keeps_its_writers_base() {
         assert_eq!(b.peek("p/g"), "bob");
     }
 }
+
+#[test]
+fn what_is_written_to_a_file_after_it_went_with_a_temporary_backup_is_kept() {
+    let (hub, mut a, _b) = pair_with_file();
+    let logger = process();
+    let opened = a.open_empty(&logger, "p/f").unwrap();
+    a.save(&process(), "p/f", "v2", Style::Vim).unwrap();
+    a.put(&opened, "late");
+    a.close(&logger, &opened);
+    a.sync();
+    assert_eq!(hub.history("p/f~"), ["v1", "deleted", "unfinished:late"]);
+}

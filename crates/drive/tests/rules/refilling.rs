@@ -538,3 +538,25 @@ fn c9_removing_a_backup_that_has_come_back_as_the_file_leaves_the_file_alone() {
     assert_eq!(hub.history("p/f"), ["v1", "deleted", "ann", "side:bob"]);
     assert_eq!(b.peek("p/f"), "ann");
 }
+
+#[test]
+fn c11_a_save_of_a_deleted_file_can_be_opened_though_its_program_knew_it_by_a_merged_id() {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    a.names("p");
+    a.disconnect();
+    b.write(&process(), "p/f", "bob");
+    a.write(&editor, "p/f", "ann");
+    a.read(&editor, "p/f");
+    a.connect();
+    a.sync();
+    let entry = hub.entry("p/f");
+    let (file, current, seen) = (entry.id, entry.made_by, vec![entry.sides[0].op]);
+    b.request(Change::Resolve { file, current, seen, keep: Keep::Current });
+    empty(&mut b, &process(), false);
+    a.run();
+    a.disconnect();
+    a.write(&editor, "p/f", "again");
+    assert_eq!(a.save(&editor, "p/f", "and again", Style::Truncate), Ok(()));
+    assert_eq!(a.peek("p/f"), "and again");
+}

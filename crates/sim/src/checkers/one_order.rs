@@ -146,10 +146,12 @@ fn history_from(file: &HubFile, op: OpId) -> impl Iterator<Item = &Version> {
 fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Result<(), String> {
     let states: Vec<_> =
         file.history.iter().filter(|(version, _)| version.kind.took_effect()).collect();
-    // A disk that was copied in the middle of a write takes its half for the finished save, and
-    // either may reach the hub under their one id.
-    let is_half_of =
-        |half: &Bytes, whole: &Bytes| whole.split_last().is_some_and(|it| it.1 == half);
+    // A disk that was copied in the middle of a write takes its half, or its empty start, for the
+    // finished save, and either may reach the hub under their one id.
+    let is_half_of = |half: &Bytes, whole: &Bytes| {
+        whole.starts_with(half)
+            && (whole.len() == half.len() + 1 || half.is_empty() && whole.len() == 2)
+    };
     let is_same_save = |base: &Bytes, replaced: &Bytes| {
         base == replaced
             || record.has_time_warp && (is_half_of(base, replaced) || is_half_of(replaced, base))

@@ -111,7 +111,7 @@ pub fn check_versions(record: &Record, files: &[HubFile]) -> Result<(), String> 
             continue;
         }
         // A file that had no content yet keeps whatever was written to it.
-        let is_blank = |(_, bytes): &&(_, Option<Bytes>)| bytes.as_ref().is_some_and(Vec::is_empty);
+        let is_blank = |(_, bytes): &&(_, Option<Bytes>)| bytes.as_ref().is_none_or(Vec::is_empty);
         let shown = file.history.iter().filter(|(version, _)| version.kind.took_effect());
         for (version, bytes) in shown.skip_while(is_blank).skip(1) {
             let is_whole = match (version.kind, bytes) {

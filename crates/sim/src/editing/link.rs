@@ -149,8 +149,9 @@ impl Run {
     /// Reports the position once the feed has passed it, unless the connection ends first.
     pub async fn catch_up(self: Rc<Self>, position: Position) {
         let (link, session) = (&self.link, self.link.session.get());
-        while link.session.get() == session && self.is_connected() {
-            if link.cursor.get() >= position.index {
+        while link.session.get() == session {
+            // A cut that is too short to end the connection only delays what was sent on it.
+            if self.is_connected() && link.cursor.get() >= position.index {
                 return self.with_drive(|drive, now| drive.handle_news(now, position, []));
             }
             travel(&self.world).await;

@@ -335,7 +335,8 @@ impl Process {
         // A node leads nowhere once another program here has saved its deleted file back.
         let is_there = |file: &&OpenFile| {
             let id = drive.file_id(file.node);
-            there.is_some() && (id == there || id.is_none() && file.path == at.path)
+            there.is_some()
+                && (id == there || id.is_none() && file.path.eq_ignore_ascii_case(&at.path))
         };
         let displaced: Vec<_> =
             self.run.open_files.borrow().values().filter(is_there).map(|it| it.node).collect();
