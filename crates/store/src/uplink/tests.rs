@@ -262,6 +262,22 @@ fn one_silence_does_not_lower_the_rate() {
     assert!(slowest < Duration::from_millis(1050), "{slowest:?} for a second's bytes");
 }
 
+/// The kernel keeps a connection's minimum for five minutes, so they learn of the new route one by one.
+#[test]
+fn a_route_that_has_lengthened_is_no_queue_though_only_some_connections_know_of_it() {
+    let (before, after) = (Duration::from_millis(20), Duration::from_millis(80));
+    let paths =
+        [before, before, after].map(|minimum| RoundTrip { smoothed: after, minimum, ..WARM });
+    let (mut window, mut now) = (Window::new(before), Instant::now());
+    window.handle_request(now, paths[0]);
+    for path in paths.into_iter().cycle().take(600) {
+        now += Duration::from_millis(5);
+        window.handle_delivered(now, 125_000, 0, path, true);
+    }
+    let pause = window.pause_after(25_000_000);
+    assert!(pause < Duration::from_millis(900), "{pause:?} for a second's bytes");
+}
+
 #[test]
 fn a_queue_that_goes_unreported_stays_bounded() {
     let minimum = Duration::from_millis(20);

@@ -52,8 +52,9 @@ pub struct Window {
     base_delay: Duration,
     /// A moving average over all connections.
     queue: Duration,
-    /// Delay that an idle link shows: other traffic, or a route that has lengthened.
-    foreign_delay: Duration,
+    /// The least seen since the link was last idle. What it has over a connection's own minimum is
+    /// other traffic, or a route that has lengthened.
+    idle_round_trip: Duration,
     /// The share of recent bytes that had to be sent again.
     loss: f64,
     has_been_full: bool,
@@ -70,7 +71,7 @@ impl Window {
             bytes: 0.0,
             base_delay,
             queue: Duration::ZERO,
-            foreign_delay: Duration::ZERO,
+            idle_round_trip: Duration::ZERO,
             loss: 0.0,
             has_been_full: false,
             capacity_bytes_per_s: 0.0,
@@ -123,7 +124,7 @@ impl Window {
     /// the office's own, and a wrong guess would send ever more.
     pub fn handle_request(&mut self, now: Instant, path: RoundTrip) {
         if self.sample.is_none_or(|(start, _)| now - start > IDLE_TIME) {
-            self.foreign_delay = MAX_FOREIGN_DELAY.min(path.smoothed.saturating_sub(path.minimum));
+            self.idle_round_trip = path.smoothed;
             self.sample = Some((now, 0));
         }
     }
@@ -138,8 +139,9 @@ impl Window {
         path: RoundTrip,
         backlogged: bool,
     ) {
-        self.foreign_delay = self.foreign_delay.min(path.smoothed.saturating_sub(path.minimum));
-        self.base_delay = path.minimum + self.foreign_delay;
+        self.idle_round_trip = self.idle_round_trip.min(path.smoothed);
+        self.base_delay =
+            self.idle_round_trip.clamp(path.minimum, path.minimum + MAX_FOREIGN_DELAY);
         let memory_bytes = LOSS_MEMORY_BYTES.max(self.bytes) + bytes as f64;
         self.loss += (lost_bytes as f64 - self.loss * bytes as f64) / memory_bytes;
         self.loss = self.loss.min(2.0 * TARGET_LOSS);
