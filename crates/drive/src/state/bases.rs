@@ -140,7 +140,7 @@ impl Memory {
 
     pub fn forget_users(&mut self) {
         self.users.clear();
-        self.departure = None;
+        self.departure.iter_mut().for_each(|departure| departure.users.clear());
     }
 
     fn records(&self) -> usize {

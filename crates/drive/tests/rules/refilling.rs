@@ -560,3 +560,19 @@ fn c11_a_save_of_a_deleted_file_can_be_opened_though_its_program_knew_it_by_a_me
     assert_eq!(a.save(&editor, "p/f", "and again", Style::Truncate), Ok(()));
     assert_eq!(a.peek("p/f"), "and again");
 }
+
+#[test]
+fn c2_choosing_a_version_of_the_names_new_file_does_not_hide_a_save_that_a_program_missed() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    b.write(&process(), "p/f", "bob");
+    a.run();
+    empty(&mut a, &editor, false);
+    third(&hub).write(&process(), "p/f", "cy");
+    let entry = hub.entry("p/f");
+    a.request(Change::Restore { file: entry.id, version: 1, base: Some(entry.made_by) });
+    a.write(&editor, "p/f", "ann");
+    sync(&mut a, &mut b);
+    assert_eq!(b.sides("p"), ["ann", "bob"]);
+}
