@@ -16,7 +16,7 @@ use super::{Shared, membership, proposer};
 const LEADER_INTERVAL: Duration = Duration::from_millis(100);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
-const PURGE_INTERVAL: Duration = Duration::from_secs(1);
+pub const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that was sent a snapshot needs the log from there on, or it would need another.
 const LOG_HOLD: Duration = Duration::from_secs(60);
 
@@ -68,8 +68,7 @@ pub async fn purge_log(shared: Arc<Shared>, kept_log_bytes: u64) -> Result<()> {
     let mut due_at_bytes = 0;
     loop {
         tokio::time::sleep(PURGE_INTERVAL).await;
-        let is_held = shared.log_held_until.lock().is_some_and(|until| Instant::now() < until);
-        if is_held || shared.log.appended_bytes() < due_at_bytes {
+        if shared.is_log_held() || shared.log.appended_bytes() < due_at_bytes {
             continue;
         }
         due_at_bytes = shared.log.appended_bytes() + kept_log_bytes;
@@ -82,6 +81,11 @@ pub async fn purge_log(shared: Arc<Shared>, kept_log_bytes: u64) -> Result<()> {
         let flushed = |now: &openraft::RaftMetrics<_>| now.snapshot.index() >= Some(index);
         while raft.wait(Some(PURGE_INTERVAL)).metrics(flushed, "a flush").await.is_err() {
             raft.trigger().snapshot().await?;
+        }
+        // That may have taken many seconds, in which an older snapshot set out.
+        if shared.is_log_held() {
+            due_at_bytes = 0;
+            continue;
         }
         raft.trigger().purge_log(index).await?;
     }
@@ -111,5 +115,9 @@ pub async fn watch_raft(shared: Arc<Shared>) -> Result<()> {
 impl Shared {
     pub(super) fn hold_log(&self) {
         *self.log_held_until.lock() = Some(Instant::now() + LOG_HOLD);
+    }
+
+    fn is_log_held(&self) -> bool {
+        self.log_held_until.lock().is_some_and(|until| Instant::now() < until)
     }
 }

@@ -177,6 +177,12 @@ impl State {
         Ok(())
     }
 
+    /// As if a flush were under way, until the result is dropped.
+    #[cfg(test)]
+    pub fn block_flushes(&self) -> impl Sized {
+        self.flushing.lock()
+    }
+
     pub async fn flushed_now(self: &Arc<Self>) -> std::io::Result<View> {
         let state = self.clone();
         on_disk(move || state.flush().and_then(|()| state.flushed())).await

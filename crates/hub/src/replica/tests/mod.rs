@@ -115,6 +115,26 @@ async fn a_replica_behind_the_purged_log_gets_a_snapshot() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_starts_while_a_purge_waits_for_a_flush_still_holds_the_log() {
+    let mut hub = Hub::of(1).await;
+    hub.replica(0).shared.hold_log();
+    hub.work(400).await;
+    let shared = &hub.replica(0).shared;
+    let purged_before = shared.log.header().purged;
+    let slow_flush = shared.state.block_flushes();
+    *shared.log_held_until.lock() = None;
+    tokio::time::sleep(3 * upkeep::PURGE_INTERVAL).await;
+    shared.hold_log();
+    drop(slow_flush);
+    tokio::time::sleep(2 * upkeep::PURGE_INTERVAL).await;
+    assert_eq!(shared.log.header().purged, purged_before);
+
+    *shared.log_held_until.lock() = None;
+    eventually("a purge", async || (shared.log.header().purged > purged_before).then_some(()))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_live_leader_is_replaced_and_revoked() {
     for voters in [1, 3] {
         let mut hub = Hub::of(voters).await;
