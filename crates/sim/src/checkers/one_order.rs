@@ -161,6 +161,7 @@ fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Res
         let is_explained = match version.kind {
             // Backups and temporary files come and go with the saves that make them.
             _ if file.is_backup() || file.path.ends_with('@') => true,
+            _ if record.saves_of_backups.contains(&version.op) => true,
             _ if [Some(replaced), content.as_ref()]
                 .into_iter()
                 .flatten()

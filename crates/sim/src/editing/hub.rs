@@ -8,7 +8,7 @@ use rushes_ledger::*;
 
 use super::mount::name;
 use super::record::{Contents, Record};
-use super::{HubFile, World};
+use super::{HubFile, World, is_backup};
 use crate::checkers::exclusive_reservations::Scopes;
 use crate::checkers::one_order::Order;
 use crate::checkers::whole_reads::Names;
@@ -173,6 +173,14 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
     let mut hub = world.hub.borrow_mut();
     let mut submissions = sent.to_vec();
     submissions.iter_mut().for_each(|it| hub.plant(world.bug, &mut it.operation));
+    for Submission { operation, .. } in sent {
+        if let Change::Save(save) = &operation.change
+            && is_backup(&save.place.name.to_string())
+            && matches!(hub.ask(HUB, &Query::File(save.file)), Ok(Answer::File(it)) if it.entry.name == save.place.name)
+        {
+            world.record.borrow_mut().saves_of_backups.insert(operation.id);
+        }
+    }
     let entry =
         hub.append(world.now(), vec![Command::Submit { actor: machine.into(), submissions }]);
     let [Reply::Outcomes(outcomes)] = &entry.applied.replies[..] else {

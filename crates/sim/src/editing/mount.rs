@@ -334,9 +334,10 @@ impl Process {
         let there = there.and_then(|stat| drive.file_id(stat.node));
         // A node leads nowhere once another program here has saved its deleted file back.
         let is_there = |file: &&OpenFile| {
-            let id = drive.file_id(file.node);
+            let is_nowhere = matches!(drive.stat(now, file.node), Err(Stop::Refused(_)));
             there.is_some()
-                && (id == there || id.is_none() && file.path.eq_ignore_ascii_case(&at.path))
+                && (drive.file_id(file.node) == there
+                    || is_nowhere && file.path.eq_ignore_ascii_case(&at.path))
         };
         let displaced: Vec<_> =
             self.run.open_files.borrow().values().filter(is_there).map(|it| it.node).collect();

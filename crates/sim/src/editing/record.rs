@@ -81,6 +81,8 @@ pub struct Record {
     pub moved_onto_backups: BTreeSet<(Bytes, Bytes)>,
     /// The operations that the hub was told are backups.
     pub sent_as_backups: BTreeSet<OpId>,
+    /// Saves that found their file under a backup's name. It may get its own name back later.
+    pub saves_of_backups: BTreeSet<OpId>,
     /// Contents that a program has moved to a name of its choosing, after they were saved.
     pub relocated: BTreeSet<Bytes>,
     /// The versions that such moves made of the files that they replaced.
