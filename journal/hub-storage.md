@@ -71,6 +71,11 @@ each entry on a scratch overlay would have needed no list of the rows to read, b
 rules' cost, and was not built. What remains on the thread is mostly the sorted map of changes (29%)
 and looking rows up in memory (30%).
 
+Reading ahead then turned out to stop working under a long load. Counting that thread's cache misses showed
+that they were always its lookups less about 54,000, for each flush. That is when the row cache filled, and
+it then kept 3% of its room for rows read only once, so they left before their turn. With half kept for
+them (6eba9d1), a follower missed 15,000 of 220,000 lookups, where it had missed 80,000 of 134,000.
+
 ## Spikes in latency
 
 Logging every sync showed that slow commits were slow syncs of the log, not slow applying, and that
@@ -86,25 +91,82 @@ work also used:
 
 Flushing more often was considered: it shortens each burst, but not the disk's queue during it.
 
-That is not the whole cause. On the idle machine the p99 fell to 8.6 and 9.6 ms at 100,000 files, but
-was 127 and 151 ms at ten million. We suspected redb truncating the log inside a commit, which takes 94
-to 179 ms for 64 MiB on that file system. The second run logged every stall, and showed otherwise: the
-log never shrank, and no entry took 30 ms to apply. Two flushes passed with no sync over 30 ms. During
-the third, of the same size as the second, the log's syncs on both replicas examined took 30 to 120 ms
-for four seconds, and the flush took three times as long. So the one virtual disk slowed down as a
-whole under three replicas' scattered writes. Why it does so only sometimes was not found.
+That was not the whole cause. On an idle machine the p99 fell to 8.6 and 9.6 ms at 100,000 files, but
+was 127, 151 and 154 ms at ten million. We suspected redb truncating the log inside a commit, which takes
+94 to 179 ms for 64 MiB on that file system, but the log never shrank. The log's syncs themselves took 30
+to 120 ms during some flushes.
+
+The kernel's counters showed why. At 2,000 commits a second a flush writes four pages for each commit,
+and with three replicas' logs that is 23,000 to 33,000 writes a second, about all that the virtual
+disk can do. We then switched settings on one running hub of ten million files, 28 s each, in this order:
+
+| Writes at once | | Commit p50, p90 and p99, ms | Log syncs over 30 ms |
+|---|---|---|---|
+| 64 | As before | 3, 19, 142 | 63 |
+| 64 | From the file's end backwards | 6, 56, 108 | 169 |
+| **16** | Backwards | 5, 14, 26 | 3 |
+| 64 | Backwards, resting twice as long as each group took | 3, 13, 51 | 93 |
+| 64 | As before | 5, 22, 38 | 34 |
+| 64 | Backwards | 7, 27, 64 | 42 |
+| 16 | Backwards, resting as long as each group took | 3, 10, 52 | 30 |
+
+Going backwards tested a guess that the kernel's elevator starved the log while it climbed through the
+state file. It made no difference that shows through the noise. Rests made flushes last 8 to 12 s, so each
+next one was larger. Sixteen, forwards and with no rests, is kept.
 
 ## When flushes fall behind
 
-Twelve seconds flat out fit in the 256 MiB of changes that may wait. Thirty do not, at ten million
-files: flushing 95 MiB took 11 s and 256 MiB took 18 s, with three replicas on one disk. That run
-(commit 2fd4211) made 7,700 commits a second, and stood still for 21 s.
+Twelve seconds flat out fitted in the 256 MiB of changes that could wait, and gave 23,600 commits a
+second at ten million files. Thirty did not: that run (commit 2fd4211) made 7,700, and stood still for 21 s.
 
 Eighteen of those seconds were a bug. Applying waited for the flush's lock, the next flush took it
-first, and applying waited for that one too, although it had made room as it began. It now looks
-again. The fix has a test, and has not been measured at that size; those flush times allow about
-11,000 a second, in bursts with pauses of about ten seconds. Slowing commits gradually, as the room
-runs out, would trade the pauses for steady latency.
+first, and applying waited for that one too, although it had made room as it began (fixed in 2b468e1).
+The next run printed nothing in 560 s, and we feared a hang. We found none in any later run: the benchmark
+takes 470 s on a good host, and was silent for nearly all of it. It now names each step.
+
+That fix gave 16,200 a second with a pause of 3 s, and showed something worse: **the failover just
+afterwards took 7 s**. The new leader was elected on time. But a follower syncs its log whether or not it
+has room to apply it, and by the timings this one had a backlog to work off, behind a flush.
+
+So the leader now slows the entries that it proposed, and followers apply freely (60a7ca1). The room that
+is left is spread over as long as the last flush took, or the present one so far if that is longer. That
+uses about two thirds of the room, which was raised to 384 MiB so that flushes stay as large as they were;
+the last third is a slower follower's slack. Followers do not report their room, so one with a much slower
+disk than the leader's can still build a backlog. Pacing by the flush's own progress would be smoother,
+but redb gives no measure of it across inserting, checksums and writing.
+
+### Faster flushes
+
+A flush of 194 MiB took 13.3 s: 7.8 inserting, 3.5 for checksums and copying to the kernel, and 2.0 waiting
+for the disk. It dirties about two pages for each commit. Past half of redb's cache, each is spilled, read
+back for its checksum, and written again.
+
+Commit 7cbe68f avoids that with unsynced transactions of 20,000 rows, and moves reading and write-out
+to other threads. One run each, 40 s flat out, one after the other on the same hub:
+
+| | Files | Commits a second | MiB flushed a second |
+|---|---|---|---|
+| One transaction | 3 million, on a busy machine | 14,700 | 16 to 21 |
+| Steps | | 12,800 | 10 to 21 |
+| Steps and threads | | 14,200 | 11 to 26 |
+| One transaction | 10 million, on an idle one | 8,000 | 10 to 13 |
+| Steps and threads | | 12,100 | 11 to 16 |
+
+The last row may be a real gain, but it also ended with more unflushed. The time saved in the processor
+mostly came back as waiting for the disk. It was removed, because redb makes unsynced transactions
+durable when it closes, and half a flush must never be.
+
+The limit is the layout. An edit rewrites a random leaf of files, one of history, and their branches, and
+redb puts each in whichever hole is free. So 20,000 commits a second need about 40,000 scattered
+writes a second from each replica. A disk for each replica may give that. Otherwise it takes a
+log-structured store, which is a new format.
+
+## A snapshot sent twice
+
+With slow flushes, replacing a replica took 123 s, and once over 136, where it had taken 55 to 79. About
+one more copy of the state was written. The purge checked the hold on the log, waited for a flush, and did not check
+again. A snapshot that set out meanwhile was older than the purge, so its receiver needed another. That
+reading fits the counters and a test shows the race, but those runs' logs were not kept to confirm it.
 
 ## What went wrong with 5,000 clients
 
