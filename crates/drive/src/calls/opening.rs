@@ -39,7 +39,15 @@ impl Drive {
         let current = self.current(file);
         let present = current.as_ref().map(|it| Base { file, version: it.saved.version });
         let (draft, starts_as) = match self.shared_draft(file) {
-            Some(shared) => (shared, None),
+            Some(shared) => {
+                // It may have been opened outside the scope, as a temporary file, or before the grant.
+                if self.drafts.all[&shared].reservation.is_none()
+                    && let Some(held) = self.reservation_at(file, &place)
+                {
+                    self.drafts.relink(shared, |draft| draft.reservation = Some(held));
+                }
+                (shared, None)
+            }
             None => {
                 let current = current.ok_or_else(not_found)?;
                 let version = Some(current.saved.version);

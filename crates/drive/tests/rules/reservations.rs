@@ -243,3 +243,23 @@ fn l5_a_later_reservation_does_not_cover_a_temporary_file_written_under_an_ended
     a.run();
     assert_eq!(hub.history("p/f"), ["v1", "side:late"]);
 }
+
+#[test]
+fn l5_a_writer_that_joins_a_draft_from_outside_the_scope_is_under_the_reservation() {
+    let (hub, mut a, _b) = pair_with_file();
+    let reservation = reserve(&hub, &mut a, "p/f");
+    let editor = process();
+    let temporary = a.open_empty(&editor, "p/f.tmp").unwrap();
+    a.put(&temporary, "v2");
+    a.flush(&editor, &temporary, false);
+    a.rename(&editor, "p/f.tmp", "p/f").unwrap();
+    let opened = a.open(&editor, "p/f", OpenFlags { append: true, truncate: false }).unwrap();
+    a.release(&temporary);
+    a.run();
+    hub.manage(Action::BreakReservation(reservation));
+    a.run();
+    a.put(&opened, "late");
+    a.close(&editor, &opened);
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "v2", "side:late"]);
+}
