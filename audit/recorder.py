@@ -174,7 +174,7 @@ class Recorder:
         size = size or self.random.randint(
             *self.random.choices(list(SIZES), list(SIZES.values()))[0]
         )
-        call = self.log.begin("save", path, style=style, base=base, size=size)
+        call = self.log.begin("save", path, style=style, base=base, size=size, vacant_s=vacant_s)
         data = content.make(call.id, size)
         pause_s = self.random.uniform(0, MAX_PAUSE_S) if self.random.random() < 0.25 else 0
 

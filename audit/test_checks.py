@@ -497,6 +497,14 @@ class DoctoredRecords(unittest.TestCase):
         self.commit_half(self.save("ann", base), "saved", 44)
         self.expect("whole-reads")
 
+    def test_a_killed_refill_is_a_partial_side_only_after_a_long_gap(self) -> None:
+        refill = self.save("cat", self.first)
+        refill.arguments |= {"style": "unlink", "vacant_s": 2.5}
+        self.commit_half(refill, "side", 40)
+        self.expect()
+        refill.arguments["vacant_s"] = 1.9
+        self.expect("whole-reads")
+
     def test_nested_reservations(self) -> None:
         self.reserve("ann", "booked/a", 1, 100)
         self.reserve("ben", "booked/a-old", 2, 100)

@@ -41,15 +41,18 @@ def _partial_versions(evidence: Evidence) -> Iterator[str]:
         for version in history.versions:
             found = version.content or ""
             if content.is_partial(found) and version.is_landing:
-                styles = {
-                    save.arguments["style"]
+                saves = [
+                    save
                     for save in interrupted
                     if save.machine == version.machine
                     and layout.identity(version.path) == layout.identity(save.path)
                     and content.author_save(found) in (save.id, "")
-                }
+                ]
+                styles = {save.arguments["style"] for save in saves}
+                slow = any(save.arguments.get("vacant_s", 0) >= files.REFILL_S for save in saves)
                 # A slow refill wrote at an empty name, whatever its conflict then restored there.
                 name_was_empty = not had_content or version in refills
+                name_was_empty |= slow and version.kind == "side"
                 if not (styles if name_was_empty else styles & {"overwrite", files.CREATE}):
                     yield f"{version} is not a whole save"
             if version.became_current:
