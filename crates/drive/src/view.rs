@@ -1,7 +1,7 @@
 //! The tree as programs here see it: drafts over the queue over the hub's entries.
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
-use rushes_ledger::{Attributes, DrivePath, FileId, Name, NameKey, OpId, Place};
+use rushes_ledger::{Attributes, DrivePath, FileId, Name, NameKey, OpId, Place, SaveKind};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::state::Slot;
@@ -26,12 +26,25 @@ impl Drive {
         } else if let Some(turn) = self.queue.index.placements.last(&file) {
             self.queue.ops[&turn].placement()??
         } else if let Some(entry) = self.mirror.entry(file) {
-            return Some((entry.parent, &entry.name));
+            let Some(place) = self.contested_place(file) else {
+                return Some((entry.parent, &entry.name));
+            };
+            place
         } else {
             // Someone has deleted it, and a save made here is about to contest that.
             &self.queue.edits_of(file).find_map(|op| op.save())?.place
         };
         Some((place.folder, &place.name))
+    }
+
+    /// Where a queued save of `file` was made, if a colleague has since put another file there. That
+    /// may be a slow save, whose file will get this one, so the name must not show older content.
+    fn contested_place(&self, file: FileId) -> Option<&Place> {
+        let save = self.queue.edits_of(file).find_map(|op| op.save())?;
+        let place = save.opened_at.as_ref().unwrap_or(&save.place);
+        let other = self.mirror.at(&Slot::of(place)).filter(|other| *other != file)?;
+        let is_file = self.mirror.entry(other).is_some_and(|entry| !entry.is_folder());
+        (is_file && save.kind == Some(SaveKind::Ordinary)).then_some(place)
     }
 
     pub(crate) fn place_of(&self, file: FileId) -> Option<Place> {

@@ -576,3 +576,34 @@ fn c2_choosing_a_version_of_the_names_new_file_does_not_hide_a_save_that_a_progr
     sync(&mut a, &mut b);
     assert_eq!(b.sides("p"), ["ann", "bob"]);
 }
+
+#[test]
+fn r3_a_queued_save_shows_at_its_name_though_a_colleagues_slow_save_has_put_another_file_there() {
+    for is_open in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (anns, bobs) = (process(), process());
+        b.read(&bobs, "p/f");
+        a.write(&anns, "p/f", "v2");
+        b.run();
+        a.stall_uploads_from = 0;
+        let opened = a.open_empty(&anns, "p/f").unwrap();
+        a.put(&opened, "queued");
+        if !is_open {
+            a.close(&anns, &opened);
+        }
+        empty(&mut b, &bobs, true);
+        a.run();
+        if is_open {
+            a.close(&anns, &opened);
+        }
+        b.write(&bobs, "p/f", "bob");
+        a.run();
+        assert_eq!(a.peek("p/f"), "queued", "{is_open}");
+        a.restart();
+        assert_eq!(a.peek("p/f"), "queued", "{is_open}");
+        a.stall_uploads_from = u64::MAX;
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/f"), ["v2", "side:bob", "side:queued"], "{is_open}");
+        assert_eq!(a.names("p"), b.names("p"));
+    }
+}

@@ -110,10 +110,14 @@ fn check_refills(record: &Record, file: &HubFile, files: &[HubFile]) -> Result<(
             // The removal may have been a conflict in itself, or another program here took it back.
             let is_more_than_removed =
                 |it: &Version| it.author.machine == own && it.kind != VersionKind::Deleted;
-            since.next().is_some_and(|it| it.author.machine != own)
+            since.next().is_some_and(|it| it.author.machine != own && it.kind.took_effect())
                 && !since.any(is_more_than_removed)
         });
-        let is_shown = files.iter().flat_map(since).any(|it| has(it.op));
+        // Another's backup can take the removed file's place, and is then what the hub looks for.
+        let is_shown = files
+            .iter()
+            .flat_map(since)
+            .any(|it| has(it.op) || save.number > 1 && record.saves_of_backups.contains(&it.op));
         // If its steps were joined it removed nothing, and is only where its file's name has led.
         let is_joined = |old: &HubFile| {
             record.sent_for.get(&save.op) == Some(&old.id)

@@ -172,9 +172,8 @@ impl Op {
     /// The names that it fills or empties, the one that it ends at last.
     pub fn places(&self) -> impl Iterator<Item = &Place> {
         let (from, to) = match &self.action {
-            Action::Save(Save { place, .. }) | Action::MakeFolder { place, .. } => {
-                (None, Some(place))
-            }
+            Action::Save(save) => (save.opened_at.as_ref(), Some(&save.place)),
+            Action::MakeFolder { place, .. } => (None, Some(place)),
             Action::Rename { from, to, .. } => (Some(from), Some(to)),
             Action::Delete { from, .. } => (Some(from), None),
             Action::SetAttributes { .. } | Action::Succeed(_) | Action::Request(_) => (None, None),
@@ -187,9 +186,12 @@ impl Op {
         let mut ids = vec![&mut self.file];
         ids.extend(self.ancestors.iter_mut().chain(&mut self.moved_onto).chain(&mut self.drains));
         match &mut self.action {
-            Action::Save(Save { place, .. })
-            | Action::MakeFolder { place, .. }
-            | Action::Delete { from: place, .. } => ids.push(&mut place.folder),
+            Action::Save(Save { place, opened_at, .. }) => {
+                ids.extend(opened_at.iter_mut().chain([place]).map(|place| &mut place.folder))
+            }
+            Action::MakeFolder { place, .. } | Action::Delete { from: place, .. } => {
+                ids.push(&mut place.folder)
+            }
             Action::Rename { from, to, .. } => ids.extend([&mut from.folder, &mut to.folder]),
             Action::SetAttributes { .. } | Action::Succeed(_) | Action::Request(_) => {}
         }
