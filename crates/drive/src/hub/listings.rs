@@ -129,7 +129,7 @@ impl Drive {
             if self.mirror.entry(entry.id).map_or(was_shown, |known| *known != entry) {
                 self.show_updates(now, position.index, vec![Update::Present(Box::new(entry))]);
             } else {
-                self.mirror.present(entry, position.index, None);
+                self.learn_entry(entry, position.index, None);
             }
         }
         self.view_changed = true;

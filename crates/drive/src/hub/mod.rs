@@ -48,7 +48,7 @@ impl Drive {
             match update {
                 Update::Present(entry) => {
                     self.make_way_for(&entry, index);
-                    self.mirror.present(*entry, index, Some(now.wall_ns));
+                    self.learn_entry(*entry, index, Some(now.wall_ns));
                 }
                 Update::Absent { folder, file } => {
                     has_lost_folder |= self.is_folder(file);
@@ -65,6 +65,15 @@ impl Drive {
         }
         if has_lost_folder {
             self.ask_for_cut_off_folders();
+        }
+    }
+
+    /// A deleted file whose late save went to its successor can come back as a file of its own.
+    fn learn_entry(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) {
+        let file = entry.id;
+        self.mirror.present(entry, index, now_ns);
+        if self.mirror.entry(file).is_some() {
+            self.nodes.unmerge(file);
         }
     }
 

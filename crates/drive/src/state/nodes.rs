@@ -53,6 +53,10 @@ impl Nodes {
         self.merged.insert(self.node(from), into);
     }
 
+    pub fn unmerge(&mut self, file: FileId) {
+        self.merged.remove(&self.node(file));
+    }
+
     /// The hub has lost history, and may merge differently this time.
     pub fn forget_merges(&mut self) {
         self.merged.clear();

@@ -8,6 +8,7 @@ mod offline;
 mod refilling;
 mod reservations;
 mod restarting;
+mod reviving;
 mod saving;
 mod scale;
 mod stored;
