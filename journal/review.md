@@ -88,6 +88,15 @@ The changes to the nodes' code from 8b19359 to 6657c77 were read as they landed.
 connection that was never closed once it had been replaced, and one exemption in a checker that
 would have hidden the very bug just fixed, a backup landing on a renamed file. Both were put right.
 
+Those from 2ca900e to 144242f were read too, with every change to a checker. That found four faults, all since fixed:
+- A conflict could bring back what a file had come to hold after it was moved away from the name.
+- A conflict could have two equal sides, with the unseen save in neither.
+- A change to reservations applied to log entries of an earlier edition of the rules.
+- A killed vim's swap file, such as `.shot.nk.swp`, was taken for half a save and went into `shot.nk`'s history.
+
+Two new excuses in the independent check were wider than their reasons, and one rewritten test had come to compare
+the product only with itself. All three were narrowed. The L7 test's new set-up (8d68fb2) is as strict as its old one.
+
 From a clean clone of ffe3625, the README's demo ran as root and left nothing behind. Its hints, pasted
 together, read a note before it was committed, and the README did not name `iproute2`. Both are mended. The set-up
 guide for one machine, the artists' commands and building the Debian package worked. A studio made by
@@ -108,6 +117,7 @@ They were read for checks that cannot fail, and for figures that do not measure 
 | A benchmark that reported a lost save, or a difference from its oracle, deleted its logs | They are kept |
 | No benchmark noticed a node that had panicked, since the others cover for it | The run fails |
 | `pulled_beyond_cold_bytes` would have read 0 if the store's counter had stopped | It goes negative |
+| In chaos, a save that was cut short excused any wrong read of that file on its workstation, even an earlier one | Only later ones |
 | The simulator's checks of the working set and of letting go had never been seen to fail | Each catches a planted bug |
 | It counted "saves that became conflicts", and has no conflicts | They are "saves that another commit overtook" |
 
@@ -117,7 +127,7 @@ A bystander makes 20 seeks a round at most, and `single` 22 cold reads, so their
 
 Written once now, where there were two: the step through an index that both walks of a file's tree
 take; paging through the hub's answers; listing members; turning a conflict's sides into files; a
-first replica's flags; raising the limit on open files.
+first replica's flags; raising the limit on open files; in the lab, joining a thread and sleeping until a moment.
 
 | Left as it is | Why |
 |---|---|

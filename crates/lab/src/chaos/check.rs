@@ -92,15 +92,15 @@ impl Record {
         })
     }
 
-    /// Whether a save of this file on this workstation stopped in a way that leaves what it had
-    /// written, as on a local disk: in place, on a new file, or by an error that the program survived.
-    fn may_leave_a_part(&self, node: &str, file: &str) -> bool {
-        self.saves().filter(|save| save.event.node == node && save.file == file).any(|save| {
-            match save.errno {
-                None | Some(libc::EBUSY) => false,
-                Some(libc::ENOSPC) => true,
-                Some(_) => save.style == SaveStyle::InPlace || save.base.is_none(),
-            }
+    /// Whether a save of this file on this workstation, begun `before` then, stopped in a way that leaves
+    /// what it had written, as on a local disk: in place, on a new file, or by an error that the program
+    /// survived.
+    fn may_leave_a_part(&self, node: &str, file: &str, before: f64) -> bool {
+        let own = self.saves().filter(|save| save.event.node == node && save.file == file);
+        own.filter(|save| save.event.began < before).any(|save| match save.errno {
+            None | Some(libc::EBUSY) => false,
+            Some(libc::ENOSPC) => true,
+            Some(_) => save.style == SaveStyle::InPlace || save.base.is_none(),
         })
     }
 }
@@ -155,7 +155,8 @@ fn whole_versions(record: &Record) -> Vec<String> {
         for version in record.history(file).iter().filter(|version| version.kind == Kind::Saved) {
             let unreadable = matches!(version.content, Some(Err(_)));
             let sent = record.saves().any(|save| save.file == file && version.holds(save.content));
-            if !(unreadable || sent || record.may_leave_a_part(&version.workstation, file)) {
+            let is_part = || record.may_leave_a_part(&version.workstation, file, f64::INFINITY);
+            if !(unreadable || sent || is_part()) {
                 found.push(format!("{file} has a version that nobody saved: {version:?}"));
             }
         }
@@ -186,7 +187,7 @@ fn whole_reads(record: &Record) -> Vec<String> {
         let order = record.order(file);
         let mut places = (0..order.len()).filter(|&place| order[place].holds(content)).peekable();
         let own = || {
-            record.may_leave_a_part(&event.node, file)
+            record.may_leave_a_part(&event.node, file, event.ended)
                 || record.saves().any(|save| {
                     save.event.node == event.node
                         && save.content == content

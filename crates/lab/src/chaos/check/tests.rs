@@ -142,3 +142,17 @@ fn an_old_history_that_changes_is_caught() {
     history(&mut later).pop();
     assert_eq!(unchanged(&sound().histories, &later.histories).len(), 1);
 }
+
+#[test]
+fn a_save_that_was_cut_short_excuses_only_the_reads_after_it() {
+    let with_cut_at = |at| {
+        broken_by(|record| {
+            let mut cut = save("b", at, "whole", Some("v2"));
+            let What::Save { errno, .. } = &mut cut.what else { unreachable!() };
+            *errno = Some(libc::ENOSPC);
+            record.events.extend([read("b", 8.0, "part"), cut]);
+        })
+    };
+    assert_eq!(with_cut_at(7.0), [""; 0]);
+    assert_eq!(with_cut_at(9.0), ["whole-reads"]);
+}
