@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use indicatif::{MultiProgress, ProgressBar};
 
 use crate::bench::footage::{self, AUTHOR, ELSEWHERE, Footage, ROOM};
@@ -118,7 +118,7 @@ fn show(lab: &Lab, arguments: &Arguments) -> Result<()> {
         bars.suspend(|| {
             println!("Killed {}, which was serving its share of the blocks.", victim.name)
         });
-        reading.join().map_err(|_| anyhow!("a reader panicked"))?
+        parallel::join(reading)
     })?;
     if io::stderr().is_terminal() {
         eprintln!();

@@ -1,10 +1,11 @@
-//! Doing one thing to many nodes at once, and waiting for a condition.
+//! Doing one thing to many nodes at once, and waiting for a thread, a moment or a condition.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::thread;
+use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use jiff::Timestamp;
 
 /// Most of the work waits on another process, so this need not follow the core count.
 const MAX_THREADS: usize = 32;
@@ -50,6 +51,16 @@ fn on_threads<T: Sync, R: Send>(
     let mut results = results.into_inner();
     results.sort_by_key(|(index, _)| *index);
     results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// Passes on the thread's panic, if it had one.
+pub fn join<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// By the wall clock, which separate processes share. Returns at once if `moment` has passed.
+pub fn sleep_until(moment: Timestamp) {
+    thread::sleep(Timestamp::now().duration_until(moment).try_into().unwrap_or_default());
 }
 
 /// Repeats `attempt` until it succeeds, or returns its last error once `patience` has run out.

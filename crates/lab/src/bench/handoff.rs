@@ -10,7 +10,7 @@ use super::{Report, Settings, meters};
 use crate::load::{Sequence, Viewer};
 use crate::studio::check_memory;
 use crate::units::{MIB, Rate, parse_size};
-use crate::{Lab, Links, Spec, TemporaryLab};
+use crate::{Lab, Links, Spec, TemporaryLab, parallel};
 
 const HANDOFF: &str = "colleague_has_read_it_seconds";
 
@@ -117,7 +117,7 @@ fn measure_with_crowd(lab: &Lab, render: Sequence, crowd_bytes: Option<u64>) -> 
     let at = footage::starting_time(crowd.len());
     let readers: Vec<_> =
         crowd.iter().map(|node| footage.start_reader(lab, node, at)).collect::<Result<_>>()?;
-    thread::sleep(jiff::Timestamp::now().duration_until(at).try_into().unwrap_or_default());
+    parallel::sleep_until(at);
     let mut report = measure(lab, render)?;
     let slowest = readers
         .into_iter()
@@ -157,8 +157,7 @@ fn measure(lab: &Lab, render: Sequence) -> Result<Report> {
         report.add("machine_busy_fraction", load.busy_fraction_since()?);
         lab.artist("sync", &written_to, &["--archived"])?;
         report.add("archived_seconds", seconds());
-        let (opened, viewing) =
-            remote.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        let (opened, viewing) = parallel::join(remote)?;
         report.add("other_office_first_byte_seconds", opened + viewing.first_byte_seconds);
         report.add("other_office_has_read_it_seconds", opened + viewing.seconds);
         anyhow::Ok(())

@@ -102,7 +102,7 @@ impl<'a> Episode<'a> {
                 ensure!(worker.is_finished(), "a call hangs");
                 Ok(())
             }))?;
-            worker.join().map_err(|_| anyhow!("a step panicked"))?
+            parallel::join(worker)
         })
     }
 
@@ -151,9 +151,7 @@ impl<'a> Episode<'a> {
                 })
             });
             self.free_programs_unless(finished)?;
-            workers
-                .into_iter()
-                .try_for_each(|worker| worker.join().map_err(|_| anyhow!("an artist panicked"))?)
+            workers.into_iter().try_for_each(parallel::join)
         })
     }
 

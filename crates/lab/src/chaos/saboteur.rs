@@ -24,7 +24,7 @@ use crate::{Node, Role};
 
 const MAX_OFFICE_DISKS_LOST: usize = 2;
 const MEAN_GAP_SECONDS: f64 = 1.2;
-/// Some faults pass before any timeout notices them, and some outlast every timeout.
+/// Some faults pass before any timeout notices them, and some outlast gossip's verdict and an election.
 const FAULT_SECONDS: std::ops::Range<f64> = 0.05..8.0;
 const OFFLINE_AFTER_RESTART: Duration = Duration::from_secs(1);
 const FULL_DISK_SLACK_BYTES: u64 = 64 * KIB;

@@ -77,8 +77,7 @@ pub fn inside<T: Send>(netns: Option<&str>, work: impl FnOnce() -> Result<T> + S
         .with_context(|| format!("cannot enter network namespace {name}, which needs root"))?;
         work()
     };
-    std::thread::scope(|scope| scope.spawn(enter_and_work).join())
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    std::thread::scope(|scope| parallel::join(scope.spawn(enter_and_work)))
 }
 
 pub fn traffic(netns: Option<&str>, interface: Option<&str>) -> Result<Traffic> {

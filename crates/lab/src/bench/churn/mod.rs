@@ -8,12 +8,12 @@ mod repairs;
 mod story;
 mod work;
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -179,7 +179,7 @@ fn keep_leaving(
     let mean_gap_seconds = 60.0 * 100.0 / f64::from(arguments.percent) / arguments.machines as f64;
     let (mut random, present, began) =
         (StdRng::seed_from_u64(seed), Mutex::new(machines), Instant::now());
-    let present = || present.lock().expect("no holder panics");
+    let present = &present;
     thread::scope(|scope| {
         let (mut absences, mut at) = (Vec::new(), Duration::ZERO);
         while at < arguments.duration {
@@ -188,7 +188,7 @@ fn keep_leaving(
             let how = [Departure::Killed, Departure::Wiped, Departure::Frozen, Departure::CutOff]
                 [random.random_range(0..4)];
             let absence = Duration::from_secs_f64(random.random_range(ABSENCE_SECONDS));
-            let mut machines = present();
+            let mut machines = present.lock();
             ensure!(!machines.is_empty(), "every machine is away: lower --percent");
             let drawn = random.random_range(0..machines.len());
             let has_unarchived =
@@ -198,12 +198,11 @@ fn keep_leaving(
             let (office, node) = machines.swap_remove(chosen);
             absences.push(scope.spawn(move || {
                 leave_and_return(lab, &node, how, absence, &repairs[office], story)?;
-                present().push((office, node));
+                present.lock().push((office, node));
                 anyhow::Ok(holder.is_some())
             }));
         }
-        let joined = absences.into_iter().map(|absence| absence.join());
-        joined.map(|ended| ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        absences.into_iter().map(parallel::join).collect()
     })
 }
 

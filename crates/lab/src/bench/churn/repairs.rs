@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 
 use super::story::{Story, Wait};
 use crate::bench::{Report, disks};
@@ -64,7 +64,7 @@ impl Repairs {
 
     pub fn handle_departure(&self, node: &Node) {
         let (blocks, since) = (disks::kept_blocks(node), Instant::now());
-        let mut state = self.state();
+        let mut state = self.state.lock();
         state.away.insert(node.name.clone());
         for id in blocks {
             let machine = node.name.clone();
@@ -75,17 +75,17 @@ impl Repairs {
     }
 
     pub fn handle_return(&self, node: &Node) {
-        self.state().away.remove(&node.name);
+        self.state.lock().away.remove(&node.name);
     }
 
     pub fn watch(&self, is_over: &AtomicBool) {
         while !is_over.load(Ordering::Relaxed) {
             thread::sleep(LISTING_INTERVAL);
-            if self.state().open.is_empty() {
+            if self.state.lock().open.is_empty() {
                 continue;
             }
             let keepers = disks::keepers(&self.machines);
-            let State { away, open, times, lost_every_copy, .. } = &mut *self.state();
+            let State { away, open, times, lost_every_copy, .. } = &mut *self.state.lock();
             open.retain(|id, loss| {
                 let count = keepers
                     .get(id)
@@ -101,14 +101,10 @@ impl Repairs {
             });
         }
     }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no holder panics")
-    }
 }
 
 pub fn report(offices: Vec<Repairs>, story: &Story) -> Report {
-    let states: Vec<_> = offices.iter().map(Repairs::state).collect();
+    let states: Vec<_> = offices.iter().map(|office| office.state.lock()).collect();
     let total = |count: fn(&State) -> usize| states.iter().map(|state| count(state)).sum::<usize>();
     // One that never finished counts with its time so far.
     let unfinished = states.iter().flat_map(|state| &state.open).map(|(id, loss)| loss.wait(id));

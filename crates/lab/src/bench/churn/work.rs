@@ -5,11 +5,11 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -132,7 +132,7 @@ impl<'a> Crew<'a> {
                     while !is_over.load(Ordering::Relaxed) {
                         let began = Instant::now();
                         if let Err(error) = step() {
-                            self.tally().failures.push(format!("{error:#}"));
+                            self.tally.lock().failures.push(format!("{error:#}"));
                         }
                         thread::sleep(interval.saturating_sub(began.elapsed()));
                     }
@@ -147,7 +147,7 @@ impl<'a> Crew<'a> {
     }
 
     pub fn cold_bytes(&self) -> u64 {
-        self.tally().cold_bytes
+        self.tally.lock().cold_bytes
     }
 
     /// Reads every save back in another office, and adds the figures.
@@ -158,7 +158,7 @@ impl<'a> Crew<'a> {
         let (mut saves, mut lost) = (0, Vec::new());
         for (office, next) in self.with_next_office() {
             self.lab.artist("sync", &office.mounts[VIEWER], &[])?;
-            for &number in lock(&next.saved).iter() {
+            for &number in next.saved.lock().iter() {
                 let (path, content, size_bytes) = next.save(&office.mounts[VIEWER], number);
                 saves += 1;
                 lost.extend(
@@ -168,13 +168,13 @@ impl<'a> Crew<'a> {
                 );
             }
         }
-        let tally = self.tally();
+        let tally = self.tally.lock();
         story.add_waits(report, "read_in_office", tally.warm_reads.clone());
         story.add_waits(report, "cold_read", tally.cold_reads.clone());
         report.add("failed_or_wrong_calls", tally.failures.len());
         report.add("saves", saves);
         let renders = |office: &Office| {
-            lock(&office.saved).iter().filter(|n| n.is_multiple_of(SAVES_PER_RENDER)).count()
+            office.saved.lock().iter().filter(|n| n.is_multiple_of(SAVES_PER_RENDER)).count()
         };
         report.add("renders", self.offices.iter().map(renders).sum::<usize>());
         report.add("lan_first_commits", self.lan_first_commits()? - self.lan_first_commits_before);
@@ -198,7 +198,7 @@ impl<'a> Crew<'a> {
             let (path, content, size_bytes) = office.save(&office.mounts[SAVER], number);
             let saved = SaveStyle::Truncate.save(&path, &content.bytes(size_bytes as usize));
             saved.with_context(|| format!("saving {}", path.display()))?;
-            lock(&office.saved).push(number);
+            office.saved.lock().push(number);
             Ok(())
         }
     }
@@ -210,7 +210,7 @@ impl<'a> Crew<'a> {
             if path.try_exists()? {
                 number += SAVES_PER_RENDER;
                 let waits = read(&office.names[VIEWER], &path, content, size_bytes)?;
-                let mut tally = self.tally();
+                let mut tally = self.tally.lock();
                 tally.cold_bytes += size_bytes;
                 tally.cold_reads.extend(waits);
             }
@@ -230,7 +230,7 @@ impl<'a> Crew<'a> {
             };
             let frame = office.footage.frame(&folder, index);
             let waits = read(&office.names[machine], &frame.path, frame.content, frame.size_bytes)?;
-            self.tally().warm_reads.extend(waits);
+            self.tally.lock().warm_reads.extend(waits);
             Ok(())
         }
     }
@@ -238,14 +238,6 @@ impl<'a> Crew<'a> {
     fn with_next_office(&self) -> impl Iterator<Item = (&Office, &Office)> {
         self.offices.iter().zip(self.offices.iter().cycle().skip(1))
     }
-
-    fn tally(&self) -> MutexGuard<'_, Tally> {
-        lock(&self.tally)
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
 }
 
 /// Reads and checks a whole file. Returns each read's wait; the first includes the `open`.

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use jiff::Timestamp;
 use rand::seq::SliceRandom;
 use rand::{Rng, rngs::StdRng};
@@ -16,7 +16,8 @@ use crate::bench::Report;
 use crate::bench::footage::{self, Footage, ROOM, Reader};
 use crate::bench::meters::{self, Floor, MachineLoad};
 use crate::load::{Sequence, Viewing};
-use crate::{Lab, Node, parallel};
+use crate::parallel::{self, sleep_until};
+use crate::{Lab, Node};
 
 const CHURN_FRACTION: f64 = 0.05;
 /// Faults and late arrivals fall within this part of the floor's time.
@@ -107,11 +108,8 @@ impl Round<'_> {
             let viewings: Vec<Result<Viewing>> =
                 finishing.into_iter().map(Reader::finish).collect();
             done.store(true, Ordering::Relaxed);
-            injector.join().map_err(|_| anyhow!("the fault injector panicked"))??;
-            let aside =
-                aside.map(|thread| thread.join().map_err(|_| anyhow!("the bystander panicked"))?);
-            let download = download
-                .map(|thread| thread.join().map_err(|_| anyhow!("the download panicked"))?);
+            parallel::join(injector)?;
+            let (aside, download) = (aside.map(parallel::join), download.map(parallel::join));
             let viewings = viewings.into_iter().collect::<Result<Vec<_>>>()?;
             anyhow::Ok((viewings, aside.transpose()?, download.transpose()?))
         })?;
@@ -218,8 +216,4 @@ impl Round<'_> {
         report.add("bytes_checked", viewings.iter().map(|viewing| viewing.bytes).sum::<u64>());
         Ok(report)
     }
-}
-
-fn sleep_until(moment: Timestamp) {
-    thread::sleep(Duration::try_from(Timestamp::now().duration_until(moment)).unwrap_or_default());
 }

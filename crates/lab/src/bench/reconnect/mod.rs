@@ -20,7 +20,7 @@ use self::plan::{File, Plan, Setting};
 use super::meters::MachineLoad;
 use super::{Report, Settings};
 use crate::load::SaveStyle;
-use crate::parallel::{each, retry};
+use crate::parallel::{each, join, retry, sleep_until};
 use crate::units::MIB;
 use crate::{Lab, Spec, TemporaryLab};
 
@@ -99,7 +99,7 @@ impl Round<'_> {
         let killed = thread::scope(|scope| {
             let killer = kills_leader.then(|| scope.spawn(|| self.kill_leader_mid_burst()));
             self.lab.start(&HUBS)?;
-            killer.map(|killer| killer.join().expect("the killer does not panic")).transpose()
+            killer.map(join).transpose()
         })?;
         let held = self.wait_until_only_held_saves_are_queued()?;
         let (heard, busy) = (Timestamp::now(), load.busy_fraction_since()?);
@@ -212,7 +212,7 @@ impl Round<'_> {
             Ok(())
         })?;
         let last_end = ends.into_iter().max().context("no teams")?;
-        thread::sleep(Timestamp::now().duration_until(last_end).try_into().unwrap_or_default());
+        sleep_until(last_end);
         Ok(())
     }
 
