@@ -3,13 +3,14 @@
 //! The hub sees a new file. It is told which file had that path before, and what the program knew of
 //! it, so that a colleague's version that nobody here has read still makes a conflict.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rushes_ledger::{FileId, NameKey, Place, Predecessor};
 
 use crate::state::Slot;
 use crate::state::bases::{Base, Memory};
-use crate::state::queue::Action;
+use crate::state::queue::{Action, Save};
 use crate::{Caller, Drive, Now};
 
 /// How long after a removal the user's base still counts: time for the steps of a script. Later, a
@@ -112,6 +113,31 @@ impl Drive {
     pub(super) fn set_drafts_predecessor(&mut self, file: FileId, to: Option<Predecessor>) {
         for id in self.drafts.ids_of(file) {
             self.drafts.relink(id, |draft| draft.predecessor = to);
+        }
+    }
+
+    /// A queued removal of `from` now takes `into` from `place`, so that is what a refill buries.
+    pub(crate) fn merge_predecessor(&mut self, place: &Place, from: FileId, into: FileId) {
+        let slot = Slot::of(place);
+        if self.departed(&slot).is_some_and(|former| former.file == from) {
+            self.bases.update(&slot, |it| it.departure.iter_mut().for_each(|it| it.file = into));
+        }
+        let is_stale = |it: Option<Predecessor>| it.is_some_and(|it| it.file == from);
+        let drafts = self.drafts.all.iter().filter(|(_, draft)| is_stale(draft.predecessor));
+        for id in drafts.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.drafts.relink(id, |it| it.predecessor.iter_mut().for_each(|it| it.file = into));
+        }
+        let refills: BTreeSet<_> =
+            self.queue.index.names.all(&slot).map(|turn| self.queue.ops[&turn].file).collect();
+        let turns = refills.iter().flat_map(|file| self.queue.index.files.all(file));
+        let turns = turns.filter(|turn| is_stale(self.queue.ops[turn].predecessor()));
+        for turn in turns.collect::<Vec<_>>() {
+            self.queue.rewrite(turn, |op| match &mut op.action {
+                Action::Save(Save { predecessor: Some(it), .. }) | Action::Succeed(it) => {
+                    it.file = into
+                }
+                _ => {}
+            });
         }
     }
 

@@ -129,6 +129,7 @@ impl Drive {
                 && drive.nodes.merged_into(landed) != op.file;
             if landed != op.file && !lives_on && may_merge {
                 drive.merge(op.file, landed);
+                op.places().for_each(|place| drive.merge_predecessor(place, op.file, landed));
             } else if matches!(
                 (&op.action, &verdict),
                 (Action::MakeFolder { .. }, Verdict::Committed { .. })

@@ -607,3 +607,83 @@ fn r3_a_queued_save_shows_at_its_name_though_a_colleagues_slow_save_has_put_anot
         assert_eq!(a.names("p"), b.names("p"));
     }
 }
+
+/// Ann's editor has read the first `p/f`. Bob has replaced that slowly, by unlinking it.
+fn replaced() -> (Hub, Station, Station, Caller) {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.is_lagging = true;
+    b.write(&process(), "p/f", "v2");
+    empty(&mut b, &process(), false);
+    b.write(&process(), "p/f", "bob");
+    (hub, a, b, editor)
+}
+
+fn keep_current(hub: &Hub, station: &mut Station) {
+    let entry = hub.entry("p/f");
+    let seen = entry.sides.iter().map(|side| side.op).collect();
+    let (file, current) = (entry.id, entry.made_by);
+    station.request(Change::Resolve { file, current, seen, keep: Keep::Current });
+}
+
+#[test]
+fn c10_a_file_that_comes_back_is_no_longer_taken_for_the_one_that_succeeded_it() {
+    let (hub, mut a, mut b, editor) = replaced();
+    let mut c = third(&hub);
+    let first = a.stat("p/f").unwrap().node;
+    let first = a.drive.file_id(first).unwrap();
+    a.write(&editor, "p/f", "ann");
+    a.is_lagging = false;
+    keep_current(&hub, &mut b);
+    empty(&mut b, &process(), true);
+    c.request(Change::Restore { file: first, version: 1, base: None });
+    sync(&mut b, &mut a);
+    a.write(&editor, "p/f", "again");
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+    assert_eq!(a.save(&editor, "p/f", "and again", Style::Truncate), Err(Errno::Busy));
+}
+
+#[test]
+fn c13_a_late_save_follows_its_content_into_the_conflict_that_has_brought_that_back() {
+    let (hub, mut a, mut b, editor) = replaced();
+    let mut c = third(&hub);
+    c.read(&process(), "p/f");
+    c.disconnect();
+    c.write(&process(), "p/f", "cy");
+    empty(&mut b, &process(), true);
+    a.write(&editor, "p/f", "ann");
+    c.connect();
+    sync(&mut c, &mut b);
+    assert_eq!(hub.history("p/f.bak"), ["bob"]);
+    assert_eq!((b.peek("p/f"), b.sides("p")), ("bob".into(), vec!["ann".into(), "cy".into()]));
+}
+
+#[test]
+fn c2_a_refill_is_judged_against_the_file_that_its_queued_rename_really_moved() {
+    for (style, refills_first) in REFILLS.map(|it| [(it, false), (it, true)]).concat() {
+        let (hub, mut a, mut b, editor) = replaced();
+        a.lose_next_reply = true;
+        a.write(&editor, "p/f", "ann");
+        a.disconnect();
+        keep_current(&hub, &mut b);
+        b.write(&process(), "p/f", "unseen");
+        a.rename(&editor, "p/f", "p/f.bak").unwrap();
+        if refills_first {
+            hub.pass(Duration::from_secs(3));
+            a.save(&editor, "p/f", "again", style).unwrap();
+        }
+        // The first save's verdict comes before the rest is sent.
+        a.connect();
+        a.divert_next_batch = true;
+        a.run();
+        a.answer_only_first();
+        a.sync();
+        if !refills_first {
+            a.save(&editor, "p/f", "again", style).unwrap();
+        }
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/f"), "unseen", "{style:?} {refills_first}");
+        assert_eq!(b.sides("p"), ["again"], "{style:?} {refills_first}");
+    }
+}

@@ -66,9 +66,10 @@ impl<T: TablesMut> Step<'_, T> {
         op: &Op,
         succession: &Succession,
         place: &Place,
+        heir: FileId,
     ) -> Option<Version> {
         let unseen = succession.unseen.clone()?;
-        Some(self.shown_since(op, succession.predecessor?, place).unwrap_or(unseen))
+        Some(self.shown_since(op, succession.predecessor?, place, heir).unwrap_or(unseen))
     }
 
     /// A succession can add two sides at once.
@@ -122,12 +123,14 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// What was last shown at `place`, if that was another file than `earlier`. A conflict that brought
-    /// back the earlier file's content there would take the name back in time.
+    /// back the earlier file's content there would take the name back in time. `heir` is about to show
+    /// it, so late saves of that other file will go there.
     pub(super) fn shown_since(
         &mut self,
         op: &Op,
         earlier: FileId,
         place: &Place,
+        heir: FileId,
     ) -> Option<Version> {
         let (last, number) = match self.departed_from(place)? {
             Departed::Showing(file, number) => (self.tables.node(file)?, number),
@@ -135,7 +138,12 @@ impl<T: TablesMut> Step<'_, T> {
                 self.tables.target(file).map(|it| (it.clone(), it.entry.version))?
             }
         };
-        self.brought_back_for(op, &last, number).filter(|_| last.entry.id != earlier)
+        let shown =
+            self.brought_back_for(op, &last, number).filter(|_| last.entry.id != earlier)?;
+        if self.rules >= Rules::Third && last.entry.id != heir {
+            self.tables.put_row(&keys::successor(last.entry.id), &heir);
+        }
+        Some(shown)
     }
 
     fn departed_from(&mut self, place: &Place) -> Option<Departed> {
@@ -194,8 +202,8 @@ impl<T: TablesMut> Step<'_, T> {
         {
             None => self.add_side(op, &old, None, unseen, reason),
             Some(own) => {
-                let last =
-                    is_there.then(|| self.contested_content(op, &succession, &entry.place()));
+                let last = is_there
+                    .then(|| self.contested_content(op, &succession, &entry.place(), entry.id));
                 let mut node = old.clone();
                 self.add_version(&mut node, last.flatten().unwrap_or(unseen));
                 self.store(Some(&old), &node);

@@ -130,7 +130,8 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Verdict {
         let folder = self.revive(op, site);
         let mut node = self.blank(op, save.file, save.place.clone());
-        let earlier = succession.and_then(|it| self.contested_content(op, it, &save.place));
+        let earlier =
+            succession.and_then(|it| self.contested_content(op, it, &save.place, save.file));
         let reason = match op.is_late {
             true => Some(ConflictReason::ReservationEnded),
             false => earlier.is_some().then_some(ConflictReason::OutdatedBase),
@@ -191,7 +192,7 @@ impl<T: TablesMut> Step<'_, T> {
         let is_current = !op.is_late && (saw_deletion || base == Some(old.entry.made_by));
         if is_current {
             self.add_version(&mut node, item.clone());
-        } else if let Some(later) = self.shown_since(op, old.entry.id, place) {
+        } else if let Some(later) = self.shown_since(op, old.entry.id, place, old.entry.id) {
             self.add_version(&mut node, later);
         } else if let Some(last) = self.brought_back(old) {
             self.record(&mut node, last);

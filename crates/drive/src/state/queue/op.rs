@@ -124,6 +124,14 @@ impl Op {
         }
     }
 
+    pub fn predecessor(&self) -> Option<Predecessor> {
+        match &self.action {
+            Action::Save(save) => save.predecessor,
+            Action::Succeed(predecessor) => Some(*predecessor),
+            _ => None,
+        }
+    }
+
     pub fn is_request(&self) -> bool {
         matches!(self.action, Action::Request(_))
     }

@@ -259,6 +259,17 @@ impl Station {
         had_batch
     }
 
+    /// Of the diverted batch, only the first operation reaches the hub.
+    pub fn answer_only_first(&mut self) {
+        let mut submissions = std::mem::take(&mut self.diverted);
+        let (first, rest) = (submissions[0].operation.id, submissions.split_off(1));
+        let reply = self.hub.run(Command::Submit { actor: self.machine.into(), submissions });
+        let Reply::Outcomes(outcomes) = reply else { panic!("{reply:?}") };
+        let now = self.now();
+        self.drive.handle_outcomes(now, self.hub.position(), [first].into_iter().zip(outcomes));
+        self.drive.handle_unanswered(now, rest.iter().map(|it| it.operation.id));
+    }
+
     fn follow(&mut self) -> bool {
         if self.is_lagging {
             return false;
