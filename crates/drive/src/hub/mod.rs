@@ -34,6 +34,9 @@ impl Drive {
                 Update::Absent { .. } => None,
             };
             places.extend(self.place_of(update.file()));
+            // A file that is deleted elsewhere shows where its queued save was made.
+            let queued = self.queue.edits_of(update.file()).find(|op| op.save().is_some());
+            places.extend(queued.into_iter().flat_map(|op| op.places().cloned()));
             for entry in new.into_iter().chain(self.mirror.entry(update.file())) {
                 places.extend(shown_as(entry));
             }

@@ -687,3 +687,18 @@ fn c2_a_refill_is_judged_against_the_file_that_its_queued_rename_really_moved() 
         assert_eq!(b.sides("p"), ["again"], "{style:?} {refills_first}");
     }
 }
+
+#[test]
+fn r3_the_kernel_hears_when_a_queued_save_returns_to_its_name_from_a_deleted_backup() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    a.stall_uploads_from = 0;
+    a.write(&process(), "p/f", "queued");
+    empty(&mut b, &process(), true);
+    a.run();
+    a.invalidations.clear();
+    b.unlink("p/f.bak").unwrap();
+    sync(&mut b, &mut a);
+    assert_eq!(a.peek("p/f"), "queued");
+    let (folder, name) = (a.stat("p").unwrap().node, Name::new("f").unwrap());
+    assert!(a.invalidations.contains(&Invalidation::Name { folder, name }));
+}
