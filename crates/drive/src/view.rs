@@ -42,9 +42,16 @@ impl Drive {
     fn contested_place(&self, file: FileId) -> Option<&Place> {
         let save = self.queue.edits_of(file).find_map(|op| op.save())?;
         let place = save.opened_at.as_ref().unwrap_or(&save.place);
-        let other = self.mirror.at(&Slot::of(place)).filter(|other| *other != file)?;
-        let is_file = self.mirror.entry(other).is_some_and(|entry| !entry.is_folder());
-        (is_file && save.kind == Some(SaveKind::Ordinary)).then_some(place)
+        let slot = Slot::of(place);
+        let other = self.mirror.entry(self.mirror.at(&slot).filter(|other| *other != file)?)?;
+        // What has been put there on this workstation keeps the name.
+        let is_ours = self.drafts.introduced.contains_key(&slot)
+            || self.queue.last_at(&slot).is_some_and(|turn| self.queue.ops[&turn].file != file)
+            || save.opened_at.is_some()
+                && other.author.machine == self.machine
+                && !other.is_conflicted()
+                && Some(other.made_by) != save.base;
+        (!is_ours && !other.is_folder() && save.kind == Some(SaveKind::Ordinary)).then_some(place)
     }
 
     pub(crate) fn place_of(&self, file: FileId) -> Option<Place> {
@@ -55,10 +62,11 @@ impl Drive {
     /// that one has left, the name is empty until the hub has heard: a program that is half way
     /// through a save must not find a colleague's file there.
     pub(crate) fn occupant(&self, slot: &Slot) -> Option<FileId> {
-        let last = self.queue.index.names.last(slot).map(|turn| &self.queue.ops[&turn]);
+        let last = self.queue.last_at(slot).map(|turn| &self.queue.ops[&turn]);
         let on_the_hub = self.mirror.at(slot).filter(|_| !last.is_some_and(|op| op.empties(slot)));
         let queued = last.map(|op| op.file);
-        let claims = [self.drafts.introduced.get(slot).copied(), queued, on_the_hub];
+        let opened_here = self.queue.index.names.last(slot).map(|turn| self.queue.ops[&turn].file);
+        let claims = [self.drafts.introduced.get(slot).copied(), queued, opened_here, on_the_hub];
         claims.into_iter().flatten().find(|&file| {
             let position = self.position_of(file);
             position.is_some_and(|(folder, name)| folder == slot.folder && name.key() == slot.key)

@@ -114,7 +114,7 @@ impl Drive {
 
     /// The operation that emptied `place`, if it can still be taken back.
     pub(super) fn joinable(&self, now: Now, place: &Place) -> Option<Turn> {
-        let turn = self.queue.index.names.last(&Slot::of(place))?;
+        let turn = self.queue.last_at(&Slot::of(place))?;
         let op = &self.queue.ops[&turn];
         let (Action::Rename { from, version: Some(_), .. }
         | Action::Delete { from, version: Some(_) }) = &op.action

@@ -702,3 +702,41 @@ fn r3_the_kernel_hears_when_a_queued_save_returns_to_its_name_from_a_deleted_bac
     let (folder, name) = (a.stat("p").unwrap().node, Name::new("f").unwrap());
     assert!(a.invalidations.contains(&Invalidation::Name { folder, name }));
 }
+
+#[test]
+fn a_queued_new_file_keeps_its_name_when_a_file_that_was_moved_from_there_is_saved() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (anns, others) = (process(), process());
+    let opened = a.open_empty(&anns, "p/f").unwrap();
+    a.put(&opened, "moved");
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    a.disconnect();
+    a.write(&others, "p/f", "new");
+    a.close(&anns, &opened);
+    assert_eq!(a.names("p"), ["f", "g"]);
+    assert_eq!([a.peek("p/f"), a.peek("p/g")], ["new", "moved"]);
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!([b.peek("p/f"), b.peek("p/g")], ["new", "moved"]);
+    assert_eq!(hub.conflicts(), [""; 0]);
+}
+
+#[test]
+fn a_committed_new_file_keeps_its_name_when_a_file_that_was_moved_from_there_is_saved() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (anns, others) = (process(), process());
+    let opened = a.open_empty(&anns, "p/f").unwrap();
+    a.put(&opened, "moved");
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    a.write(&others, "p/f", "new");
+    sync(&mut a, &mut b);
+    a.disconnect();
+    a.close(&anns, &opened);
+    assert_eq!((a.names("p"), a.peek("p/f")), (vec!["f".to_owned(), "g".into()], "new".into()));
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!([b.peek("p/f"), b.peek("p/g")], ["new", "moved"]);
+    assert_eq!(hub.conflicts(), [""; 0]);
+}

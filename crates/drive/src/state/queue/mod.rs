@@ -18,6 +18,7 @@ pub(crate) use op::{Action, Op, Progress, Save};
 use rushes_ledger::{FileId, OpId, Time};
 use uploads::Uploads;
 
+use super::Slot;
 use super::table::Table;
 use crate::Content;
 
@@ -92,6 +93,14 @@ impl Queue {
 
     pub fn last_of(&self, file: FileId) -> Option<(Turn, &Op)> {
         self.index.files.last(&file).map(|turn| (turn, &*self.ops[&turn]))
+    }
+
+    /// The last operation to fill or empty a name. A save that was only opened there does neither.
+    pub fn last_at(&self, slot: &Slot) -> Option<Turn> {
+        self.index.names.all(slot).rev().find(|turn| {
+            let moved = self.ops[turn].save().filter(|save| save.opened_at.is_some());
+            moved.is_none_or(|save| Slot::of(&save.place) == *slot)
+        })
     }
 
     /// Newest first.
