@@ -88,11 +88,12 @@ The changes to the nodes' code from 8b19359 to 6657c77 were read as they landed.
 connection that was never closed once it had been replaced, and one exemption in a checker that
 would have hidden the very bug just fixed, a backup landing on a renamed file. Both were put right.
 
-Those from 2ca900e to 144242f were read too, with every change to a checker. That found four faults, all since fixed:
+Those from 2ca900e to a852cb0 were read too, with the changes to the checkers. That found five faults, all since fixed:
 - A conflict could bring back what a file had come to hold after it was moved away from the name.
 - A conflict could have two equal sides, with the unseen save in neither.
 - A change to reservations applied to log entries of an earlier edition of the rules.
 - A killed vim's swap file, such as `.shot.nk.swp`, was taken for half a save and went into `shot.nk`'s history.
+- A queued save of a file that a colleague had renamed hid its own workstation's new file at the old name.
 
 Two new excuses in the independent check were wider than their reasons, and one rewritten test had come to compare
 the product only with itself. All three were narrowed. The L7 test's new set-up (8d68fb2) is as strict as its old one.
