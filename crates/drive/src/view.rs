@@ -32,7 +32,8 @@ impl Drive {
             place
         } else {
             // Someone has deleted it, and a save made here is about to contest that.
-            &self.queue.edits_of(file).find_map(|op| op.save())?.place
+            let save = self.queue.edits_of(file).find_map(|op| op.save())?;
+            self.contested_place(file).unwrap_or(&save.place)
         };
         Some((place.folder, &place.name))
     }

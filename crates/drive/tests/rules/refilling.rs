@@ -740,3 +740,19 @@ fn a_committed_new_file_keeps_its_name_when_a_file_that_was_moved_from_there_is_
     assert_eq!([b.peek("p/f"), b.peek("p/g")], ["new", "moved"]);
     assert_eq!(hub.conflicts(), [""; 0]);
 }
+
+#[test]
+fn r3_a_queued_save_shows_where_it_was_opened_once_the_backup_that_it_followed_is_deleted() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.stall_uploads_from = 0;
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "queued");
+    empty(&mut b, &process(), true);
+    a.run();
+    a.close(&editor, &opened);
+    b.write(&process(), "p/f", "bob");
+    b.unlink("p/f.bak").unwrap();
+    sync(&mut b, &mut a);
+    assert_eq!((a.names("p"), a.peek("p/f")), (vec!["f".into()], "queued".into()));
+}
