@@ -101,6 +101,24 @@ impl Names {
     }
 }
 
+/// A machine shows its own queued save at a steady name, and nothing that the hub has there.
+pub fn check_own_save(
+    record: &Record,
+    machine: MachineId,
+    path: &str,
+    committed: &Bytes,
+) -> Result<(), String> {
+    let Some(own) = record.last_saved.get(&(machine, path.into())) else { return Ok(()) };
+    let is_excused =
+        !STEADY_FILES.contains(&path) || record.has_time_warp || record.is_mingled(own);
+    require!(
+        record.decided.contains(own) || is_excused,
+        "workstation {} read {committed:?} at {path}, where its own {own:?} is queued",
+        machine.0
+    );
+    Ok(())
+}
+
 /// No save, in any style, shows its file to others as missing, empty or half written.
 pub fn check_versions(record: &Record, files: &[HubFile]) -> Result<(), String> {
     for file in files.iter().filter(|file| STEADY_FILES.contains(&&*file.path)) {
@@ -113,8 +131,11 @@ pub fn check_versions(record: &Record, files: &[HubFile]) -> Result<(), String> 
         // A file that had no content yet keeps whatever was written to it.
         let is_blank = |(_, bytes): &&(_, Option<Bytes>)| bytes.as_ref().is_none_or(Vec::is_empty);
         let shown = file.history.iter().filter(|(version, _)| version.kind.took_effect());
-        for (version, bytes) in shown.skip_while(is_blank).skip(1) {
+        let shown: Vec<_> = shown.skip_while(is_blank).collect();
+        for [(_, before), (version, bytes)] in shown.array_windows() {
             let is_whole = match (version.kind, bytes) {
+                // So does one that a resolve has made empty.
+                (VersionKind::Saved, _) if before.as_ref().is_some_and(Vec::is_empty) => true,
                 // One log entry shows only its final state.
                 (VersionKind::Deleted, _) => file
                     .history

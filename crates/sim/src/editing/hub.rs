@@ -189,6 +189,8 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
     for (Submission { operation, .. }, outcome) in sent.iter().zip(outcomes) {
         if let Change::Save(save) = &operation.change {
             let mut record = world.record.borrow_mut();
+            let decided = world.contents.borrow().open(&save.content);
+            record.decided.extend(decided.filter(|_| matches!(outcome, Outcome::Decided { .. })));
             record.sent_for.insert(operation.id, save.file);
             record.sent_as_backups.extend((save.kind == SaveKind::Backup).then_some(operation.id));
         }

@@ -12,6 +12,7 @@ use rushes_ledger::{Change, DrivePath, LockMode, Name, OpId, Outcome, Reservatio
 use super::record::{Bytes, Intention};
 use super::workstation::Run;
 use super::{Tree, World, is_backup};
+use crate::checkers::whole_reads;
 use crate::executor::trace;
 use crate::{Bug, Promise};
 
@@ -185,6 +186,11 @@ impl Process {
                 // A save that is sent again after a hub's restore has blocks, and is still queued.
                 let is_committed = matches!(saved.content, Content::Blocks(_))
                     && drive.queued_saves().iter().all(|it| it.id != saved.version);
+                if is_committed {
+                    let (record, machine) = (self.world.record.borrow(), self.run.machine.id);
+                    let verdict = whole_reads::check_own_save(&record, machine, &at.path, &bytes);
+                    self.world.check(Promise::WholeReads, verdict);
+                }
                 let read = drive.file_id(stat.node).filter(|_| is_committed).and_then(|file| {
                     let hub = self.world.hub.borrow();
                     let numbers = hub.order.numbers(file, saved.version)?;
@@ -469,6 +475,16 @@ impl Process {
         while let Some((folder, path)) = folders.pop() {
             for stat in self.list(folder).await.unwrap_or_default() {
                 let path = DrivePath([&path.0[..], std::slice::from_ref(&stat.name)].concat());
+                // The kernel opens a file by its node, which must lead to what was listed.
+                let by_node = self.call(|drive, now| drive.stat(now, stat.node)).await;
+                if !by_node.is_ok_and(|it| {
+                    (it.saved, it.conflicted) == (stat.saved.clone(), stat.conflicted)
+                }) {
+                    self.world.fail(
+                        Promise::WholeReads,
+                        format!("{path} is listed as one file, and opens as another"),
+                    );
+                }
                 tree.insert(path.to_string(), stat.content().and_then(|it| self.bytes(it)));
                 folders.extend(stat.is_folder().then_some((stat.node, path)));
             }

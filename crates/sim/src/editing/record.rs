@@ -54,6 +54,10 @@ pub struct Record {
     pub intentions: Vec<Intention>,
     /// Contents whose save has returned, with the machine that owes them to the hub.
     pub acknowledged: BTreeMap<Bytes, MachineId>,
+    /// The last of those at each path on each machine.
+    pub last_saved: BTreeMap<(MachineId, String), Bytes>,
+    /// Contents that the hub has given a verdict on.
+    pub decided: BTreeSet<Bytes>,
     /// What a program had written when it was half way through replacing a file.
     pub halves: BTreeSet<Bytes>,
     /// Marks in a file that another local program wrote to, moved or removed while it was open.

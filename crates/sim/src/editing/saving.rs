@@ -61,6 +61,7 @@ impl Process {
             let mut record = self.world.record.borrow_mut();
             self.known.extend((!record.is_mingled(bytes)).then(|| (at.clone(), bytes.clone())));
             record.acknowledged.insert(bytes.clone(), self.run.machine.id);
+            record.last_saved.insert((self.run.machine.id, at.path.clone()), bytes.clone());
             if is_first_to_vacate && self.world.now() - started < PROMPT_REFILL {
                 record.left_empty.remove(&at.path);
             }
