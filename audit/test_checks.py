@@ -526,6 +526,15 @@ class DoctoredRecords(unittest.TestCase):
         self.call("ann", "resolve")
         self.expect()
 
+    def test_only_the_holders_save_may_bring_a_content_back(self) -> None:
+        self.commit(self.logs["ann", 0][1], "restored", 45)
+        self.commit(self.save("cat", self.first), "side", 45)
+        self.reserve("cat", "booked", 1, 40)
+        self.expect()
+        self.logs["cat", 0].pop()
+        self.reserve("ann", "booked", 1, 40)
+        self.expect("exclusive-reservations")
+
     def test_a_late_save_that_is_no_conflict(self) -> None:
         self.reserve("ann", "booked", 1, 40)
         self.commit(self.save("ann", self.second), "saved", 51)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from itertools import combinations, pairwise
 
 from evidence import Evidence, hub_seconds
+from history import Version
 from layout import within
 from record import Call
 
@@ -81,20 +82,31 @@ def check(evidence: Evidence) -> Iterator[str]:
         end_s = min(one.certain_until_s, other.certain_until_s)
         if one.machine != other.machine and nested and start_s < end_s:
             yield f"{one} overlaps {other} for {end_s - start_s:.3f} s"
+    restorers = _restorers(evidence)
     for hold in every:
-        yield from _commits(evidence, hold)
+        yield from _commits(evidence, hold, restorers)
     for log in evidence.logs:
         yield from _clock_jumps(log)
 
 
-def _commits(evidence: Evidence, hold: Hold) -> Iterator[str]:
+def _restorers(evidence: Evidence) -> dict[Version, str]:
+    """A restored version names its content's author. The side that comes with it caused it."""
+    return {
+        restored: side.machine
+        for history in evidence.histories
+        for restored, side in pairwise(history.versions)
+        if (restored.kind, side.kind, restored.time_s) == ("restored", "side", side.time_s)
+    }
+
+
+def _commits(evidence: Evidence, hold: Hold, restorers: dict[Version, str]) -> Iterator[str]:
     for version in evidence.versions:
         during = hold.since_s < version.time_s < hold.certain_until_s
         # A chosen version names the side's author, not whoever resolved the conflict.
         # A crash in mid-save can leave the whole history under its backup's name.
         resolved = version.path.startswith(tuple(hold.resolved_paths))
         chosen_by_holder = version.kind == "chosen" and resolved
-        foreign = version.machine != hold.machine and not chosen_by_holder
+        foreign = restorers.get(version, version.machine) != hold.machine and not chosen_by_holder
         if during and foreign and version.became_current and within(version.path, hold.scope):
             yield f"{version} was committed during {hold}"
     for save in [] if hold.maybe_extended else hold.saves:
