@@ -260,6 +260,18 @@ class DoctoredRecords(unittest.TestCase):
         save.result["removed_bytes"] = 101
         self.expect("one-order")
 
+    def test_a_slow_refill_from_a_side_may_remove_only_its_authors_own_save(self) -> None:
+        for author, verdict in (("ann", ()), ("cat", ("one-order",))):
+            self.setUp()
+            side = self.save(author, self.second)
+            side.arguments["size"] = 200
+            self.commit(side, "side", 35)
+            self.begin_file(PATH)
+            refill = self.save(author, side.id)
+            refill.result["removed_bytes"] = 100
+            self.commit(refill, "saved", 40)
+            self.expect(*verdict)
+
     def test_a_save_that_follows_its_file_into_a_slow_saves_backup(self) -> None:
         refill = self.save("cat", self.first)
         refill.arguments["style"] = "rename-away"

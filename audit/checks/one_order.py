@@ -90,8 +90,17 @@ def _slow_refill(evidence: Evidence, history: History) -> Iterator[str]:
         if first.kind != "saved" or not save or "removed_bytes" not in save.result:
             continue
         base = evidence.saves.get(save.arguments["base"])
-        if base and base.arguments["size"] != save.result["removed_bytes"]:
+        if base and save.result["removed_bytes"] not in _sizes_known(evidence, save, base):
             yield f"silent overwrite: {first} was made from {base.id}, and removed another save"
+
+
+def _sizes_known(evidence: Evidence, refill: Call, base: Call) -> Iterator[int]:
+    """The base's size. If that was one's own side, the file still holds one's save before it."""
+    yield base.arguments["size"]
+    earlier = evidence.saves.get(base.arguments["base"])
+    lost = all(version.kind == "side" for version in evidence.versions_with[base.id])
+    if earlier and lost and len({(c.machine, c.disk) for c in (refill, base, earlier)}) == 1:
+        yield from _sizes_known(evidence, refill, earlier)
 
 
 def _backups(evidence: Evidence, history: History) -> Iterator[str]:
