@@ -88,7 +88,7 @@ The changes to the nodes' code from 8b19359 to 6657c77 were read as they landed.
 connection that was never closed once it had been replaced, and one exemption in a checker that
 would have hidden the very bug just fixed, a backup landing on a renamed file. Both were put right.
 
-Those from 2ca900e to a852cb0 were read too, with the changes to the checkers. That found five faults, all since fixed:
+Those from 2ca900e to 6b71f35 were read too, with the changes to the checkers. That found five faults, all since fixed:
 - A conflict could bring back what a file had come to hold after it was moved away from the name.
 - A conflict could have two equal sides, with the unseen save in neither.
 - A change to reservations applied to log entries of an earlier edition of the rules.
