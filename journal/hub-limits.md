@@ -26,8 +26,8 @@ In the order that we expect to meet them:
    a year.
 3. **Writing the state.** In a large tree each edit rewrites several scattered pages, and one thread
    flushes them. **The rate above is a burst's.** With three replicas on one disk, flushes kept up with
-   only about 11,000 commits a second, and [commits pause](hub-storage.md#when-flushes-fall-behind)
-   once 256 MiB of changes are waiting. A disk for each replica should help; after that, a
+   only 8,000 to 11,000 commits a second, and [the leader slows commits](hub-storage.md#when-flushes-fall-behind)
+   to match: over 30 s the rate is about 15,000. A disk for each replica should help; after that, a
    log-structured store.
 4. **The thread that applies.** Its rows are [read ahead](hub-storage.md#the-applying-thread), four at a
    time, which will be too few once they come from the disk. After that comes a Raft group for each
@@ -35,7 +35,7 @@ In the order that we expect to meet them:
    once a minute make 83 commits a second. Imports and render farms are what come near them.
 5. **One leader for every connection.** Followers can answer reads and feeds, but clients prefer the
    leader. It sends 12,500 pulses a second, and a failover means 5,000 handshakes at once: the
-   slowest commit across one took 1.9 s. A replica accepts 16,384 connections.
+   slowest commit across one took 1.9 s, and up to 2.8 s in later runs. A replica accepts 16,384 connections.
 
 The petabyte itself never reaches the hub, whose record of a file is the same size whatever the
 file's length. It is the store's problem: a billion blocks, none ever deleted.

@@ -122,7 +122,7 @@ second at ten million files. Thirty did not: that run (commit 2fd4211) made 7,70
 Eighteen of those seconds were a bug. Applying waited for the flush's lock, the next flush took it
 first, and applying waited for that one too, although it had made room as it began (fixed in 2b468e1).
 The next run printed nothing in 560 s, and we feared a hang. We found none in any later run: the benchmark
-takes 470 s on a good host, and was silent for nearly all of it. It now names each step.
+takes 420 to 470 s on a good host, and was silent for nearly all of it. It now names each step.
 
 That fix gave 16,200 a second with a pause of 3 s, and showed something worse: **the failover just
 afterwards took 7 s**. The new leader was elected on time. But a follower syncs its log whether or not it
@@ -161,12 +161,30 @@ redb puts each in whichever hole is free. So 20,000 commits a second need about 
 writes a second from each replica. A disk for each replica may give that. Otherwise it takes a
 log-structured store, which is a new format.
 
+### Every full run
+
+Ten million files, each run on a freshly started machine of the same kind, except that the last two shared
+one. Their disks differed, so neighbouring rows compare only roughly.
+
+| Commit | Flat out for | Commits a second | Slowest, s | Commit p99 at 100,000 and 10 million files, ms | Failover: gap and slowest, s | Restart, s | Replacement, s |
+|---|---|---|---|---|---|---|---|
+| 0435445 | 12 s | 23,573 | | 8.6, 127 | 1.43, 1.92 | 25.5 | 55 |
+| 2fd4211 | 30 s | 7,735 | 21 | 9.6, 151 | 1.29, 1.70 | 1.0 | 66 |
+| 55cb1c2, with timers | 30 s | 16,190 | 3.1 | 31, 154 | 7.00, 7.25 | 15.6 | 79 |
+| 965c0e4 | 30 s | 15,286 | 1.4 | 9.0, 21 | 1.31, 1.87 | 16.2 | 123 |
+| c21269b | 30 s | 14,975 | 1.4 | 8.2, 71 | 1.20, 2.30 | 17.0 | 75 |
+| c21269b | 30 s | 14,877 | 1.6 | 6.6, 27 | 1.32, 2.78 | 19.9 | 61 |
+
+Slowing commits gained no throughput, and may have cost 7% of it over 30 s. It bought the slowest commit
+and the failover.
+
 ## A snapshot sent twice
 
 With slow flushes, replacing a replica took 123 s, and once over 136, where it had taken 55 to 79. About
 one more copy of the state was written. The purge checked the hold on the log, waited for a flush, and did not check
 again. A snapshot that set out meanwhile was older than the purge, so its receiver needed another. That
 reading fits the counters and a test shows the race, but those runs' logs were not kept to confirm it.
+With the second check (72cc698), replacements took 75 and 61 s.
 
 ## What went wrong with 5,000 clients
 

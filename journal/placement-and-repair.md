@@ -96,6 +96,15 @@ the office took 122 ms and the longest repair 3.1 s. A cold read still waits abo
 its keeper is silent or new: the office is asked before the store, and one silent machine makes that
 last 400 ms. That is the price of not pulling twice.
 
+| Run | Longest read in the office, and cold, ms | Three copies, p99 and slowest, s | Pulled beyond cold reads, MB | Overtaken |
+|---|---|---|---|---|
+| `6d958d7` | 361, 635 | 2.5, and one never finished | 2.5 | 0.29% |
+| `d88bcc0` | 122, 558 | 2.4, 3.1 | 1.2 | 0.29% |
+| `c21269b`, on a busy host | 214, not recorded | 2.4, 3.6 | 3.3 | 0.25% |
+
+None had a failed read or a lost save. The 214 ms was again a keeper that had just been cut off, and a
+successor that had to search the office.
+
 Repair time is nearly all detection: see [office-membership.md](office-membership.md). The benchmark's
 machines hold a few blocks each, so it does not measure copying. A departed machine with a full 1 TB
 cache is 3 GB for each of 333 others to fetch: by arithmetic, about 3 s more at 10 GbE if the disks
