@@ -372,7 +372,10 @@ impl Process {
     fn give_up(&self, drive: &mut Drive, now: Now, at: &Spot) -> Result<Option<Shown>, Stop> {
         let shown = self.shown_at(drive, now, at)?;
         if let Some(Shown { bytes, .. }) = &shown {
-            self.world.record.borrow_mut().vacated.insert(at.path.clone(), bytes.clone());
+            let (mut record, own) = (self.world.record.borrow_mut(), self.run.machine.id);
+            record.vacated.insert(at.path.clone(), bytes.clone());
+            record.last_saved.retain(|(machine, _), saved| *machine != own || saved != bytes);
+            drop(record);
             self.intend(None, Some(bytes.clone()), None);
         }
         Ok(shown)

@@ -54,7 +54,7 @@ pub struct Record {
     pub intentions: Vec<Intention>,
     /// Contents whose save has returned, with the machine that owes them to the hub.
     pub acknowledged: BTreeMap<Bytes, MachineId>,
-    /// The last of those at each path on each machine.
+    /// The last of those at each path on each machine, until a program there moves or removes it.
     pub last_saved: BTreeMap<(MachineId, String), Bytes>,
     /// Contents that the hub has given a verdict on.
     pub decided: BTreeSet<Bytes>,
