@@ -10,13 +10,15 @@ use nix::sched::{CloneFlags, unshare};
 use crate::hub_faults::hub_command;
 use crate::support::*;
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/studio/released/0.1.0.tar.xz");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/studio/released");
+/// The second has version 2 of the queue and the log, and the second edition of the hub's rules.
+const ARCHIVES: [&str; 2] = ["0.1.0.tar.xz", "55cb1c2.tar.xz"];
 const HUB_AND_STORE: [&str; 4] = ["hub-1", "hub-2", "hub-3", "store-1"];
 const SOHO: [&str; 4] = ["soho-1", "soho-2", "soho-3", "soho-4"];
 const PLATE: &str = "film/plates/plate";
 
 /// A stopped studio with the archive's disks.
-fn released_studio() -> Studio {
+fn released_studio(archive: &str) -> Studio {
     // Addresses are part of what is stored, so each test needs a loopback network of its own.
     unshare(CloneFlags::CLONE_NEWNET).unwrap();
     succeed(Command::new("ip").args(["link", "set", "lo", "up"]));
@@ -28,7 +30,9 @@ fn released_studio() -> Studio {
         serde_json::from_slice(&fs::read(studio.dir().join("lab.json")).unwrap()).unwrap()
     };
     let mut plan = read_plan();
-    succeed(Command::new("tar").args(["-xf", ARCHIVE]).current_dir(studio.dir()));
+    succeed(
+        Command::new("tar").args(["-xf", &format!("{FOLDER}/{archive}")]).current_dir(studio.dir()),
+    );
     let released = read_plan();
     for (index, node) in plan["nodes"].as_array_mut().unwrap().iter_mut().enumerate() {
         node["address"] = released["nodes"][index]["address"].clone();
@@ -79,62 +83,66 @@ fn assert_has_the_offline_work(on: &Workstation) {
 
 #[test]
 fn a_released_hub_and_store_open_whole_and_take_the_released_queues() {
-    let studio = released_studio();
-    studio.start(&HUB_AND_STORE).unwrap();
-    studio.wait_for_voters().unwrap();
-    let reader = newcomer(&studio);
-    assert_has_the_backed_up_history(&reader);
-    assert!(reader.path("film/only-in-the-log").is_dir());
-    // The hub's time is still that of the archive, decades ahead.
-    let token = studio.administer(&["invite", "--office", "soho", "--for", "36500d"]).unwrap();
-    succeed(rushes(&["join", &token, "--name", "late", "--data"]).arg(studio.scratch()));
+    for studio in ARCHIVES.into_iter().map(released_studio) {
+        studio.start(&HUB_AND_STORE).unwrap();
+        studio.wait_for_voters().unwrap();
+        let reader = newcomer(&studio);
+        assert_has_the_backed_up_history(&reader);
+        assert!(reader.path("film/only-in-the-log").is_dir());
+        // The hub's time is still that of the archive, decades ahead.
+        let token = studio.administer(&["invite", "--office", "soho", "--for", "36500d"]).unwrap();
+        succeed(rushes(&["join", &token, "--name", "late", "--data"]).arg(studio.scratch()));
 
-    studio.start(&[&SOHO[..], &["leith-1"]].concat()).unwrap();
-    studio.workstation("soho-1").rushes(&["sync", "--archived", "--timeout", "1m"]);
-    sync(&studio.workstation("leith-1"), &reader);
-    assert!(reader.read("film/render") == lines("render", 12_000_000));
-    assert_has_the_offline_work(&reader);
-    assert_eq!(story(&reader, "film/notes"), ["v1", "v2", "v3"]);
-    assert_eq!(story(&reader, "film/disputed"), ["v1", "v2", "side:offline"]);
-    assert_eq!(story(&reader, "film/rewritten"), ["v1", "unfinished:half"]);
+        studio.start(&[&SOHO[..], &["leith-1"]].concat()).unwrap();
+        studio.workstation("soho-1").rushes(&["sync", "--archived", "--timeout", "1m"]);
+        sync(&studio.workstation("leith-1"), &reader);
+        assert!(reader.read("film/render") == lines("render", 12_000_000));
+        assert_has_the_offline_work(&reader);
+        assert_eq!(story(&reader, "film/notes"), ["v1", "v2", "v3"]);
+        assert_eq!(story(&reader, "film/disputed"), ["v1", "v2", "side:offline"]);
+        assert_eq!(story(&reader, "film/rewritten"), ["v1", "unfinished:half"]);
+    }
 }
 
 #[test]
 fn a_released_workstation_opens_whole_with_no_network() {
-    let studio = released_studio();
-    let laptop = studio.workstation("leith-1");
-    let exported = studio.scratch().join("exported");
-    succeed(rushes(&["export-queue", "--data"]).args([&laptop.data, &exported]));
-    assert!(fs::read(exported.join("film/staged")).unwrap() == lines("staged", 2_500_000));
+    for studio in ARCHIVES.into_iter().map(released_studio) {
+        let laptop = studio.workstation("leith-1");
+        let exported = studio.scratch().join("exported");
+        succeed(rushes(&["export-queue", "--data"]).args([&laptop.data, &exported]));
+        assert!(fs::read(exported.join("film/staged")).unwrap() == lines("staged", 2_500_000));
 
-    studio.start(&[&laptop.name]).unwrap();
-    assert_has_the_offline_work(&laptop);
-    assert_eq!([laptop.text("film/cut"), laptop.text("film/disputed")], ["three", "offline"]);
-    assert_eq!(laptop.json(&["reservations"])[0]["mine"], true);
-    assert!(laptop.status()["pins"].to_string().contains("leith-1/film\""));
+        studio.start(&[&laptop.name]).unwrap();
+        assert_has_the_offline_work(&laptop);
+        assert_eq!([laptop.text("film/cut"), laptop.text("film/disputed")], ["three", "offline"]);
+        assert_eq!(laptop.json(&["reservations"])[0]["mine"], true);
+        assert!(laptop.status()["pins"].to_string().contains("leith-1/film\""));
+    }
 }
 
 #[test]
 fn a_released_office_archives_the_render_of_an_author_who_never_returns() {
-    let studio = released_studio();
-    studio.start(&[&HUB_AND_STORE[..], &SOHO[1..]].concat()).unwrap();
-    let reader = newcomer(&studio);
-    wait_until("the render is archived", || {
-        reader.json(&["copies", "film/render"])["archived"] == true
-    });
-    assert!(reader.read("film/render") == lines("render", 12_000_000));
+    for studio in ARCHIVES.into_iter().map(released_studio) {
+        studio.start(&[&HUB_AND_STORE[..], &SOHO[1..]].concat()).unwrap();
+        let reader = newcomer(&studio);
+        wait_until("the render is archived", || {
+            reader.json(&["copies", "film/render"])["archived"] == true
+        });
+        assert!(reader.read("film/render") == lines("render", 12_000_000));
+    }
 }
 
 #[test]
 fn a_released_backup_restores_with_its_recovery_key() {
-    let studio = released_studio();
-    studio.wipe(&HUB_AND_STORE[..3]).unwrap();
-    studio.start(&["store-1"]).unwrap();
-    let [hub, store] =
-        ["hub-1", "store-1"].map(|name| studio.node(name).unwrap().address.to_string());
-    let mut restore =
-        hub_command(&studio, "hub-1", &["restore", "--store", &store, "--listen", &hub]);
-    succeed(restore.arg("--key-file").arg(studio.dir().join("recovery-key")));
-    studio.start(&["hub-1"]).unwrap();
-    assert_has_the_backed_up_history(&newcomer(&studio));
+    for studio in ARCHIVES.into_iter().map(released_studio) {
+        studio.wipe(&HUB_AND_STORE[..3]).unwrap();
+        studio.start(&["store-1"]).unwrap();
+        let [hub, store] =
+            ["hub-1", "store-1"].map(|name| studio.node(name).unwrap().address.to_string());
+        let mut restore =
+            hub_command(&studio, "hub-1", &["restore", "--store", &store, "--listen", &hub]);
+        succeed(restore.arg("--key-file").arg(studio.dir().join("recovery-key")));
+        studio.start(&["hub-1"]).unwrap();
+        assert_has_the_backed_up_history(&newcomer(&studio));
+    }
 }
