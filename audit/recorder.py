@@ -174,9 +174,11 @@ class Recorder:
         size = size or self.random.randint(
             *self.random.choices(list(SIZES), list(SIZES.values()))[0]
         )
-        call = self.log.begin("save", path, style=style, base=base, size=size, vacant_s=vacant_s)
-        data = content.make(call.id, size)
         pause_s = self.random.uniform(0, MAX_PAUSE_S) if self.random.random() < 0.25 else 0
+        # A save pauses once more before it creates its file.
+        gap_s = vacant_s + pause_s
+        call = self.log.begin("save", path, style=style, base=base, size=size, vacant_s=gap_s)
+        data = content.make(call.id, size)
 
         def finish(descriptor: int) -> None:
             call.result["written_s"] = time.monotonic()
