@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::Read;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_drive::{Caller, ProcessId};
@@ -68,6 +69,19 @@ impl Callers {
 pub(crate) fn process_of(thread: u32) -> Option<ProcessId> {
     let pid = pid_of(thread)?;
     Some(ProcessId { pid, started: Stat::of_process(pid)?.started })
+}
+
+/// Completes once a thread that is waiting for an answer has a fatal signal, which Linux records as
+/// a pending SIGKILL. FUSE reports only the first signal, and not whether it is fatal.
+pub(crate) async fn doomed(thread: u32) {
+    const INTERVAL: Duration = Duration::from_millis(200);
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        let pending = status_of(thread, "SigPnd:").and_then(|it| u64::from_str_radix(&it, 16).ok());
+        if pending.is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0) {
+            return;
+        }
+    }
 }
 
 /// A process that is closing a descriptor, perhaps as it ends or runs another program.
@@ -142,8 +156,12 @@ impl Stat {
 }
 
 fn pid_of(thread: u32) -> Option<u32> {
+    status_of(thread, "Tgid:")?.parse().ok()
+}
+
+fn status_of(thread: u32, field: &str) -> Option<String> {
     let text = read_text(&format!("/proc/{thread}/status"))?;
-    text.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()
+    Some(text.lines().find_map(|line| line.strip_prefix(field))?.trim().to_owned())
 }
 
 fn read_text(path: &str) -> Option<String> {

@@ -56,11 +56,12 @@ impl Requests {
         }
     }
 
-    fn set_lock(&self, id: RequestId, request: LockRequest, waits: bool, reply: ReplyEmpty) {
+    fn set_lock(&self, request: &Request, lock: LockRequest, waits: bool, reply: ReplyEmpty) {
+        let (id, thread) = (request.request_id(), request.pid());
         let lock_waits = self.lock_waits.clone();
         let interrupted = waits.then(|| lock_waits.lock().entry(id).or_default().clone());
         self.run(async move |volume| {
-            let result = volume.set_lock(request, interrupted).await;
+            let result = volume.set_lock(thread, lock, interrupted).await;
             lock_waits.lock().remove(&id);
             answer!(reply, result);
         });
@@ -92,7 +93,7 @@ impl Filesystem for Requests {
     }
 
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<()> {
-        // Every other request ends by itself within a bounded time.
+        // Every other request ends by itself within a bounded time, or when its caller is killed.
         if let Some(interrupted) = self.lock_waits.lock().get(&id) {
             interrupted.cancel();
         }
@@ -508,7 +509,7 @@ impl Filesystem for Requests {
     ) {
         let owner = lock_table::Owner { family: Family::Posix, id: owner.0 };
         let lock = LockRequest { handle, owner, first, last, kind, pid };
-        self.set_lock(request.request_id(), lock, waits, reply);
+        self.set_lock(request, lock, waits, reply);
     }
 
     fn flock(
@@ -524,6 +525,6 @@ impl Filesystem for Requests {
     ) {
         let owner = lock_table::Owner { family: Family::Flock, id: owner.0 };
         let lock = LockRequest { handle, owner, first: 0, last: u64::MAX, kind, pid };
-        self.set_lock(request.request_id(), lock, waits, reply);
+        self.set_lock(request, lock, waits, reply);
     }
 }

@@ -17,6 +17,7 @@ use super::{Handle, Volume};
 use crate::failure::Result;
 use crate::inodes::Shows;
 use crate::lock_table::{Family, Lock, LockTable, Owner};
+use crate::process::doomed;
 
 const MAX_LOCKS_PER_FILE: usize = 10_000;
 
@@ -95,6 +96,7 @@ impl Volume {
     /// With `interrupted`, waits for the lock until that is cancelled.
     pub async fn set_lock(
         &self,
+        thread: u32,
         request: LockRequest,
         interrupted: Option<CancellationToken>,
     ) -> Result<()> {
@@ -106,7 +108,14 @@ impl Volume {
         let mut has_awaited_release = false;
         loop {
             let freed = file.freed.notified();
-            let attempt = self.try_lock(&handle, &file, request.lock()).await?;
+            // A call that does not wait for other holders is not expected to fail with EINTR.
+            let given_up = async {
+                match &interrupted {
+                    Some(interrupted) => interrupted.cancelled().await,
+                    None => doomed(thread).await,
+                }
+            };
+            let attempt = self.try_lock(&handle, &file, request.lock(), given_up).await?;
             if !matches!(attempt, Attempt::Granted) && request.owner.family == Family::Flock {
                 // As on a local disk. Two that kept their shared locks would wait for each other.
                 self.unlock(&handle, request.owner, request.first, request.last, true).await?;
@@ -156,8 +165,14 @@ impl Volume {
         handle: &Handle,
         file: &Arc<FileLocks>,
         lock: Lock,
+        given_up: impl Future<Output = ()>,
     ) -> Result<Attempt> {
-        let mut table = file.table.lock().await;
+        let mut given_up = std::pin::pin!(given_up);
+        let mut table = tokio::select! {
+            biased;
+            table = file.table.lock() => table,
+            () = &mut given_up => return Err(Errno::EINTR),
+        };
         if let Some(obstacle) = table.obstacle(&lock) {
             return Ok(Attempt::HeldHere(obstacle));
         }
@@ -165,7 +180,7 @@ impl Volume {
             return Err(Errno::ENOLCK);
         }
         let mode = if lock.exclusive { LockMode::Exclusive } else { LockMode::Shared };
-        let decision = self.ask(|locked| {
+        let decision = self.ask_until(given_up, |locked| {
             let seen = match locked.inodes.get(handle.inode)?.shows {
                 Shows::Version(version) => Seen::Version(version),
                 Shows::Draft(draft) => Seen::Draft(draft),

@@ -124,12 +124,26 @@ impl Volume {
 
     /// Makes `call` until the drive no longer needs the hub first. It returns only once what the
     /// call saw of the hub is on disk, so that a restart cannot show anything older.
-    async fn ask<T>(&self, mut call: impl FnMut(&mut Locked) -> Result<T, Failure>) -> Result<T> {
+    async fn ask<T>(&self, call: impl FnMut(&mut Locked) -> Result<T, Failure>) -> Result<T> {
+        self.ask_until(std::future::pending(), call).await
+    }
+
+    /// For a call that may wait behind earlier saves, and so for as long as the store is away.
+    async fn ask_until<T>(
+        &self,
+        given_up: impl Future<Output = ()>,
+        mut call: impl FnMut(&mut Locked) -> Result<T, Failure>,
+    ) -> Result<T> {
+        let mut given_up = std::pin::pin!(given_up);
         let result = loop {
             match self.locked(&mut call) {
                 Ok(value) => break Ok(value),
                 Err(Failure::Errno(errno)) => break Err(errno),
-                Err(Failure::Need(need)) => self.workstation.satisfy(need).await,
+                Err(Failure::Need(need)) => tokio::select! {
+                    biased;
+                    () = self.workstation.satisfy(need) => {}
+                    () = &mut given_up => break Err(Errno::EINTR),
+                },
             }
         };
         self.workstation.showable().await;

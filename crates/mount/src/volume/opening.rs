@@ -13,7 +13,7 @@ use super::{Entry, Handle, Locked, Volume, Writer};
 use crate::body::{Body, BodyReader, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno, found};
 use crate::inodes::{Attempt, Intent, Shows};
-use crate::process::Sender;
+use crate::process::{Sender, doomed};
 use crate::read_mode::DirectReads;
 
 /// The kernel's mark on the open that `execve` makes.
@@ -185,7 +185,7 @@ impl Volume {
         let mut was_free = false;
         let mut is_refill = false;
         let created = self
-            .ask(|locked| {
+            .ask_until(doomed(sender.thread), |locked| {
                 let (folder, name) = locked.place_to_change(sender, folder, name)?;
                 locked.inodes.end_retry(sender.thread);
                 let occupant = match was_free {

@@ -189,3 +189,19 @@ fn l9_two_holders_of_a_shared_flock_can_both_wait_to_make_it_exclusive() {
         upgrades.into_iter().for_each(|upgrade| upgrade.join().unwrap());
     }
 }
+
+#[test]
+fn l9_a_program_whose_lock_waits_for_the_store_can_be_ended() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    studio.kill(&["store-1"]).unwrap();
+    // The next lock waits for the last release, and that for the saves before it.
+    a.shell("flock p/f sh -c 'echo one > p/saved'; echo two > p/f.lock; mv p/f.lock p/g; sleep 3");
+    assert_eq!(a.shell("flock -w 0.5 p/f true || echo $?"), "1\n");
+    for waits in ["flock p/f true", "flock -n p/f true", "touch p/f.lock"] {
+        assert_eq!(a.shell(&format!("timeout 0.5 {waits} || echo $?")), "124\n", "{waits}");
+    }
+    studio.start(&["store-1"]).unwrap();
+    converge(&a, &b);
+    assert_eq!(b.shell("flock -w 10 p/f cat p/saved"), "one\n");
+}
