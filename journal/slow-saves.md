@@ -53,6 +53,24 @@ That fix had two faults of its own, both found by the check in its next rounds.
   simpler, but changes what a rename and a delete do; it is dropped only if the file has been deleted
   since its base.
 
+## What a workstation makes of it
+
+When a save of a deleted file goes to that file's successor, the workstation takes the two ids for one, so
+that the work queued behind it follows. Rounds with eight times the slow saves found three faults there.
+
+| Fault | Now |
+|---|---|
+| A queued rename followed to the successor, but the refill still named the old file. It landed clean, and a colleague's save went to the trash with the backup: a silent overwrite | The remembered removal, the open draft and the queued refill follow too (85fe8eb) |
+| The old file came back, and was still taken for its successor, so opens gave ESTALE or ignored its conflict | News of the file ends that (b067b82) |
+| The name showed the colleague's new file, with content older than this workstation's queued save | The queued save shows there until it is decided (b6bec09, a852cb0, 6b71f35) |
+
+The workstation cannot tell a successor from an unrelated new file. So after a plain rename and a new file
+at the old name, its own queued save hides that file too, as it does when two people create one name.
+Stating a limit instead would have been simpler, but a program that reloads would have got old content.
+
+A late save could also miss its name for good: the renamer never refilled it, and a third person's conflict
+brought the content back. Such a conflict now counts as the file's successor.
+
 ## Wrong guesses
 
 - **That a move and its check arrive together.** Two workstations moved one leftover `y@` onto the name,
@@ -68,8 +86,13 @@ shows it to be a backup. So two such saves by one user conflict over the backup 
 replaced it in between. Leaving no base at such names would end that, but `mv render.out render.exr`
 looks the same, and would then overwrite a colleague's edit silently. A quick save now leaves none.
 
+Three rarer cases are stated limits, and lose no content: another's backup that replaces the removed file
+in the gap; two people who write one leftover temporary file; and an unfinished save that hides a queued new
+file. The last was traced after the final runs had begun: `last_at` in the drive's queue should pass over
+operations that show nothing.
+
 ## Old log entries
 
-These outcomes belong to the third edition of the rules. As a one-off check, the logs of 2,500 simulator
-runs with about 28,000 slow saves were applied both by 55cb1c2's ledger and by 673e643's under the second
+These outcomes belong to the third edition of the rules. As a one-off check, the logs of 4,000 simulator
+runs with 45,000 slow saves were applied both by 55cb1c2's ledger and by 6b71f35's under the second
 edition. Every reply and every row was the same.
