@@ -756,3 +756,19 @@ fn r3_a_queued_save_shows_where_it_was_opened_once_the_backup_that_it_followed_i
     sync(&mut b, &mut a);
     assert_eq!((a.names("p"), a.peek("p/f")), (vec!["f".into()], "queued".into()));
 }
+
+#[test]
+fn r3_a_conflict_brings_back_a_save_that_was_made_at_the_name_and_followed_its_file_away() {
+    let (hub, mut a, mut b, editor) = replaced();
+    let mut c = third(&hub);
+    c.read(&process(), "p/f");
+    c.disconnect();
+    c.write(&process(), "p/f", "cy");
+    empty(&mut b, &process(), true);
+    c.connect();
+    c.sync();
+    assert_eq!(hub.history("p/f.bak"), ["bob", "cy"]);
+    a.write(&editor, "p/f", "ann");
+    sync(&mut a, &mut c);
+    assert_eq!((c.peek("p/f"), c.sides("p")), ("cy".into(), vec!["ann".into()]));
+}

@@ -146,6 +146,18 @@ impl<T: TablesMut> Step<'_, T> {
         Some(shown)
     }
 
+    /// A save made at `place` has followed its file away. Its author has seen it at that name, so it
+    /// is what the name last showed.
+    pub(super) fn note_shown(&mut self, file: FileId, place: &Place) {
+        if self.rules >= Rules::Third
+            && self.departed_from(place).is_some_and(|it| it.file() == file)
+            && let (Ok(site), Some(node)) = (self.site(place.folder), self.tables.node(file))
+        {
+            let row = Departed::Showing(file, node.entry.version);
+            self.tables.put_row(&keys::departed(site.folder(), &place.name), &row);
+        }
+    }
+
     fn departed_from(&mut self, place: &Place) -> Option<Departed> {
         // A folder that has merged, or has been deleted and made again, goes on under another id.
         let heir = self.site(place.folder).ok().filter(|_| self.rules >= Rules::Third);

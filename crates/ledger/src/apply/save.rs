@@ -77,12 +77,20 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let content = Some(save.content.clone());
         let item = self.item(op, VersionKind::Saved, content, save.attributes.clone());
+        let has_moved = met.as_ref().is_some_and(|node| {
+            let known_as = save.known_as();
+            (node.entry.parent, &node.entry.name) != (known_as.folder, &known_as.name)
+        });
         let verdict = match met {
             Some(node) if is_only_kept => self.keep_unfinished(op, &node, item),
             Some(node) if node.is_live() => self.save_over(op, &node, save.base, item),
             Some(node) => self.save_over_deleted(op, &site, &place, &node, save.base, item),
             None => self.create(op, &site, save, succession.as_ref(), item),
         };
+        if has_moved && save.kind == SaveKind::Ordinary && verdict == (Verdict::Committed { file })
+        {
+            self.note_shown(file, save.known_as());
+        }
         Ok(match succession {
             Some(succession) => self.conclude(op, succession, verdict),
             None => verdict,
