@@ -101,6 +101,7 @@ last 400 ms. That is the price of not pulling twice.
 | `6d958d7` | 361, 635 | 2.5, and one never finished | 2.5 | 0.29% |
 | `d88bcc0` | 122, 558 | 2.4, 3.1 | 1.2 | 0.29% |
 | `c21269b`, on a busy host | 214, not recorded | 2.4, 3.6 | 3.3 | 0.25% |
+| `b602077`, on an overloaded machine | 1,087, 993 | 2.8, 4.2 | 3.5 | 0.31% |
 
 None had a failed read or a lost save. The 214 ms was again a keeper that had just been cut off, and a
 successor that had to search the office.
