@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use itertools::{EitherOrBoth, Itertools};
+use redb::StorageError;
 use rushes_format::codec;
 use rushes_ledger::{Position, Tables, TablesMut};
 use serde::{Deserialize, Serialize};
@@ -134,7 +135,13 @@ impl TablesMut for Draft {
 /// a write has failed redb refuses reads too, often before the writer can say why.
 fn or_stop<T>(read: Result<T>) -> T {
     read.unwrap_or_else(|error| {
-        panic!("cannot read the hub's state; is its disk full or failing? {error:#}")
+        let reason = format!("cannot read its state; is its disk full or failing? {error:#}");
+        // A full disk is no bug, and gets the same ending as when the writer reports it first.
+        if let Some(StorageError::Io(_) | StorageError::PreviousIo) = error.downcast_ref() {
+            eprintln!("rushes: this hub replica has stopped: {reason}");
+            std::process::exit(1);
+        }
+        panic!("the hub {reason}")
     })
 }
 
@@ -153,6 +160,22 @@ mod tests {
             if rows.len() < 10 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
         rows
+    }
+
+    /// Runs itself again, as the process that is to end.
+    #[test]
+    fn a_read_after_a_failed_write_ends_the_process_with_its_cause_and_no_panic() {
+        if std::env::var_os("READ_FAILS").is_some() {
+            return or_stop(Err(StorageError::PreviousIo.into()));
+        }
+        let ended = std::process::Command::new(std::env::current_exe().unwrap())
+            .args(["--nocapture", "--exact", std::thread::current().name().unwrap()])
+            .env("READ_FAILS", "1")
+            .output()
+            .unwrap();
+        let said = String::from_utf8_lossy(&ended.stderr);
+        assert!(said.starts_with("rushes: this hub replica has stopped"), "{said}");
+        assert_eq!(ended.status.code(), Some(1));
     }
 
     #[test]
