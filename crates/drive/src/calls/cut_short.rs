@@ -24,7 +24,8 @@ impl Drive {
         let draft = &self.drafts.all[&id];
         match self.current(draft.file) {
             Some(current) => current.saved.content.size() == 0,
-            None => draft.attachment == Attachment::Introduces,
+            // With a base, it is the next version of a file that may only be out of sight.
+            None => draft.attachment == Attachment::Introduces && draft.base.is_none(),
         }
     }
 

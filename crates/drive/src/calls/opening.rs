@@ -106,6 +106,7 @@ impl Drive {
             }
             let mut draft = self.new_draft(now, caller, file, &place, None, attributes);
             draft.attachment = Attachment::Introduces;
+            draft.live.replacing = target.is_some();
             (draft.base, draft.predecessor) = (target.map(|it| it.base), predecessor);
             draft
         };

@@ -124,9 +124,10 @@ impl Drive {
             // A save that went to its name's successor leaves the old file a file of its own.
             let lives_on =
                 updates.iter().any(|it| matches!(it, Update::Present(it) if it.id == op.file));
-            // A merge renames the operations in flight, whose verdicts still name the old file.
+            // A merge renames the operations in flight, whose answers are still about the old file.
             let may_merge = matches!(op.action, Action::Save(_) | Action::MakeFolder { .. })
-                && drive.nodes.merged_into(landed) != op.file;
+                && drive.nodes.merged_into(landed) != op.file
+                && updates.iter().any(|it| it.file() == op.file);
             if landed != op.file && !lives_on && may_merge {
                 drive.merge(op.file, landed);
                 op.places().for_each(|place| drive.merge_predecessor(place, op.file, landed));

@@ -772,3 +772,49 @@ fn r3_a_conflict_brings_back_a_save_that_was_made_at_the_name_and_followed_its_f
     sync(&mut a, &mut c);
     assert_eq!((c.peek("p/f"), c.sides("p")), ("cy".into(), vec!["ann".into()]));
 }
+
+#[test]
+fn s4_a_save_that_is_cut_short_does_not_replace_a_file_that_has_moved_out_of_sight() {
+    for crashes in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        b.mkdir("p/d").unwrap();
+        b.rename(&process(), "p/f", "p/d/f").unwrap();
+        sync(&mut b, &mut a);
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        a.put(&opened, "half");
+        if crashes {
+            a.restart()
+        } else {
+            a.kill(&editor, &opened)
+        }
+        a.sync();
+        assert_eq!(hub.history("p/d/f"), ["v1", "unfinished:half"], "{crashes}");
+    }
+}
+
+#[test]
+fn r1_a_verdict_for_an_earlier_id_does_not_merge_a_live_file_into_another() {
+    let (hub, mut a, mut b, editor) = replaced();
+    a.disconnect();
+    a.write(&editor, "p/f", "1");
+    a.write(&editor, "p/f", "2");
+    a.connect();
+    a.divert_next_batch = true;
+    a.run();
+    let second = a.diverted[1].clone();
+    a.answer_only_first();
+    keep_current(&hub, &mut b);
+    empty(&mut b, &process(), true);
+    b.write(&process(), "p/f", "third");
+    a.disconnect();
+    a.connect();
+    a.divert_next_batch = true;
+    a.names("p");
+    // The copy that was on its way arrives, and still names the first file.
+    a.diverted = vec![second];
+    a.answer_only_first();
+    let node = a.stat("p/f.bak").unwrap().node;
+    assert_eq!(a.drive.file_id(node), Some(hub.entry("p/f.bak").id));
+}
