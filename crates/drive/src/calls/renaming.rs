@@ -126,8 +126,8 @@ impl Drive {
         if let Some(current) = moving.current.as_ref().filter(|_| is_backup) {
             self.assume_read(caller, &moving.from, Base { file, version: current.saved.version });
         }
-        if target.is_none() && occupant.is_none() && !is_backup {
-            target = self.vanished(caller, &to).filter(|_| is_save);
+        if target.is_none() && !is_backup {
+            target = self.vanished(caller, &to).filter(|_| is_save && occupant.is_none());
             moving.predecessor = self.predecessor_at(now, caller, &to);
         }
         self.touch(moving.from.folder, now.wall_ns);

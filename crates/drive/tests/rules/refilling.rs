@@ -818,3 +818,19 @@ fn r1_a_verdict_for_an_earlier_id_does_not_merge_a_live_file_into_another() {
     let node = a.stat("p/f.bak").unwrap().node;
     assert_eq!(a.drive.file_id(node), Some(hub.entry("p/f.bak").id));
 }
+
+#[test]
+fn c2_a_refill_that_replaces_a_new_file_that_was_never_saved_is_still_judged() {
+    for style in [Style::Rsync, Style::SlowRename] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        b.write(&process(), "p/f", "bob");
+        a.run();
+        empty(&mut a, &editor, true);
+        a.open_empty(&process(), "p/f").unwrap();
+        a.save(&editor, "p/f", "ann", style).unwrap();
+        a.sync();
+        assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
+    }
+}
