@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `c34acc0`, the first on which a room read a cold sequence through real
+The baseline is commit `c34acc0`, the first on which a room read a cold sequence through real
 mounts with every byte checked. Later versions are timed against it.
 
 One run of each case of `rushes lab bench crowd --tmpfs`, on an otherwise idle 32-core virtual

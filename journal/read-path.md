@@ -179,3 +179,48 @@ Writers bypass the page cache too. That had two consequences, both found late. T
 `fsync` after such a write even for `O_SYNC`, so the mount must sync it. And while handles that could
 also read still used the cache, one program's read could be answered from a page that another had
 fetched; the drive never learnt of it, and the first program's save was a false conflict.
+
+## Late frames
+
+A cold sequence at 70% of the uplink had 1 to 3 late frames in two runs of three. A count says little, so
+`bench play` now also reports the slowest frame. It was 0.30 to 0.48 s of the 0.5 s allowed, in passes
+with none late.
+
+The store's trace showed a full link, and a player that called blocks to the front one at a time: tickets
+523, 527, 528, 524, 552, at about 45 ms each, where a frame of four blocks is due every 42 ms. The store
+sends pulls in order of arrival, and they arrived shuffled. Data was asked for as each frame's root came in,
+and up to 60 blocks at once, each by way of its own keeper. Playing backwards had nothing to do with it.
+
+| Option | Outcome |
+|---|---|
+| Hold later data for an earlier root, and ask for 4 MiB for each millisecond of the planner's pause | Bursts of 35 to 60 blocks remained, since every read began a new pass. Slowest frame 0.21 to 0.44 s on a busy machine |
+| The same hold, and let the bytes on their way grow by 4 MiB a pass, 2 ms apart at least. What has arrived is replaced at once | Chosen (`4ba255f`). A fixed pace would have capped a fast reader at about 2 GB/s |
+| Raise the next several blocks whenever a stream waits | Not built. A crowd always waits, and a raised search probes its keeper every 20 ms |
+| A due time in `Ask` and `Pull`, for the store to sort by | Not built. It is exact, and the next step if the margin proves too thin, but it changes two protocols |
+
+Three alternating runs on an idle machine, slowest frame in seconds:
+
+| | `55cb1c2` | With the change |
+|---|---|---|
+| Forwards | 0.48, 0.36, 0.38 | 0.27, 0.38, 0.26 |
+| Backwards | 0.44, 0.47, 0.30 | 0.31, 0.20, 0.17 |
+
+About 0.17 s is the listing, the first two frames and their roots, before any read-ahead can begin.
+
+## Memory for each file
+
+A streaming workstation stays near 120 MiB only while it knows few files. heaptrack, after one workstation had
+created 20,000 files of 1 KB and another had listed them; live heap in MB:
+
+| | Listed them | Created them |
+|---|---|---|
+| The mount's inodes and cached names | 10.7 | 9.0 or more |
+| The mirror of the hub's entries | 9.3 | 8.6 |
+| The queue | | 10.6 |
+| The bases of saves | | 7.1 |
+| The cache's inventory and the keeper's directory | | 5.2 |
+| All, less FUSE's read buffers, which are mostly untouched | 22 | 56 |
+
+So a listed file costs 1.1 KB and a created one 2.8 KB, in tables that are all in memory by design. Halving the
+largest would not meet the goal, because streaming alone takes nearly all of it. Keeping the mirror and the
+bases on disk, with a bounded cache, would. Nothing was changed.

@@ -99,3 +99,81 @@ made room for the other would lengthen both queues without end. A one-way delay 
 Having pulls allow only for the part of the uploads' queue beyond the common target was tried, and not
 committed: the save took 13.8 s instead of 14.3, and the crowd 1.12 floors instead of 1.04 (256 MiB each,
 250 Mbit/s, one run).
+
+## A seek beside a crowd
+
+A seek took up to 200 ms where its block needs 34, and 130 ms where it needs 8. The reckoning had been that
+it waits once in the queue. The trace showed the whole block granted at once, and delivered 70 ms later at
+1 Gbit/s. That fits a keeper's connection, idle between blocks, which TCP starts slowly again: seven round trips for
+a MiB, each through the crowd's queue. That queue was nearer 30 ms than 15, because a connection that is seldom
+used reports it late. The first seek also needs the folder's listing and the file's root.
+
+So the crowd now makes way: its window shrinks to leave 3 ms of queue. Lowering the target for good was not
+tried, since it also covers the time that busy machines take to answer. Beside 80 readers at 250 Mbit/s, three
+alternating runs on an idle machine, slowest seek in ms:
+
+| `55cb1c2` | Making way until the waiting block is delivered |
+|---|---|
+| 167, 182, 204 | 130, 155, 150 |
+
+The queue was refilling between the root and the block. Now the crowd makes way for 150 ms after each waiting
+grant (`a1eb1f0`); [performance.md](../docs/performance.md) has the result. The first version also stopped the
+window growing meanwhile. With a bystander who never stops, a long link's rate might then never have been found, so
+that was taken out, and the model link has such a bystander.
+
+## Cold connections
+
+At 80 ms a crowd took 1.05 to 1.14 floors on cold connections and 0.99 on used ones. The trace had three losses: half
+a second at the start, while sixty connections began slowly together; an overflow when they all opened; and 0.4 s at
+the end, where the last blocks still fell to connections that had hardly been used. So a machine now fetches some
+padding when it connects, at the lowest priority (`8b6b1e4`).
+
+80 keepers, 256 MiB of frames, 250 Mbit/s. One reader on a busy machine, and the floor is 9.62 s; or 80 on an idle one.
+
+| Priming | One reader, s | 80 readers, over the floor |
+|---|---|---|
+| None | 10.39 | 1.052, 1.092, 1.057 |
+| 1 MiB, all machines at once | 9.90 | 1.121, 1.161, 1.177 |
+| 256 KiB, all at once | 9.93 | |
+| 512 KiB, six at a time | 9.97 | |
+| 256 KiB, eight at a time: chosen | 9.84; later 9.71 to 10.19 in six runs | See [performance.md](../docs/performance.md) |
+
+The first version looked good with one reader and was **worse than nothing** with 80. Its trace ended with a second
+of idle link, while three connections moved 1 MB/s. Eighty machines primed together had each had a small share
+of the link, and BBR evidently kept that as the path's rate. The smaller amount ends before BBR can conclude anything.
+
+Is it only good for a benchmark, which reads seconds after it connects? Under BBR, no. With a movie and one reader,
+the first byte took 0.28 s after four minutes of idleness and 0.30 s after an hour, against 0.42 s unprimed. The whole read
+took 9.84, 10.00 and 9.85 s, against 10.21. CUBIC was not measured,
+because the test machine does not allow it inside a namespace. By default Linux shrinks an idle CUBIC connection's
+window, so little of the gain should be expected there.
+
+The overflow at the start remains, and costs 1 to 3 MB sent twice. Growing the window only while half of it is in
+use did not help: 9.68 to 10.38 s in six runs, against 9.71 to 10.19. It was not kept.
+
+On separate machines at 80 ms with 1% loss, 72 readers of a store that had just restarted took 1.118 floors for a movie
+and 1.096 for frames. Before these changes, 80 readers of a store that had been running took 1.062 and 1.020. The two
+are not like for like, and the difference was not traced, so a cost of priming on a lossy line is not ruled out.
+
+## A route that lengthens
+
+On 16 real machines, the round trip was raised from 20 to 80 ms under a running store, with 1% loss. One run each:
+
+| Store | Over the floor |
+|---|---|
+| `55cb1c2` | 2.96 |
+| With making way and priming | 2.3 for a movie, 4.0 for frames |
+| `b23361d`, after 45 s of idleness | 2.02 |
+| Restarted after the change | 1.13 |
+
+The kernel keeps a connection's least round trip for five minutes, and `ss` showed one at 79 ms among others at 20. The
+allowance for foreign delay was the least excess over any connection's own minimum, so that one erased it, and the
+rest showed 60 ms of queue. `b23361d` remembers the idle round trip itself. That mends the model and only part of
+the real case; the rest was not traced.
+
+## Starved machines
+
+On an overloaded test machine, a crowd pulled 2 to 3 copies, and the changes above were suspected. On eight idle cores, 48 readers
+at 80 ms pulled 1.01 to 1.03 copies with or without them. Squeezed onto four, `55cb1c2` pulled 2.1 copies in one run and
+gave a reader EIO in the other, when 25 machines took the store for dead; the new code pulled 1.5 and 2.3. The likely cause is
+that a keeper with no processor for 400 ms looks dead, so another pulls its blocks.
