@@ -138,8 +138,37 @@ were also run in a crowded variant, with every seed slow and most work on two na
 | Most of the rest | The wider checker | The save's steps had been joined, or another local program had refilled the name first, so it had removed nothing |
 | The crowded runs | The record | Another local program removed a temporary file during the pause |
 
-The checker of names has no planted bug: forgetting each name's last file passed 8,000 seeds, as steady
-files are never deleted for good. It has been seen to fail on the hub's first wrong guess.
+The checker of names has no planted bug. Forgetting each name's last file passed 8,000 seeds, and naming a
+name's first predecessor passed 2,000. It has been seen to fail on the hub's first wrong guess. Two more checks
+came with 09070e7: a workstation shows its own queued save, and every listed node leads to what was listed.
+Without b067b82, the second fails 2 of 10,000 crowded seeds.
+
+## Millions of seeds
+
+| Commit | Fresh seeds | Failed | The product's faults among them |
+|---|---|---|---|
+| 991c247 | 200,000 | 9 | 16085635, above. The others pass with the corrections above |
+| 4cddf70 | 960,000 | 9 | 44109874: a save of a deleted file used an id that had been merged, so reads of it left no base. 43316262: a writer joined a temporary file's draft, which had no reservation. 43255067, a stated limit. 43240809, below |
+| a852cb0 | 240,000 | 1 | None |
+| 09070e7 | 1,000,000 | 15 | 45675963: an answer about an earlier id merged a live file into a third. 45667646: a crashed save emptied a file that had moved out of sight. 45616474, below |
+| 3d20539 | 500,000 | 3 | 43876445: a slow save onto another program's unsaved new file named no predecessor. 44911388 and 46884715, below |
+| **335ab90** | 160,000 | 1 | 56008976, below |
+
+Those that are not called a limit or listed below are fixed, each with a test. The other failures were the
+record's or a stand-in's. Twelve at 09070e7 pass since the record stopped expecting a queued save that a local
+program had moved or removed; three seeds of that kind were traced, in the crowded variant, and those twelve were not.
+
+Five seeds still fail at 335ab90. Every save's bytes are in some history.
+
+| Seed | What happens |
+|---|---|
+| 45616474 | Two workstations write one leftover `x@`, and one moves it onto the name. The other's save and removal follow the id |
+| 43240809 | After a hub restore, one program replaces another's save on the same workstation. The likely cause is that a folder's merge, which the restore undid, had taken its bases away |
+| 56008976 | A file was open while a colleague renamed it, and another local program then made a new file at the name. The name shows that new file, and not the first program's later queued save, which the hub is holding |
+| 44911388, 46884715 | A name shows the hub's file while this workstation's save there is queued. Not traced to a line |
+
+The crowded variant failed 8 of 100,000 seeds at 6b71f35. Three had 45675963's symptom. Of the other five,
+which were not traced, two report a buried save, two a hidden queued save, and one a late commit.
 
 ## A checker that could not fail
 

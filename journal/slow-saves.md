@@ -36,6 +36,7 @@ The hub keeps two rows for this, and one looked enough.
 
 The row for a name at first held only the file. One that was moved away and edited came back with
 content that the name had never shown, perhaps from another project. It now holds the version too.
+That alone took a name back past a save that had followed the file away, so such a save advances it (3d20539).
 
 ## Late saves
 
