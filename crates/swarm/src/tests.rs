@@ -1,5 +1,6 @@
 //! Whole swarms in one process, for the faults that no honest node can be made to show.
 
+use std::collections::HashMap;
 use std::future::ready;
 use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
@@ -52,7 +53,9 @@ impl Rig {
 
     fn join_gossip(&mut self) -> (Identity, Office, SocketAddr) {
         let identity = self.studio.workstation("soho");
-        let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        // An address of its own, so that no other test takes the port before it is bound again.
+        let host = [127, rand::random_range(254..=255), rand::random(), rand::random_range(1..255)];
+        let listen = TcpListener::bind(SocketAddr::from((host, 0))).unwrap().local_addr().unwrap();
         let office = Office::start(OfficeConfig {
             id: identity.id(),
             office: "soho".into(),
@@ -157,9 +160,8 @@ async fn a_keeper_that_answers_probes_but_has_lost_an_ask_is_asked_again_with_no
     let (blocks, reader) = (rig.stored_blocks(32).await, rig.honest_machine());
     let (identity, _, address) = rig.join_gossip();
     let me = Contact { id: identity.id(), address };
-    rig.wait_until_all_have_met().await;
-    let block = kept_by(me.id, &reader, blocks);
-    let (bytes, lost_ask) = (block.bytes().clone(), Mutex::new(None));
+    let bytes: HashMap<_, _> = blocks.iter().map(|it| (it.id(), it.bytes().clone())).collect();
+    let lost_ask = Mutex::new(None);
     let forget = move |_, request: Message<Request>, responder: Responder<Peers>| {
         let (response, payload) = match (request.head, &mut *lost_ask.lock()) {
             (Request::Ask { .. }, lost @ None) => {
@@ -170,13 +172,16 @@ async fn a_keeper_that_answers_probes_but_has_lost_an_ask_is_asked_again_with_no
             (Request::Ask { .. }, Some(lost)) if lost.cancelled().now_or_never().is_none() => {
                 (Response::From(me), Bytes::new())
             }
-            (Request::Get { .. }, _) => (Response::Block, bytes.clone()),
+            (Request::Get { id, .. }, _) => (Response::Block, bytes[&id].clone()),
             _ => (Response::No, Bytes::new()),
         };
         responder.finish(response, payload, Priority::Waiting);
         ready(())
     };
+    // It listens before they meet, or the reader's first dial could be refused.
     let _keeper = Server::bind(address, &identity).unwrap().serve(forget).start();
+    rig.wait_until_all_have_met().await;
+    let block = kept_by(me.id, &reader, blocks);
     let fetch = reader.fetch(block.id(), Priority::Waiting);
     assert_eq!(timeout(Duration::from_secs(20), fetch).await.expect("it hangs"), Ok(block));
     assert_eq!(pulled_bytes(&[reader]), 0);
