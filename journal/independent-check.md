@@ -18,12 +18,96 @@ Locks are local while a workstation is offline, and a recorder cannot tell when 
 is judged only on turns that every workstation takes at once after healing. Whether a lock holds
 across a fault is not checked.
 
-## What was run
+## The latest runs
+
+**At 335ab90 every promise held in every run**, and the three planted bugs were caught.
+
+| Where | Runs | Saves | Reads |
+|---|---|---|---|
+| 15 separate virtual machines, with power cuts, partitions, wrong clocks and three machines destroyed; seed 6006 | 1 of 6 minutes | 8,512 | 16,509 |
+| One machine; seeds 9001 to 9010 for 60 s, and 26 rounds of 30 s | 36 | 30,842 | 55,960 |
+| One machine, slow-heavy (below) | 34 of 60 s | 34,888 | 63,141 |
+
+Two faults that earlier rounds found are **not fixed**, and can still fail a round; neither loses a
+save. They are marked under [Faults found](#faults-found). In the run on separate machines a
+neighbour read the 24 MiB render in 0.2 s with the store off, and the other office in 3.8 s during its upload.
+
+### On the way there
+
+The first rounds showed that a dozen clean rounds prove little: the commonest fault met one
+ordinary round in twenty. So rounds were run in hundreds, many of them **slow-heavy**, with
+`edit_slowly` in `recorder.py` weighted 4 instead of 0.5 (21 rounds, of 150 s, had 2). Others last 30 or 60 s.
+
+| Commits | Kind | Runs | Failed | Of those, false alarms | Saves | Reads |
+|---|---|---|---|---|---|---|
+| 3d20539 | Ordinary | 55 | 0 | | 45,148 | 80,764 |
+| 3d20539 | Slow-heavy | 60 | 1 | 0 | 62,620 | 113,314 |
+| 3d20539 | Separate machines | 1 | 0 | | 4,905 | 9,268 |
+| a852cb0, 09070e7 | Ordinary | 65 | 0 | | 60,277 | 108,171 |
+| a852cb0, 09070e7 | Slow-heavy | 233 | 6 | 3 | 240,880 | 436,826 |
+| 09070e7 | Separate machines | 1 | 0 | | 9,782 | 18,454 |
+| a852cb0 | Separate machines | 1 | 0 | | 6,370 | 12,184 |
+| 965c0e4 to b067b82 | Ordinary | 101 | 0 | | 84,928 | 152,573 |
+| 965c0e4 to b067b82 | Slow-heavy | 336 | 20 | 4 | 341,155 | 617,263 |
+| 23356d0 | Separate machines | 1 | 0 | | 5,733 | 10,893 |
+| 991c247, 23356d0 | Ordinary | 112 | 4 | 2, and one with no verdict | 107,655 | 195,620 |
+| 991c247 | Slow-heavy | 117 | 12 | 8 | 149,214 | 275,364 |
+| 55cb1c2 to 01734de | Ordinary | 71 | 3 | 0 | 89,835 | 166,178 |
+| 55cb1c2 | Ordinary, on other hosts | 75 | 9 | 4 | Not counted | |
+| 01734de | Slow-heavy | 70 | 30 | 3 | 70,810 | 128,476 |
+| 55cb1c2 | Separate machines | 1 | 1 | 0 | 10,004 | 19,097 |
+
+Failures are as the checker of the day judged them. No failed seed was run again. Seeds 5001 and 5501
+were started twice by mistake; all four held, and are not in the table. Rounds that were cut short to
+make room for a newer build are left out too.
+
+Runs on separate machines had 15 of them, 11 being workstations, and 3 to 7 minutes of load. The faults
+were those [below](#earlier-runs). In the runs at 55cb1c2, 09070e7 and 335ab90, the render's author, a
+neighbour and a replica were then destroyed, and replaced by fresh machines under load. At 09070e7 the
+lock fault below kept the neighbour from reading with the store off. The plants were also caught at
+09070e7 and 3d20539.
+
+### Faults found
+
+No save's bytes were lost. Most need a colleague's save that leaves its name empty for over two seconds.
+
+| Fault | Seen | Now |
+|---|---|---|
+| After a restart, a lookup made while the hub was away left its ENOENT in the kernel. The file stayed missing there, even after `sync` | Seeds 3417 and 20500; then from a script | Fixed in 23356d0 |
+| With the store down, a second `flock` after a locked save blocked, even with `LOCK_NB`, and SIGKILL did not end it | No check saw it: a killed recorder took 20 s to die, on separate machines. Then every time from a script, at 55cb1c2 too | The program can now be killed (40c5671). The wait remains, and is a stated limit |
+| An invitation made on a machine whose clock is a day slow has already expired | Replacing a destroyed machine | The manual says so (ffe3625) |
+| A process read a file that a colleague then renamed to a backup and deleted. Its next save revived the backup, and the name stayed empty | One ordinary round in twenty, and on separate machines | Fixed in 673e643, and two rarer forms in 4cddf70 |
+| Deleting that backup became a deletion side of the revived file | 11921, 20451 | Brought in by that fix, and fixed in 4cddf70 |
+| A workstation took a revived file for the one that had succeeded it. It could open a conflicted file to write, or got ESTALE for good | 30644, 10945 | Likewise; fixed in b067b82 |
+| **A silent overwrite.** A slow refill was judged against an earlier file than the one that it had moved, so a colleague's unread save went to the trash with nobody told | 11149, 11750; later saves landed in the backup in 5545, 11943 | Fixed in 85fe8eb |
+| A workstation's queued save followed its file into a colleague's backup, and the name showed older content or nothing | 5543, 11444, 11944, 12249, 30444, 30647, 41721 | Fixed for a queued save, in b6bec09 to 6b71f35 |
+| The same, once that save is committed. The renamer never refills the name, a third workstation creates it, and the conflict shows the content before the save | 50543 | Fixed in 3d20539 |
+| An unlink and a refill 1.9 s apart, with a colleague's deletion and revival between them, become two sides: a deletion, and then the content | 11143, 11840, 50624, 71200 | **Not fixed**; a stated limit. The later side stands for its author |
+| A late creation is discarded by `resolve --keep current`. A later save from one of its sides conflicts, and brings back the last discarded side as the file | 80421 | **Not fixed**; a stated limit |
+| A queued save goes to the name's new file, but the slow unlink behind it hits the old one, so the refill conflicts with its own base | 41222, at b067b82 | Not seen since, and not known to be fixed |
+
+### False alarms
+
+Each new excuse has doctored records that must still fail, and had a second reader. The records from
+991c247 to 09070e7 were then judged again, and those of real faults still failed.
+
+| Alarm | Cause | Now |
+|---|---|---|
+| A save landed twice | A killed save's backup was committed 1 ms before the queued version that it copies | The log must show that rename, of the machine's own save (e36a329) |
+| A save deleted its file | `resolve --keep current` puts a late creation in the trash. Or a deleted backup came back to its name | The first needs that resolve in the log. The second needs the size that the save moved |
+| A save landed twice, or was dropped | A slow save now brings an unread save back as a side. The first rule for that mistook backups for earlier files | The side comes straight after the refill's, and repeats what an earlier file held last |
+| A silent overwrite | What was replaced was a restored content that its author had read, or that disk's own save | Only those are excused |
+| A read went back | The author of such a side read the file that has the name | Only that author, and that content |
+| A partial version | A refill that was killed after a long gap joined someone's conflict | The recorder logs its gap. One round at a852cb0 still fails, as the log then left out a pause |
+| A commit inside a reservation | A restored version names its content's author, and the holder's save had caused it | It is charged to the side that comes with it, which also catches an intruder |
+| No verdict | A recorder was stopped before it had a signal handler | That exit is accepted |
+
+## Earlier runs
 
 | Commit | Where | Runs | Saves | Reads | Reservation grants |
 |---|---|---|---|---|---|
-| **85ff8d5** | One machine, 9 workstations; seeds 3001 to 3004 | 4 of 60 s | 5,263 | 11,587 | 121 |
-| **85ff8d5** | 15 separate virtual machines, 11 workstations | 1 of 170 s | 3,986 | 8,955 | 94 |
+| 85ff8d5 | One machine, 9 workstations; seeds 3001 to 3004 | 4 of 60 s | 5,263 | 11,587 | 121 |
+| 85ff8d5 | 15 separate virtual machines, 11 workstations | 1 of 170 s | 3,986 | 8,955 | 94 |
 | 2ca900e, 212407b | One machine, 9 workstations; seeds 3001 to 3004 at each | 8 of 60 s | 10,446 | 23,022 | 215 |
 | 2ca900e, 212407b | 15 separate virtual machines, 11 workstations | 2 of 155 s | 8,675 | 18,697 | 226 |
 | 4db7749 | One machine, 9 workstations; seeds 2001 to 2005 | 5 of 60 s | 6,949 | 15,211 | 152 |
@@ -53,7 +137,7 @@ it during the upload, in 8 to 10 s.
 Three bugs planted in a running studio at 6657c77 were each caught by the right check. The unit
 tests plant more in the records. Release 0.1.0 fails the check, on the first two faults below.
 
-### The last runs
+### From 2ca900e to b0db01b
 
 **85ff8d5 failed two of its four rounds on one machine**, one on a stated limit and one on a false alarm.
 In all, four of the twelve rounds at the last three commits failed. None was run again at its commit,
@@ -64,7 +148,7 @@ and the checker was not changed. No save's bytes were lost.
 | 2ca900e, 3003 | Opening a conflicted file to write gave ESTALE | An offline workstation edited a file, deleted it and later created the name, while a colleague deleted and created it too. It could then neither write the file nor resolve it by name until its mount restarted | Fixed in 85ff8d5. A script showed it every time at 212407b, and no longer does |
 | 212407b, 3004 | A save deleted its file | The mount was killed and restarted between an unlink and the refill, 1.9 s apart. The hub saw a deletion and a new file, as after a longer gap | Fixed in bd4ea87: [the step waits again](joining-save-styles.md#across-a-crash) |
 | 85ff8d5, 3002 | 18 reads went back to older content | The last fault in the next table, for the first time in an ordinary round. A mount was killed after unlinking a save that it had not read. The name was created there 8 s later, during a colleague's slow save, and went back two saves for everyone | It broke whole-reads, and `resolve --keep current` then kept the older content. Fixed in b0db01b, and for a move onto the name in 673e643 |
-| 85ff8d5, 3003 | A save landed twice | A killed save left its backup, which was committed 1 ms before the version that it copies. The file's own history has each save once | A false alarm, going by the records. The checker still raises it |
+| 85ff8d5, 3003 | A save landed twice | A killed save left its backup, which was committed 1 ms before the version that it copies. The file's own history has each save once | A false alarm, ended in e36a329 |
 
 Every promise held in the three runs on separate machines. In the one at 85ff8d5 the large file was still
 queued when its author's disk was erased, so reading it with the store off was tested there only at the
@@ -74,7 +158,7 @@ At 851a1ad, which changes only a keeper's answers, four rounds of 60 s on one ma
 4004). But the test command's own round at 85ff8d5 had met the whole-reads fault again, through a save of
 a deleted file. Both forms were then fixed: see [joining-save-styles.md](joining-save-styles.md).
 
-## What it found
+## What the earlier runs found
 
 No save's bytes were lost, no read was mixed, no reservations overlapped, and no version became
 unreadable. Three of the four faults need a save that leaves its name empty for over two seconds,
@@ -98,7 +182,7 @@ and went to the trash with it (seed 1006). Since 673e643 it is a side: see [slow
 A power cut between a program's rename-away and its refill leaves the file, with its history, under
 the backup's name for everyone, as on a local disk. That happened in real runs, and is a stated limit.
 
-## Where the check was wrong
+## Where the check was wrong earlier
 
 Each alarm was traced in the records, and the same records were checked again after the correction.
 
