@@ -158,14 +158,14 @@ Those that are not called a limit or listed below are fixed, each with a test. T
 record's or a stand-in's. Twelve at 09070e7 pass since the record stopped expecting a queued save that a local
 program had moved or removed; three seeds of that kind were traced, in the crowded variant, and those twelve were not.
 
-Five seeds still fail at 335ab90. Every save's bytes are in some history.
+Six seeds still fail at 335ab90. One of them, 37917, is among the first 100,000. Every save's bytes are in some history.
 
 | Seed | What happens |
 |---|---|
 | 45616474 | Two workstations write one leftover `x@`, and one moves it onto the name. The other's save and removal follow the id |
 | 43240809 | After a hub restore, one program replaces another's save on the same workstation. The likely cause is that a folder's merge, which the restore undid, had taken its bases away |
 | 56008976 | A file was open while a colleague renamed it, and another local program then made a new file at the name. The name shows that new file, and not the first program's later queued save, which the hub is holding |
-| 44911388, 46884715 | A name shows the hub's file while this workstation's save there is queued. Not traced to a line |
+| 37917, 44911388, 46884715 | A name shows the hub's file while this workstation's save there is queued. Not traced to a line |
 
 The crowded variant failed 8 of 100,000 seeds at 6b71f35. Three had 45675963's symptom. Of the other five,
 which were not traced, two report a buried save, two a hidden queued save, and one a late commit.
