@@ -71,6 +71,21 @@ backups are now read on every workstation after every episode.
 | `6657c77` | 2701, `--uplink 100mbit` | 1 h | 118 episodes, 1,507 faults (497 during a LAN-first save), 30,397 saves, 79,987 reads: no violation |
 | `6657c77` | 2702 | 38 min | 90 clean episodes, then **a read hung for good** |
 | `4db7749` | 2703 and 2704, `--uplink 100mbit` | 40 min each | 164 episodes, 41,645 saves, 108,546 reads: no violation |
+| `55cb1c2` | 2802; 2803, `--uplink 100mbit` | 1 h each | 270 episodes, 70,999 saves: no violation |
+| `01734de` | 2810, five replicas, 13 workstations, 30 ms | 40 min | 54 episodes, 30,153 saves: no violation |
+| `dc0c961` | 2831, `--uplink 100mbit` | 1 h | 120 episodes, 1,537 faults (501 during a LAN-first save), 30,665 saves: no violation |
+| `6b71f35` | 2851 | 1 h | 151 episodes, 1,932 faults (363 during a LAN-first save), 41,507 saves, 109,161 reads: no violation |
+| `6b71f35` | 2850, `--uplink 100mbit` | 17 min | 35 clean episodes, then **a hub replica panicked** |
+| `3d20539` | 2861; 2860, `--uplink 100mbit` | 38 min each | 173 episodes, 46,348 saves: no violation |
+| `335ab90` | 2871; 2850, `--uplink 100mbit` | 27 min each | 121 episodes, 1,527 faults, 33,668 saves: no violation |
+
+Seven more runs were stopped for a newer commit, all clean until then.
+
+The replica's disk had been filled. A backup's flush failed, redb then refused reads, and a read met that before
+the writer could report it. Stopping was right, but a full disk is an expected failure and no bug, so `5ebd6cb`
+ends the process with the usual message. Its test injects the error: a real failed write left the page cached.
+
+## The read that hung
 
 The hang came in the check after episode 91, with every node up. Restarting the store did not end it. The
 reader was probing one keeper 50 times a second; that keeper had started a second before the read, answered
