@@ -78,7 +78,17 @@ impl StoreClient {
     }
 
     pub fn is_reachable(&self) -> bool {
-        *self.line.reach.borrow() != Reach::Unreachable
+        !self.line.reach.borrow().is_out()
+    }
+
+    /// Whether only the stores or their bucket are away, and the uplink works.
+    pub fn is_away(&self) -> bool {
+        *self.line.reach.borrow() == Reach::Away
+    }
+
+    /// Returns once a store serves.
+    pub async fn back(&self) {
+        let _ = self.reach().wait_for(|reach| *reach == Reach::Reachable).await;
     }
 
     /// The shortest round trip seen on the current connection, or zero.
@@ -91,7 +101,7 @@ impl StoreClient {
     /// the store has ended, requests wait for it instead of failing.
     pub fn try_again(&self) {
         let was_unreachable = self.line.reach.send_if_modified(|reach| {
-            *reach == Reach::Unreachable && std::mem::replace(reach, Reach::Doubtful) != *reach
+            reach.is_out() && std::mem::replace(reach, Reach::Doubtful) != *reach
         });
         if was_unreachable {
             self.line.retry.notify_one();
@@ -203,7 +213,7 @@ impl StoreClient {
         let mut reach = self.reach();
         tokio::select! {
             biased;
-            _ = reach.wait_for(|reach| *reach == Reach::Unreachable) => Err(StoreError::Unreachable),
+            _ = reach.wait_for(|reach| reach.is_out()) => Err(StoreError::Unreachable),
             answer = tries => answer,
         }
     }

@@ -29,8 +29,17 @@ pub enum Reach {
     Reachable,
     /// Connecting, or a ping is late. Requests wait.
     Doubtful,
-    /// Requests fail at once.
+    /// The far end of the uplink answers, but no store there can serve. Requests fail at once.
+    Away,
+    /// Every store is silent. Requests fail at once.
     Unreachable,
+}
+
+impl Reach {
+    /// Whether requests fail at once.
+    pub fn is_out(self) -> bool {
+        matches!(self, Self::Away | Self::Unreachable)
+    }
 }
 
 pub(crate) struct Line {

@@ -12,6 +12,7 @@ use super::addresses::{MAX_MACHINES_PER_SITE, MAX_OFFICES};
 use crate::units::{GIB, Rate, parse_duration, parse_size};
 
 const MAX_HUBS: usize = 7;
+const MAX_STORES: usize = 8;
 const MAX_OFFICE_NAME_BYTES: usize = 24;
 const MAX_RTT: Duration = Duration::from_secs(2);
 const DEFAULT_LAN: Rate = Rate::mbit(10_000);
@@ -27,6 +28,10 @@ pub struct Spec {
     /// Hub replicas
     #[arg(long, default_value_t = 3)]
     pub hubs: usize,
+    /// Store processes, all over one bucket
+    #[arg(long, default_value_t = 1)]
+    #[serde(default)]
+    pub stores: usize,
     /// Each workstation's block cache
     #[arg(long = "cache", default_value = "2GiB", value_parser = parse_size, value_name = "SIZE")]
     pub cache_bytes: u64,
@@ -47,7 +52,7 @@ pub struct Spec {
     /// An extra argument for every `rushes hub run`
     #[arg(long = "hub-arg", allow_hyphen_values = true, value_name = "ARGUMENT")]
     pub hub_arguments: Vec<String>,
-    /// An extra argument for `rushes store run`
+    /// An extra argument for every `rushes store run`
     #[arg(long = "store-arg", allow_hyphen_values = true, value_name = "ARGUMENT")]
     pub store_arguments: Vec<String>,
     /// Extra environment variables for every node
@@ -117,6 +122,7 @@ impl Spec {
                 .collect(),
             peers: Vec::new(),
             hubs: 3,
+            stores: 1,
             cache_bytes: 2 * GIB,
             links: Links::default(),
             tmpfs_bytes: None,
@@ -137,6 +143,7 @@ impl Spec {
 
     pub(super) fn check(&self) -> Result<()> {
         ensure!((1..=MAX_HUBS).contains(&self.hubs), "--hubs must be from 1 to {MAX_HUBS}");
+        ensure!((1..=MAX_STORES).contains(&self.stores), "--stores must be from 1 to {MAX_STORES}");
         ensure!(self.offices.len() <= MAX_OFFICES, "a lab has at most {MAX_OFFICES} offices");
         ensure!(self.links.rtt <= Some(MAX_RTT), "--rtt must be {MAX_RTT:?} or less");
         ensure!(self.tmpfs_bytes != Some(0), "--tmpfs 0 would have no limit: give a size");

@@ -125,7 +125,7 @@ impl State {
             binary,
             spec: spec.clone(),
         };
-        let mut groups = vec![(Role::Hub, None, spec.hubs), (Role::Store, None, 1)];
+        let mut groups = vec![(Role::Hub, None, spec.hubs), (Role::Store, None, spec.stores)];
         for office in &spec.offices {
             groups.push((Role::Workstation, Some(office.name.as_str()), office.machines));
             groups.push((Role::Peer, Some(office.name.as_str()), spec.peers_in(&office.name)));
