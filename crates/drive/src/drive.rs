@@ -1,10 +1,11 @@
 //! The [`Drive`] itself: how it starts, and how its writes, tasks and timers leave.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rushes_format::MachineId;
-use rushes_format::codec::DecodeError;
 use rushes_ledger::{Attributes, FileId, OpId, Position, User};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,7 @@ use crate::state::nodes::Nodes;
 use crate::state::queue::Queue;
 use crate::state::reservations::Reservations;
 use crate::state::table::Table;
-use crate::{Need, Now, Settings, SnapshotId, Task, Writes};
+use crate::{Need, Now, Settings, SnapshotId, StoredRows, Task, Writes};
 
 /// A workstation's state and rules.
 ///
@@ -85,8 +86,8 @@ impl Drive {
         settings: Settings,
         machine: MachineId,
         incarnation: u64,
-        rows: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>,
-    ) -> Result<Self, DecodeError> {
+        disk: Arc<dyn StoredRows>,
+    ) -> io::Result<Self> {
         let mut drive = Self {
             settings,
             machine,
@@ -110,17 +111,15 @@ impl Drive {
             tasks: VecDeque::new(),
             view_changed: false,
         };
-        for (key, value) in rows {
-            drive.recorded.load(&key, &value)?;
-            drive.mirror.entries.load(&key, &value)?;
-            drive.mirror.listings.load(&key, &value)?;
-            drive.queue.ops.load(&key, &value)?;
-            drive.queue.recent.load(&key, &value)?;
-            drive.drafts.all.load(&key, &value)?;
-            drive.bases.names.load(&key, &value)?;
-            drive.reservations.active.load(&key, &value)?;
-            drive.notices.recent.load(&key, &value)?;
-        }
+        drive.recorded.load(&*disk)?;
+        drive.mirror.entries.load(&*disk)?;
+        drive.mirror.listings.load(&*disk)?;
+        drive.queue.ops.load(&*disk)?;
+        drive.queue.recent.load(&*disk)?;
+        drive.drafts.all.load(&*disk)?;
+        drive.bases.names.load(&*disk)?;
+        drive.reservations.active.load(&*disk)?;
+        drive.notices.recent.load(&*disk)?;
         drive.standing = drive.recorded.get(&()).cloned().unwrap_or_default();
         drive.listings.floor = drive.standing.position.index;
         drive.mirror.rebuild();

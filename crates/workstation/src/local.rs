@@ -64,7 +64,7 @@ impl Local {
             Staging::open(&folder).with_context(|| format!("cannot open {}", folder.display()))?;
         let staging = Arc::new(staging);
         let journal = Journal::open(data, staging.clone())?;
-        let drive = Drive::recover(settings, machine, rand::random(), journal.rows(Table::Drive)?)
+        let drive = Drive::recover(settings, machine, rand::random(), journal.drive_rows())
             .with_context(|| format!("cannot read the queue in {}", data.display()))?;
         let (tasks, task_receiver) = mpsc::unbounded_channel();
         let local = Self {

@@ -4,6 +4,7 @@ mod caller;
 mod node;
 mod runtime;
 mod stop;
+mod stored;
 
 pub use caller::{Caller, Now, ProcessId};
 pub use node::{
@@ -14,3 +15,4 @@ pub use runtime::{
     Invalidation, Notice, QueuedChange, QueuedState, Row, Source, Status, Task, Writes,
 };
 pub use stop::{Errno, Need, Refusal, Stop};
+pub use stored::{RowsInMemory, StoredRows};

@@ -2,6 +2,8 @@
 //! rules that join them are in `calls` and `hub`.
 
 pub(crate) mod bases;
+#[cfg_attr(not(test), expect(dead_code))]
+pub(crate) mod disk_table;
 pub(crate) mod drafts;
 pub(crate) mod mirror;
 pub(crate) mod nodes;

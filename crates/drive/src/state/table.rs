@@ -1,15 +1,18 @@
 //! A map that knows which of its rows the journal has not been given yet.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Deref;
 
-use rushes_format::codec::{self, DecodeError};
+use rushes_format::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Row;
+use crate::{Row, StoredRows};
 
-/// A row's key is `TAG` and then the encoded map key.
+/// Bounds the memory that a start needs besides the tables themselves.
+const LOADED_AT_ONCE: usize = 4096;
+
 pub(crate) struct Table<const TAG: u8, K, V> {
     rows: BTreeMap<K, V>,
     dirty: BTreeSet<K>,
@@ -69,15 +72,25 @@ where
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
         for key in std::mem::take(&mut self.dirty) {
             let value = self.rows.get(&key).map(codec::encode);
-            out.push(([&[TAG], &codec::encode(&key)[..]].concat(), value));
+            out.push((row_key(TAG, &key), value));
         }
     }
 
-    /// Ignores the rows of other tables.
-    pub fn load(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
-        if let Some(key) = key.strip_prefix(&[TAG]) {
-            self.rows.insert(codec::decode(key)?, codec::decode(value)?);
+    pub fn load(&mut self, disk: &dyn StoredRows) -> io::Result<()> {
+        let mut from = vec![TAG];
+        while let page = disk.scan(&[TAG], &from, LOADED_AT_ONCE)?
+            && let Some((last, _)) = page.last()
+        {
+            from = [last, &[0][..]].concat();
+            for (key, value) in &page {
+                let key = codec::decode(&key[1..]).map_err(io::Error::other)?;
+                self.rows.insert(key, codec::decode(value).map_err(io::Error::other)?);
+            }
         }
         Ok(())
     }
+}
+
+pub(crate) fn row_key(tag: u8, key: &impl Serialize) -> Vec<u8> {
+    [&[tag], &codec::encode(key)[..]].concat()
 }

@@ -50,6 +50,7 @@ fn a_damaged_row_is_an_error() {
     let (_hub, a) = busy_workstation();
     for (key, value) in a.disk.rows {
         let rows = [(key, value[..value.len() - 1].to_vec())];
+        let rows = rushes_drive::RowsInMemory::holding(rows);
         assert!(Drive::recover(Settings::default(), rushes_format::MachineId(1), 1, rows).is_err());
     }
 }

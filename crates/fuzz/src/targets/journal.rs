@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use rushes_drive::{Drive, Now, Settings};
+use rushes_drive::{Drive, Now, RowsInMemory, Settings};
 use rushes_format::{BlockId, BlockKey, FileRef, MachineId, codec};
 use rushes_ledger::{ByteBuf, FileId};
 use rushes_staging::{Snapshot, Staging};
@@ -22,6 +22,7 @@ pub const QUEUE: Target = Target {
     run: |input| {
         let Ok(rows) = codec::decode::<Vec<(ByteBuf, ByteBuf)>>(input) else { return false };
         let rows = rows.into_iter().map(|(key, value)| (key.into_vec(), value.into_vec()));
+        let rows = RowsInMemory::holding(rows);
         let Ok(mut drive) = Drive::recover(Settings::default(), MachineId(1), 9, rows) else {
             return false;
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::ensure;
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, params};
 use serde::{Deserialize, Serialize};
 
 /// Kept in SQLite's `user_version`. Version 1 differs only in that its log has no end marks.
@@ -27,6 +27,12 @@ pub(crate) enum Table {
     Drive = 0,
     Pins = 1,
     Unarchived = 2,
+}
+
+impl Table {
+    fn stored_key(self, key: &[u8]) -> Vec<u8> {
+        [&[self as u8], key].concat()
+    }
 }
 
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
@@ -65,10 +71,13 @@ pub(super) struct Database(Connection);
 
 impl Database {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let connection = Connection::open(path)?;
+        // Connections then share the index of SQLite's log in memory, and not through a mapped
+        // file, which a full disk could refuse.
+        let connection =
+            Connection::open_with_flags_and_vfs(path, OpenFlags::default(), "unix-excl")?;
         // Under WAL, anything less than FULL can lose the last commits in a power cut.
         connection.execute_batch(
-            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY;
+            "PRAGMA temp_store = MEMORY;
              PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
              PRAGMA cache_size = -1024;",
         )?;
@@ -116,7 +125,7 @@ impl Database {
             };
             match write {
                 Write::Row { table, key, value } => {
-                    let key = [&[*table as u8], &key[..]].concat();
+                    let key = table.stored_key(key);
                     match value {
                         Some(value) => run(
                             "INSERT OR REPLACE INTO rows VALUES (?, ?, ?)",
@@ -151,14 +160,36 @@ impl Database {
 
     /// In key order.
     pub fn rows(&self, table: Table) -> anyhow::Result<Vec<Row>> {
-        let mut select = self.0.prepare("SELECT * FROM rows WHERE key >= ? AND key < ?")?;
-        let rows = select.query_and_then([[table as u8], [table as u8 + 1]], |row| {
-            let (mut key, value): Row = (row.get(0)?, row.get(1)?);
-            ensure!(checksum(&key, &value) == row.get::<_, i64>(2)?, "a row is damaged");
-            key.remove(0);
-            Ok((key, value))
+        let mut rows = Vec::new();
+        self.visit(table, &[], &[], |key, value| {
+            rows.push((key.into(), value.into()));
+            true
         })?;
-        rows.collect()
+        Ok(rows)
+    }
+
+    pub fn row(&self, table: Table, key: &[u8]) -> anyhow::Result<Option<Vec<u8>>> {
+        let mut select = self.0.prepare_cached("SELECT * FROM rows WHERE key = ?")?;
+        let mut rows = select.query([table.stored_key(key)])?;
+        rows.next()?.map(|row| Ok(checked(row)?.1.into())).transpose()
+    }
+
+    /// Gives the rows from `from` whose keys start with `prefix`, in order, until it returns false.
+    pub fn visit(
+        &self,
+        table: Table,
+        prefix: &[u8],
+        from: &[u8],
+        mut wants_more: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> anyhow::Result<()> {
+        let mut select =
+            self.0.prepare_cached("SELECT * FROM rows WHERE key >= ? AND key < ? ORDER BY key")?;
+        let mut rows = select.query([table.stored_key(from), vec![table as u8 + 1]])?;
+        while let Some((key, value)) = rows.next()?.map(checked).transpose()?
+            && key.starts_with(prefix)
+            && wants_more(key, value)
+        {}
+        Ok(())
     }
 
     /// Every snapshot's id, and whether it is spooled.
@@ -176,6 +207,13 @@ impl Database {
         ensure!(checksum(&id.to_be_bytes(), &record) == expected, "its record is damaged");
         Ok(Some(record))
     }
+}
+
+/// A stored row's key, without its table, and its value.
+fn checked<'a>(row: &'a rusqlite::Row) -> anyhow::Result<(&'a [u8], &'a [u8])> {
+    let (key, value) = (row.get_ref(0)?.as_blob()?, row.get_ref(1)?.as_blob()?);
+    ensure!(checksum(key, value) == row.get::<_, i64>(2)?, "a row is damaged");
+    Ok((&key[1..], value))
 }
 
 fn version_of(connection: &Connection) -> rusqlite::Result<u32> {

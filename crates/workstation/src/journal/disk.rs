@@ -16,6 +16,7 @@ use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_WRITE};
 use super::database::Database;
 use super::headroom::Headroom;
 use super::log::{Log, LogFiles};
+use super::reading::DriveRows;
 use super::{Write, set_aside};
 
 /// Bounds what a start must replay, and what a fold holds in memory.
@@ -33,6 +34,7 @@ pub(super) struct Disk {
     database: Mutex<Database>,
     /// The last generation of the log that the database holds.
     folded: AtomicU64,
+    pub drive_rows: Arc<DriveRows>,
     pub headroom: Headroom,
     pub set_aside_folder: Option<PathBuf>,
 }
@@ -67,6 +69,7 @@ impl Disk {
                 logs,
                 database: database.into(),
                 folded: folded.into(),
+                drive_rows: DriveRows::new(Database::open(&folder.join("queue.db"))?).into(),
                 headroom,
                 set_aside_folder,
             };
@@ -145,6 +148,7 @@ impl Disk {
         if !generations.is_empty() {
             database.fold(&writes, last)?;
             self.folded.store(last, SeqCst);
+            self.drive_rows.note_folded(&writes);
         }
         match database.give_back_space().map_err(anyhow::Error::from) {
             Err(error) if is_full(&error) => Ok(()),

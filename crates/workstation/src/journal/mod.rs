@@ -8,6 +8,7 @@ mod database;
 mod disk;
 mod headroom;
 mod log;
+mod reading;
 pub(crate) mod set_aside;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rushes_drive::StoredRows;
 use rushes_staging::Staging;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -77,6 +79,11 @@ impl Journal {
     /// Set if this start dropped a broken commit: where the files that nothing claims must go.
     pub fn set_aside_folder(&self) -> Option<&Path> {
         self.disk.set_aside_folder.as_deref()
+    }
+
+    /// Whatever the drive shows to these must then be appended.
+    pub fn drive_rows(&self) -> Arc<dyn StoredRows> {
+        self.disk.drive_rows.clone()
     }
 
     /// As the last run left them. For start-up only.

@@ -97,6 +97,31 @@ fn a_record_can_be_read_back_wherever_it_has_got_to() {
 }
 
 #[test]
+fn the_drive_reads_its_newest_rows_wherever_they_have_got_to() {
+    let (rng, folder) = (&mut StdRng::seed_from_u64(1), TempDir::new().unwrap());
+    let journal = open(folder.path()).unwrap();
+    let (rows, model) = (journal.drive_rows(), rushes_drive::RowsInMemory::holding([]));
+    for _ in 0..3000 {
+        let key = vec![rng.random_range(0..3), rng.random_range(0..8)];
+        // Few values, so that a row often returns to one that is being folded.
+        let value = rng.random_bool(0.6).then(|| vec![rng.random_range(0..2); 20_000]);
+        [&rows, &model].iter().for_each(|it| it.show(&[(key.clone(), value.clone())]));
+        let mark = journal.append([Write::Row { table: Table::Drive, key, value }]);
+        if rng.random_ratio(1, 20) {
+            journal.durable_blocking(mark);
+        }
+        let (key, limit) =
+            ([rng.random_range(0..3), rng.random_range(0..8)], rng.random_range(1..6));
+        assert!(rows.get(&key).unwrap() == model.get(&key).unwrap());
+        let scan = |rows: &dyn StoredRows| rows.scan(&key[..1], &key, limit).unwrap();
+        assert!(scan(&*rows) == scan(&*model));
+    }
+    journal.durable_blocking(journal.mark());
+    while !journal.reclaim() {}
+    assert_eq!(journal.disk.drive_rows.unfolded_rows(), 0);
+}
+
+#[test]
 fn a_torn_last_commit_is_dropped_and_damage_before_it_is_an_error() {
     let folder = TempDir::new().unwrap();
     let journal = open(folder.path()).unwrap();

@@ -54,7 +54,8 @@ impl Station {
     pub fn new(hub: &Hub, machine: u64) -> Self {
         let machine = MachineId(machine);
         let mut station = Self {
-            drive: Drive::recover(Settings::default(), machine, 0, []).unwrap(),
+            drive: Drive::recover(Settings::default(), machine, 0, RowsInMemory::holding([]))
+                .unwrap(),
             disk: Disk::default(),
             settings: Settings::default(),
             invalidations: Vec::new(),
@@ -90,8 +91,13 @@ impl Station {
     pub fn start(&mut self) {
         self.hub.0.borrow_mut().starts += 1;
         let (incarnation, rows) = (self.hub.0.borrow().starts, self.disk.rows.clone());
-        self.drive =
-            Drive::recover(self.settings.clone(), self.machine, incarnation, rows).unwrap();
+        self.drive = Drive::recover(
+            self.settings.clone(),
+            self.machine,
+            incarnation,
+            RowsInMemory::holding(rows),
+        )
+        .unwrap();
         self.uploads.clear();
         for ticket in self.drive.recover_drafts(self.now()) {
             self.snapshot(Some(ticket));
