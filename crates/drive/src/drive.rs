@@ -136,6 +136,10 @@ impl Drive {
         Ok(drive)
     }
 
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
     /// The snapshots that saves refer to. Once the drafts are recovered, any other can be deleted.
     pub fn snapshots(&self) -> impl Iterator<Item = SnapshotId> + '_ {
         self.queue.uploads.snapshots()

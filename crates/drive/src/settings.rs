@@ -51,11 +51,11 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub(crate) fn is_local(&self, name: &Name) -> bool {
+    pub fn is_local(&self, name: &Name) -> bool {
         any_matches(&self.local_names, name.as_bytes())
     }
 
-    pub(crate) fn is_cache(&self, name: &Name) -> bool {
+    pub fn is_cache(&self, name: &Name) -> bool {
         self.is_local(name) && any_matches(&self.cache_names, name.as_bytes())
     }
 

@@ -9,6 +9,7 @@ mod file;
 use std::fs::{self, DirBuilder};
 use std::io::ErrorKind;
 use std::num::NonZero;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, mpsc};
@@ -17,6 +18,8 @@ use std::thread;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
+use rushes_drive::Settings;
+use rushes_ledger::Name;
 use rushes_terminal::{inert, print_json};
 use rushes_workstation::control::reports::count;
 use rushes_workstation::control::{Command, Progress};
@@ -30,6 +33,8 @@ use file::{Copied, FileImport};
 /// Two batches at most are on this disk and not yet in the store, however large the tree.
 const BATCH_BYTES: u64 = 1 << 30;
 const BATCH_FILES: usize = 2000;
+
+const NOT_SHARED: &str = "a file of that name stays on its workstation (see `local_names`)";
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -53,6 +58,8 @@ struct Summary {
     imported: u64,
     imported_bytes: u64,
     already_there: u64,
+    /// Caches such as `.DS_Store`, which would never leave this workstation.
+    left_out: Vec<String>,
     problems: Vec<Problem>,
 }
 
@@ -65,6 +72,7 @@ struct Problem {
 struct Importer {
     source: PathBuf,
     session: Session,
+    settings: Settings,
     jobs: usize,
     overwrite: bool,
     bar: ProgressBar,
@@ -77,7 +85,7 @@ impl Import {
             let (source, destination) = (self.source.display(), self.destination.display());
             anyhow!(inert(&format!("cannot import {source} into {destination}: {error:#}")))
         })?;
-        let Summary { imported, imported_bytes, already_there, problems } = &summary;
+        let Summary { imported, imported_bytes, already_there, left_out, problems } = &summary;
         if self.json {
             print_json(&summary)?;
         } else {
@@ -86,12 +94,10 @@ impl Import {
                 count(*imported, "file"),
                 ByteSize(*imported_bytes)
             );
-            show::say(
-                problems
-                    .iter()
-                    .map(|p| format!("Not imported: {}: {}", p.path, p.reason))
-                    .chain([total]),
-            )?;
+            let left_out = left_out.iter().map(|path| format!("Left out: {path}: {NOT_SHARED}"));
+            let problems =
+                problems.iter().map(|p| format!("Not imported: {}: {}", p.path, p.reason));
+            show::say(left_out.chain(problems).chain([total]))?;
         }
         ensure!(
             problems.is_empty(),
@@ -123,8 +129,9 @@ impl Import {
         session::show(&bar, &Progress { doing: "importing".into(), done_bytes: 0, total_bytes });
 
         let (jobs, overwrite) = (self.jobs.get().into(), self.overwrite);
+        let settings = session.call(Command::Settings)?;
         let importer =
-            Importer { source, session, jobs, overwrite, bar, summary: Mutex::default() };
+            Importer { source, session, settings, jobs, overwrite, bar, summary: Mutex::default() };
         let result = importer.run();
         importer.bar.finish_and_clear();
         result.map(|()| importer.summary.into_inner().expect("no worker panicked"))
@@ -175,7 +182,7 @@ impl Importer {
         }
     }
 
-    /// Makes a folder or a symlink at once. Returns a file that has still to be copied.
+    /// Makes a folder at once. Returns a file that has still to be copied.
     fn visit(&self, entry: &DirEntry) -> Result<Option<FileImport>> {
         let destination = self.session.path.join(entry.path().strip_prefix(&self.source)?);
         let (source, found) = (entry.path(), entry.metadata()?);
@@ -197,6 +204,14 @@ impl Importer {
             found.is_file() || found.is_symlink(),
             "the drive holds no devices, pipes or sockets"
         );
+        let name = Name::new(entry.file_name().as_bytes())?;
+        if self.settings.is_local(&name) {
+            self.bar.inc(if found.is_file() { found.len() } else { 0 });
+            // Any other may hold someone's work, so the source must not be taken for safe to delete.
+            ensure!(self.settings.is_cache(&name), "{NOT_SHARED}; rename or delete it");
+            self.tally(|summary| summary.left_out.push(source.to_string_lossy().into()));
+            return Ok(None);
+        }
         let is_there = match &existing {
             None => false,
             Some(_) if found.is_symlink() => {

@@ -110,3 +110,23 @@ fn what_cannot_be_imported_is_named_and_newer_work_is_not_overwritten() {
     assert!(a.rushes_fails(&["import", "show", "show/inner"]).contains("inside the source"));
     assert!(a.rushes_fails(&["import", from, "/"]).contains("not in a Rushes drive"));
 }
+
+#[test]
+fn n4_a_file_that_would_stay_on_the_workstation_is_never_counted_as_imported() {
+    let (studio, a, b) = Studio::pair();
+    let source = studio.scratch();
+    make(&source, "mkdir desktop.ini; echo 1 | tee clip Thumbs.db .DS_Store desktop.ini/inside");
+    let import = ["import", source.to_str().unwrap(), "card"];
+    let summary = a.json(&import);
+    assert_eq!(summary["imported"], 2);
+    assert_eq!(summary["left_out"], json!([source.join(".DS_Store"), source.join("Thumbs.db")]));
+    b.sync();
+    assert_eq!(names_in(b.path("card")), ["clip", "desktop.ini"]);
+
+    // Nor is one that is on this workstation already.
+    succeed(Command::new("cp").arg("-p").args([source.join("Thumbs.db"), a.path("card")]));
+    let report = a.rushes(&import);
+    assert!(report.contains("Thumbs.db") && report.contains("; 2 already there"), "{report}");
+    make(&source, "echo unsaved > .notes.swp");
+    assert!(a.rushes_fails(&import).contains("1 item not imported"));
+}

@@ -53,6 +53,7 @@ pub(crate) async fn run(
         Command::Restore(point) => history::restore(context, point).await.map(done),
         Command::Trash => history::trash(context).await.map(done),
         Command::Copies => copies::copies(context).await.map(done),
+        Command::Settings => Ok(done(parts.local.peek(|drive| drive.settings().clone()))),
     }
 }
 

@@ -52,6 +52,8 @@ pub enum Command {
     Trash,
     /// `Copies`.
     Copies,
+    /// [`rushes_drive::Settings`], as this workstation has them.
+    Settings,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
