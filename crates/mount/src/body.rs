@@ -28,6 +28,8 @@ pub(crate) struct OpenDraft {
     pub bytes: Draft,
     /// Held from asking the drive whether to take a snapshot until handing it one.
     pub saving: tokio::sync::Mutex<()>,
+    /// Held from finding the end of the bytes until writing there.
+    pub appending: Mutex<()>,
     /// The version that the bytes were equal to, and their revision at the time.
     pub equal_to: Mutex<Option<(OpId, u64)>>,
 }

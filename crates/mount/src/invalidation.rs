@@ -25,6 +25,11 @@ impl KernelCache {
         report(self.0.inval_inode(inode, NO_DATA, 0));
     }
 
+    /// With the attributes. It waits for the inode's reads and writes.
+    pub fn drop_pages(&self, inode: INodeNo) {
+        report(self.0.inval_inode(inode, 0, 0));
+    }
+
     /// Also outlasts a lookup that is in progress, which merely expiring the name does not.
     fn drop_name(&self, folder: INodeNo, name: &Name) {
         report(self.0.inval_entry(folder, OsStr::from_bytes(name.as_bytes())));

@@ -12,9 +12,11 @@ use rushes_ledger::{
 
 use crate::state::Slot;
 use crate::state::bases::Base;
-use crate::state::drafts::Mark;
+use crate::state::drafts::{Attachment, Mark};
 use crate::state::queue::Action;
-use crate::{Content, Drive, Errno, Need, NodeId, Now, ProcessId, Saved, Seen, Stop, Task};
+use crate::{
+    Content, DraftId, Drive, Errno, Need, NodeId, Now, ProcessId, Saved, Seen, Stop, Task,
+};
 
 /// Several renewals can be lost before a lease lapses.
 const RENEWAL_INTERVAL: Duration = LOCK_LEASE.checked_div(4).unwrap();
@@ -102,6 +104,31 @@ impl Drive {
             handles.into_iter().flatten().for_each(|handle| self.read_through(handle));
         }
         Ok(())
+    }
+
+    /// After `Stale`, for a draft whose handles have seen none of its bytes. `start_over` must give
+    /// it those of the newest version, and say whether it has. Returns whether to lock again.
+    pub fn move_to_newest(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        id: DraftId,
+        start_over: impl FnOnce(&Saved) -> bool,
+    ) -> bool {
+        let file = self.check_write(now, node).ok().and_then(|_| self.nodes.file(node));
+        let Some(newest) = file.and_then(|file| self.current(file)) else { return false };
+        let Some(draft) = self.drafts.all.edit_volatile(&id) else { return false };
+        let version = Some(newest.saved.version);
+        let is_behind = draft.attachment == Attachment::Attached
+            && draft.live.grown_from != version
+            && !draft.dirty
+            && draft.mark.is_none();
+        let has_moved = is_behind && start_over(&newest.saved);
+        if has_moved {
+            (draft.base, draft.live.grown_from) = (version, version);
+            draft.attributes = newest.attributes;
+        }
+        has_moved
     }
 
     fn lock_on_hub(

@@ -36,10 +36,12 @@ impl Volume {
     ) -> Result<impl FnOnce()> {
         let handle = self.handle(handle)?;
         let writer = handle.writer()?;
+        let appending = offset.is_none().then(|| writer.draft.appending.lock());
         // The kernel's idea of the end may date from before the draft.
         let offset = offset.unwrap_or_else(|| writer.draft.bytes.len());
         let finish =
             self.workstation.write(&writer.draft.bytes, offset, data).map_err(disk_errno)?;
+        drop(appending);
         self.note_write(sender, writer);
         Ok(finish)
     }
@@ -122,6 +124,7 @@ impl Volume {
     }
 
     fn note_write(&self, sender: Option<Sender>, writer: &Writer) {
+        writer.has_written.store(true, Ordering::Relaxed);
         let process = sender.and_then(|sender| writer.process_of(sender.thread));
         self.workstation.with_drive(|drive, now| drive.wrote(now, writer.id, process));
     }

@@ -13,7 +13,7 @@ use rushes_ledger::LockMode;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::{Handle, Volume};
+use super::{Handle, Locked, Volume};
 use crate::failure::Result;
 use crate::inodes::Shows;
 use crate::lock_table::{Family, Lock, LockTable, Owner};
@@ -180,15 +180,19 @@ impl Volume {
             return Err(Errno::ENOLCK);
         }
         let mode = if lock.exclusive { LockMode::Exclusive } else { LockMode::Shared };
-        let decision = self.ask_until(given_up, |locked| {
+        let decide = |locked: &mut Locked| {
             let seen = match locked.inodes.get(handle.inode)?.shows {
                 Shows::Version(version) => Seen::Version(version),
                 Shows::Draft(draft) => Seen::Draft(draft),
                 Shows::Folder => return Err(Errno::EISDIR.into()),
             };
             Ok(locked.drive.lock(locked.now, handle.node, seen, mode)?)
-        });
-        match decision.await {
+        };
+        let mut decision = self.ask_until(&mut given_up, decide).await;
+        while decision == Err(Errno::ESTALE) && self.move_to_newest(handle).await {
+            decision = self.ask_until(&mut given_up, decide).await;
+        }
+        match decision {
             Ok(()) => {
                 table.grant(lock);
                 self.locks.held.lock().insert(handle.node, file.clone());

@@ -2,6 +2,7 @@
 //!
 //! Locks are taken in this order: the drive, the inodes, and then any other.
 
+mod appending;
 mod attributes;
 mod data;
 mod listing;
@@ -75,7 +76,9 @@ struct Writer {
     draft: Arc<OpenDraft>,
     /// The threads that have opened or written through the handle, latest last.
     threads: Mutex<Vec<(u32, ProcessId)>>,
+    only_appends: bool,
     has_read: AtomicBool,
+    has_written: AtomicBool,
 }
 
 /// The drive and the inodes, locked together so that they cannot disagree.

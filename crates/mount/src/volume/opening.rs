@@ -8,6 +8,7 @@ use rushes_drive::{Caller, Content, NodeId, OpenFlags, Opened, Stat};
 use rushes_ledger::{Name, OpId};
 use rushes_reader::Place;
 
+use super::appending::only_appends;
 use super::attributes::check_permission;
 use super::{Entry, Handle, Locked, Volume, Writer};
 use crate::body::{Body, BodyReader, OpenDraft};
@@ -199,7 +200,8 @@ impl Volume {
                         let opened =
                             locked.drive.create(locked.now, &caller, folder, &name, mode)?;
                         let node = opened.node;
-                        let writer = self.start_writer(locked, sender, &caller, opened, None)?;
+                        let writer =
+                            self.start_writer(locked, sender, &caller, flags, opened, None)?;
                         let stat = locked.drive.stat(locked.now, node);
                         (stat.inspect_err(|_| locked.abandon(writer.id))?, writer)
                     }
@@ -259,14 +261,20 @@ impl Volume {
         flags: i32,
     ) -> Result<Writer, Failure> {
         let truncate = flags & libc::O_TRUNC != 0;
-        let flags = OpenFlags { truncate, append: flags & libc::O_APPEND != 0 };
+        let how = OpenFlags { truncate, append: flags & libc::O_APPEND != 0 };
         self.workstation.check_room()?;
-        let opened = locked.drive.open_write(locked.now, caller, stat.node, flags)?;
+        let opened = locked.drive.open_write(locked.now, caller, stat.node, how)?;
         let is_shared = opened.starts_as.is_none();
         let base =
             stat.saved.as_ref().filter(|saved| Some(&saved.content) == opened.starts_as.as_ref());
-        let writer =
-            self.start_writer(locked, sender, caller, opened, base.map(|saved| saved.version))?;
+        let writer = self.start_writer(
+            locked,
+            sender,
+            caller,
+            flags,
+            opened,
+            base.map(|saved| saved.version),
+        )?;
         if truncate
             && is_shared
             && let Err(error) = writer.draft.bytes.set_len(0)
@@ -283,6 +291,7 @@ impl Volume {
         locked: &mut Locked,
         sender: Sender,
         caller: &Caller,
+        flags: i32,
         opened: Opened,
         base: Option<OpId>,
     ) -> Result<Writer> {
@@ -293,11 +302,14 @@ impl Volume {
         })?;
         let new = || {
             let equal_to = base.map(|version| (version, bytes.revision())).into();
-            Arc::new(OpenDraft { id, bytes, saving: Default::default(), equal_to })
+            let (saving, appending) = Default::default();
+            Arc::new(OpenDraft { id, bytes, saving, appending, equal_to })
         };
         let draft = self.drafts.lock().entry(id).or_insert_with(new).clone();
         let threads = vec![(sender.thread, caller.process)].into();
-        Ok(Writer { id: opened.handle, draft, threads, has_read: false.into() })
+        let (only_appends, has_read, has_written) =
+            (only_appends(flags), false.into(), false.into());
+        Ok(Writer { id: opened.handle, draft, threads, only_appends, has_read, has_written })
     }
 
     /// Whether no open handle would be harmed if a writer took the inode over.

@@ -1,7 +1,7 @@
 //! Lock files, `flock` and `fcntl` between workstations.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::time::Duration;
 
 use nix::fcntl::{FcntlArg, fcntl};
@@ -137,6 +137,57 @@ fn l9_a_lock_passes_on_after_the_saves_in_its_folder_and_not_to_an_old_handle() 
     studio.resume(&["store-1"]).unwrap();
     wait_until("B gets the lock", || bob.try_lock(new).is_ok());
     assert_eq!(b.text("p/beside"), "v2, and different");
+}
+
+#[test]
+fn l9_open_lock_append_loses_no_line() {
+    const LINES: usize = 20;
+    let (_studio, a, b) = Studio::pair();
+    a.shell("mkdir p; echo start > p/log");
+    sync(&a, &b);
+    let append = |workstation: &Workstation, line: usize| {
+        let mut log = File::options().append(true).open(workstation.path("p/log")).unwrap();
+        log.lock().unwrap();
+        log.write_all(format!("{line}\n").as_bytes()).unwrap();
+    };
+    // In turn, each just after the other's save, and then two on each workstation at once.
+    (0..LINES).for_each(|line| append([&a, &b][line % 2], line));
+    std::thread::scope(|scope| {
+        for (index, it) in [&a, &b, &a, &b].into_iter().enumerate() {
+            scope.spawn(move || (0..LINES).for_each(|line| append(it, (index + 1) * LINES + line)));
+        }
+    });
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    let text = a.text("p/log");
+    let mut lines: Vec<usize> = text.lines().skip(1).map(|line| line.parse().unwrap()).collect();
+    lines.sort();
+    assert_eq!(lines, Vec::from_iter(0..5 * LINES));
+}
+
+#[test]
+fn l9_only_an_appending_handle_that_has_seen_and_written_nothing_moves_to_the_newest_version() {
+    let (_studio, a, b) = Studio::pair();
+    let files = ["p/fresh", "p/readable", "p/shared", "p/written"];
+    share(&a, &b, files);
+    let appender = |file, read| File::options().append(true).read(read).open(b.path(file)).unwrap();
+    let [mut fresh, readable, shared, mut written] = files.map(|it| appender(it, it == files[1]));
+    let _reader = appender("p/shared", true);
+    written.write_all(b" and more").unwrap();
+    let newest = random_bytes(1, 3 * MIB);
+    files.iter().for_each(|file| a.write(file, &newest));
+    sync(&a, &b);
+    for stale in [readable, shared, written] {
+        assert_eq!(errno(stale.lock()), libc::ESTALE);
+    }
+    fresh.lock().unwrap();
+    assert_eq!(fresh.metadata().unwrap().len(), 3 * MIB);
+    fresh.write_all(b"end").unwrap();
+    drop(fresh);
+    sync(&b, &a);
+    for workstation in [&a, &b] {
+        assert!(workstation.read("p/fresh") == [&newest[..], b"end"].concat());
+    }
 }
 
 #[test]

@@ -103,6 +103,20 @@ impl Draft {
         Ok(())
     }
 
+    /// Makes it a fresh draft of `base`, unless it has changed since `revision`. Returns the new one.
+    pub fn start_over(&self, revision: u64, base: &Snapshot) -> Option<u64> {
+        let (_turn, state) = &mut self.lock_to_change().ok()?;
+        if state.revision != revision {
+            return None;
+        }
+        self.0.memo.forget(0..MAX_FILE_BYTES);
+        state.leave_top();
+        // The next change starts a log from these extents.
+        (state.extents, state.log, state.is_plain) = (base.extents.as_ref().clone(), None, false);
+        state.revision += 1;
+        Some(state.revision)
+    }
+
     /// Zeroes a range without changing the length.
     pub fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
         let (_turn, state) = &mut self.lock_to_change()?;
