@@ -77,7 +77,7 @@ impl Run {
         }
 
         let server = Server::bind(enrolment.listen, &identity)?;
-        let _listener = rushes_store::serve(server, bucket, receipts).start();
+        let _listener = rushes_store::serve(server, bucket, receipts, Default::default()).start();
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the store is running");
         claim_bucket(&hub, &id, replace).await?;
         std::future::pending().await

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rushes_format::{Entry, FileRef, Target};
 use rushes_wire::Priority;
 
+use crate::activity::Tally;
 use crate::lookahead::{Lookahead, Span};
 use crate::pattern::Runs;
 use crate::sequence::Frame;
@@ -27,13 +28,19 @@ pub struct FileReader {
     blocks: Arc<Blocks>,
     file: FileRef,
     frame: Option<Frame>,
+    tally: Option<Tally>,
     ahead: Mutex<(Runs, Lookahead)>,
 }
 
 impl FileReader {
-    pub(crate) fn new(blocks: Arc<Blocks>, file: FileRef, frame: Option<Frame>) -> Self {
+    pub(crate) fn new(
+        blocks: Arc<Blocks>,
+        file: FileRef,
+        frame: Option<Frame>,
+        tally: Option<Tally>,
+    ) -> Self {
         let ahead = Mutex::new((Runs::default(), Lookahead::new(blocks.clone())));
-        Self { blocks, file, frame, ahead }
+        Self { blocks, file, frame, tally, ahead }
     }
 
     pub fn file(&self) -> FileRef {
@@ -51,8 +58,17 @@ impl FileReader {
             self.open_ahead(range.end);
         }
         let parts = self.blocks.parts(self.file, &range, priority).await?;
+        let last_block = match parts.last() {
+            Some((_, Part::Entry(Entry { target: Target::Data { id, .. }, .. }))) => *id,
+            _ => self.file.root,
+        };
         let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, &range, priority));
-        Ok(futures::future::try_join_all(pieces).await?.concat())
+        let bytes = futures::future::try_join_all(pieces).await?.concat();
+        if let Some(tally) = &self.tally {
+            let was_pulled = self.blocks.swarm.traffic().was_just_pulled(last_block);
+            self.blocks.activity.record(tally, range, was_pulled);
+        }
+        Ok(bytes)
     }
 
     /// Moves the read-ahead on. A read that was foreseen belongs to a stream, which always has one

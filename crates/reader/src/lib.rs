@@ -3,6 +3,7 @@
 //! `pattern` predicts, `lookahead` fetches the prediction, and `file` answers reads. This crate
 //! does not know where blocks come from, nor anything of FUSE, drafts or versions.
 
+mod activity;
 mod batch;
 mod file;
 mod lookahead;
@@ -23,6 +24,8 @@ use rushes_swarm::{FetchError, Recent, Swarm};
 use rushes_wire::Priority;
 use tokio::sync::OnceCell;
 
+use activity::{Activity, Tally};
+pub use activity::{FileReads, sequence_name};
 pub use file::FileReader;
 use sequence::Sequences;
 pub use sequence::{Place, Siblings};
@@ -57,6 +60,7 @@ struct Blocks {
     opened: Mutex<Recent<(BlockKey, u64), Opening>>,
     /// How many lookaheads share the machine's read-ahead budget.
     streams: AtomicUsize,
+    activity: Activity,
 }
 
 impl Readers {
@@ -66,6 +70,7 @@ impl Readers {
             indexes: Mutex::new(Recent::new(INDEX_CACHE_BYTES)),
             opened: Mutex::new(Recent::new(OPENED_CACHE_BYTES)),
             streams: AtomicUsize::new(0),
+            activity: Activity::default(),
         });
         Self { blocks, sequences: Arc::default() }
     }
@@ -76,8 +81,14 @@ impl Readers {
         if file.size > 0 && !self.blocks.swarm.store().is_reachable() {
             self.blocks.index(Node::Root(file), Priority::Waiting).await?;
         }
+        let tally = place.as_ref().map(Tally::new);
         let frame = place.and_then(|place| self.sequences.open(&self.blocks, file, place));
-        Ok(FileReader::new(self.blocks.clone(), file, frame))
+        Ok(FileReader::new(self.blocks.clone(), file, frame, tally))
+    }
+
+    /// What programs have read since the last call.
+    pub fn take_reads(&self) -> Vec<FileReads> {
+        self.blocks.activity.take()
     }
 
     /// Every block of the file: its index blocks from the root down, then its data in file order.

@@ -7,6 +7,7 @@
 mod bucket;
 mod client;
 mod connections;
+mod meter;
 mod protocol;
 mod reach;
 mod server;
@@ -16,6 +17,7 @@ mod wanted;
 
 pub use bucket::{Backend, Bucket, S3Settings};
 pub use client::{StoreClient, StoreError, Walked};
+pub use meter::{Carried, Meter, Usage};
 pub use protocol::{MAX_IDS, MAX_OBJECT_BYTES};
 pub use reach::Reach;
 pub use server::serve;

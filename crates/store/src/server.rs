@@ -11,6 +11,7 @@ use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, Verif
 use rushes_wire::{Message, Peer, Priority, Responder, RoundTrip, Server};
 use tokio::sync::watch;
 
+use crate::meter::Meter;
 use crate::protocol::{MAX_IDS, Request, Response, Store, TransferId};
 use crate::uplink::{Direction, Turn, Uplink};
 use crate::wanted::Wanted;
@@ -27,10 +28,11 @@ const DAMAGED_PER_PING: usize = 16;
 static PADDING: [u8; 256 << 10] = [0; 256 << 10];
 
 /// Adds the store's protocol to `server`.
-pub fn serve(server: Server, bucket: Bucket, receipt_key: ReceiptKey) -> Server {
+pub fn serve(server: Server, bucket: Bucket, receipt_key: ReceiptKey, meter: Meter) -> Server {
     let service = Arc::new(Service {
         bucket,
         receipt_key,
+        meter,
         wanted: Wanted::default(),
         uplinks: Mutex::default(),
         transfers: Mutex::default(),
@@ -41,6 +43,7 @@ pub fn serve(server: Server, bucket: Bucket, receipt_key: ReceiptKey) -> Server 
 struct Service {
     bucket: Bucket,
     receipt_key: ReceiptKey,
+    meter: Meter,
     wanted: Wanted,
     uplinks: Mutex<HashMap<String, Arc<Uplink>>>,
     transfers: Mutex<HashMap<(MachineId, TransferId), watch::Sender<Progress>>>,
@@ -140,7 +143,7 @@ impl Service {
                 unless_cancelled(responder, self.offer(id, bytes, transfer())).await?
             }
             Request::Put { id, .. } => {
-                count_bytes("rushes_store_received_bytes_total", peer, payload.len());
+                self.meter.count_received(peer, &self.uplink(peer, responder), payload.len());
                 self.bucket.put(&VerifiedBlock::verify(id, payload)?).await?;
                 self.wanted.handle_stored(id);
                 Some(Response::Stored)
@@ -202,7 +205,7 @@ impl Service {
             return Ok(Some(Response::NotFound));
         };
         transfer.send(block.bytes().clone()).await?;
-        count_bytes("rushes_store_sent_bytes_total", peer, block.bytes().len());
+        self.meter.count_sent(peer, &transfer.uplink, block.bytes().len());
         Ok(None)
     }
 
@@ -334,8 +337,4 @@ async fn unless_cancelled(
         response = work => response,
         () = responder.cancelled() => Ok(None),
     }
-}
-
-fn count_bytes(metric: &'static str, peer: &Peer, bytes: usize) {
-    metrics::counter!(metric, "office" => peer.office.clone()).increment(bytes as u64);
 }

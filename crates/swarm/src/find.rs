@@ -247,6 +247,9 @@ impl<'a> Finder<'a> {
         let total =
             if attempt == Attempt::Pull { &swarm.traffic.pulled } else { &swarm.traffic.received };
         total.add(block_bytes);
+        if attempt == Attempt::Pull {
+            swarm.traffic.note_pulled(id);
+        }
         self.log_if_slow();
         block
     }
@@ -292,7 +295,12 @@ async fn ask(
         }
     };
     match reply.map(|reply| reply.head) {
-        Ok(Response::From(source)) if source.id != swarm.id() => Finding::Source(source),
+        Ok(Response::From { id: source, address, was_pulled }) if source != swarm.id() => {
+            if was_pulled {
+                swarm.0.traffic.note_pulled(id);
+            }
+            Finding::Source(Contact { id: source, address })
+        }
         Ok(Response::Unobtainable(cause)) => Finding::Unobtainable(cause),
         _ => Finding::Nothing,
     }

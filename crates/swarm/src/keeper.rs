@@ -104,7 +104,10 @@ impl Swarm {
         while let Some(step) = round.spread.poll_step() {
             match step {
                 Step::Pair { reader, source } => match self.0.office.roster().member(source) {
-                    Some(source) => round.answer(reader, Response::From(source.into())),
+                    Some(source) => {
+                        let was_pulled = self.0.traffic.was_just_pulled(id);
+                        round.answer(reader, Response::naming(source.into(), was_pulled))
+                    }
                     // Gossip has not heard of this source yet, or has just lost it.
                     None => round.spread.handle_ask(reader, vec![source]),
                 },

@@ -57,7 +57,13 @@ pub(crate) enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Response {
-    From(Contact),
+    From {
+        id: MachineId,
+        address: SocketAddr,
+        /// The block has only just come over the uplink.
+        #[serde(default)]
+        was_pulled: bool,
+    },
     /// The keeper tried the office and the store.
     Unobtainable(Cause),
     /// The payload is the block.
@@ -65,6 +71,12 @@ pub(crate) enum Response {
     Yes,
     No,
     Upkeep(upkeep::Response),
+}
+
+impl Response {
+    pub fn naming(Contact { id, address }: Contact, was_pulled: bool) -> Self {
+        Self::From { id, address, was_pulled }
+    }
 }
 
 /// A keeper may name a machine that the reader's gossip has not heard of yet.

@@ -32,7 +32,8 @@ impl Rig {
         let (studio, folder) = (TestStudio::new(), tempfile::tempdir().unwrap());
         let bucket = Bucket::open(&Backend::Folder(folder.path().join("bucket"))).await.unwrap();
         let server = Server::bind("127.0.0.1:0".parse().unwrap(), &studio.store()).unwrap();
-        let store = rushes_store::serve(server, bucket, ReceiptKey([1; 32])).start();
+        let store =
+            rushes_store::serve(server, bucket, ReceiptKey([1; 32]), Default::default()).start();
         Self { studio, folder, store, offices: Vec::new() }
     }
 
@@ -85,7 +86,7 @@ impl Rig {
         let me = Contact { id: identity.id(), address };
         let lie = move |_, request: Message<Request>, responder: Responder<Peers>| {
             let (response, payload) = match request.head {
-                Request::Ask { .. } => (Response::From(me), Bytes::new()),
+                Request::Ask { .. } => (Response::naming(me, false), Bytes::new()),
                 Request::Get { .. } => (Response::Block, bytes.clone()),
                 _ => (Response::Yes, Bytes::new()),
             };
@@ -170,7 +171,7 @@ async fn a_keeper_that_answers_probes_but_has_lost_an_ask_is_asked_again_with_no
             }
             // A keeper drops its pull as soon as no ask is open.
             (Request::Ask { .. }, Some(lost)) if lost.cancelled().now_or_never().is_none() => {
-                (Response::From(me), Bytes::new())
+                (Response::naming(me, false), Bytes::new())
             }
             (Request::Get { id, .. }, _) => (Response::Block, bytes[&id].clone()),
             _ => (Response::No, Bytes::new()),

@@ -2,6 +2,16 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rushes_format::BlockId;
+
+use crate::Recent;
+
+/// Longer than read-ahead runs in front of a program.
+const JUST_PULLED_TIME: Duration = Duration::from_secs(20);
+const JUST_PULLED_MEMORY_BYTES: usize = 2 << 20;
 
 pub struct Traffic {
     /// Over the uplink.
@@ -10,6 +20,7 @@ pub struct Traffic {
     pub received: Total,
     /// To peers.
     pub served: Total,
+    pulled_at: Mutex<Recent<BlockId, Instant>>,
 }
 
 /// Bytes since this process started.
@@ -22,7 +33,19 @@ impl Default for Traffic {
             pulled: total("rushes_swarm_pulled_bytes_total"),
             received: total("rushes_swarm_received_bytes_total"),
             served: total("rushes_swarm_served_bytes_total"),
+            pulled_at: Mutex::new(Recent::new(JUST_PULLED_MEMORY_BYTES)),
         }
+    }
+}
+
+impl Traffic {
+    /// Whether the block has only just come over the uplink, to this machine or to its keeper.
+    pub fn was_just_pulled(&self, id: BlockId) -> bool {
+        self.pulled_at.lock().get(&id).is_some_and(|at| at.elapsed() < JUST_PULLED_TIME)
+    }
+
+    pub(crate) fn note_pulled(&self, id: BlockId) {
+        self.pulled_at.lock().insert(id, Instant::now(), 0);
     }
 }
 

@@ -35,7 +35,11 @@ impl FrameName {
 
 impl NamePattern {
     pub fn name(&self, number: u64, digits: usize) -> Vec<u8> {
-        [&self.prefix, format!("{number:0digits$}").as_bytes(), &self.suffix].concat()
+        self.with_number(format!("{number:0digits$}").as_bytes())
+    }
+
+    pub fn with_number(&self, number: &[u8]) -> Vec<u8> {
+        [&self.prefix, number, &self.suffix].concat()
     }
 }
 

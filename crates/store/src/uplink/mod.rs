@@ -88,6 +88,10 @@ impl Direction {
         Turn { direction: self, ticket, grants }
     }
 
+    pub fn capacity_bytes_per_s(&self) -> Option<u64> {
+        self.queue.lock().schedule.capacity_bytes_per_s()
+    }
+
     fn update(&self, change: impl FnOnce(&mut Schedule)) {
         let mut queue = self.queue.lock();
         change(&mut queue.schedule);

@@ -215,6 +215,10 @@ impl Schedule {
         })
     }
 
+    pub fn capacity_bytes_per_s(&self) -> Option<u64> {
+        self.window.capacity_bytes_per_s()
+    }
+
     /// What this direction's transfers add to every round trip.
     pub fn queue(&self) -> Duration {
         self.window.queue_made_by(self.in_flight_bytes)

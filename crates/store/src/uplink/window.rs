@@ -87,6 +87,11 @@ impl Window {
         self.bytes as u64
     }
 
+    /// Unknown until the link has been full.
+    pub fn capacity_bytes_per_s(&self) -> Option<u64> {
+        Some(self.capacity_bytes_per_s as u64).filter(|rate| self.has_been_full && *rate > 0)
+    }
+
     /// The smaller window that keeps the link full with hardly any queue. On a shared link it is
     /// little smaller: the room would only go to the other traffic.
     pub fn bytes_beside_waiting(&self) -> u64 {
