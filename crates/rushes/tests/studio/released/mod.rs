@@ -1,6 +1,8 @@
 //! The disks of a studio that a released binary ran, and that was killed in the middle of its work.
 //! `make`, beside this, says what was done in it.
 
+mod saves;
+
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
@@ -11,18 +13,22 @@ use crate::hub_faults::hub_command;
 use crate::support::*;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/studio/released");
-/// The second has version 2 of the queue and the log, and the second edition of the hub's rules.
-const ARCHIVES: [&str; 2] = ["0.1.0.tar.xz", "55cb1c2.tar.xz"];
+/// One for each edition of the hub's rules. The first has version 1 of the queue and the log.
+const ARCHIVES: [&str; 3] = ["0.1.0.tar.xz", "55cb1c2.tar.xz", "8cbe9d0.tar.xz"];
 const HUB_AND_STORE: [&str; 4] = ["hub-1", "hub-2", "hub-3", "store-1"];
 const SOHO: [&str; 4] = ["soho-1", "soho-2", "soho-3", "soho-4"];
 const PLATE: &str = "film/plates/plate";
 
-/// A stopped studio with the archive's disks.
 fn released_studio(archive: &str) -> Studio {
+    studio_from(archive, &Spec { hubs: 3, ..Studio::spec(&[("soho", 4), ("leith", 2)]) })
+}
+
+/// A stopped studio with the archive's disks.
+fn studio_from(archive: &str, spec: &Spec) -> Studio {
     // Addresses are part of what is stored, so each test needs a loopback network of its own.
     unshare(CloneFlags::CLONE_NEWNET).unwrap();
     succeed(Command::new("ip").args(["link", "set", "lo", "up"]));
-    let studio = Studio::up(&Spec { hubs: 3, ..Studio::spec(&[("soho", 4), ("leith", 2)]) });
+    let studio = Studio::up(spec);
     studio.wipe(&studio.state().unwrap().nodes).unwrap();
     fs::remove_dir_all(studio.node("store-1").unwrap().bucket()).unwrap();
 
@@ -42,11 +48,23 @@ fn released_studio(archive: &str) -> Studio {
 }
 
 /// It has never been used, so it shows what the hub and the store hold.
-fn newcomer(studio: &Studio) -> Workstation {
-    studio.start(&["leith-2"]).unwrap();
-    let newcomer = studio.workstation("leith-2");
+fn newcomer(studio: &Studio, name: &str) -> Workstation {
+    studio.start(&[name]).unwrap();
+    let newcomer = studio.workstation(name);
     newcomer.sync();
     newcomer
+}
+
+/// Replaces the replicas with one that has the backup, and starts it and the store.
+fn restore_hub(studio: &Studio, replicas: &[&str]) {
+    studio.wipe(replicas).unwrap();
+    studio.start(&["store-1"]).unwrap();
+    let [hub, store] =
+        ["hub-1", "store-1"].map(|name| studio.node(name).unwrap().address.to_string());
+    let mut restore =
+        hub_command(studio, "hub-1", &["restore", "--store", &store, "--listen", &hub]);
+    succeed(restore.arg("--key-file").arg(studio.dir().join("recovery-key")));
+    studio.start(&["hub-1"]).unwrap();
 }
 
 fn lines(word: &str, length: usize) -> Vec<u8> {
@@ -86,7 +104,7 @@ fn a_released_hub_and_store_open_whole_and_take_the_released_queues() {
     for studio in ARCHIVES.into_iter().map(released_studio) {
         studio.start(&HUB_AND_STORE).unwrap();
         studio.wait_for_voters().unwrap();
-        let reader = newcomer(&studio);
+        let reader = newcomer(&studio, "leith-2");
         assert_has_the_backed_up_history(&reader);
         assert!(reader.path("film/only-in-the-log").is_dir());
         // The hub's time is still that of the archive, decades ahead.
@@ -124,7 +142,7 @@ fn a_released_workstation_opens_whole_with_no_network() {
 fn a_released_office_archives_the_render_of_an_author_who_never_returns() {
     for studio in ARCHIVES.into_iter().map(released_studio) {
         studio.start(&[&HUB_AND_STORE[..], &SOHO[1..]].concat()).unwrap();
-        let reader = newcomer(&studio);
+        let reader = newcomer(&studio, "leith-2");
         wait_until("the render is archived", || {
             reader.json(&["copies", "film/render"])["archived"] == true
         });
@@ -135,14 +153,7 @@ fn a_released_office_archives_the_render_of_an_author_who_never_returns() {
 #[test]
 fn a_released_backup_restores_with_its_recovery_key() {
     for studio in ARCHIVES.into_iter().map(released_studio) {
-        studio.wipe(&HUB_AND_STORE[..3]).unwrap();
-        studio.start(&["store-1"]).unwrap();
-        let [hub, store] =
-            ["hub-1", "store-1"].map(|name| studio.node(name).unwrap().address.to_string());
-        let mut restore =
-            hub_command(&studio, "hub-1", &["restore", "--store", &store, "--listen", &hub]);
-        succeed(restore.arg("--key-file").arg(studio.dir().join("recovery-key")));
-        studio.start(&["hub-1"]).unwrap();
-        assert_has_the_backed_up_history(&newcomer(&studio));
+        restore_hub(&studio, &HUB_AND_STORE[..3]);
+        assert_has_the_backed_up_history(&newcomer(&studio, "leith-2"));
     }
 }

@@ -1,0 +1,33 @@
+# What the scripts that make archives share. Each takes a released binary and the archive's name.
+# shellcheck shell=bash
+set -euo pipefail
+binary=$(realpath "$1") archive=$(realpath "$2") lab=$(mktemp -d)
+
+# The studio lives far in the future, so that its certificates and its reservation never expire.
+rushes() {
+    LD_PRELOAD=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) FAKETIME=+60y DONT_FAKE_MONOTONIC=1 \
+        NO_FAKE_STAT=1 timeout 120 "$binary" "$@"
+}
+lab() { rushes lab "$1" --dir "$lab" "${@:2}"; }
+on_hub() { rushes "$@" --data "$lab/disks/hub-1/data"; }
+settle() { for mount in "$@"; do rushes sync "$mount"; done; }
+# Large, but small in an archive.
+lines() { head -c "$2" <(yes "$1"); }
+leave_open() {
+    { printf %s "$1" && sleep 10; } | tee "$2" &>/dev/null &
+    sleep 1
+}
+
+trap 'lab down; rm -rf "$lab"' EXIT
+pack() {
+    lab down
+    tar -C "$lab" --sparse --exclude control -cJf "$archive" disks recovery-key lab.json
+}
+# Fails if the hub has flushed the change that made this name.
+assert_only_in_the_log() {
+    if grep -q "$1" "$lab"/disks/hub-*/data/replica/state.redb; then
+        echo "a replica flushed its state just before it was killed: run this again" >&2
+        exit 1
+    fi
+}
+await_offline() { until rushes status --json "$1" | grep -q '"online": *false'; do sleep 0.2; done; }
