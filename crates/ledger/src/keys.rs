@@ -64,14 +64,14 @@ pub fn trash(folder: FileId, name: &Name, child: FileId) -> Key {
     [&trash_named(folder, name), &child.0[..]].concat()
 }
 
-/// Leads to the file that last left this name.
+/// What an empty name last held.
 pub fn departed(folder: FileId, name: &Name) -> Key {
     [b"d", &folder.0[..], &name.key().0].concat()
 }
 
-/// Leads to the file that took this one's path.
-pub fn successor(file: FileId) -> Key {
-    [b"o", &file.0[..]].concat()
+/// When a user was last told that their frames in a folder are being rendered again.
+pub fn rerendered(folder: FileId, user: &str) -> Key {
+    [b"r", &folder.0[..], &label(user)].concat()
 }
 
 pub fn conflict(file: FileId) -> Key {

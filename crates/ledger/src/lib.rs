@@ -16,7 +16,8 @@ mod tables;
 mod tree;
 
 pub use access::{invitation_exists, member, members, rights};
-pub use apply::{apply, apply_under, next_deadline, read_ahead};
+pub use apply::released::{is_upgraded, replay, upgrade};
+pub use apply::{apply, next_deadline, read_ahead};
 pub use keys::is_same_label;
 pub use model::*;
 pub use query::query;

@@ -34,7 +34,5 @@ pub const LOCK_LEASE: Duration = Duration::from_secs(20);
 pub const OFFICE_RECEIPT_HOLDERS: usize = 3;
 
 pub const MAX_RESERVATIONS: u64 = 100_000;
-/// How many times a name may have been refilled while one save of it was on its way.
-pub const MAX_SUCCESSORS: usize = 64;
 /// How far back a file's history is searched for the version that an operation made.
 pub const MAX_HISTORY_SEARCH: usize = 4096;

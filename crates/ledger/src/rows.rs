@@ -18,6 +18,9 @@ pub struct Head {
     pub position: Position,
     pub totals: Totals,
     pub last_reservation: u64,
+    /// Set by the first entry of this release: see [`crate::upgrade`].
+    #[serde(default)]
+    pub is_upgraded: bool,
 }
 
 /// The last entry applied.

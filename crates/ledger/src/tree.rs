@@ -3,6 +3,7 @@
 //! A live file is stored under its folder and name, so a listing is one scan, and its id points
 //! there. A trashed file is stored under its id, and remembers its last place.
 
+use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_HISTORY_SEARCH;
@@ -14,7 +15,7 @@ pub struct Node {
     pub entry: Entry,
     pub history_length: u64,
     pub deleted: Option<Deletion>,
-    /// The file in whose conflict this one ended up, by a rename. Queued work follows it there.
+    /// Only [`crate::replay`] sets or reads it.
     pub merged_into: Option<FileId>,
 }
 
@@ -28,25 +29,35 @@ impl Node {
 pub enum FileRow {
     Live(Place),
     Trashed(Box<Node>),
-    /// An id that was made offline for a name which turned out to be taken.
+    /// A folder that was made offline, and merged with one of the same name.
     Alias(FileId),
 }
 
-/// The file that last left a name. The row stays, as that file's history does.
+/// What an empty name last held. The row stays, as history does.
 #[derive(Serialize, Deserialize)]
-#[serde(untagged)]
-pub enum Departed {
-    /// With the version that it had then.
-    Showing(FileId, u64),
-    /// As [`crate::Rules::Second`] wrote it.
-    File(FileId),
+pub struct Departed {
+    pub file: FileId,
+    /// Its number in that file's history.
+    pub version: u64,
+    #[serde(default)]
+    pub emptied_by: Option<MachineId>,
+    /// The file that edits made at the name are for, if that is not `file`.
+    #[serde(default)]
+    pub leads_to: Option<FileId>,
 }
 
 impl Departed {
-    pub fn file(&self) -> FileId {
-        let (Self::Showing(file, _) | Self::File(file)) = self;
-        *file
+    pub fn of(entry: &Entry) -> Self {
+        Self { file: entry.id, version: entry.version, emptied_by: None, leads_to: None }
     }
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum DepartedRow {
+    Whole(Departed),
+    /// As an earlier release wrote it.
+    File(FileId),
 }
 
 /// The project of `id`, given the folders above it.
@@ -84,21 +95,15 @@ pub trait Tree: Tables + Sized {
         }
     }
 
-    /// As [`Tree::node`], and on to the file that it was merged into, if it was.
-    fn target(&self, id: FileId) -> Option<Node> {
-        let mut node = self.node(id)?;
-        while let Some(next) = node.merged_into {
-            node = self.node(next)?;
-        }
-        Some(node)
-    }
-
     fn child(&self, folder: FileId, name: &Name) -> Option<Node> {
         self.row(&keys::child(folder, name))
     }
 
     fn departed(&self, folder: FileId, name: &Name) -> Option<Departed> {
-        self.row(&keys::departed(folder, name))
+        match self.row(&keys::departed(folder, name))? {
+            DepartedRow::Whole(departed) => Some(departed),
+            DepartedRow::File(file) => Some(Departed::of(&self.node(file)?.entry)),
+        }
     }
 
     /// Empty for the root, and for an unknown id.

@@ -20,15 +20,17 @@ pub const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that was sent a snapshot needs the log from there on, or it would need another.
 const LOG_HOLD: Duration = Duration::from_secs(60);
 
-/// Advances log time when a reservation or a lock is due to end, and no commit has done so.
+/// Advances log time when a reservation or a lock is due to end, and no commit has done so. It
+/// also makes the first entry after an upgrade, which brings the rows up to date.
 pub async fn tick(shared: Arc<Shared>) -> Result<()> {
     let raft = shared.raft.wait().await;
     loop {
         tokio::time::sleep(LEADER_INTERVAL).await;
-        if raft.is_leader()
-            && rushes_ledger::next_deadline(&shared.state.view())
-                .is_some_and(|due| due <= shared.majority_time())
-        {
+        let is_due = |view| {
+            rushes_ledger::next_deadline(&view).is_some_and(|due| due <= shared.majority_time())
+                || !rushes_ledger::is_upgraded(&view)
+        };
+        if raft.is_leader() && is_due(shared.state.view()) {
             let _retried_if_still_due = proposer::propose(&shared, &[]).await;
         }
     }

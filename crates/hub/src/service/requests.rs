@@ -103,7 +103,7 @@ impl Service {
     /// The ledger has no key, and believes any store receipt that reaches it.
     fn drop_false_receipt(&self, submission: &mut Submission) {
         let content = match &submission.operation.change {
-            Change::Save(save) => save.content.blocks(),
+            Change::Put(put) => put.content.blocks(),
             _ => None,
         };
         submission.receipt.take_if(|receipt| {

@@ -6,12 +6,12 @@ use super::{Op, Step, invalid};
 use crate::limits::MAX_SIDES;
 use crate::tree::{Node, Tree};
 use crate::{
-    Access, ConflictReason, FileId, Hold, Keep, KeptSide, NoticeKind, OpId, Place, Refusal, Rules,
-    Side, TablesMut, Verdict, Version, VersionKind,
+    Access, ConflictReason, FileId, Hold, Keep, KeptSide, NoticeKind, OpId, Place, Refusal, Side,
+    TablesMut, Verdict, Version, VersionKind,
 };
 
 /// The author's own side that a change on `base` carries on.
-fn continued_side(op: &Op, node: &Node, base: Option<OpId>) -> Option<usize> {
+pub(super) fn continued_side(op: &Op, node: &Node, base: Option<OpId>) -> Option<usize> {
     let machine = op.caller.author.machine;
     node.entry.sides.iter().position(|side| Some(side.op) == base && side.author.machine == machine)
 }
@@ -24,7 +24,33 @@ pub(super) fn is_last_content(op: &Op, node: &Node, base: Option<OpId>) -> bool 
     own.is_some_and(|own| sides.all(|(at, side)| at == own || side.content.is_none()))
 }
 
+/// Why a change may not replace the file's content. No version is made in a conflict.
+pub(super) fn objection(
+    op: &Op,
+    node: &Node,
+    outdated: Option<ConflictReason>,
+) -> Option<ConflictReason> {
+    let late = op.is_late.then_some(ConflictReason::ReservationEnded);
+    late.or(outdated).or(node.entry.is_conflicted().then_some(ConflictReason::AlreadyConflicted))
+}
+
+/// An earlier version as a new item of history. It still names its author and its operation.
+pub(super) fn shown_again(item: Version) -> Version {
+    Version { kind: VersionKind::Restored(item.number), ..item }
+}
+
 impl<T: TablesMut> Step<'_, T> {
+    /// Whether a change on `base` can be judged now, whether it then commits or is a side.
+    pub(super) fn require_changeable(
+        &mut self,
+        op: &Op,
+        node: &Node,
+        base: Option<OpId>,
+    ) -> Result<(), Hold> {
+        self.require_unreserved_file(op.caller, &node.entry).map_err(Hold::Reserved)?;
+        self.require_room_for_side(op, node, base)
+    }
+
     pub(super) fn require_room_for_side(
         &self,
         op: &Op,
@@ -36,6 +62,7 @@ impl<T: TablesMut> Step<'_, T> {
         if has_room { Ok(()) } else { Err(Hold::TooManySides) }
     }
 
+    /// It takes the place of the side that it is based on, and of its workstation's deletion.
     pub(super) fn add_side(
         &mut self,
         op: &Op,
@@ -49,21 +76,13 @@ impl<T: TablesMut> Step<'_, T> {
         let reason = continued.as_ref().map_or(reason, |side| side.reason);
         let item = self.record(&mut node, Version { kind: VersionKind::Side(reason), ..item });
         // A side can be a colleague's save that the operation would have buried.
-        let writer = (self.rules >= Rules::Third).then(|| item.author.user.clone());
-        node.entry.sides.push(Side {
-            op: item.op,
-            version: item.number,
-            content: item.content,
-            modified_ns: item.attributes.modified_ns,
-            author: item.author,
-            committed: item.committed,
-            reason,
-        });
+        let (author, writer) = (&op.caller.author, item.author.user.clone());
+        node.entry.sides.retain(|it| it.content.is_some() || it.author.machine != author.machine);
+        node.entry.sides.push(Side::of(item, reason));
         self.store(Some(old), &node);
         if continued.is_none() {
-            let users = [&*op.caller.author.user, &node.entry.author.user];
-            let users: Vec<_> = users.into_iter().chain(writer.as_deref()).collect();
-            self.notify(&op.caller.author, &users, &node.entry, NoticeKind::Conflict(reason));
+            let users = [&*author.user, &node.entry.author.user, &writer];
+            self.notify(author, &users, &node.entry, NoticeKind::Conflict(reason));
         }
         Verdict::Conflict { file: node.entry.id, reason }
     }
@@ -105,6 +124,9 @@ impl<T: TablesMut> Step<'_, T> {
                 "both".to_owned()
             }
         };
+        if !node.is_live() {
+            self.vacate(op, &old);
+        }
         match node.entry.has_version() || node.entry.is_conflicted() {
             true => self.store(Some(&old), &node),
             false => self.discard(op, &old),
@@ -114,7 +136,12 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(Verdict::Committed { file: node.entry.id })
     }
 
-    fn side_item(&self, node: &Node, covered: &[Side], op: OpId) -> Result<Version, Refusal> {
+    pub(super) fn side_item(
+        &self,
+        node: &Node,
+        covered: &[Side],
+        op: OpId,
+    ) -> Result<Version, Refusal> {
         let side = covered.iter().find(|side| side.op == op).ok_or(Refusal::Stale)?;
         Ok(self.tables.version(node.entry.id, side.version).expect("sides are in history"))
     }
@@ -176,12 +203,9 @@ impl<T: TablesMut> Step<'_, T> {
 
         let folder = self.revive_quietly(op, &site);
         let mut node = old.clone();
-        let item = self.item(op, VersionKind::Restored(version), item.content, item.attributes);
+        let item = self.item(op, VersionKind::Restored(version), item.content, &item.attributes);
         self.add_version(&mut node, item);
-        match old.is_live() {
-            true => self.store(Some(&old), &node),
-            false => self.settle(op, Some(&old), &mut node, folder),
-        }
+        self.settle(op, Some(&old), &mut node, folder);
         let detail = format!("{}: version {version}", self.path(&node.entry));
         self.audit(&op.caller.author, "restore", detail);
         Ok(Verdict::Committed { file: id })

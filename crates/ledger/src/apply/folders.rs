@@ -5,8 +5,8 @@ use crate::limits::MAX_FOLDER_DEPTH;
 use crate::rows::Rows;
 use crate::tree::{Node, Tree, project_of};
 use crate::{
-    Access, Attributes, Content, Cursor, FileId, Hold, Name, NoticeKind, Place, Refusal, TablesMut,
-    Verdict, VersionKind, keys,
+    Access, Attributes, Content, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Refusal,
+    TablesMut, Verdict, VersionKind, keys,
 };
 
 /// How many of a kept folder's files are looked at to find whom to tell.
@@ -17,7 +17,7 @@ pub(super) struct Site {
     /// The folder itself comes last, and the root is left out.
     pub ancestors: Vec<FileId>,
     /// Those of them that are in the trash, from the top.
-    trashed: Vec<Node>,
+    pub trashed: Vec<Node>,
 }
 
 impl Site {
@@ -100,7 +100,7 @@ impl<T: TablesMut> Step<'_, T> {
         let above = site.ancestors.iter().take_while(|&&id| id != old.entry.id).last();
         let mut node = old.clone();
         let kind = VersionKind::Restored(old.entry.version);
-        let item = self.item(op, kind, Some(Content::Folder), old.entry.attributes.clone());
+        let item = self.item(op, kind, Some(Content::Folder), &old.entry.attributes);
         self.add_version(&mut node, item);
         self.settle(op, Some(old), &mut node, above.copied().unwrap_or(FileId::ROOT));
         self.revived.push(node.entry.id);
@@ -140,7 +140,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let folder = self.revive(op, &site);
         let mut node = self.blank(op, id, place.clone());
-        let item = self.item(op, VersionKind::Saved, Some(Content::Folder), attributes.clone());
+        let item = self.item(op, VersionKind::Saved, Some(Content::Folder), attributes);
         self.add_version(&mut node, item);
         self.settle(op, None, &mut node, folder);
         Ok(Verdict::Committed { file: id })
@@ -148,7 +148,28 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// A recursive delete arrives as one delete for each thing that its author saw, so anything
     /// still inside is news to them.
-    pub(super) fn delete_folder(&mut self, op: &Op, node: &Node) -> Result<Verdict, Stop> {
+    pub(super) fn delete_folder(
+        &mut self,
+        op: &Op,
+        id: FileId,
+        since: OpId,
+    ) -> Result<Verdict, Stop> {
+        let node =
+            self.tables.node(id).filter(|it| it.entry.is_folder()).ok_or(Refusal::NotFound)?;
+        op.caller.require(Access::Editor, self.project(&node.entry))?;
+        if !node.is_live() {
+            return Ok(Verdict::Committed { file: node.entry.id });
+        }
+        self.require_unreserved_file(op.caller, &node.entry).map_err(Hold::Reserved)?;
+        self.trash_folder(op, &node, Some(since))
+    }
+
+    pub(super) fn trash_folder(
+        &mut self,
+        op: &Op,
+        node: &Node,
+        since: Option<OpId>,
+    ) -> Result<Verdict, Stop> {
         let (id, author) = (node.entry.id, &op.caller.author);
         self.require_project_control(op, node)?;
         self.require_nothing_reserved_below(op.caller, id)?;
@@ -160,7 +181,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.notify(author, &users, &node.entry, NoticeKind::FolderKept);
             return Err(Refusal::NotEmpty.into());
         }
-        self.trash(op, node, None);
+        self.trash(op, node, since);
         Ok(Verdict::Committed { file: id })
     }
 

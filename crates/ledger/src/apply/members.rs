@@ -11,7 +11,7 @@ use crate::rows::{Rows, RowsMut};
 use crate::tree::Tree;
 use crate::{
     Access, Applicant, Audience, Author, FileId, Invitation, InvitationId, Member, News, Refusal,
-    Rules, TablesMut, User, keys,
+    TablesMut, User, keys,
 };
 
 /// The name of a user, an office or a machine, without the spaces that were typed around it.
@@ -51,17 +51,28 @@ impl<T: TablesMut> Step<'_, T> {
         id: InvitationId,
         applicant: &Applicant,
     ) -> Result<Member, Refusal> {
-        let mut invitation: Invitation =
+        let invitation: Invitation =
             self.tables.row(&keys::invitation(id)).ok_or(Refusal::BadInvitation)?;
+        let replaced = self.replaced_by(&invitation).filter(|old| old.role == invitation.role);
+        self.admit(invitation, replaced, applicant)
+    }
+
+    pub(super) fn replaced_by(&self, invitation: &Invitation) -> Option<Member> {
+        self.named(invitation.replace.as_deref()?.trim())
+    }
+
+    pub(super) fn admit(
+        &mut self,
+        mut invitation: Invitation,
+        replaced: Option<Member>,
+        applicant: &Applicant,
+    ) -> Result<Member, Refusal> {
         if let Some(member) = self.repeat(applicant).filter(|it| it.role == invitation.role) {
             return Ok(member);
         }
         if invitation.uses_left == 0 || invitation.expires <= self.now() {
             return Err(Refusal::BadInvitation);
         }
-        let replaced = invitation.replace.as_deref().and_then(|name| self.named(name));
-        let replaced =
-            replaced.filter(|old| old.role == invitation.role || self.rules == Rules::First);
         let mut member = self.new_member(applicant, invitation.role)?;
         member.replaces = replaced.as_ref().map(|old| old.id);
         member.office =
@@ -81,7 +92,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
 
         invitation.uses_left -= 1;
-        self.tables.put_row(&keys::invitation(id), &invitation);
+        self.tables.put_row(&keys::invitation(invitation.id), &invitation);
         match replaced {
             Some(old) if old.role == Role::Hub => {
                 self.tables.delete(&keys::member_named(&old.name))
@@ -157,13 +168,25 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn invite(&mut self, caller: &Caller, asked: &Invitation) -> Result<(), Refusal> {
+        // The old machine may be revoked before the new one joins, as a stolen one is.
+        let (office, user) =
+            self.replaced_by(asked).map(|old| (old.office, old.user)).unwrap_or_default();
+        let (office, user) = (asked.office.clone().or(office), asked.user.clone().or(user));
+        self.record_invitation(caller, &Invitation { office, user, ..asked.clone() })
+    }
+
+    pub(super) fn record_invitation(
+        &mut self,
+        caller: &Caller,
+        asked: &Invitation,
+    ) -> Result<(), Refusal> {
         caller.require_admin()?;
         if self.tables.get(&keys::invitation(asked.id)).is_some() {
             return Ok(());
         }
         let checked =
             |kind, text: &Option<String>| text.as_ref().map(|it| label(kind, it)).transpose();
-        let mut invitation = Invitation {
+        let invitation = Invitation {
             office: checked("office", &asked.office)?.map(|it| it.to_ascii_lowercase()),
             user: checked("user", &asked.user)?,
             replace: checked("machine", &asked.replace)?,
@@ -171,14 +194,9 @@ impl<T: TablesMut> Step<'_, T> {
         };
         let Invitation { role, uses_left, expires, .. } = invitation;
         if let Some(name) = &invitation.replace {
-            let old = self.named(name).filter(|old| old.role == role).ok_or_else(|| {
+            self.named(name).filter(|old| old.role == role).ok_or_else(|| {
                 invalid(format!("no {role} called {name} is enrolled, so none can be replaced"))
             })?;
-            // The old machine may be revoked before the new one joins, as a stolen one is.
-            if self.rules >= Rules::Second {
-                invitation.office = invitation.office.or(old.office);
-                invitation.user = invitation.user.or(old.user);
-            }
         }
         self.tables.put_row(&keys::invitation(invitation.id), &invitation);
         let mut detail = format!("{uses_left} {role} until {expires}");

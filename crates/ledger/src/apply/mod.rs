@@ -2,17 +2,21 @@
 //!
 //! Each rule checks everything first and writes afterwards, so one that stops has changed no file.
 
+mod attributes;
+mod clear;
 mod conflicts;
 mod folders;
 mod locks;
 mod members;
+mod moves;
 mod nodes;
 mod orders;
-mod predecessors;
+mod put;
 mod read_ahead;
-mod rename;
+pub mod released;
+mod replacing;
 mod reservations;
-mod save;
+mod spots;
 mod submit;
 mod updates;
 mod waiting;
@@ -28,7 +32,7 @@ use crate::rows::{Head, Rows, RowsMut};
 use crate::tree::{Lineage, Tree};
 use crate::{
     Action, Applied, Audience, AuditRecord, Author, Command, DrivePath, Entry, Event, FileId, Hold,
-    News, Notice, NoticeKind, OpId, Position, Refusal, Reply, Rules, TablesMut, Time, User, keys,
+    News, Notice, NoticeKind, OpId, Position, Refusal, Reply, TablesMut, Time, User, keys,
 };
 
 /// Applies log entry `index`. Call it for every entry, with no commands for Raft's own.
@@ -36,19 +40,7 @@ use crate::{
 /// `now` is the time that a majority of the replicas' clocks had reached when the entry was
 /// proposed. Log time never decreases, so [`Time::ZERO`] leaves it as it is.
 pub fn apply(tables: &mut impl TablesMut, index: u64, now: Time, commands: &[Command]) -> Applied {
-    apply_under(Rules::LATEST, tables, index, now, commands)
-}
-
-/// As [`apply`], for an entry that an earlier release may have proposed.
-pub fn apply_under(
-    rules: Rules,
-    tables: &mut impl TablesMut,
-    index: u64,
-    now: Time,
-    commands: &[Command],
-) -> Applied {
-    let mut step = Step::begin(rules, tables, index, now);
-    step.expire_reservations();
+    let mut step = Step::begin(tables, index, now);
     let drafts: Vec<_> = commands.iter().map(|command| step.run(command)).collect();
     let replies = drafts.into_iter().map(|draft| step.complete(draft)).collect();
     step.finish(replies)
@@ -56,7 +48,6 @@ pub fn apply_under(
 
 /// One log entry being applied.
 struct Step<'a, T> {
-    rules: Rules,
     tables: &'a mut T,
     head: Head,
     hasher: blake3::Hasher,
@@ -80,6 +71,7 @@ struct Op<'a> {
     caller: &'a Caller,
     /// It was made under a reservation that has ended.
     is_late: bool,
+    made: Time,
 }
 
 /// Why an operation changes nothing.
@@ -105,7 +97,7 @@ fn invalid(reason: impl Into<String>) -> Refusal {
 }
 
 impl<'a, T: TablesMut> Step<'a, T> {
-    fn begin(rules: Rules, tables: &'a mut T, index: u64, now: Time) -> Self {
+    fn begin(tables: &'a mut T, index: u64, now: Time) -> Self {
         let mut head = tables.head();
         head.totals.time = head.totals.time.max(now);
         head.position.index = index;
@@ -115,8 +107,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
             hasher.update(&number.to_le_bytes());
         }
         let (touched, lineages) = Default::default();
-        Self {
-            rules,
+        let mut step = Self {
             tables,
             head,
             hasher,
@@ -124,7 +115,9 @@ impl<'a, T: TablesMut> Step<'a, T> {
             touched,
             lineages,
             revived: Vec::new(),
-        }
+        };
+        step.expire_reservations();
+        step
     }
 
     fn run<'c>(&mut self, command: &'c Command) -> Draft<'c> {

@@ -3,10 +3,10 @@
 use super::{Op, Step};
 use crate::access::Caller;
 use crate::rows::{Rows, RowsMut};
-use crate::tree::{Departed, FileRow, Node, Tree};
+use crate::tree::{FileRow, Node, Tree};
 use crate::{
-    Access, Attributes, Content, Deletion, Entry, FileId, Name, NoticeKind, OpId, Place, Refusal,
-    Rules, TablesMut, Totals, Version, VersionKind, keys,
+    Access, Attributes, Content, Deletion, Entry, FileId, Name, NoticeKind, OpId, Place, Purpose,
+    Refusal, TablesMut, Time, Totals, Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -17,7 +17,7 @@ impl<T: TablesMut> Step<'_, T> {
         id: FileId,
         access: Access,
     ) -> Result<Node, Refusal> {
-        let node = self.tables.target(id).filter(Node::is_live).ok_or(Refusal::NotFound)?;
+        let node = self.tables.node(id).filter(Node::is_live).ok_or(Refusal::NotFound)?;
         caller.require(access, self.project(&node.entry))?;
         Ok(node)
     }
@@ -35,6 +35,8 @@ impl<T: TablesMut> Step<'_, T> {
             author: op.caller.author.clone(),
             committed: self.now(),
             sides: Vec::new(),
+            purpose: Purpose::Edit,
+            saved: Time::ZERO,
         };
         Node { entry, history_length: 0, deleted: None, merged_into: None }
     }
@@ -45,10 +47,21 @@ impl<T: TablesMut> Step<'_, T> {
         op: &Op,
         kind: VersionKind,
         content: Option<Content>,
-        attributes: Attributes,
+        attributes: &Attributes,
     ) -> Version {
         let (author, committed) = (op.caller.author.clone(), self.now());
-        Version { number: 0, kind, op: op.id, content, attributes, author, committed }
+        let (attributes, purpose, saved) = (attributes.clone(), Purpose::Edit, op.made);
+        Version {
+            number: 0,
+            kind,
+            op: op.id,
+            content,
+            attributes,
+            author,
+            committed,
+            purpose,
+            saved,
+        }
     }
 
     pub(super) fn record(&mut self, node: &mut Node, item: Version) -> Version {
@@ -70,30 +83,38 @@ impl<T: TablesMut> Step<'_, T> {
         node.entry.sides.clear();
         let last = self.tables.history_backwards(old).find(|item| item.content.is_some());
         last.into_iter().for_each(|item| adopt(&mut node, item));
-        let item = self.item(op, VersionKind::Deleted, None, Attributes::default());
+        let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());
         self.add_version(&mut node, item);
         self.store(Some(old), &node);
     }
 
-    pub(super) fn trash(&mut self, op: &Op, old: &Node, merged_into: Option<FileId>) {
-        let mut node = Node { merged_into, ..old.clone() };
-        let item = self.item(op, VersionKind::Deleted, None, Attributes::default());
+    /// `since` is for a folder: see [`Deletion::since`].
+    pub(super) fn trash(&mut self, op: &Op, old: &Node, since: Option<OpId>) {
+        let mut node = old.clone();
+        let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());
         self.add_version(&mut node, item);
+        node.deleted.iter_mut().for_each(|deletion| deletion.since = since);
         self.store(Some(old), &node);
     }
 
-    /// Stores a node that is new to `folder`, under a spare name if its own is taken.
+    /// Stores a node in `folder`. One that is new there takes a spare name if its own is taken.
     pub(super) fn settle(&mut self, op: &Op, old: Option<&Node>, node: &mut Node, folder: FileId) {
+        if old.is_some_and(Node::is_live) {
+            return self.store(old, node);
+        }
         let (user, wanted) = (&op.caller.author.user, node.entry.name.clone());
         node.entry.parent = folder;
         node.entry.name = self.free_name(op, folder, &wanted);
         self.store(old, node);
+        if old.is_some() {
+            self.follow_return(&node.entry);
+        }
         if node.entry.name != wanted {
             self.notify(&op.caller.author, &[user], &node.entry, NoticeKind::SpareName);
         }
     }
 
-    fn free_name(&self, op: &Op, folder: FileId, wanted: &Name) -> Name {
+    pub(super) fn free_name(&self, op: &Op, folder: FileId, wanted: &Name) -> Name {
         let user = &op.caller.author.user;
         let spare = (1u64..).map(|attempt| match attempt {
             1 => wanted.with_note(user),
@@ -123,18 +144,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.count(old, new);
 
         if let Some(old) = old.filter(|old| old.is_live() && !stays) {
-            let Entry { id, parent, name, version, .. } = &old.entry;
-            self.tables.delete(&keys::child(*parent, name));
-            let departed = match self.rules {
-                Rules::First => None,
-                Rules::Second => Some(Departed::File(*id)),
-                _ => Some(Departed::Showing(*id, *version)),
-            };
-            if let Some(row) =
-                departed.filter(|_| old.entry.has_version() && !old.entry.is_folder())
-            {
-                self.tables.put_row(&keys::departed(*parent, name), &row);
-            }
+            self.tables.delete(&keys::child(old.entry.parent, &old.entry.name));
         }
         if new.is_live() {
             self.tables.put_row(&keys::child(entry.parent, &entry.name), new);
@@ -151,8 +161,6 @@ impl<T: TablesMut> Step<'_, T> {
         }
         if has_moved {
             self.follow_move(entry);
-        } else if new.is_live() && old.is_some_and(|old| !old.is_live()) {
-            self.follow_return(entry);
         }
         if new.is_live() && !stays {
             self.inherit_scope(entry);
@@ -210,7 +218,7 @@ impl<T: TablesMut> Step<'_, T> {
 fn adopt(node: &mut Node, item: Version) {
     let Version { number: version, op, content, attributes, author, committed, .. } = item;
     let Some(content) = content else {
-        node.deleted = Some(Deletion { op, version, author, committed });
+        node.deleted = Some(Deletion { op, version, author, committed, since: None });
         return;
     };
     (node.deleted, node.merged_into) = (None, None);
@@ -218,4 +226,5 @@ fn adopt(node: &mut Node, item: Version) {
     (entry.content, entry.attributes) = (content, attributes);
     (entry.version, entry.made_by) = (version, op);
     (entry.author, entry.committed) = (author, committed);
+    (entry.purpose, entry.saved) = (item.purpose, item.saved);
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use rushes_format::{BlockId, FileRef, Holder, Receipt, Role};
+use rushes_format::{BlockId, FileRef, Receipt, Role};
 
+use super::folders::Site;
 use super::members::label;
 use super::{Step, invalid};
 use crate::access::{Caller, member};
@@ -11,28 +12,28 @@ use crate::limits::{MAX_LISTED_IDS, OFFICE_RECEIPT_HOLDERS};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::Tree;
 use crate::{
-    Access, Audience, FileId, Hold, News, Refusal, Save, TablesMut, Time, Unarchived, WarmOrder,
+    Access, Audience, FileId, Hold, News, Put, Refusal, TablesMut, Time, Unarchived, WarmOrder,
     keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
     /// The receipt to rely on, or `None` if the content needs none.
     pub(super) fn check_receipt<'r>(
-        &self,
+        &mut self,
         caller: &Caller,
-        save: &Save,
+        site: &Site,
+        put: &Put,
         receipt: Option<&'r Receipt>,
     ) -> Result<Option<&'r Receipt>, Hold> {
-        match receipt {
-            _ if save.content.blocks().is_none() => Ok(None),
-            Some(Receipt::Store { .. }) => Ok(receipt),
-            Some(Receipt::Office { holders }) if self.are_enough(caller, holders) => Ok(receipt),
-            _ if self.is_inherited(save) => Ok(None),
-            _ => Err(Hold::NoReceipt),
+        match receipt.filter(|receipt| self.is_sound(caller, receipt)) {
+            _ if put.content.blocks().is_none() => Ok(None),
+            None if !self.is_inherited(caller, site, put) => Err(Hold::NoReceipt),
+            sound => Ok(sound),
         }
     }
 
-    fn are_enough(&self, caller: &Caller, holders: &[Holder]) -> bool {
+    pub(super) fn is_sound(&self, caller: &Caller, receipt: &Receipt) -> bool {
+        let Receipt::Office { holders } = receipt else { return true };
         let machines: BTreeSet<_> = holders.iter().map(|holder| holder.machine).collect();
         let counted = machines.into_iter().filter(|&machine| {
             machine != caller.author.machine
@@ -41,11 +42,17 @@ impl<T: TablesMut> Step<'_, T> {
         holders.len() <= MAX_LISTED_IDS && counted.count() >= OFFICE_RECEIPT_HOLDERS
     }
 
-    /// Whether the content is that of the save's base, which had a receipt.
-    fn is_inherited(&self, save: &Save) -> bool {
-        let base = self.tables.node(save.file).zip(save.base);
-        let base = base.and_then(|(node, op)| self.tables.version_made_by(&node, op));
-        base.is_some_and(|version| version.content.as_ref() == Some(&save.content))
+    /// Whether the content is that of the save's base or its source, which had a receipt.
+    fn is_inherited(&mut self, caller: &Caller, site: &Site, put: &Put) -> bool {
+        let base = put.base.version().and_then(|base| self.find_seen(site, &put.at, base));
+        let source = put.from.as_ref().and_then(|from| {
+            let site = self.site(from.at.folder).ok()?;
+            self.find_seen(&site, &from.at, from.version)
+        });
+        base.into_iter().chain(source).any(|(node, version)| {
+            version.content.as_ref() == Some(&put.content)
+                && caller.may(Access::Viewer, self.project(&node.entry))
+        })
     }
 
     pub(super) fn note_receipt(

@@ -15,7 +15,7 @@ use crate::rows::{Rows, RowsMut};
 use crate::tree::{Node, Tree, project_of};
 use crate::{
     Access, Audience, Entry, FileId, Name, News, NoticeKind, Refusal, Reservation, ReservationId,
-    Rules, Tables, TablesMut, Time, Verdict, keys,
+    Tables, TablesMut, Time, Verdict, keys,
 };
 
 /// When log time must next advance for a reservation to be seen to end.
@@ -28,13 +28,12 @@ fn next_to_end(tables: &impl Tables) -> Option<Reservation> {
 }
 
 /// The keys that lead to a reservation's id.
-fn index_keys(rules: Rules, reservation: &Reservation) -> impl Iterator<Item = keys::Key> {
+pub(super) fn index_keys(reservation: &Reservation) -> impl Iterator<Item = keys::Key> {
     let Reservation { id, scope, until, .. } = *reservation;
     let below = reservation.ancestors.iter().map(move |&folder| keys::scope_below(folder, id));
-    let name = reservation.name().filter(|_| rules >= Rules::Second);
-    let named = name.map(|name| keys::scope_named(reservation.folder(), name));
-    let way = reservation.way().filter(move |_| rules >= Rules::Third);
-    let through = way.map(move |(folder, name)| keys::scope_through(folder, name, id));
+    let named = reservation.name().map(|name| keys::scope_named(reservation.folder(), name));
+    let through =
+        reservation.way().map(move |(folder, name)| keys::scope_through(folder, name, id));
     below.chain(named).chain(through).chain([keys::scope(scope), keys::deadline(until, id)])
 }
 
@@ -68,8 +67,7 @@ impl<T: TablesMut> Step<'_, T> {
         &self,
         ids: impl IntoIterator<Item = FileId>,
     ) -> impl Iterator<Item = Reservation> {
-        let counted = if self.rules >= Rules::Second { usize::MAX } else { 1 };
-        ids.into_iter().filter_map(|id| self.reservation_at(&keys::scope(id))).take(counted)
+        ids.into_iter().filter_map(|id| self.reservation_at(&keys::scope(id)))
     }
 
     /// The one whose scope had this name, and is in the trash.
@@ -233,7 +231,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// A scope that comes back from the trash may not be where its reservation has gone since.
     pub(super) fn follow_return(&mut self, entry: &Entry) {
-        if self.rules >= Rules::Third && self.reservation_at(&keys::scope(entry.id)).is_some() {
+        if self.reservation_at(&keys::scope(entry.id)).is_some() {
             self.follow_move(entry);
         }
     }
@@ -311,8 +309,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn index(&mut self, reservation: &Reservation) {
         self.tables.put_row(&keys::reservation(reservation.id), reservation);
-        index_keys(self.rules, reservation)
-            .for_each(|key| self.tables.put_row(&key, &reservation.id));
+        index_keys(reservation).for_each(|key| self.tables.put_row(&key, &reservation.id));
         self.head.totals.reservations += 1;
         let audience = Audience::Project(self.project_of(reservation));
         self.announce(audience, News::Reserved(Box::new(reservation.clone())));
@@ -320,12 +317,12 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn unindex(&mut self, reservation: &Reservation) {
         self.tables.delete(&keys::reservation(reservation.id));
-        index_keys(self.rules, reservation).for_each(|key| self.tables.delete(&key));
+        index_keys(reservation).for_each(|key| self.tables.delete(&key));
         self.head.totals.reservations -= 1;
     }
 }
 
-fn require_own(
+pub(super) fn require_own(
     caller: &Caller,
     reservations: impl IntoIterator<Item = Reservation>,
 ) -> Result<(), Box<Reservation>> {

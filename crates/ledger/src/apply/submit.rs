@@ -5,7 +5,7 @@ use super::{Op, Step, Stop, invalid};
 use crate::access::Caller;
 use crate::limits::{MAX_LISTED_IDS, MAX_SUBMISSIONS};
 use crate::rows::{Rows, RowsMut};
-use crate::{Change, DrivePath, FileId, Hold, Refusal, Submission, TablesMut, Verdict, keys};
+use crate::{Change, DrivePath, FileId, Hold, Refusal, Seen, Submission, TablesMut, Verdict, keys};
 
 pub(super) struct Judged<'a> {
     pub change: &'a Change,
@@ -58,7 +58,8 @@ impl<T: TablesMut> Step<'_, T> {
         }
 
         let is_late = operation.reservation.is_some_and(|id| !self.holds(caller, id));
-        let verdict = match self.change(&Op { id: operation.id, caller, is_late }, submission) {
+        let op = Op { id: operation.id, caller, is_late, made: operation.made };
+        let verdict = match self.change(&op, submission) {
             Ok(verdict) => verdict,
             Err(Stop::Refused(refusal)) => Verdict::Refused(refusal),
             Err(Stop::Held(hold)) => return Err(hold),
@@ -77,15 +78,15 @@ impl<T: TablesMut> Step<'_, T> {
         let (file, result) = match *verdict {
             Verdict::Committed { file } => (file, ""),
             Verdict::Conflict { file, .. } => (file, " (conflict)"),
-            Verdict::Kept { file, .. } => (file, " (unfinished)"),
+            Verdict::Kept { file, .. } => (file, " (only kept in history)"),
             _ => return,
         };
         let (action, detail) = match change {
-            Change::Save(_) => ("save", result.to_owned()),
+            Change::Put(_) => ("save", result.to_owned()),
             Change::Succeed { .. } if !result.is_empty() => ("save", result.to_owned()),
-            Change::Delete { .. } => ("delete", result.to_owned()),
+            Change::Clear(_) | Change::DeleteFolder { .. } => ("delete", result.to_owned()),
             Change::MakeFolder { .. } => ("mkdir", String::new()),
-            Change::Rename { from, .. } => {
+            Change::Move { from: Seen { at: from, .. }, .. } | Change::MoveFolder { from, .. } => {
                 let mut path = DrivePath(self.lineage(from.folder).names.clone());
                 path.0.push(from.name.clone());
                 ("rename", format!(" from {path}{result}"))
@@ -97,16 +98,17 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn change(&mut self, op: &Op, submission: &Submission) -> Result<Verdict, Stop> {
         match &submission.operation.change {
-            Change::Save(save) => self.save(op, save, submission.receipt.as_ref()),
+            Change::Put(put) => self.put(op, put, submission.receipt.as_ref()),
+            Change::Clear(seen) => self.clear(op, seen),
+            Change::Move { from, to, is_render } => self.move_file(op, from, to, *is_render),
+            Change::SetAttributes { of, patch } => self.set_attributes(op, of, patch),
             Change::MakeFolder { folder, place, attributes } => {
                 self.make_folder(op, *folder, place, attributes)
             }
-            Change::SetAttributes { file, base, patch } => {
-                self.set_attributes(op, *file, *base, patch)
-            }
-            Change::Rename { file, from, to } => self.rename(op, *file, from, to),
-            Change::Delete { file, base, from } => self.delete(op, *file, *base, from.as_ref()),
-            Change::Succeed { file, predecessor } => self.succeed(op, *file, *predecessor),
+            Change::MoveFolder { folder, from, to } => self.move_folder(op, *folder, from, to),
+            Change::DeleteFolder { folder, since } => self.delete_folder(op, *folder, *since),
+            Change::SetFolderAttributes { folder, patch } => self.patch(op, *folder, None, patch),
+            Change::Succeed { at, replaced, base } => self.succeed(op, at, *replaced, *base),
             Change::Resolve { file, current, seen, keep } => {
                 Ok(self.resolve(op, *file, *current, seen, keep)?)
             }

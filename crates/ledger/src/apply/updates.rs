@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use super::Step;
 use super::submit::Judged;
-use super::waiting::subjects;
+use super::waiting::{places, subject};
 use crate::access::Caller;
 use crate::tree::{Node, Tree};
-use crate::{Access, Audience, Entry, Event, FileId, News, Outcome, TablesMut, Update, Verdict};
+use crate::{Access, Audience, Entry, Event, FileId, News, Outcome, TablesMut, Update};
 
 /// A file that this log entry has changed.
 pub(super) struct Touched {
@@ -15,20 +15,15 @@ pub(super) struct Touched {
     entry: Option<Entry>,
     /// The folders that it has been in, with the project that it belonged to there.
     former: BTreeMap<FileId, FileId>,
-    /// It has come to its name in this entry, so nobody else has seen it there.
-    pub has_arrived: bool,
 }
 
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn touch(&mut self, old: Option<&Node>, new: &Node) {
         let old = old.filter(|old| old.is_live());
         let left = old.map(|old| (old.entry.parent, self.project(&old.entry)));
-        let untouched = || Touched { entry: None, former: BTreeMap::new(), has_arrived: false };
+        let untouched = || Touched { entry: None, former: BTreeMap::new() };
         let touched = self.touched.entry(new.entry.id).or_insert_with(untouched);
         touched.former.extend(left);
-        touched.has_arrived |= old.is_none_or(|old| {
-            (old.entry.parent, &old.entry.name) != (new.entry.parent, &new.entry.name)
-        });
         touched.entry = new.is_live().then(|| new.entry.clone());
     }
 
@@ -39,7 +34,7 @@ impl<T: TablesMut> Step<'_, T> {
             news: News::File(update),
         };
         let (mut absent, mut present) = (Vec::new(), Vec::new());
-        for (file, Touched { entry, mut former, .. }) in std::mem::take(&mut self.touched) {
+        for (file, Touched { entry, mut former }) in std::mem::take(&mut self.touched) {
             if let Some(entry) = entry {
                 former.remove(&entry.parent);
                 present.push(event(self.project(&entry), Update::Present(Box::new(entry))));
@@ -58,14 +53,17 @@ impl<T: TablesMut> Step<'_, T> {
             Err(hold) => return Outcome::Held(hold),
         };
         let mut named: Vec<_> = judged.revived.iter().map(|&folder| (folder, None)).collect();
-        for (file, place) in subjects(judged.change) {
-            named.push((file, place.map(|place| place.folder)));
-            if let (Some(place), Verdict::Refused(_)) = (place, &verdict) {
-                let occupant = self.tables.child(place.folder, &place.name);
-                named.extend(occupant.map(|node| (node.entry.id, None)));
-            }
+        if let Some(id) = subject(judged.change) {
+            named.push((id, None));
+            named.extend(places(judged.change).map(|place| (id, Some(place.folder))));
         }
-        if let Verdict::Committed { file } | Verdict::Conflict { file, .. } = verdict
+        for place in places(judged.change) {
+            let Ok(site) = self.site(place.folder) else { continue };
+            let occupant = self.occupant(&site, &place.name);
+            let node = occupant.or_else(|| Some(self.last_at(&site, place)?.file));
+            named.extend(node.map(|node| (node.entry.id, Some(place.folder))));
+        }
+        if let Some(file) = verdict.file()
             && named.iter().all(|(other, _)| *other != file)
         {
             named.push((file, None));
@@ -75,7 +73,7 @@ impl<T: TablesMut> Step<'_, T> {
         for (file, seen_in) in named {
             self.describe(caller, file, seen_in, &mut updates);
         }
-        updates.sort_by_key(|update| matches!(update, Update::Present(_)));
+        updates.sort_by_key(|it| (matches!(it, Update::Present(_)), it.file(), it.folder()));
         updates.dedup();
         Outcome::Decided { verdict, updates }
     }

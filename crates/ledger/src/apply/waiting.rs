@@ -4,30 +4,41 @@
 use std::collections::BTreeMap;
 
 use crate::tree::Tree;
-use crate::{Change, FileId, NameKey, OpId, Operation, Place, ReservationId, Tables};
+use crate::{Change, FileId, OpId, Operation, Place, ReservationId, Spot, Tables};
 
-/// The ids that a change is about, each with a place where its author sees it or puts it.
-pub(super) fn subjects(change: &Change) -> Vec<(FileId, Option<&Place>)> {
-    match change {
-        Change::Save(save) => vec![(save.file, Some(&save.place))],
-        Change::MakeFolder { folder, place, .. } => vec![(*folder, Some(place))],
-        Change::Rename { file, from, to } => vec![(*file, Some(from)), (*file, Some(to))],
-        Change::SetAttributes { file, .. }
-        | Change::Delete { file, .. }
-        | Change::Succeed { file, .. }
-        | Change::Resolve { file, .. }
-        | Change::Restore { file, .. }
-        | Change::Reserve { scope: file, .. }
-        | Change::Lock { file, .. }
-        | Change::Unlock { file } => vec![(*file, None)],
-        Change::Release { .. } | Change::RenewLocks { .. } => Vec::new(),
+/// The names that a change fills, empties or looks at.
+pub(super) fn places(change: &Change) -> impl Iterator<Item = &Place> {
+    let (from, to) = match change {
+        Change::Put(put) => (put.from.as_ref().map(|from| &from.at), Some(&put.at)),
+        Change::Clear(seen) | Change::SetAttributes { of: seen, .. } => (Some(&seen.at), None),
+        Change::Move { from, to, .. } => (Some(&from.at), Some(to)),
+        Change::MoveFolder { from, to, .. } => (Some(from), Some(to)),
+        Change::MakeFolder { place, .. } | Change::Succeed { at: place, .. } => (None, Some(place)),
+        _ => (None, None),
+    };
+    from.into_iter().chain(to)
+}
+
+/// The folder, or the file of a command, that a change names by its id.
+pub(super) fn subject(change: &Change) -> Option<FileId> {
+    match *change {
+        Change::MakeFolder { folder: id, .. }
+        | Change::MoveFolder { folder: id, .. }
+        | Change::DeleteFolder { folder: id, .. }
+        | Change::SetFolderAttributes { folder: id, .. }
+        | Change::Resolve { file: id, .. }
+        | Change::Restore { file: id, .. }
+        | Change::Reserve { scope: id, .. }
+        | Change::Lock { file: id, .. }
+        | Change::Unlock { file: id } => Some(id),
+        _ => None,
     }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
     File(FileId),
-    Name(FileId, NameKey),
+    Name(Spot),
     /// Something below this folder.
     Below(FileId),
     Reservation(ReservationId),
@@ -54,8 +65,8 @@ impl Waiting {
         let mut needs = claims(tables, &operation.change);
         needs.extend(folders(&needs).into_iter().map(Claim::File));
         match operation.change {
-            Change::Delete { file, .. } | Change::Rename { file, .. } => {
-                needs.push(Claim::Below(tables.target(file).map_or(file, |node| node.entry.id)));
+            Change::DeleteFolder { folder, .. } | Change::MoveFolder { folder, .. } => {
+                needs.push(Claim::Below(tables.node(folder).map_or(folder, |node| node.entry.id)));
             }
             Change::Release { reservation } => needs.push(Claim::Reservation(reservation)),
             _ => {}
@@ -65,19 +76,14 @@ impl Waiting {
 }
 
 fn claims(tables: &impl Tables, change: &Change) -> Vec<Claim> {
-    let mut claims = Vec::new();
-    for (file, place) in subjects(change) {
-        let current = tables.target(file).map(|node| node.entry.place());
-        let names = place.into_iter().chain(&current);
-        claims.extend(names.map(|place| Claim::Name(place.folder, place.name.key())));
-        claims.push(Claim::File(file));
-    }
-    claims
+    let current = subject(change).and_then(|id| tables.node(id)).map(|node| node.entry.place());
+    let names = places(change).chain(&current).map(|place| Claim::Name(place.spot()));
+    names.chain(subject(change).map(Claim::File)).collect()
 }
 
 fn folders(claims: &[Claim]) -> Vec<FileId> {
     let folder = |claim: &Claim| match claim {
-        Claim::Name(folder, _) => Some(*folder),
+        Claim::Name(spot) => Some(spot.folder),
         _ => None,
     };
     claims.iter().filter_map(folder).collect()

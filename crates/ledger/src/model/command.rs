@@ -17,10 +17,11 @@ pub enum Rules {
     First,
     Second,
     Third,
+    Fourth,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Third;
+    pub const LATEST: Self = Self::Fourth;
 }
 
 /// Every command is safe to repeat.

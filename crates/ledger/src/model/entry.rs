@@ -26,8 +26,25 @@ pub struct Entry {
     pub author: Author,
     pub committed: Time,
     /// The open conflict: what did not become the current version. Empty if there is none.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub sides: Vec<Side>,
+    #[serde(default)]
+    pub purpose: Purpose,
+    /// See [`Version::saved`].
+    #[serde(default)]
+    pub saved: Time,
+}
+
+/// What a version is for, as its author's workstation judged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    #[default]
+    Edit,
+    /// A renderer wrote it without reading the name, so another render may replace it.
+    Render,
+    /// An empty new file, other than a lock file. It only claims its name: it yields to content,
+    /// and as a base it counts as nothing.
+    Placeholder,
 }
 
 impl Entry {
@@ -145,6 +162,17 @@ pub struct Side {
     pub author: Author,
     pub committed: Time,
     pub reason: ConflictReason,
+    /// See [`Version::saved`].
+    #[serde(default)]
+    pub saved: Time,
+}
+
+impl Side {
+    pub(crate) fn of(item: Version, reason: ConflictReason) -> Self {
+        let Version { number: version, op, content, author, committed, saved, .. } = item;
+        let modified_ns = item.attributes.modified_ns;
+        Self { op, version, content, modified_ns, author, committed, reason, saved }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -172,12 +200,18 @@ pub struct Version {
     pub attributes: Attributes,
     pub author: Author,
     pub committed: Time,
+    #[serde(default)]
+    pub purpose: Purpose,
+    /// When its author made it, by their clock. Zero if an earlier release recorded it.
+    #[serde(default)]
+    pub saved: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VersionKind {
     Saved,
-    /// Brought back from the item of this number, in its own history or its predecessor's.
+    /// Brought back from the item of this number, in its own history or that of a file which had
+    /// its name.
     Restored(u64),
     /// The side of this number, chosen by a resolve.
     Chosen(u64),
@@ -185,12 +219,14 @@ pub enum VersionKind {
     Side(ConflictReason),
     /// What a program had written when it, or its machine, died.
     Unfinished,
+    /// A placeholder that found its name taken.
+    Yielded,
 }
 
 impl VersionKind {
     /// Whether the item became the file's state, as opposed to being only kept.
     pub fn took_effect(self) -> bool {
-        !matches!(self, Self::Side(_) | Self::Unfinished)
+        !matches!(self, Self::Side(_) | Self::Unfinished | Self::Yielded)
     }
 }
 
@@ -202,4 +238,7 @@ pub struct Deletion {
     pub version: u64,
     pub author: Author,
     pub committed: Time,
+    /// For a folder, the first operation that was part of deleting it. Earlier releases left none.
+    #[serde(default)]
+    pub since: Option<OpId>,
 }

@@ -50,7 +50,9 @@ impl Name {
             Ok(text) if !text.is_ascii() => {
                 text.nfd().default_case_fold().nfc().collect::<String>().into_bytes()
             }
-            _ => self.0.to_ascii_lowercase(),
+            Ok(text) => text.to_ascii_lowercase().into_bytes(),
+            // In Shift-JIS or Big5 a byte that looks like a letter can be half of a character.
+            Err(_) => self.0.clone(),
         })
     }
 
@@ -95,11 +97,24 @@ impl fmt::Debug for Name {
     }
 }
 
-/// A name in a folder.
+/// A name in a folder, as it is spelled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     pub folder: FileId,
     pub name: Name,
+}
+
+impl Place {
+    pub fn spot(&self) -> Spot {
+        Spot { folder: self.folder, key: self.name.key() }
+    }
+}
+
+/// A name in a folder, in any spelling. It keeps its last version even while it is empty.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Spot {
+    pub folder: FileId,
+    pub key: NameKey,
 }
 
 /// Names from the root down, as they were when the path was made.

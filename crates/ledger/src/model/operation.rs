@@ -1,14 +1,16 @@
 //! What workstations ask the hub to do to the tree.
 //!
-//! Any file or folder id in an operation may be an alias: a folder that merged with another, or a
-//! file that lost the race for its name. The hub follows aliases, so queued work still lands.
+//! Files are changed by name: each change is one compare-and-swap on a [`crate::Spot`]. Folders are
+//! changed by id, and the id of one that merged with another leads there, so queued work still lands.
 
 use std::time::Duration;
 
 use rushes_format::Receipt;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttributePatch, Attributes, Content, FileId, Name, OpId, Place, ReservationId};
+use crate::{
+    AttributePatch, Attributes, Content, FileId, Name, OpId, Place, Purpose, ReservationId, Time,
+};
 
 /// Once it may have been sent it is never altered: the hub answers a repeat with the first verdict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +19,8 @@ pub struct Operation {
     /// The reservation that the work was done under. If it has ended, a save or a delete becomes
     /// a conflict even on a current base.
     pub reservation: Option<ReservationId>,
+    /// When a program made it, by the workstation's clock. It is shown, and decides nothing.
+    pub made: Time,
     pub change: Change,
 }
 
@@ -24,11 +28,11 @@ pub struct Operation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submission {
     pub operation: Operation,
-    /// For a save of [`Content::Blocks`], unless that is the content of its base. The hub's service
-    /// removes a store receipt whose proof is wrong.
+    /// For a put of [`Content::Blocks`], unless that is the content of its base or its source. The
+    /// hub's service removes a store receipt whose proof is wrong.
     pub receipt: Option<Receipt>,
     /// Operations, still undecided as far as the sender knows, that must be decided first. Within
-    /// one batch it is not needed: whatever shares a file, name or folder with a held one waits.
+    /// one batch it is not needed: whatever shares a name or a folder with a held one waits.
     pub after: Vec<OpId>,
 }
 
@@ -40,40 +44,53 @@ impl From<Operation> for Submission {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    Save(Box<Save>),
+    Put(Box<Put>),
+    /// Sends the file at a name to the trash. If what was seen is outdated, this is a side. It never
+    /// follows a rename, and at an empty name it does nothing.
+    Clear(Seen),
+    /// To a name that the sender saw free, and where the program has no base; any other rename is a
+    /// [`Put`]. It carries the file's newest version. If another file has taken `to`, what was seen
+    /// is a side there. If the file has gone it is refused, and `to` leads later saves to the file.
+    Move {
+        from: Seen,
+        to: Place,
+        /// A renderer is giving its own output a name. Any other move makes a render an edit.
+        is_render: bool,
+    },
+    /// Makes no version; the last writer wins. It follows a rename. A time meant for the version
+    /// that was seen is not put on other content.
+    SetAttributes {
+        of: Seen,
+        patch: AttributePatch,
+    },
     /// Merges with a folder already at that name. Beside a file, it takes a spare name.
     MakeFolder {
         folder: FileId,
         place: Place,
         attributes: Attributes,
     },
-    /// Makes no version; the last writer wins. A time meant for `base` is not put on other content.
-    SetAttributes {
-        file: FileId,
-        base: Option<OpId>,
-        patch: AttributePatch,
-    },
-    /// To a name that the sender saw free; replacing a file is a [`Save`] and a `Delete`.
-    /// Refused if the file is no longer at `from`. If another file has taken `to`, this one becomes
-    /// a side of it.
-    Rename {
-        file: FileId,
+    /// Refused if the folder is no longer at `from`, or `to` is taken.
+    MoveFolder {
+        folder: FileId,
         from: Place,
         to: Place,
     },
-    /// To the trash. An outdated `base` makes a conflict. A folder needs no base, and must be empty.
-    Delete {
-        file: FileId,
-        base: Option<OpId>,
-        /// Where its author saw it. Refused if it has been deleted there and is back elsewhere.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        from: Option<Place>,
+    /// To the trash, if it is empty.
+    DeleteFolder {
+        folder: FileId,
+        /// The sender's removals inside it from this operation on were part of deleting it.
+        since: OpId,
     },
-    /// `file` takes its predecessor's path by a move, its own or a folder's. It becomes a conflict
-    /// if a [`Save`] with this predecessor would have, and is otherwise left as it is.
+    SetFolderAttributes {
+        folder: FileId,
+        patch: AttributePatch,
+    },
+    /// The folder of the file at `at` is about to take the path of the folder `replaced`. The file
+    /// becomes a conflict if `base` is not the last version of its name there.
     Succeed {
-        file: FileId,
-        predecessor: Predecessor,
+        at: Place,
+        replaced: FileId,
+        base: OpId,
     },
     /// Covers only the sides in `seen`, and only while `current` is the file's `made_by`.
     Resolve {
@@ -113,68 +130,74 @@ pub enum Change {
     },
 }
 
+/// A name, and the version that the sender saw there, queued or committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub at: Place,
+    pub version: OpId,
+}
+
 /// Every way of putting content at a name, creation and symlinks included.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Save {
-    pub file: FileId,
-    /// The operation that made the version which the program read, queued or committed; `None` to
-    /// create. Naming the file's own deletion brings it back with no conflict.
-    pub base: Option<OpId>,
-    /// Where its author sees the file, or creates it. A save never moves a live file.
-    pub place: Place,
+pub struct Put {
+    pub at: Place,
+    pub base: Base,
     pub content: Content,
     pub attributes: Attributes,
     pub kind: SaveKind,
-    /// Set on the first save at a name that its author's workstation has emptied.
+    pub purpose: Purpose,
+    /// The id to use if this starts a new file. The verdict says which file it went to.
+    pub new_file: FileId,
+    /// Set if it arrives by a rename. That name is then cleared in the same step.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub predecessor: Option<Predecessor>,
-    /// Where its program opened the file, if someone else has moved it since.
+    pub from: Option<Seen>,
+    /// The folder that `base` was read in, if the sender has since given its path to `at`'s folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub opened_at: Option<Place>,
+    pub replaced: Option<FileId>,
 }
 
-/// The file that had a new file's path until its author's workstation deleted or moved it. If
-/// another workstation has saved it since `base`, the new file is a conflict with that content.
+/// What a save is built on. A version is named by the operation that made it, queued or committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Predecessor {
-    pub file: FileId,
-    /// What the program last read or saved at that path.
-    pub base: OpId,
-    /// The folder that it had the path in, if another folder has replaced that one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub folder: Option<FileId>,
+pub enum Base {
+    /// The program found no file at the name, and knows of none that was there.
+    Nothing,
+    /// What the program or its user read or saved there, or what it appends to.
+    Edited(OpId),
+    /// What was there when the program began to replace it unread. Its author is told.
+    Unread(OpId),
+    /// As `Edited`, but the program found the name empty, or one that must not lead elsewhere. The
+    /// save never follows a rename.
+    Refilled(OpId),
 }
 
-impl Save {
-    /// The name by which its program knew the file.
-    pub fn known_as(&self) -> &Place {
-        self.opened_at.as_ref().unwrap_or(&self.place)
-    }
-
-    /// An ordinary save.
-    pub fn new(
-        file: FileId,
-        base: Option<OpId>,
-        place: Place,
-        content: Content,
-        attributes: Attributes,
-    ) -> Self {
-        Self {
-            file,
-            base,
-            place,
-            content,
-            attributes,
-            kind: SaveKind::Ordinary,
-            predecessor: None,
-            opened_at: None,
+impl Base {
+    pub fn version(self) -> Option<OpId> {
+        match self {
+            Self::Nothing => None,
+            Self::Edited(version) | Self::Unread(version) | Self::Refilled(version) => {
+                Some(version)
+            }
         }
     }
 }
 
-impl From<Save> for Change {
-    fn from(save: Save) -> Self {
-        Self::Save(Box::new(save))
+impl Put {
+    /// An ordinary save.
+    pub fn new(
+        new_file: FileId,
+        base: Base,
+        at: Place,
+        content: Content,
+        attributes: Attributes,
+    ) -> Self {
+        let (kind, purpose) = (SaveKind::Ordinary, Purpose::Edit);
+        Self { at, base, content, attributes, kind, purpose, new_file, from: None, replaced: None }
+    }
+}
+
+impl From<Put> for Change {
+    fn from(put: Put) -> Self {
+        Self::Put(Box::new(put))
     }
 }
 

@@ -16,7 +16,7 @@ pub enum Outcome {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// `file` is where the change landed. It differs from the operation's id after a merge.
+    /// `file` is the file or folder that the change went to.
     Committed {
         file: FileId,
     },
@@ -25,13 +25,14 @@ pub enum Verdict {
         file: FileId,
         reason: ConflictReason,
     },
-    /// An unfinished save, kept in the history of `file` under this number.
+    /// An unfinished save, or a placeholder that found its name taken. It is only kept in the
+    /// history of `file`, under this number.
     Kept {
         file: FileId,
         version: u64,
     },
     Reserved(Box<Reservation>),
-    /// A release, a lock or an unlock.
+    /// A release, a lock or an unlock; or a change to a name that turned out to be empty.
     Done,
     /// The locks in `lost` have lapsed and been taken.
     Renewed {
@@ -39,6 +40,18 @@ pub enum Verdict {
     },
     /// Nothing changed. An ordinary save within the limits is never refused.
     Refused(Refusal),
+}
+
+impl Verdict {
+    /// The file or folder in whose history the change is.
+    pub fn file(&self) -> Option<FileId> {
+        match *self {
+            Self::Committed { file } | Self::Conflict { file, .. } | Self::Kept { file, .. } => {
+                Some(file)
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -130,7 +130,7 @@ pub struct Located {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreStep {
     pub path: DrivePath,
-    /// A `Restore` or a `Delete`.
+    /// A `Restore` or a `Clear`.
     pub change: Change,
 }
 

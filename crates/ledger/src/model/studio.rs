@@ -169,6 +169,15 @@ pub enum NoticeKind {
     NotMoved(crate::Refusal),
     #[error("is no longer reserved: an administrator ended the reservation")]
     ReservationBroken,
+    #[error(
+        "was replaced by someone who had not read it; yours is version {version} in `rushes history`"
+    )]
+    ReplacedUnread { version: u64 },
+    #[error("was not deleted, because someone else had given it this name")]
+    NotDeleted,
+    /// About a folder.
+    #[error("is being rendered again by someone else; your frames stay in `rushes history`")]
+    Rerendered,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

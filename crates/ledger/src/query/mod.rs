@@ -9,7 +9,7 @@ use crate::rows::{Rows, knows};
 use crate::tree::{Node, Tree};
 use crate::{
     Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
-    Invitation, Located, Name, Page, Query, Refusal, Reservation, RestoreStep, Tables, Time,
+    Invitation, Located, Name, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables, Time,
     Unarchived, Version, WarmOrder, keys,
 };
 
@@ -198,7 +198,7 @@ impl<T: Tables> View<'_, T> {
                 Change::Restore { file, version: then.number, base }
             }
             None if node.is_live() && !node.entry.is_folder() => {
-                Change::Delete { file, base, from: None }
+                Change::Clear(Seen { at: node.entry.place(), version: node.entry.made_by })
             }
             _ => return None,
         };

@@ -34,7 +34,7 @@ pub use view::Progress;
 use view::{Draft, PROGRESS_KEY};
 pub use view::{History, View};
 
-use super::types::{Decided, Entry, StoredMembership, on_disk};
+use super::types::{Batch, Decided, Entry, StoredMembership, on_disk};
 
 /// A flush rewrites every page that it touches, so larger ones cost less for each change.
 const FLUSH_BYTES: usize = 64 << 20;
@@ -208,28 +208,32 @@ impl State {
 }
 
 fn apply_entry(draft: &mut Draft, entry: Entry) -> Result<(Decided, Applied)> {
-    let (mut time, mut rules, mut commands) = (Time::ZERO, Rules::LATEST, Vec::new());
-    match entry.payload {
-        EntryPayload::Blank => {}
+    let (after, index) = (draft.0.position, entry.log_id.index);
+    let applied = match entry.payload {
+        EntryPayload::Blank => rushes_ledger::apply(draft, index, Time::ZERO, &[]),
         EntryPayload::Membership(membership) => {
             draft.0.progress.membership =
                 Arc::new(StoredMembership::new(Some(entry.log_id), membership));
+            rushes_ledger::apply(draft, index, Time::ZERO, &[])
         }
-        EntryPayload::Normal(batch) => {
-            (time, rules) = (Time(batch.time_ms), batch.rules);
-            commands = (batch.commands.iter().map(|command| codec::decode::<Command>(command)))
-                .collect::<Result<_, _>>()
-                .context(
-                    "cannot read a command in the log; run the leader's release of Rushes here",
-                )?;
-        }
-    }
-    let after = draft.0.position;
-    let rushes_ledger::Applied { position, replies, events, .. } =
-        rushes_ledger::apply_under(rules, draft, entry.log_id.index, time, &commands);
+        EntryPayload::Normal(batch) => apply_batch(draft, index, &batch)
+            .context("cannot read a command in the log; run the leader's release of Rushes here")?,
+    };
+    let rushes_ledger::Applied { position, replies, events, .. } = applied;
     draft.0.position = position;
     draft.0.progress.applied = Some(entry.log_id);
     Ok(((position, replies), Applied { after, position, events }))
+}
+
+fn apply_batch(draft: &mut Draft, index: u64, batch: &Batch) -> Result<rushes_ledger::Applied> {
+    let time = Time(batch.time_ms);
+    if batch.rules < Rules::LATEST {
+        return Ok(rushes_ledger::replay(batch.rules, draft, index, time, &batch.commands)?);
+    }
+    let commands = batch.commands.iter().map(|command| codec::decode::<Command>(command));
+    let commands = commands.collect::<Result<Vec<_>, _>>()?;
+    rushes_ledger::upgrade(draft);
+    Ok(rushes_ledger::apply(draft, index, time, &commands))
 }
 
 #[cfg(test)]

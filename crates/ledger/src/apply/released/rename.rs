@@ -1,14 +1,14 @@
 //! Renames and moves. A rename's base is the place that it starts from.
 
-use super::folders::Site;
-use super::{Op, Step, Stop};
-use crate::tree::{Node, Tree};
+use super::tables::{ReleasedTree, name_key};
+use super::{Op, Replay, Site, Stop};
+use crate::tree::Node;
 use crate::{
     Access, FileId, Hold, Name, NoticeKind, Place, Refusal, TablesMut, Verdict, Version,
     VersionKind,
 };
 
-impl<T: TablesMut> Step<'_, T> {
+impl<T: TablesMut> Replay<'_, T> {
     pub(super) fn rename(
         &mut self,
         op: &Op,
@@ -44,7 +44,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         op.caller.require(Access::Editor, site.project(entry.id, entry.is_folder()))?;
         let start = self.site(from.folder).ok().map(|site| site.folder());
-        if start != Some(entry.parent) || from.name.key() != entry.name.key() {
+        if start != Some(entry.parent) || name_key(&from.name) != name_key(&entry.name) {
             return Err(Refusal::Moved.into());
         }
         if entry.is_conflicted() {
@@ -109,7 +109,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.require_unreserved_file(op.caller, &other.entry).map_err(Hold::Reserved)?;
         self.require_room_for_side(op, other, None)?;
         let (content, attributes) = (source.entry.content.clone(), source.entry.attributes.clone());
-        let item = self.item(op, VersionKind::Saved, Some(content), attributes);
+        let item = self.item(op, VersionKind::Saved, Some(content), &attributes);
         // Under the source's own operation, so that saves based on it carry this side on.
         let item = Version { op: source.entry.made_by, ..item };
         self.trash(op, source, Some(other.entry.id));

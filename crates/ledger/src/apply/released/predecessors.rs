@@ -4,14 +4,20 @@
 //! colleague's version in the trash without anyone having seen it. A colleague's save that
 //! comes afterwards belongs to the path as well, and must not follow the old file into a backup.
 
-use super::{Op, Step, Stop};
-use crate::limits::{MAX_SIDES, MAX_SUCCESSORS};
+use super::super::conflicts::shown_again;
+use super::operation::{Predecessor, Save};
+use super::tables::{Departed, ReleasedTree, successor_key};
+use super::{Op, Replay, Stop};
+use crate::limits::MAX_SIDES;
 use crate::rows::{Rows, RowsMut};
-use crate::tree::{Departed, Node, Tree};
+use crate::tree::{Node, Tree};
 use crate::{
-    Access, ConflictReason, Content, FileId, Hold, Name, Place, Predecessor, Rules, Save, SaveKind,
-    TablesMut, Verdict, Version, VersionKind, keys,
+    Access, ConflictReason, Content, FileId, Hold, Name, Place, Rules, SaveKind, TablesMut,
+    Verdict, Version, keys,
 };
+
+/// How many times a name may have been refilled while one save of it was on its way.
+const MAX_SUCCESSORS: usize = 64;
 
 /// One file taking another's path, by a save or a move.
 pub(super) struct Succession {
@@ -25,7 +31,7 @@ pub(super) struct Succession {
     is_in_replaced_folder: bool,
 }
 
-impl<T: TablesMut> Step<'_, T> {
+impl<T: TablesMut> Replay<'_, T> {
     /// Changes nothing.
     pub(super) fn succession(
         &mut self,
@@ -38,7 +44,7 @@ impl<T: TablesMut> Step<'_, T> {
         // A colleague's slow save there is a file that the author may never have heard of.
         let last_there = folder.and_then(|folder| {
             let live = self.tables.child(folder, name).map(|node| node.entry.id);
-            live.or_else(|| Some(self.tables.departed(folder, name)?.file()))
+            live.or_else(|| Some(self.tables.released_departed(folder, name)?.file()))
         });
         let file = last_there.unwrap_or(predecessor.file);
         let target = self.tables.target(file);
@@ -95,7 +101,7 @@ impl<T: TablesMut> Step<'_, T> {
         };
         let is_third = self.rules >= Rules::Third;
         if let Some(old) = succession.addressed_as.filter(|old| *old != file || !is_third) {
-            self.tables.put_row(&keys::successor(old), &file);
+            self.step.tables.put_row(&successor_key(old), &file);
         }
         let unseen = succession.unseen.filter(|_| is_third);
         match unseen.and_then(|it| Some((it, self.tables.node(file)?))) {
@@ -113,13 +119,13 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// The file's last content, as a history item that still names its author and operation.
     pub(super) fn brought_back(&self, node: &Node) -> Option<Version> {
-        self.tables.version(node.entry.id, node.entry.version).map(restored)
+        self.tables.version(node.entry.id, node.entry.version).map(shown_again)
     }
 
     /// Content goes from one file to another only for someone who may read it where it is.
     fn brought_back_for(&mut self, op: &Op, node: &Node, number: u64) -> Option<Version> {
         let is_visible = op.caller.may(Access::Viewer, self.project(&node.entry));
-        self.tables.version(node.entry.id, number).filter(|_| is_visible).map(restored)
+        self.tables.version(node.entry.id, number).filter(|_| is_visible).map(shown_again)
     }
 
     /// What was last shown at `place`, if that was another file than `earlier`. A conflict that brought
@@ -141,7 +147,7 @@ impl<T: TablesMut> Step<'_, T> {
         let shown =
             self.brought_back_for(op, &last, number).filter(|_| last.entry.id != earlier)?;
         if self.rules >= Rules::Third && last.entry.id != heir {
-            self.tables.put_row(&keys::successor(last.entry.id), &heir);
+            self.step.tables.put_row(&successor_key(last.entry.id), &heir);
         }
         Some(shown)
     }
@@ -154,7 +160,7 @@ impl<T: TablesMut> Step<'_, T> {
             && let (Ok(site), Some(node)) = (self.site(place.folder), self.tables.node(file))
         {
             let row = Departed::Showing(file, node.entry.version);
-            self.tables.put_row(&keys::departed(site.folder(), &place.name), &row);
+            self.step.tables.put_row(&keys::departed(site.folder(), &place.name), &row);
         }
     }
 
@@ -162,7 +168,7 @@ impl<T: TablesMut> Step<'_, T> {
         // A folder that has merged, or has been deleted and made again, goes on under another id.
         let heir = self.site(place.folder).ok().filter(|_| self.rules >= Rules::Third);
         let mut folders = heir.map(|site| site.folder()).into_iter().chain([place.folder]);
-        folders.find_map(|folder| self.tables.departed(folder, &place.name))
+        folders.find_map(|folder| self.tables.released_departed(folder, &place.name))
     }
 
     /// The file that has taken `old`'s place where the save's program opened it, or failing that
@@ -175,7 +181,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let (mut file, mut last) = (old.entry.id, None);
         for _ in 0..MAX_SUCCESSORS {
-            let next = self.tables.row(&keys::successor(file));
+            let next = self.tables.row(&successor_key(file));
             let Some(next) = next.and_then(|id| self.tables.target(id)) else { break };
             if next.is_live() && !next.entry.is_folder() && self.is_at(&next, place) {
                 return Some(next);
@@ -208,7 +214,7 @@ impl<T: TablesMut> Step<'_, T> {
         let reason = ConflictReason::OutdatedBase;
         // A folder moves after its files are judged, so they are not at the path yet.
         let is_there = is_third && !succession.is_in_replaced_folder;
-        let is_shown = is_there && !self.touched.get(&entry.id).is_some_and(|it| it.has_arrived);
+        let is_shown = is_there && !self.arrived.contains(&entry.id);
         // No version is made while a conflict is open, and a name does not go back.
         let verdict = match self.brought_back(&old).filter(|_| !entry.is_conflicted() && !is_shown)
         {
@@ -224,8 +230,4 @@ impl<T: TablesMut> Step<'_, T> {
         };
         Ok(self.conclude(op, succession, verdict))
     }
-}
-
-fn restored(item: Version) -> Version {
-    Version { kind: VersionKind::Restored(item.number), ..item }
 }

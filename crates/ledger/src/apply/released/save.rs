@@ -2,19 +2,20 @@
 
 use rushes_format::Receipt;
 
-use super::conflicts::is_last_content;
-use super::folders::Site;
+use super::super::conflicts::is_last_content;
+use super::operation::Save;
 use super::predecessors::Succession;
-use super::{Op, Step, Stop, invalid};
+use super::tables::{ReleasedTree, name_key};
+use super::{Op, Replay, Site, Stop, invalid};
+use crate::access::Caller;
 use crate::limits::MAX_SYMLINK_BYTES;
-use crate::rows::RowsMut;
 use crate::tree::{Node, Tree};
 use crate::{
     Access, AttributePatch, Attributes, ConflictReason, Content, FileId, Hold, NoticeKind, OpId,
-    Place, Refusal, Rules, Save, SaveKind, Side, TablesMut, Verdict, Version, VersionKind, keys,
+    Place, Refusal, Rules, SaveKind, Side, TablesMut, Verdict, Version, VersionKind,
 };
 
-impl<T: TablesMut> Step<'_, T> {
+impl<T: TablesMut> Replay<'_, T> {
     pub(super) fn save(
         &mut self,
         op: &Op,
@@ -76,7 +77,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.alias(save.file, file);
         }
         let content = Some(save.content.clone());
-        let item = self.item(op, VersionKind::Saved, content, save.attributes.clone());
+        let item = self.item(op, VersionKind::Saved, content, &save.attributes);
         let has_moved = met.as_ref().is_some_and(|node| {
             let known_as = save.known_as();
             (node.entry.parent, &node.entry.name) != (known_as.folder, &known_as.name)
@@ -124,7 +125,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn is_at(&mut self, node: &Node, place: &Place) -> bool {
-        place.name.key() == node.entry.name.key()
+        name_key(&place.name) == name_key(&node.entry.name)
             && self.site(place.folder).is_ok_and(|it| it.folder() == self.site_of(node).folder())
     }
 
@@ -215,6 +216,7 @@ impl<T: TablesMut> Step<'_, T> {
                 author: deletion.author.clone(),
                 committed: deletion.committed,
                 reason,
+                saved: crate::Time::ZERO,
             });
         }
         self.settle(op, Some(old), &mut node, folder);
@@ -253,7 +255,7 @@ impl<T: TablesMut> Step<'_, T> {
         if node.is_live() {
             self.require_unreserved_file(op.caller, &node.entry).map_err(Hold::Reserved)?;
             if node.entry.is_folder() {
-                return self.delete_folder(op, &node);
+                return self.trash_folder(op, &node, None);
             }
             if from.is_some_and(|from| self.is_back_elsewhere(&node, base, from)) {
                 return Err(Refusal::Moved.into());
@@ -264,7 +266,7 @@ impl<T: TablesMut> Step<'_, T> {
             }
             if let Some(reason) = objection(op, &node, base, ConflictReason::EditedAndDeleted) {
                 self.require_room_for_side(op, &node, base)?;
-                let item = self.item(op, VersionKind::Deleted, None, Attributes::default());
+                let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());
                 return Ok(self.add_side(op, &node, base, item, reason));
             }
             self.trash(op, &node, None);
@@ -281,28 +283,24 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Result<Verdict, Stop> {
         let old = self.live(op.caller, file, Access::Editor)?;
         self.require_unreserved_file(op.caller, &old.entry).map_err(Hold::Reserved)?;
-        let mut node = old.clone();
-        let entry = &mut node.entry;
-        let side = entry.sides.iter_mut().find(|side| Some(side.op) == base);
-        let number = side.as_ref().map_or(entry.version, |side| side.version);
-        let mut item = self.tables.version(entry.id, number).ok_or(Refusal::Conflicted)?;
-        let modified_ns = item.attributes.modified_ns;
-        item.attributes.patch(patch);
-        if !item.attributes.is_within_limits() {
-            return Err(invalid("the file's extended attributes would be too large").into());
+        Ok(self.patch_unchecked(&old, base, patch)?)
+    }
+
+    /// The receipt to rely on, or `None` if the content needs none.
+    fn check_receipt<'r>(
+        &self,
+        caller: &Caller,
+        save: &Save,
+        receipt: Option<&'r Receipt>,
+    ) -> Result<Option<&'r Receipt>, Hold> {
+        let base = self.tables.node(save.file).zip(save.base);
+        let base = base.and_then(|(node, op)| self.tables.version_made_by(&node, op));
+        let is_inherited = base.is_some_and(|it| it.content.as_ref() == Some(&save.content));
+        match receipt.filter(|receipt| self.is_sound(caller, receipt)) {
+            _ if save.content.blocks().is_none() => Ok(None),
+            None if !is_inherited => Err(Hold::NoReceipt),
+            sound => Ok(sound),
         }
-        match side {
-            Some(side) => side.modified_ns = item.attributes.modified_ns,
-            None => {
-                if !entry.is_folder() && base.is_some_and(|base| base != entry.made_by) {
-                    item.attributes.modified_ns = modified_ns;
-                }
-                entry.attributes = item.attributes.clone();
-            }
-        }
-        self.tables.put_row(&keys::history(node.entry.id, number), &item);
-        self.store(Some(&old), &node);
-        Ok(Verdict::Committed { file: node.entry.id })
     }
 }
 

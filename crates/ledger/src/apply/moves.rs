@@ -1,0 +1,169 @@
+//! Moving files and folders. A move's base is the name that it starts from.
+
+use super::folders::Site;
+use super::{Op, Step, Stop};
+use crate::tree::{Departed, Node, Tree};
+use crate::{
+    Access, Base, FileId, Hold, Name, NoticeKind, Place, Purpose, Refusal, Seen, TablesMut,
+    Verdict, Version, VersionKind,
+};
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn move_file(
+        &mut self,
+        op: &Op,
+        from: &Seen,
+        to: &Place,
+        is_render: bool,
+    ) -> Result<Verdict, Stop> {
+        let (start, site) = (self.site(from.at.folder)?, self.site(to.folder)?);
+        op.caller.require(Access::Viewer, start.project(FileId::ROOT, false))?;
+        let (node, seen) = self.find_seen(&start, &from.at, from.version).ok_or(Refusal::Moved)?;
+        let result = match self.file_at(&site, &to.name) {
+            Some(other) if other.entry.id != node.entry.id => self.collide(op, from, &other, &seen),
+            // Someone else has made the same move.
+            Some(_) if !self.is_at(&node, &start, &from.at.name) => {
+                Ok(Verdict::Committed { file: node.entry.id })
+            }
+            _ => {
+                let mut moved = node.clone();
+                moved.entry.purpose = match node.entry.purpose {
+                    Purpose::Placeholder => Purpose::Placeholder,
+                    _ if is_render && node.entry.made_by == from.version => Purpose::Render,
+                    _ => Purpose::Edit,
+                };
+                self.relocate_node(op, moved, &from.at, &site, &to.name)
+            }
+        };
+        // The mover's later saves are addressed to a name that the file never got.
+        if matches!(result, Err(Stop::Refused(_)))
+            && op.caller.may(Access::Editor, site.project(node.entry.id, false))
+        {
+            let to = Place { folder: site.folder(), name: to.name.clone() };
+            self.lead(&to, Departed { version: seen.number, ..Departed::of(&node.entry) });
+        }
+        self.tell_if_refused(op, &node, result)
+    }
+
+    pub(super) fn move_folder(
+        &mut self,
+        op: &Op,
+        folder: FileId,
+        from: &Place,
+        to: &Place,
+    ) -> Result<Verdict, Stop> {
+        let node = self.tables.node(folder).filter(|node| node.entry.is_folder());
+        let node = node.ok_or(Refusal::NotFound)?;
+        let result = self.site(to.folder).and_then(|site| {
+            self.require_project_control(op, &node)?;
+            self.relocate_node(op, node.clone(), from, &site, &to.name)
+        });
+        self.tell_if_refused(op, &node, result)
+    }
+
+    fn tell_if_refused(
+        &mut self,
+        op: &Op,
+        node: &Node,
+        result: Result<Verdict, Stop>,
+    ) -> Result<Verdict, Stop> {
+        if let Err(Stop::Refused(refusal)) = &result {
+            let (author, kind) = (&op.caller.author, NoticeKind::NotMoved(refusal.clone()));
+            self.notify(author, &[&author.user], &node.entry, kind);
+        }
+        result
+    }
+
+    fn relocate_node(
+        &mut self,
+        op: &Op,
+        old: Node,
+        from: &Place,
+        site: &Site,
+        name: &Name,
+    ) -> Result<Verdict, Stop> {
+        let entry = &old.entry;
+        op.caller.require(Access::Editor, self.project(entry))?;
+        if !old.is_live() {
+            return Err(Refusal::NotFound.into());
+        }
+        if site.folder() == entry.parent && *name == entry.name {
+            return Ok(Verdict::Committed { file: entry.id });
+        }
+        op.caller.require(Access::Editor, site.project(entry.id, entry.is_folder()))?;
+        if !self.site(from.folder).is_ok_and(|start| self.is_at(&old, &start, &from.name)) {
+            return Err(Refusal::Moved.into());
+        }
+        if entry.is_conflicted() {
+            return Err(Refusal::Conflicted.into());
+        }
+        if site.ancestors.contains(&entry.id) {
+            return Err(Refusal::Cycle.into());
+        }
+        self.require_movable(op, &old, site, name)?;
+        if self.occupant(site, name).is_some_and(|other| other.entry.id != entry.id) {
+            return Err(Refusal::NameTaken.into());
+        }
+
+        let mut node = old.clone();
+        (node.entry.parent, node.entry.name) = (self.revive(op, site), name.clone());
+        if !entry.is_folder() {
+            self.vacate(op, &old);
+        }
+        self.store(Some(&old), &node);
+        Ok(Verdict::Committed { file: entry.id })
+    }
+
+    /// Two people gave different files one name, which is the same as both creating it.
+    fn collide(
+        &mut self,
+        op: &Op,
+        from: &Seen,
+        other: &Node,
+        seen: &Version,
+    ) -> Result<Verdict, Stop> {
+        op.caller.require(Access::Editor, self.project(&other.entry))?;
+        self.require_changeable(op, other, None)?;
+        self.require_clearable(op, from)?;
+        let item = self.item(op, VersionKind::Saved, seen.content.clone(), &seen.attributes);
+        // Under the version's own operation, so that saves based on it carry this side on.
+        let item = Version { op: seen.op, purpose: seen.purpose, ..item };
+        let verdict = self.put_over(op, other, Base::Nothing, item);
+        self.clear_unchecked(op, from);
+        Ok(verdict)
+    }
+
+    /// A move inside someone else's scope waits like any write there. One that would change what
+    /// a scope covers is refused, and so is one that would put a scope inside another.
+    fn require_movable(
+        &mut self,
+        op: &Op,
+        node: &Node,
+        site: &Site,
+        name: &Name,
+    ) -> Result<(), Stop> {
+        let (id, caller) = (node.entry.id, op.caller);
+        let leaving = self.require_unreserved_file(caller, &node.entry).err();
+        let entering = self
+            .reservations_over(site.ancestors.iter().copied())
+            .chain(self.vacated_reservation(site.folder(), name))
+            .chain(self.reservations_through(site.folder(), name, &node.entry))
+            .last();
+        if let Some(reservation) = leaving {
+            return Err(match entering {
+                Some(same) if same == *reservation => Hold::Reserved(reservation).into(),
+                _ => Refusal::Reserved(reservation).into(),
+            });
+        }
+        self.require_nothing_reserved_below(caller, id)?;
+        match entering {
+            Some(reservation)
+                if reservation.holder.machine != caller.author.machine
+                    || !self.reservations_within(id).is_empty() =>
+            {
+                Err(Refusal::Reserved(Box::new(reservation)).into())
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Storing files, with the row that earlier editions left at an emptied name.
+
+use super::tables::{Departed, ReleasedTree};
+use super::{Op, Replay};
+use crate::access::Caller;
+use crate::rows::RowsMut;
+use crate::tree::Node;
+use crate::{Access, Attributes, FileId, NoticeKind, Refusal, Rules, TablesMut, VersionKind, keys};
+
+impl<T: TablesMut> Replay<'_, T> {
+    /// The live file that `id` leads to, if the caller has `access` to it.
+    pub(super) fn live(
+        &mut self,
+        caller: &Caller,
+        id: FileId,
+        access: Access,
+    ) -> Result<Node, Refusal> {
+        let node = self.tables.target(id).filter(Node::is_live).ok_or(Refusal::NotFound)?;
+        caller.require(access, self.project(&node.entry))?;
+        Ok(node)
+    }
+
+    pub(super) fn trash(&mut self, op: &Op, old: &Node, merged_into: Option<FileId>) {
+        let mut node = Node { merged_into, ..old.clone() };
+        let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());
+        self.add_version(&mut node, item);
+        self.store(Some(old), &node);
+    }
+
+    pub(super) fn store(&mut self, old: Option<&Node>, new: &Node) {
+        let left = old.filter(|old| old.is_live());
+        let has_moved = left.is_none_or(|old| old.entry.place() != new.entry.place());
+        if has_moved {
+            self.arrived.insert(new.entry.id);
+        }
+        if let Some(Node { entry, .. }) = left.filter(|_| has_moved || !new.is_live())
+            && entry.has_version()
+            && !entry.is_folder()
+            && self.rules >= Rules::Second
+        {
+            let row = match self.rules {
+                Rules::Second => Departed::File(entry.id),
+                _ => Departed::Showing(entry.id, entry.version),
+            };
+            self.step.tables.put_row(&keys::departed(entry.parent, &entry.name), &row);
+        }
+        self.step.store(old, new);
+        if self.rules >= Rules::Third && new.is_live() && old.is_some_and(|old| !old.is_live()) {
+            self.follow_return(&new.entry);
+        }
+    }
+
+    /// Stores a node that is new to `folder`, under a spare name if its own is taken.
+    pub(super) fn settle(&mut self, op: &Op, old: Option<&Node>, node: &mut Node, folder: FileId) {
+        let (user, wanted) = (&op.caller.author.user, node.entry.name.clone());
+        node.entry.parent = folder;
+        node.entry.name = self.free_name(op, folder, &wanted);
+        self.store(old, node);
+        if node.entry.name != wanted {
+            self.notify(&op.caller.author, &[user], &node.entry, NoticeKind::SpareName);
+        }
+    }
+}

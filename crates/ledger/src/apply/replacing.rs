@@ -1,0 +1,97 @@
+//! Replacing what was never read: another folder's files, or a colleague's version.
+
+use std::time::Duration;
+
+use super::conflicts::shown_again;
+use super::spots::Last;
+use super::{Op, Step, Stop};
+use crate::rows::{Rows, RowsMut};
+use crate::tree::Tree;
+use crate::{
+    Access, ConflictReason, Content, Entry, FileId, Name, NoticeKind, OpId, Place, Purpose,
+    Refusal, TablesMut, Time, Verdict, Version, keys,
+};
+
+/// A render that goes on for longer than this is announced again.
+const RERENDER_NOTICE_LIFE: Duration = Duration::from_secs(24 * 3600);
+
+impl<T: TablesMut> Step<'_, T> {
+    /// The last version of `name` in a folder that the sender has replaced, if `content` would bury
+    /// it unseen.
+    pub(super) fn missed_in(
+        &mut self,
+        op: &Op,
+        replaced: FileId,
+        name: &Name,
+        base: OpId,
+        content: &Content,
+    ) -> Option<Last> {
+        let folder = self.tables.node(replaced)?.entry;
+        op.caller.may(Access::Viewer, self.project(&folder)).then_some(())?;
+        let last = match self.tables.child(folder.id, name).filter(|it| !it.entry.is_folder()) {
+            Some(file) => Last {
+                version: self.tables.version(file.entry.id, file.entry.version)?,
+                file,
+                emptied_by: None,
+            },
+            None => self.last_in(folder.id, name)?,
+        };
+        let is_missed = last.version.op != base
+            && last.version.purpose != Purpose::Placeholder
+            && last.version.content.as_ref() != Some(content);
+        is_missed.then_some(Last { emptied_by: Some(op.caller.author.machine), ..last })
+    }
+
+    /// The folder moves after its files are judged, so nobody sees an outdated one at the path.
+    pub(super) fn succeed(
+        &mut self,
+        op: &Op,
+        at: &Place,
+        replaced: FileId,
+        base: OpId,
+    ) -> Result<Verdict, Stop> {
+        let site = self.site(at.folder)?;
+        let old = self.file_at(&site, &at.name).ok_or(Refusal::NotFound)?;
+        op.caller.require(Access::Editor, self.project(&old.entry))?;
+        let missed = self.missed_in(op, replaced, &at.name, base, &old.entry.content);
+        let missed = missed.filter(|it| self.tables.version_made_by(&old, it.version.op).is_none());
+        let Some(missed) = missed.map(|last| shown_again(last.version)) else {
+            return Ok(Verdict::Committed { file: old.entry.id });
+        };
+        self.require_changeable(op, &old, None)?;
+        let reason = ConflictReason::OutdatedBase;
+        let own = self.tables.version(old.entry.id, old.entry.version);
+        // No version is made while a conflict is open.
+        let Some(own) = own.filter(|_| !old.entry.is_conflicted()) else {
+            return Ok(self.add_side(op, &old, None, missed, reason));
+        };
+        let mut node = old.clone();
+        self.add_version(&mut node, missed);
+        self.store(Some(&old), &node);
+        Ok(self.add_side(op, &node, None, own, reason))
+    }
+
+    /// `new` is about to replace `old`, which its program never read.
+    pub(super) fn tell_of_replacement(&mut self, op: &Op, old: &Entry, new: &Version) {
+        let (by, user) = (&op.caller.author, &old.author.user);
+        if old.author.machine == by.machine
+            || old.content == Content::Empty
+            || new.content.as_ref() == Some(&old.content)
+        {
+            return;
+        }
+        let folder = self.tables.node(old.parent);
+        let is_rerender = [old.purpose, new.purpose] == [Purpose::Render; 2];
+        let Some(folder) = folder.filter(|_| is_rerender) else {
+            let kind = NoticeKind::ReplacedUnread { version: old.version };
+            return self.notify(by, &[user], old, kind);
+        };
+        // One notice covers all the frames that its user had in the folder by then.
+        let key = keys::rerendered(folder.entry.id, user);
+        let covers = |told: Time| old.committed <= told && self.now() < told + RERENDER_NOTICE_LIFE;
+        if !self.tables.row(&key).is_some_and(covers) {
+            self.tables.put_row(&key, &self.head.totals.time);
+            self.notify(by, &[user], &folder.entry, NoticeKind::Rerendered);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! What a name holds. An empty name keeps its last version, so that a save there still has
+//! something to be judged against.
+
+use rushes_format::MachineId;
+
+use super::folders::Site;
+use super::{Op, Step};
+use crate::rows::RowsMut;
+use crate::tree::{Departed, Node, Tree};
+use crate::{FileId, Name, OpId, Place, Purpose, TablesMut, Version, keys};
+
+/// What an empty name remembers.
+pub(super) struct Last {
+    pub version: Version,
+    /// The file that an edit made at this name is for, wherever that is now.
+    pub file: Node,
+    pub emptied_by: Option<MachineId>,
+}
+
+impl Last {
+    /// A workstation's own removal is no news to it.
+    pub fn is_emptied_by(&self, op: &Op) -> bool {
+        self.emptied_by == Some(op.caller.author.machine)
+    }
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    /// To a file's changes, a name that a folder has taken is empty.
+    pub(super) fn file_at(&self, site: &Site, name: &Name) -> Option<Node> {
+        self.occupant(site, name).filter(|node| !node.entry.is_folder())
+    }
+
+    /// `site` is that of `at`'s folder, which may have merged, or been deleted and made again.
+    pub(super) fn last_at(&self, site: &Site, at: &Place) -> Option<Last> {
+        self.last_in(site.folder(), &at.name).or_else(|| self.last_in(at.folder, &at.name))
+    }
+
+    pub(super) fn last_in(&self, folder: FileId, name: &Name) -> Option<Last> {
+        let Departed { file, version, emptied_by, leads_to } =
+            self.tables.departed(folder, name)?;
+        Some(Last {
+            version: self.tables.version(file, version)?,
+            file: self.tables.node(leads_to.unwrap_or(file))?,
+            emptied_by,
+        })
+    }
+
+    /// The file that has, or last had, the name, and its version that `seen` made.
+    pub(super) fn find_seen(&self, site: &Site, at: &Place, seen: OpId) -> Option<(Node, Version)> {
+        let holding = |node: Node| Some(node.clone()).zip(self.tables.version_made_by(&node, seen));
+        let present = self.file_at(site, &at.name).and_then(holding);
+        present.or_else(|| holding(self.last_at(site, at)?.file))
+    }
+
+    /// `node` is about to leave its name, by a move or a deletion.
+    pub(super) fn vacate(&mut self, op: &Op, node: &Node) {
+        let (entry, emptied_by) = (&node.entry, Some(op.caller.author.machine));
+        let row = Departed { emptied_by, ..Departed::of(entry) };
+        match entry.purpose {
+            Purpose::Placeholder => self.lead(&entry.place(), row),
+            _ if entry.has_version() => self.leave(&entry.place(), row),
+            _ => {}
+        }
+    }
+
+    /// Leads edits made at `at` to the row's file. If the name has a last version, it keeps it.
+    pub(super) fn lead(&mut self, at: &Place, row: Departed) {
+        let earlier = self.tables.departed(at.folder, &at.name);
+        let (file, version) = earlier.map_or((row.file, row.version), |it| (it.file, it.version));
+        self.leave(at, Departed { file, version, leads_to: Some(row.file), ..row });
+    }
+
+    pub(super) fn leave(&mut self, at: &Place, row: Departed) {
+        self.tables.put_row(&keys::departed(at.folder, &at.name), &row);
+    }
+
+    pub(super) fn is_at(&mut self, node: &Node, site: &Site, name: &Name) -> bool {
+        name.key() == node.entry.name.key() && site.folder() == self.site_of(node).folder()
+    }
+}
