@@ -61,6 +61,7 @@ pub async fn resolve(
     let operation = Operation {
         id: OpId { incarnation: rand::random(), sequence: 0 },
         reservation: None,
+        made: jiff::Timestamp::now().into(),
         change: Change::Resolve { file, current: seen.current, seen: seen.sides, keep },
     };
     let mut outcomes = visitor.hub.submit(vec![operation.into()], Position::default()).await?.value;

@@ -89,8 +89,9 @@ pub fn requests() -> Vec<Request> {
     let place = |folder, name: &str| Place { folder, name: Name::new(name).unwrap() };
     let blocks = FileRef { root: BlockId([5; 32]), key: BlockKey([6; 32]), size: 9 };
     let save = |base, content| {
-        Save::new(file, base, place(inner, "f"), content, Attributes::default()).into()
+        Put::new(file, base, place(inner, "f"), content, Attributes::default()).into()
     };
+    let seen = |name, sequence| Seen { at: place(inner, name), version: op(sequence) };
     let make =
         |folder, place| Change::MakeFolder { folder, place, attributes: Attributes::default() };
     let xattrs = [(ByteBuf::from(b"user.a".to_vec()), Some(ByteBuf::from(vec![1])))].into();
@@ -101,20 +102,28 @@ pub fn requests() -> Vec<Request> {
         vec![
             make(project, place(FileId::ROOT, "p")),
             make(inner, place(project, "d")),
-            save(None, Content::Empty),
-            save(Some(op(3)), Content::Blocks(blocks)),
+            save(Base::Nothing, Content::Empty),
+            save(Base::Edited(op(3)), Content::Blocks(blocks)),
         ],
-        vec![save(Some(op(3)), Content::Symlink(b"x".to_vec().into()))],
+        vec![save(Base::Unread(op(3)), Content::Symlink(b"x".to_vec().into()))],
         vec![
             Change::Resolve { file, current: op(4), seen: vec![op(5)], keep: both },
-            Change::SetAttributes { file, base: Some(op(4)), patch },
-            Change::Rename { file: inner, from: place(project, "d"), to: place(project, "e") },
+            Change::SetAttributes { of: seen("f", 4), patch: patch.clone() },
+            Change::SetFolderAttributes { folder: inner, patch },
+            Change::Move { from: seen("g", 5), to: place(project, "f"), is_render: true },
+            Change::Succeed { at: place(project, "f"), replaced: inner, base: op(4) },
+            Change::MoveFolder {
+                folder: inner,
+                from: place(project, "d"),
+                to: place(project, "e"),
+            },
             Change::Lock { file, mode: LockMode::Exclusive, base: None },
             Change::RenewLocks { files: vec![file] },
             Change::Unlock { file },
         ],
         vec![
-            Change::Delete { file, base: Some(op(4)), from: None },
+            Change::Clear(seen("f", 4)),
+            Change::DeleteFolder { folder: inner, since: op(1) },
             Change::Restore { file, version: 1, base: None },
             Change::Reserve { scope: inner, term: Duration::from_secs(9) },
             Change::Release { reservation: ReservationId(2) },
@@ -124,7 +133,12 @@ pub fn requests() -> Vec<Request> {
     let (at_least, from) = (Position::default(), Cursor::default);
     let mut sequences = 1..;
     let mut submission = |change| Submission {
-        operation: Operation { id: op(sequences.next().unwrap()), reservation: None, change },
+        operation: Operation {
+            id: op(sequences.next().unwrap()),
+            reservation: None,
+            made: Time(1),
+            change,
+        },
         receipt: Some(Receipt::Store { epoch: 0, proof: [0; 32] }),
         after: vec![op(1)],
     };

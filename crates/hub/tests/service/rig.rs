@@ -135,7 +135,7 @@ fn submission(change: impl FnOnce(FileId) -> Change) -> (FileId, Submission) {
     static NEXT: AtomicU64 = AtomicU64::new(1);
     let sequence = NEXT.fetch_add(1, Ordering::Relaxed);
     let (id, file) = (OpId { incarnation: 1, sequence }, FileId::new(1, sequence));
-    (file, Operation { id, reservation: None, change: change(file) }.into())
+    (file, Operation { id, reservation: None, made: Time::ZERO, change: change(file) }.into())
 }
 
 fn place(folder: FileId, name: &str) -> Place {
@@ -143,7 +143,8 @@ fn place(folder: FileId, name: &str) -> Place {
 }
 
 pub fn creation(folder: FileId, name: &str, content: Content) -> Submission {
-    let save = |file| Save::new(file, None, place(folder, name), content, Attributes::default());
+    let save =
+        |file| Put::new(file, Base::Nothing, place(folder, name), content, Attributes::default());
     submission(|file| save(file).into()).1
 }
 

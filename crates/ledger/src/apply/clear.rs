@@ -20,8 +20,9 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn require_clearable(&mut self, op: &Op, seen: &Seen) -> Result<(), Stop> {
-        let Some(node) = self.source(seen) else { return Ok(()) };
-        op.caller.require(Access::Editor, self.project(&node.entry))?;
+        let Ok(site) = self.site(seen.at.folder) else { return Ok(()) };
+        op.caller.require(Access::Editor, site.file_project())?;
+        let Some(node) = self.file_at(&site, &seen.at.name) else { return Ok(()) };
         Ok(self.require_changeable(op, &node, Some(seen.version))?)
     }
 

@@ -32,6 +32,11 @@ impl Site {
     pub fn project(&self, id: FileId, is_folder: bool) -> FileId {
         project_of(&self.ancestors, id, is_folder)
     }
+
+    /// The project of any file here.
+    pub fn file_project(&self) -> FileId {
+        self.project(FileId::ROOT, false)
+    }
 }
 
 impl<T: TablesMut> Step<'_, T> {

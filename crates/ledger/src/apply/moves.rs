@@ -17,7 +17,7 @@ impl<T: TablesMut> Step<'_, T> {
         is_render: bool,
     ) -> Result<Verdict, Stop> {
         let (start, site) = (self.site(from.at.folder)?, self.site(to.folder)?);
-        op.caller.require(Access::Viewer, start.project(FileId::ROOT, false))?;
+        op.caller.require(Access::Viewer, start.file_project())?;
         let (node, seen) = self.find_seen(&start, &from.at, from.version).ok_or(Refusal::Moved)?;
         let result = match self.file_at(&site, &to.name) {
             Some(other) if other.entry.id != node.entry.id => self.collide(op, from, &other, &seen),
@@ -37,7 +37,7 @@ impl<T: TablesMut> Step<'_, T> {
         };
         // The mover's later saves are addressed to a name that the file never got.
         if matches!(result, Err(Stop::Refused(_)))
-            && op.caller.may(Access::Editor, site.project(node.entry.id, false))
+            && op.caller.may(Access::Editor, site.file_project())
         {
             let to = Place { folder: site.folder(), name: to.name.clone() };
             self.lead(&to, Departed { version: seen.number, ..Departed::of(&node.entry) });

@@ -35,7 +35,7 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Result<Verdict, Stop> {
         validate(put)?;
         let site = self.site(put.at.folder)?;
-        self.require_editor(op, put, site.project(put.new_file, false))?;
+        self.require_editor(op, put, site.file_project())?;
         if put.kind == SaveKind::Exclusive && self.occupant(&site, &put.at.name).is_some() {
             return Err(Refusal::NameTaken.into());
         }
@@ -59,9 +59,10 @@ impl<T: TablesMut> Step<'_, T> {
                 self.require_editor(op, put, project)?;
                 self.require_changeable(op, node, put.base.version())?;
             }
-            Target::Free(_) | Target::Contested(_, None) => self
-                .require_unreserved_name(op.caller, &site.ancestors, FileId::ROOT, &put.at.name)
-                .map_err(Hold::Reserved)?,
+            Target::Free(None) => self.require_free(op, &site, put, None)?,
+            Target::Free(Some(last)) | Target::Contested(last, None) => {
+                self.require_free(op, &site, put, Some(last))?
+            }
         }
         put.from.iter().try_for_each(|from| self.require_clearable(op, from))?;
         let receipt = self.check_receipt(op.caller, &site, put, receipt)?;
@@ -83,6 +84,18 @@ impl<T: TablesMut> Step<'_, T> {
         {
             self.note_receipt(op.caller, file, content, receipt);
         }
+    }
+
+    fn require_free(
+        &mut self,
+        op: &Op,
+        site: &Site,
+        put: &Put,
+        last: Option<&Last>,
+    ) -> Result<(), Hold> {
+        let file = self.heir(op, site, put, last).1.entry.id;
+        self.require_unreserved_name(op.caller, &site.ancestors, file, &put.at.name)
+            .map_err(Hold::Reserved)
     }
 
     fn require_editor(&self, op: &Op, put: &Put, project: FileId) -> Result<(), Stop> {
@@ -114,11 +127,14 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn target_if_empty(&mut self, op: &Op, site: &Site, put: &Put) -> Target {
         let Some(base) = put.base.version() else { return Target::Free(None) };
+        let last = self.last_at(site, &put.at);
         if let Some(replaced) = put.replaced {
-            let missed = self.missed_in(op, replaced, &put.at.name, base, &put.content);
+            let since = last.filter(|last| last.is_missed_by(base, &put.content));
+            let missed =
+                since.or_else(|| self.missed_in(op, replaced, &put.at.name, base, &put.content));
             return missed.map_or(Target::Free(None), |last| Target::Contested(last, None));
         }
-        let Some(last) = self.last_at(site, &put.at) else { return Target::Free(None) };
+        let Some(last) = last else { return Target::Free(None) };
         let follows = !matches!(put.base, Base::Refilled(_)) && put.kind != SaveKind::Backup;
         let is_deleted_unseen = !last.file.is_live() && !last.is_emptied_by(op);
         if follows && last.file.is_live() && !last.is_emptied_by(op) {

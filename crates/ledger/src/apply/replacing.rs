@@ -36,9 +36,7 @@ impl<T: TablesMut> Step<'_, T> {
             },
             None => self.last_in(folder.id, name)?,
         };
-        let is_missed = last.version.op != base
-            && last.version.purpose != Purpose::Placeholder
-            && last.version.content.as_ref() != Some(content);
+        let is_missed = last.is_missed_by(base, content);
         is_missed.then_some(Last { emptied_by: Some(op.caller.author.machine), ..last })
     }
 

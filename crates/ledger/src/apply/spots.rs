@@ -7,7 +7,7 @@ use super::folders::Site;
 use super::{Op, Step};
 use crate::rows::RowsMut;
 use crate::tree::{Departed, Node, Tree};
-use crate::{FileId, Name, OpId, Place, Purpose, TablesMut, Version, keys};
+use crate::{Content, FileId, Name, OpId, Place, Purpose, TablesMut, Version, keys};
 
 /// What an empty name remembers.
 pub(super) struct Last {
@@ -18,6 +18,13 @@ pub(super) struct Last {
 }
 
 impl Last {
+    /// Whether `content`, made from `base`, would bury it unseen.
+    pub fn is_missed_by(&self, base: OpId, content: &Content) -> bool {
+        self.version.op != base
+            && self.version.purpose != Purpose::Placeholder
+            && self.version.content.as_ref() != Some(content)
+    }
+
     /// A workstation's own removal is no news to it.
     pub fn is_emptied_by(&self, op: &Op) -> bool {
         self.emptied_by == Some(op.caller.author.machine)

@@ -61,7 +61,10 @@ impl<T: TablesMut> Step<'_, T> {
             let Ok(site) = self.site(place.folder) else { continue };
             let occupant = self.occupant(&site, &place.name);
             let node = occupant.or_else(|| Some(self.last_at(&site, place)?.file));
-            named.extend(node.map(|node| (node.entry.id, Some(place.folder))));
+            let is_visible = |node: &Node| {
+                caller.may(Access::Viewer, site.project(node.entry.id, node.entry.is_folder()))
+            };
+            named.extend(node.filter(is_visible).map(|node| (node.entry.id, Some(place.folder))));
         }
         if let Some(file) = verdict.file()
             && named.iter().all(|(other, _)| *other != file)

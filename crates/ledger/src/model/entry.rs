@@ -242,3 +242,13 @@ pub struct Deletion {
     #[serde(default)]
     pub since: Option<OpId>,
 }
+
+impl Deletion {
+    /// Whether `inner`, of something in this folder, was part of deleting the folder.
+    pub fn covers(&self, inner: &Self) -> bool {
+        let is_since = |first: OpId| {
+            first.incarnation == inner.op.incarnation && first.sequence <= inner.op.sequence
+        };
+        self.since.is_none_or(is_since)
+    }
+}

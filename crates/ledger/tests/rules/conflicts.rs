@@ -20,7 +20,7 @@ fn c9_a_chain_of_saves_is_one_side() {
     let mut file = studio.commit(B, save_of(&v1, 2));
     let mut base = v1.made_by;
     for tag in 3..8 {
-        file = studio.conflict(A, Save { base: Some(base), ..save_of(&v1, tag) });
+        file = studio.conflict(A, Put { base: Base::Edited(base), ..save_of(&v1, tag) });
         base = file.sides[0].op;
     }
     assert_eq!(sides(&file), [Some(bytes(7))]);
@@ -112,8 +112,8 @@ fn c14_files_conflict_and_folders_merge_and_later_work_follows() {
     assert_eq!(studio.commit(B, making).id, folder.id);
 
     let creation = studio.creation(twin, "f", 2);
-    let base = Some(studio.conflict(B, creation.clone()).sides[0].op);
-    let file = studio.conflict(B, Save { base, content: bytes(3), ..creation });
+    let base = Base::Edited(studio.conflict(B, creation.clone()).sides[0].op);
+    let file = studio.conflict(B, Put { base, content: bytes(3), ..creation });
     assert_eq!((file.id, sides(&file)), (winner.id, vec![Some(bytes(3))]));
     studio.create(B, twin, "g", 4);
     assert_eq!(studio.names(A, folder.id), ["f", "g"]);
@@ -142,15 +142,15 @@ fn c14_twins_keep_both_sets_of_attributes_and_later_edits_of_both_conflict() {
         creation.attributes.mode = 0o444;
         creation.attributes.xattrs.insert(ByteBuf::from("user.note"), ByteBuf::from(note));
         let entry = studio.commit(machine, creation.clone());
-        Save { base: Some(entry.made_by), ..creation }
+        Put { base: Base::Edited(entry.made_by), ..creation }
     });
-    let question = Query::History { file: first.file, from: Cursor::default() };
+    let question = Query::History { file: first.new_file, from: Cursor::default() };
     let Ok(Answer::History(history)) = studio.ask(HUB, question) else { panic!("no history") };
     let kept: Vec<_> = history.items.iter().map(|item| &item.attributes).collect();
     assert_eq!(kept, [&first.attributes, &second.attributes]);
 
-    studio.commit(B, Save { content: bytes(2), ..second });
-    let file = studio.conflict(A, Save { content: bytes(3), ..first });
+    studio.commit(B, Put { content: bytes(2), ..second });
+    let file = studio.conflict(A, Put { content: bytes(3), ..first });
     assert_eq!((sides(&file), file.content), (vec![Some(bytes(3))], bytes(2)));
 }
 
@@ -159,7 +159,10 @@ fn a_file_and_a_folder_with_one_name_both_stay() {
     let (mut studio, _) = with_file();
     assert_eq!(studio.folder(B, studio.project, "f").name, name("f (bob)"));
     studio.folder(A, studio.project, "d.x");
-    assert_eq!(studio.create(B, studio.project, "d.x", 2).name, name("d (bob).x"));
+    let beside = studio.create(B, studio.project, "d.x", 2);
+    assert_eq!(beside.name, name("d (bob).x"));
+    let later = Put { at: place(studio.project, "d.x"), ..save_of(&beside, 3) };
+    assert_eq!(studio.commit(B, later).id, beside.id);
     assert_eq!(studio.notices(B), [NoticeKind::SpareName, NoticeKind::SpareName]);
 }
 
@@ -169,7 +172,8 @@ fn a_rename_onto_an_unseen_file_becomes_a_side_that_later_saves_carry_on() {
     let other = studio.create(B, studio.project, "g", 2);
     let file = studio.conflict(A, rename_of(&source, studio.project, "g"));
     assert_eq!((file.id, sides(&file)), (other.id, vec![Some(bytes(1))]));
-    assert_eq!(sides(&studio.conflict(A, save_of(&source, 3))), [Some(bytes(3))]);
+    let later = Put { at: other.place(), ..save_of(&source, 3) };
+    assert_eq!(sides(&studio.conflict(A, later)), [Some(bytes(3))]);
     assert_eq!(studio.names(A, studio.project), ["g"]);
 }
 
@@ -181,7 +185,8 @@ fn c15_the_second_of_two_crossing_moves_is_refused_and_reported() {
     assert_eq!(studio.refusal(B, rename_of(&y, x.id, "y")), Refusal::Cycle);
     studio.commit(A, rename_of(&file, x.id, "a"));
     assert_eq!(studio.refusal(B, rename_of(&file, y.id, "b")), Refusal::Moved);
-    studio.commit(B, save_of(&file, 2));
+    let later = Put { at: place(y.id, "b"), ..save_of(&file, 2) };
+    assert_eq!(studio.commit(B, later).id, file.id);
     assert_eq!(studio.file(file.id).path.to_string(), "/film/y/x/a");
     assert_eq!(studio.notices(B), [Refusal::Cycle, Refusal::Moved].map(NoticeKind::NotMoved));
 }
@@ -200,7 +205,7 @@ fn c17_a_resolve_covers_only_the_sides_that_its_author_saw() {
     let kept = KeptSide { side: file.sides[0].op, file: studio.new_id(), name: name("other") };
     studio.commit(C, resolve_of(&file, Keep::Both(vec![kept.clone()])));
     assert_eq!(studio.file(kept.file).entry.content, bytes(4));
-    studio.commit(A, Save { base: Some(seen.sides[0].op), ..save_of(&v1, 5) });
+    studio.commit(A, Put { base: Base::Edited(seen.sides[0].op), ..save_of(&v1, 5) });
     assert_eq!(studio.totals().conflicts, 0);
 }
 
@@ -245,66 +250,96 @@ fn no_outcome_in_a_large_conflict_nears_the_size_of_a_reply() {
 }
 
 /// B has saved `f`, and A, which knows only the first version, has moved it away.
-fn buried(rules: Rules) -> (Studio, Save) {
+fn buried() -> (Studio, Put) {
     let (mut studio, v1) = with_file();
-    studio.rules = rules;
     let v2 = studio.commit(B, save_of(&v1, 2));
     studio.commit(A, rename_of(&v2, studio.project, "f.bak"));
-    let predecessor = Some(Predecessor { file: v1.id, base: v1.made_by, folder: None });
-    let refill = Save { predecessor, ..studio.creation(studio.project, "f", 4) };
-    (studio, refill)
+    (studio, Put { base: Base::Refilled(v1.made_by), ..save_of(&v1, 4) })
 }
 
 #[test]
-fn a_refill_of_a_taken_name_shows_the_unseen_save_except_in_a_log_entry_of_the_second_rules() {
-    for (rules, expected) in [(Rules::Second, &[4][..]), (Rules::Third, &[4, 2])] {
-        let (mut studio, refill) = buried(rules);
-        studio.create(C, studio.project, "f", 3);
-        let file = studio.conflict(A, refill);
-        assert_eq!(sides(&file), Vec::from_iter(expected.iter().map(|tag| Some(bytes(*tag)))));
-        assert_eq!(studio.notices(B).len(), expected.len() - 1);
-    }
+fn a_slow_refill_on_an_outdated_base_shows_the_save_that_it_missed() {
+    let (mut studio, refill) = buried();
+    let file = studio.conflict(A, refill);
+    assert_eq!((sides(&file), file.content), (vec![Some(bytes(4))], bytes(2)));
+    assert_eq!(studio.names(A, studio.project), ["f", "f.bak"]);
+    assert_eq!(studio.notices(B), [NoticeKind::Conflict(ConflictReason::OutdatedBase)]);
 }
 
 #[test]
 fn r3_a_conflict_brings_back_what_a_file_held_when_it_left_the_name() {
-    // The second rules did not note the version, and their rows must still be read.
-    for (rules, expected) in [(Rules::Second, 5), (Rules::Third, 3)] {
-        let (mut studio, refill) = buried(rules);
-        let visitor = studio.create(C, studio.project, "f", 3);
-        let visitor = studio.commit(C, rename_of(&visitor, studio.project, "g"));
-        studio.commit(C, save_of(&visitor, 5));
-        studio.rules = Rules::LATEST;
-        assert_eq!(studio.conflict(A, refill).content, bytes(expected));
-    }
+    let (mut studio, refill) = buried();
+    let visitor = studio.create(C, studio.project, "f", 3);
+    let visitor = studio.commit(C, rename_of(&visitor, studio.project, "g"));
+    studio.commit(C, save_of(&visitor, 5));
+    assert_eq!(studio.conflict(A, refill).content, bytes(3));
 }
 
 #[test]
-fn r3_a_move_that_others_have_seen_is_not_undone_by_the_conflict_that_follows_it() {
-    let (mut studio, Save { predecessor, .. }) = buried(Rules::LATEST);
-    let finished = studio.create(A, studio.project, "f@", 4);
-    let file = studio.commit(A, rename_of(&finished, studio.project, "f")).id;
-    let entry = studio.conflict(A, Change::Succeed { file, predecessor: predecessor.unwrap() });
-    assert_eq!((&entry.content, sides(&entry)), (&bytes(4), vec![Some(bytes(2))]));
+fn s1_a_slow_unlink_and_refill_keep_one_history() {
+    let (mut studio, v1) = with_file();
+    studio.commit(A, delete_of(&v1));
+    let file = studio.commit(A, Put { base: Base::Refilled(v1.made_by), ..save_of(&v1, 2) });
+    assert_eq!(studio.history(file.id), [Some(bytes(1)), None, Some(bytes(2))]);
 }
 
 #[test]
-fn a_refill_is_judged_by_the_file_that_left_and_not_by_a_backup_that_it_collided_with() {
-    for is_outdated in [false, true] {
-        let (mut studio, v1) = with_file();
-        studio.create(C, studio.project, "f.bak", 9);
+fn c13_an_edit_stops_following_once_anyone_has_refilled_the_name() {
+    let (mut studio, v1) = with_file();
+    studio.commit(A, rename_of(&v1, studio.project, "f_v1"));
+    let heir = studio.create(C, studio.project, "f", 2);
+    assert_eq!(studio.conflict(B, save_of(&v1, 3)).id, heir.id);
+    assert_eq!(studio.history(v1.id), [Some(bytes(1))]);
+}
+
+#[test]
+fn c13_an_edit_that_followed_is_the_last_version_of_its_old_name() {
+    let (mut studio, v1) = with_file();
+    studio.commit(A, rename_of(&v1, studio.project, "f.bak"));
+    studio.commit(B, save_of(&v1, 2));
+    let file = studio.conflict(A, Put { base: Base::Refilled(v1.made_by), ..save_of(&v1, 3) });
+    assert_eq!((sides(&file), file.content), (vec![Some(bytes(3))], bytes(2)));
+}
+
+#[test]
+fn a_deletion_never_follows_a_rename_and_its_author_is_told() {
+    let (mut studio, v1) = with_file();
+    studio.commit(A, rename_of(&v1, studio.project, "g"));
+    assert_eq!(studio.attempt(B, delete_of(&v1)), Ok(Verdict::Done));
+    assert_eq!(studio.names(A, studio.project), ["g"]);
+    assert_eq!(studio.notices(B), [NoticeKind::NotDeleted]);
+}
+
+#[test]
+fn a_save_by_renaming_clears_its_source_in_the_same_step() {
+    let (mut studio, v1) = with_file();
+    let temporary = studio.create(A, studio.project, "f@", 2);
+    let put = Put { from: Some(seen(&temporary)), ..save_of(&v1, 2) };
+    let without_receipt = Submission { receipt: None, ..studio.submission(put) };
+    assert_eq!(studio.resend(A, &without_receipt), Ok(Verdict::Committed { file: v1.id }));
+    assert_eq!(studio.names(A, studio.project), ["f"]);
+}
+
+#[test]
+fn a_file_in_a_folder_that_replaces_another_is_judged_by_its_name_there() {
+    for (is_outdated, is_moved_in) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut studio = Studio::new();
+        let [old, new] = ["cut", "cut.new"].map(|name| studio.folder(A, studio.project, name));
+        let v1 = studio.create(A, old.id, "f", 1);
         if is_outdated {
             studio.commit(B, save_of(&v1, 2));
         }
-        studio.conflict(A, rename_of(&v1, studio.project, "f.bak"));
-        let predecessor = Some(Predecessor { file: v1.id, base: v1.made_by, folder: None });
-        let refill = Save { predecessor, ..studio.creation(studio.project, "f", 4) };
-        let file = refill.file;
-        studio.attempt(A, refill).unwrap();
-        let expected = if is_outdated { &[2, 4][..] } else { &[4] };
-        assert_eq!(
-            studio.history(file),
-            Vec::from_iter(expected.iter().map(|it| Some(bytes(*it))))
-        );
+        let (at, base) = (place(new.id, "f"), v1.made_by);
+        let change = if is_moved_in {
+            studio.create(A, new.id, "f", 3);
+            Change::Succeed { at, replaced: old.id, base }
+        } else {
+            Put { at, replaced: Some(old.id), ..save_of(&v1, 3) }.into()
+        };
+        let file = studio.attempt(A, change).unwrap().file().unwrap();
+        let file = studio.file(file).entry;
+        let expected =
+            if is_outdated { (vec![Some(bytes(3))], bytes(2)) } else { (vec![], bytes(3)) };
+        assert_eq!((file.parent, (sides(&file), file.content)), (new.id, expected));
     }
 }

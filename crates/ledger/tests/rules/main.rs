@@ -5,6 +5,8 @@ mod conflicts;
 mod history;
 mod names;
 mod random;
+mod released;
+mod rendering;
 mod reservations;
 mod saving;
 mod stored;

@@ -11,6 +11,17 @@ fn n1_n2_case_and_composition_make_no_new_name() {
 }
 
 #[test]
+fn n1_names_that_are_not_utf8_differ_by_every_byte() {
+    let mut studio = Studio::new();
+    for shift_jis in [b"\x83A", b"\x83a"] {
+        let at = Place { folder: studio.project, name: Name::new(*shift_jis).unwrap() };
+        let creation = Put { at, ..studio.creation(studio.project, "f", 1) };
+        studio.commit(A, creation);
+    }
+    assert_eq!(studio.totals().files, 2);
+}
+
+#[test]
 fn n3_names_are_checked_and_stay_text() {
     for bad in ["", ".", "..", "a/b", "a\0"] {
         assert_eq!(Name::new(bad), Err(NameError::Invalid));

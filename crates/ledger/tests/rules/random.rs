@@ -43,28 +43,42 @@ impl Dice {
         let base =
             *[None, Some(side), Some(current), Some(current)].choose(&mut self.dice).unwrap();
         let (place, attributes) = (self.place(), Attributes::default());
-        match self.dice.random_range(0..17) {
+        let at = known.as_ref().map_or(self.place(), |it| it.place());
+        let of = Seen { at: at.clone(), version: base.unwrap_or(stray) };
+        match self.dice.random_range(0..19) {
             roll @ 0..4 => {
                 self.ids.push(new);
                 let kinds = [SaveKind::Exclusive, SaveKind::Unfinished, SaveKind::Backup];
                 let kind =
                     kinds.get(self.dice.random_range(0..9)).copied().unwrap_or(SaveKind::Ordinary);
-                let file = if roll == 0 { new } else { file };
-                let predecessor =
-                    base.map(|base| Predecessor { file: self.id(), base, folder: None });
-                let save = Save::new(file, base, place, bytes(self.dice.random()), attributes);
-                Save { kind, predecessor, ..save }.into()
+                let bases = [Base::Edited, Base::Unread, Base::Refilled];
+                let base = base.map_or(Base::Nothing, bases.choose(&mut self.dice).unwrap());
+                let (at, other) = if roll == 0 { (place, at) } else { (at, place) };
+                let from = self.dice.random_bool(0.3).then_some(Seen { at: other, ..of });
+                let replaced = self.dice.random_bool(0.2).then(|| self.id());
+                let (content, purpose) = match self.dice.random_range(0..5) {
+                    0 => (Content::Empty, Purpose::Placeholder),
+                    1 => (bytes(self.dice.random()), Purpose::Render),
+                    _ => (bytes(self.dice.random()), Purpose::Edit),
+                };
+                Put {
+                    kind,
+                    purpose,
+                    from,
+                    replaced,
+                    ..Put::new(new, base, at, content, attributes)
+                }
+                .into()
             }
             4 | 5 => {
                 self.ids.push(new);
                 Change::MakeFolder { folder: new, place, attributes }
             }
-            6..9 => Change::Rename {
-                file,
-                from: known.map_or(self.place(), |it| it.place()),
-                to: place,
-            },
-            9 | 10 => Change::Delete { file, base, from: Some(self.place()) },
+            6 | 7 => Change::Move { from: of, to: place, is_render: false },
+            8 => Change::MoveFolder { folder: file, from: at, to: place },
+            9 | 10 => Change::Clear(of),
+            16 => Change::DeleteFolder { folder: file, since: stray },
+            17 => Change::SetFolderAttributes { folder: file, patch: AttributePatch::default() },
             11 => {
                 let both = Keep::Both(vec![KeptSide { side, file: new, name: place.name }]);
                 let keep =
@@ -76,12 +90,8 @@ impl Dice {
                 scope: file,
                 term: Duration::from_secs(self.dice.random_range(0..20)),
             },
-            14 => Change::SetAttributes { file, base, patch: AttributePatch::default() },
-            15 => {
-                let predecessor =
-                    Predecessor { file: self.id(), base: side, folder: Some(self.id()) };
-                Change::Succeed { file, predecessor }
-            }
+            14 => Change::SetAttributes { of, patch: AttributePatch::default() },
+            15 => Change::Succeed { at, replaced: self.id(), base: side },
             _ => Change::Lock { file, mode: LockMode::Exclusive, base },
         }
     }

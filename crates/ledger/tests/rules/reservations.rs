@@ -87,19 +87,9 @@ fn l5_a_late_creation_that_its_author_deletes_goes_to_the_trash() {
     (studio.now, studio.reservation) = (held.until, Some(held.id));
     let creation = studio.creation(photos.id, "new.tmp", 3);
     let created = studio.conflict(A, creation);
-    let (file, base) = (created.id, Some(created.sides[0].op));
-    assert_eq!(studio.commit(A, Change::Delete { file, base, from: None }).content, bytes(3));
+    let own = Seen { version: created.sides[0].op, ..seen(&created) };
+    assert_eq!(studio.commit(A, Change::Clear(own)).content, bytes(3));
     assert_eq!((studio.trash(photos.id).len(), studio.totals().conflicts), (1, 0));
-}
-
-#[test]
-fn a_late_creation_in_a_log_entry_of_the_first_rules_is_replayed_as_it_was_applied() {
-    let (mut studio, [_, photos, _], held) = reserved();
-    (studio.now, studio.reservation, studio.rules) = (held.until, Some(held.id), Rules::First);
-    let creation = studio.creation(photos.id, "new", 3);
-    let created = studio.conflict(A, creation);
-    assert_eq!(studio.history(created.id), [Some(bytes(3)), Some(bytes(3))]);
-    assert_eq!((created.version, created.made_by), (1, created.sides[0].op));
 }
 
 #[test]
@@ -119,7 +109,7 @@ fn l7_log_time_never_runs_backwards_and_ends_a_reservation_on_time() {
 #[test]
 fn l8_one_creator_of_a_lock_file_wins() {
     let mut studio = Studio::new();
-    let [first, second] = [1, 2].map(|_| Save {
+    let [first, second] = [1, 2].map(|_| Put {
         kind: SaveKind::Exclusive,
         content: Content::Empty,
         ..studio.creation(studio.project, "bin.lck", 0)
@@ -175,15 +165,14 @@ fn a_deleted_scope_keeps_its_name_for_its_holder_and_covers_what_refills_it() {
 #[test]
 fn l1_a_deleted_scope_is_not_brought_back_inside_another() {
     let mut studio = Studio::new();
-    // Later rules keep the new folder from being reserved at all.
-    studio.rules = Rules::Second;
     let old = studio.folder(A, studio.project, "shots");
     let file = studio.create(A, old.id, "f", 1);
     studio.reserve(A, file.id);
     studio.commit(A, delete_of(&file));
     studio.commit(A, delete_of(&old));
+    // Earlier rules had no index to keep the new folder from being reserved.
+    studio.tables.retain(|key, _| key[0] != b'w');
     let new = studio.folder(B, studio.project, "shots");
-    studio.rules = Rules::LATEST;
     studio.reserve(B, new.id);
     let restore = Change::Restore { file: file.id, version: 1, base: None };
     assert!(matches!(studio.refusal(B, restore), Refusal::Reserved(_)));
@@ -238,13 +227,4 @@ fn l1_a_scope_that_is_restored_takes_its_reservation_back_to_its_folders() {
     let reserve = Change::Reserve { scope: old.id, term: HOUR };
     assert!(matches!(studio.refusal(B, reserve), Refusal::Reserved(_)));
     studio.reserve(B, elsewhere.id);
-}
-
-#[test]
-fn entries_of_the_first_rules_still_give_a_deleted_scopes_name_away() {
-    let (mut studio, file) = with_file();
-    studio.rules = Rules::First;
-    studio.reserve(A, file.id);
-    studio.commit(A, delete_of(&file));
-    studio.create(B, studio.project, "f", 2);
 }

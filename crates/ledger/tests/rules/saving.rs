@@ -7,7 +7,8 @@ fn s6_s7_a_repeat_gets_the_first_verdict_and_the_present_state() {
     let (mut studio, v1) = with_file();
     let lost_reply = studio.submission(save_of(&v1, 2));
     studio.resend(A, &lost_reply).unwrap();
-    let v3 = studio.commit(A, Save { base: Some(lost_reply.operation.id), ..save_of(&v1, 3) });
+    let v3 =
+        studio.commit(A, Put { base: Base::Edited(lost_reply.operation.id), ..save_of(&v1, 3) });
 
     let verdict = Verdict::Committed { file: v1.id };
     let updates = vec![Update::Present(Box::new(v3))];
@@ -18,7 +19,7 @@ fn s6_s7_a_repeat_gets_the_first_verdict_and_the_present_state() {
 #[test]
 fn s4_an_unfinished_save_is_kept_and_freezes_nothing() {
     let (mut studio, v1) = with_file();
-    let verdict = studio.attempt(B, Save { kind: SaveKind::Unfinished, ..save_of(&v1, 2) });
+    let verdict = studio.attempt(B, Put { kind: SaveKind::Unfinished, ..save_of(&v1, 2) });
     assert_eq!(verdict, Ok(Verdict::Kept { file: v1.id, version: 2 }));
     assert_eq!(studio.file(v1.id).entry, v1);
     assert_eq!(studio.notices(B), [NoticeKind::Unfinished { version: 2 }]);
@@ -30,9 +31,8 @@ fn what_depends_on_a_save_without_a_receipt_waits_and_the_rest_does_not() {
     let (mut studio, v1) = with_file();
     let first = Submission { receipt: None, ..studio.submission(save_of(&v1, 2)) };
     let first_id = first.operation.id;
-    let second = studio.submission(Save { base: Some(first_id), ..save_of(&v1, 3) });
-    let removal =
-        studio.submission(Change::Delete { file: studio.project, base: None, from: None });
+    let second = studio.submission(Put { base: Base::Edited(first_id), ..save_of(&v1, 3) });
+    let removal = studio.submission(delete_of(&studio.file(studio.project).entry));
     let other = studio.creation(studio.project, "g", 4);
     let mut batch = [first, second, studio.submission(other), removal];
 
@@ -51,7 +51,7 @@ fn what_depends_on_a_save_without_a_receipt_waits_and_the_rest_does_not() {
 #[test]
 fn a_backup_never_makes_a_conflict() {
     let (mut studio, v1) = with_file();
-    let backup = |tag| Save { kind: SaveKind::Backup, ..save_of(&v1, tag) };
+    let backup = |tag| Put { kind: SaveKind::Backup, ..save_of(&v1, tag) };
     studio.commit(A, backup(2));
     assert_eq!(studio.refusal(B, backup(3)), Refusal::Stale);
     assert_eq!(studio.totals().conflicts, 0);
@@ -106,11 +106,10 @@ fn s12_attributes_make_no_version_and_a_time_stays_with_its_content() {
     let (mut studio, v1) = with_file();
     let v2 = studio.commit(B, save_of(&v1, 2));
     let patch = AttributePatch { mode: Some(0o600), modified_ns: Some(9), ..Default::default() };
-    let change =
-        |base| Change::SetAttributes { file: v1.id, base: Some(base), patch: patch.clone() };
-    let late = studio.commit(A, change(v1.made_by));
+    let change = |entry| Change::SetAttributes { of: seen(entry), patch: patch.clone() };
+    let late = studio.commit(A, change(&v1));
     assert_eq!((late.version, late.attributes.mode, late.attributes.modified_ns), (2, 0o600, 0));
-    assert_eq!(studio.commit(B, change(v2.made_by)).attributes.modified_ns, 9);
+    assert_eq!(studio.commit(B, change(&v2)).attributes.modified_ns, 9);
 }
 
 #[test]
@@ -120,8 +119,9 @@ fn input_past_the_limits_is_refused() {
     let value = ByteBuf::from(vec![0; limits::MAX_XATTR_BYTES]);
     large.attributes.xattrs.insert(ByteBuf::from("user.x"), value);
     let in_a_file = studio.creation(v1.id, "g", 3);
-    let over_a_folder = Save { file: studio.project, ..save_of(&v1, 2) };
-    for save in [large, in_a_file, over_a_folder, Save { file: FileId::ROOT, ..save_of(&v1, 2) }] {
+    let folder = Put { content: Content::Folder, ..save_of(&v1, 2) };
+    for save in [large, in_a_file, folder, Put { purpose: Purpose::Placeholder, ..save_of(&v1, 2) }]
+    {
         assert!(matches!(studio.refusal(A, save), Refusal::Invalid(_)));
     }
     let submissions = vec![studio.submission(save_of(&v1, 2)); limits::MAX_SUBMISSIONS + 1];

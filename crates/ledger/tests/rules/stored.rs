@@ -3,8 +3,6 @@
 //! `stored-v1.txt` holds the tables of [`scenario`], one hex key and row to a line, then one log
 //! entry. Never regenerate it: add a new file for a new format.
 
-use rushes_format::codec;
-
 use crate::support::*;
 
 const STORED: &str = include_str!("stored-v1.txt");
@@ -62,6 +60,10 @@ fn stored_tables_and_log_entries_keep_their_meaning() {
         assert_eq!(stored.ask(HUB, question.clone()), fresh.ask(HUB, question));
     }
     assert_eq!(stored.notices(A), fresh.notices(A));
-    assert_eq!(stored.run(codec::decode(&unhex(entry)).unwrap()), fresh.run(command));
+    let index = position(&stored.tables).index + 1;
+    replay(Rules::First, &mut stored.tables, index, fresh.now, &[unhex(entry)]).unwrap();
+    fresh.run(command);
+    let conflicts = stored.paths(HUB, |from| Query::Conflicts { under: FileId::ROOT, from });
+    assert_eq!(conflicts, ["/film/Stra\u{df}e"]);
     assert_eq!(position(&stored.tables), position(&fresh.tables));
 }

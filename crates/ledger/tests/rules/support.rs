@@ -15,7 +15,6 @@ pub const RECEIPT: Receipt = Receipt::Store { epoch: 0, proof: [0; 32] };
 #[derive(Clone)]
 pub struct Studio {
     pub tables: MemoryTables,
-    pub rules: Rules,
     pub now: Time,
     pub project: FileId,
     /// Of the last entry.
@@ -41,16 +40,28 @@ pub fn bytes(tag: u8) -> Content {
     })
 }
 
-pub fn save_of(entry: &Entry, tag: u8) -> Save {
-    Save::new(entry.id, Some(entry.made_by), entry.place(), bytes(tag), Attributes::default())
+pub fn seen(entry: &Entry) -> Seen {
+    Seen { at: entry.place(), version: entry.made_by }
+}
+
+pub fn save_of(entry: &Entry, tag: u8) -> Put {
+    let base = Base::Edited(entry.made_by);
+    Put::new(entry.id, base, entry.place(), bytes(tag), Attributes::default())
 }
 
 pub fn delete_of(entry: &Entry) -> Change {
-    Change::Delete { file: entry.id, base: Some(entry.made_by), from: Some(entry.place()) }
+    match entry.is_folder() {
+        true => Change::DeleteFolder { folder: entry.id, since: OpId::NONE },
+        false => Change::Clear(seen(entry)),
+    }
 }
 
 pub fn rename_of(entry: &Entry, folder: FileId, to: &str) -> Change {
-    Change::Rename { file: entry.id, from: entry.place(), to: place(folder, to) }
+    let to = place(folder, to);
+    match entry.is_folder() {
+        true => Change::MoveFolder { folder: entry.id, from: entry.place(), to },
+        false => Change::Move { from: seen(entry), to, is_render: false },
+    }
 }
 
 pub fn resolve_of(entry: &Entry, keep: Keep) -> Change {
@@ -89,7 +100,6 @@ impl Studio {
     pub fn new() -> Self {
         let mut studio = Self {
             tables: MemoryTables::new(),
-            rules: Rules::LATEST,
             now: Time(1_000_000),
             project: FileId::ROOT,
             events: Vec::new(),
@@ -108,7 +118,7 @@ impl Studio {
 
     pub fn run(&mut self, command: Command) -> Reply {
         let index = position(&self.tables).index + 1;
-        let mut applied = apply_under(self.rules, &mut self.tables, index, self.now, &[command]);
+        let mut applied = apply(&mut self.tables, index, self.now, &[command]);
         self.events = applied.events;
         applied.replies.remove(0)
     }
@@ -129,7 +139,7 @@ impl Studio {
     pub fn submission(&mut self, change: impl Into<Change>) -> Submission {
         self.sequence += 1;
         let (id, reservation) = (OpId::from((7, self.sequence)), self.reservation);
-        let operation = Operation { id, reservation, change: change.into() };
+        let operation = Operation { id, reservation, made: Time::ZERO, change: change.into() };
         Submission { receipt: Some(RECEIPT), ..operation.into() }
     }
 
@@ -174,8 +184,14 @@ impl Studio {
         }
     }
 
-    pub fn creation(&mut self, folder: FileId, name: &str, tag: u8) -> Save {
-        Save::new(self.new_id(), None, place(folder, name), bytes(tag), Attributes::default())
+    pub fn creation(&mut self, folder: FileId, name: &str, tag: u8) -> Put {
+        Put::new(
+            self.new_id(),
+            Base::Nothing,
+            place(folder, name),
+            bytes(tag),
+            Attributes::default(),
+        )
     }
 
     pub fn create(&mut self, machine: MachineId, folder: FileId, name: &str, tag: u8) -> Entry {

@@ -1,5 +1,7 @@
 //! `rushes history`, `rushes restore` and `rushes trash`.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use rushes_ledger::{
@@ -87,15 +89,11 @@ async fn plan(context: &Context<'_>, under: FileId, at: Time) -> anyhow::Result<
     let steps: Vec<RestoreStep> =
         ask::pages(context.parts, |from| Query::RestorePlan { under, at, from }).await?;
     // Far more often a mistyped date than a wish to delete the very thing named, or all that it holds.
-    let deleted = |step: &RestoreStep| match step.change {
-        Change::Delete { file, .. } => Some(file),
-        _ => None,
-    };
-    let was_absent = match steps.iter().map(deleted).collect::<Option<Vec<_>>>() {
-        Some(files) if files == [under] => true,
-        Some(files) if !files.is_empty() => beginning(context, under).await? > Some(at),
-        _ => false,
-    };
+    let is_deletion = |step: &RestoreStep| matches!(step.change, Change::Clear(_));
+    let was_absent = !steps.is_empty()
+        && steps.iter().all(is_deletion)
+        && (under != FileId::ROOT && !located(context, under).await?.entry.is_folder()
+            || beginning(context, under).await? > Some(at));
     ensure!(!was_absent, "it did not exist at {at}; choose a later time");
     Ok(steps)
 }
@@ -112,7 +110,7 @@ async fn beginning(context: &Context<'_>, folder: FileId) -> anyhow::Result<Opti
     })
 }
 
-/// A deleted folder comes back with everything that was deleted from it.
+/// A deleted folder comes back with what was deleted along with it.
 async fn undelete(context: &Context<'_>, file: FileId) -> anyhow::Result<Vec<RestoreStep>> {
     let located = located(context, file).await?;
     ensure!(
@@ -123,10 +121,20 @@ async fn undelete(context: &Context<'_>, file: FileId) -> anyhow::Result<Vec<Res
         true => deleted_under(context, file).await?,
         false => Vec::new(),
     };
-    all.retain(|inside| inside.entry.id != file);
+    // Parents first, so that each file is judged by a folder that is coming back.
+    all.sort_by_key(|inside| inside.path.0.len());
+    let mut folders = BTreeMap::from([(file, located.deleted.clone())]);
+    all.retain(|Located { entry, deleted, .. }| {
+        let above = folders.get(&entry.parent).and_then(Option::as_ref);
+        let is_back = above.zip(deleted.as_ref()).is_some_and(|(above, it)| above.covers(it));
+        if is_back && entry.is_folder() {
+            folders.insert(entry.id, deleted.clone());
+        }
+        is_back
+    });
     // Of several deleted at one path, the last.
     all.reverse();
-    let mut paths = std::collections::BTreeSet::new();
+    let mut paths = BTreeSet::new();
     all.retain(|inside| paths.insert(inside.path.clone()));
     all.insert(0, located);
     Ok(all

@@ -288,6 +288,11 @@ pub fn make_folder(actor: MachineId, sequence: u64) -> Command {
 }
 
 pub fn submit(actor: MachineId, sequence: u64, change: Change) -> Command {
-    let operation = Operation { id: OpId { incarnation: 1, sequence }, reservation: None, change };
+    let operation = Operation {
+        id: OpId { incarnation: 1, sequence },
+        reservation: None,
+        made: rushes_ledger::Time::ZERO,
+        change,
+    };
     Command::Submit { actor: actor.into(), submissions: vec![operation.into()] }
 }

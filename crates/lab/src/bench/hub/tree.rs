@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rushes_format::{BlockId, BlockKey, FileRef, ReceiptKey};
 use rushes_ledger::{
-    Attributes, Change, Content, FileId, Name, OpId, Operation, Place, Save, Submission,
+    Attributes, Base, Change, Content, FileId, Name, OpId, Operation, Place, Put, Submission, Time,
 };
 
 pub const FRAMES_PER_SHOT: u64 = 1000;
@@ -90,8 +90,9 @@ impl Tree {
         let place = place(shot.id(), format!("sh{:04}_comp_v003.{frame:07}.exr", shot.0 % 10_000));
         let modified_ns = self.random.random_range(1 << 60..1 << 61);
         let attributes = Attributes { mode: 0o644, modified_ns, ..Attributes::default() };
-        let change = Save::new(FileId::new(shot.0, frame), base, place, content, attributes).into();
-        let operation = Operation { id, reservation: None, change };
+        let base = base.map_or(Base::Nothing, Base::Edited);
+        let change = Put::new(FileId::new(shot.0, frame), base, place, content, attributes).into();
+        let operation = Operation { id, reservation: None, made: Time::ZERO, change };
         Submission { receipt: Some(self.receipts.issue(root, 0)), ..operation.into() }
     }
 }
@@ -99,7 +100,13 @@ impl Tree {
 fn make_folder(parent: FileId, shot: Shot) -> Submission {
     let place = place(parent, format!("{:016x}", shot.0));
     let change = Change::MakeFolder { folder: shot.id(), place, attributes: Attributes::default() };
-    Operation { id: OpId { incarnation: shot.0, sequence: 0 }, reservation: None, change }.into()
+    Operation {
+        id: OpId { incarnation: shot.0, sequence: 0 },
+        reservation: None,
+        made: Time::ZERO,
+        change,
+    }
+    .into()
 }
 
 fn place(folder: FileId, name: String) -> Place {

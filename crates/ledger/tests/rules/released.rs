@@ -1,0 +1,98 @@
+//! Log entries of earlier editions must do exactly what they did in the release that wrote them.
+//!
+//! `released-logs.zst` holds random logs, as `random.rs` makes them, that 8cbe9d0 applied under each
+//! edition, with the [`digest`] of each result. Never regenerate it.
+
+use rushes_format::codec;
+
+use crate::support::*;
+
+/// An edition, each entry's time and command, and the digest.
+type Log = (Rules, Vec<(Time, ByteBuf)>, String);
+
+fn logs() -> Vec<Log> {
+    let bytes = zstd::decode_all(&include_bytes!("released-logs.zst")[..]).unwrap();
+    codec::decode(&bytes).unwrap()
+}
+
+fn replayed((rules, entries, _): &Log) -> Studio {
+    let mut studio = Studio::new();
+    studio.tables.clear();
+    for ((now, command), index) in entries.iter().zip(1..) {
+        replay(*rules, &mut studio.tables, index, *now, &[command]).unwrap();
+    }
+    studio
+}
+
+fn all_files(studio: &Studio) -> Vec<Located> {
+    let (under, from) = (FileId::ROOT, Cursor::default);
+    let files = |question| match studio.ask(HUB, question) {
+        Ok(Answer::Files(page)) => page.items,
+        other => panic!("{other:?}"),
+    };
+    [files(Query::Tree { under, from: from() }), files(Query::Trash { under, from: from() })]
+        .concat()
+}
+
+/// Of every key and row. Rows that have gained fields count by the fields that they had.
+fn digest(tables: &MemoryTables) -> String {
+    fn trim(value: &mut rmpv::Value, path: &[usize], fields: usize) {
+        let rmpv::Value::Array(items) = value else { return };
+        match path {
+            [] => items.truncate(fields),
+            [usize::MAX, rest @ ..] => items.iter_mut().for_each(|it| trim(it, rest, fields)),
+            [at, rest @ ..] => items.get_mut(*at).into_iter().for_each(|it| trim(it, rest, fields)),
+        }
+    }
+    fn trim_node(node: &mut rmpv::Value) {
+        let has_sides = node[0][9].as_array().is_some_and(|sides| !sides.is_empty());
+        trim(node, &[0], 9 + usize::from(has_sides));
+        trim(node, &[0, 9, usize::MAX], 7);
+        trim(node, &[2], 4);
+    }
+    let mut hasher = blake3::Hasher::new();
+    for (key, row) in tables {
+        let mut value = rmpv::decode::read_value(&mut &row[1..]).unwrap();
+        match (key[0], &mut value) {
+            (b'H', value) => trim(value, &[], 3),
+            (b'h', value) => trim(value, &[], 7),
+            (b'c', value) => trim_node(value),
+            (b'f', rmpv::Value::Map(row)) if row[0].0.as_str() == Some("Trashed") => {
+                trim_node(&mut row[0].1)
+            }
+            _ => {}
+        }
+        hasher.update(format!("{key:?} {value}\n").as_bytes());
+    }
+    hasher.finalize().to_string()
+}
+
+#[test]
+fn each_edition_leaves_the_rows_that_it_left_when_it_was_released() {
+    for (number, log) in logs().iter().enumerate() {
+        assert_eq!(digest(&replayed(log).tables), log.2, "log {number}, {:?}", log.0);
+    }
+}
+
+#[test]
+fn n1_after_the_upgrade_every_name_leads_to_its_file() {
+    let mut foreign = 0;
+    for log in logs() {
+        let mut studio = replayed(&log);
+        upgrade(&mut studio.tables);
+        let files = all_files(&studio);
+        let live: Vec<_> = files.iter().filter(|it| it.deleted.is_none()).collect();
+        assert_eq!(live.len() as u64, studio.totals().files + studio.totals().folders);
+        let trashed = studio
+            .tables
+            .iter()
+            .filter(|(key, row)| key[0] == b'f' && row[3..].starts_with(b"Trashed"));
+        assert_eq!(files.len() - live.len(), trashed.count());
+        for file in live {
+            let found = studio.ask(HUB, Query::Lookup(file.path.clone()));
+            assert_eq!(found, Ok(Answer::File(Box::new(file.clone()))));
+            foreign += usize::from(file.entry.name.as_bytes() == b"\x83A");
+        }
+    }
+    assert!(foreign > 0);
+}
