@@ -23,7 +23,7 @@ impl Drive {
     pub fn file_id(&self, node: NodeId) -> Option<FileId> {
         match self.mirror.read_only.by_node.get(&node) {
             Some(file) => file.side_of,
-            None => self.nodes.file(node),
+            None => self.shown_as(node).map(|it| it.file).or_else(|| self.nodes.file(node)),
         }
     }
 
@@ -34,7 +34,7 @@ impl Drive {
         for turn in self.queue.index.under.all(&under) {
             let op = &self.queue.ops[&turn];
             status.queued += 1;
-            status.queued_bytes += op.save().map_or(0, |save| save.content.size());
+            status.queued_bytes += op.put().map_or(0, |put| put.filling.content.size());
             status.oldest_queued.get_or_insert(wall_time(op.queued_ns));
             if stuck.contains_key(&turn) { &mut held } else { &mut moving }.push(turn);
         }
@@ -56,7 +56,7 @@ impl Drive {
     /// Every save that is waiting for the hub, oldest first.
     pub fn queued_saves(&self) -> Vec<QueuedChange> {
         let stuck = self.queue.behind_holds();
-        let saves = self.queue.ops.iter().filter(|(_, op)| op.save().is_some() && !op.is_local());
+        let saves = self.queue.ops.iter().filter(|(_, op)| op.put().is_some() && !op.is_local());
         saves.map(|(turn, _)| self.describe(*turn, &stuck)).collect()
     }
 
@@ -68,18 +68,18 @@ impl Drive {
 
     fn describe(&self, turn: Turn, stuck: &BTreeMap<Turn, Turn>) -> QueuedChange {
         let op = &self.queue.ops[&turn];
-        let content = op.save().map(|save| save.content.clone());
+        let content = op.put().map(|put| put.filling.content.clone());
         let hold = stuck.get(&turn).and_then(|cause| self.queue.ops[cause].progress.hold.as_ref());
         QueuedChange {
             id: op.id,
             path: op.places().last().map_or_else(|| self.path_of(op.file), |it| self.path_to(it)),
             action: match op.action {
-                Action::Save(_) => "save",
+                Action::Put(_) => "save",
                 Action::MakeFolder { .. } => "mkdir",
-                Action::SetAttributes { .. } => "attributes",
-                Action::Rename { .. } => "rename",
-                Action::Delete { .. } => "delete",
-                Action::Succeed(_) => "replace",
+                Action::SetAttributes { .. } | Action::SetFolderAttributes(_) => "attributes",
+                Action::Move { .. } | Action::MoveFolder { .. } => "rename",
+                Action::Clear(_) | Action::DeleteFolder { .. } => "delete",
+                Action::Succeed { .. } => "replace",
                 Action::Request(_) => "request",
             },
             queued: wall_time(op.queued_ns),
@@ -134,11 +134,11 @@ impl Drive {
     }
 
     fn is_draft_under(&self, draft: &Draft, under: FileId) -> bool {
-        let is_under = under == FileId::ROOT || self.lineage(draft.file).contains(&under);
-        is_under && !self.is_local_file(draft.file)
+        let is_under = [FileId::ROOT, draft.file].contains(&under) || self.lineage(draft.place.folder).contains(&under);
+        is_under && !draft.is_local
     }
 
-    /// Queues a `Resolve`, `Restore`, `Delete`, `Reserve` or `Release` behind this machine's earlier
+    /// Queues a `Resolve`, `Restore`, `Reserve` or `Release` behind this machine's earlier
     /// changes to its file. [`crate::Task::Answer`] brings the outcome; going offline forgets it.
     pub fn request(&mut self, now: Now, change: Change) -> Result<OpId, Stop> {
         if !self.online {
@@ -149,7 +149,6 @@ impl Drive {
         let file = match change {
             Change::Resolve { file, .. }
             | Change::Restore { file, .. }
-            | Change::Delete { file, .. }
             | Change::Reserve { scope: file, .. } => file,
             Change::Release { reservation } => {
                 let known = self.reservations.active.get(&reservation);
@@ -176,7 +175,7 @@ impl Drive {
         }
         let mut op = self.new_op(now, file, Action::Request(change));
         if let Action::Request(
-            Change::Resolve { .. } | Change::Restore { .. } | Change::Delete { .. },
+            Change::Resolve { .. } | Change::Restore { .. },
         ) = op.action
         {
             op.reservation = self.own_reservation_over(&self.lineage(file));

@@ -99,7 +99,7 @@ impl Drive {
             mirror: Mirror::default(),
             queue: Queue::default(),
             drafts: Drafts::default(),
-            bases: Bases::default(),
+            bases: Bases::new(&disk),
             reservations: Reservations::default(),
             notices: Notices::default(),
             nodes: Nodes::default(),
@@ -117,7 +117,6 @@ impl Drive {
         drive.queue.ops.load(&*disk)?;
         drive.queue.recent.load(&*disk)?;
         drive.drafts.all.load(&*disk)?;
-        drive.bases.names.load(&*disk)?;
         drive.reservations.active.load(&*disk)?;
         drive.notices.recent.load(&*disk)?;
         drive.standing = drive.recorded.get(&()).cloned().unwrap_or_default();
@@ -125,10 +124,13 @@ impl Drive {
         drive.mirror.rebuild();
         drive.queue.rebuild();
         drive.drafts.rebuild();
-        drive.bases.rebuild();
         drive.reservations.rebuild();
         for mark in drive.drafts.all.values().filter_map(|draft| draft.mark.as_ref()) {
             drive.queue.uploads.hold(&mark.saved.content);
+        }
+        let queued = drive.queue.ops.values().filter_map(|op| Some(op.filling()?.2.node));
+        for node in Vec::from_iter(queued.chain(drive.drafts.all.values().map(|it| it.node))) {
+            drive.keep_apart(node);
         }
         if drive.own_reservations().next().is_some() {
             drive.next_warning_check = Some(Duration::ZERO);
@@ -152,7 +154,7 @@ impl Drive {
         self.queue.ops.take_rows(&mut rows);
         self.queue.recent.take_rows(&mut rows);
         self.drafts.all.take_rows(&mut rows);
-        self.bases.names.take_rows(&mut rows);
+        self.bases.take_rows(&mut rows);
         self.reservations.active.take_rows(&mut rows);
         self.notices.recent.take_rows(&mut rows);
         // A position that has moved on with nothing to show for it is not worth a write.

@@ -21,6 +21,10 @@ pub struct Settings {
     pub previewers: Vec<String>,
     /// Programs that open a file to read in order to replace it, so that read is not their base.
     pub copiers: Vec<String>,
+    /// Programs whose output at one of `media_names` is not built on what it replaces.
+    pub renderers: Vec<String>,
+    /// Pictures, movies and sound.
+    pub media_names: Vec<String>,
     /// Past this many entries, the folders used longest ago are forgotten.
     pub max_view_entries: usize,
 }
@@ -45,6 +49,15 @@ impl Default for Settings {
                  kioworker kioslave* gvfsd* updatedb* recollindex clamd clamscan",
             ),
             copiers: list("rsync"),
+            renderers: list(
+                "blender* ffmpeg oiiotool maketx nuke* natron* kick husk mantra* hython* houdini* \
+                 maya* render prman vray* redshift* aerender melt* rvio*",
+            ),
+            media_names: list(
+                "*.exr *.dpx *.cin *.tif *.tiff *.png *.jpg *.jpeg *.jp2 *.j2c *.tga *.bmp *.hdr \
+                 *.webp *.sgi *.rgb *.tx *.mov *.mp4 *.m4v *.mxf *.mkv *.avi *.webm *.wav *.aif \
+                 *.aiff *.flac *.mp3 *.m4a *.aac *.ogg",
+            ),
             max_view_entries: 1_000_000,
         }
     }
@@ -67,9 +80,9 @@ impl Settings {
         any_matches(&self.temporary_names, name.as_bytes())
     }
 
-    /// Having seen one file of this name says nothing about the next.
-    pub(crate) fn is_disposable(&self, name: &Name) -> bool {
-        self.is_lock(name) || self.is_temporary(name) || self.is_local(name)
+    pub(crate) fn is_render(&self, program: &str, name: &Name) -> bool {
+        any_matches(&self.renderers, program.as_bytes())
+            && any_matches(&self.media_names, name.as_bytes())
     }
 
     pub(crate) fn is_shell(&self, program: &str) -> bool {

@@ -1,133 +1,215 @@
-//! The tree as programs here see it: drafts over the queue over the hub's entries.
+//! The tree as programs here see it.
+//!
+//! A name shows what the last change made to it here has left, or else the hub's entry. Nothing is
+//! predicted: a queued save stays at its name until the hub has decided it, whatever else is heard.
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
-use rushes_ledger::{Attributes, DrivePath, FileId, Name, NameKey, OpId, Place, SaveKind};
+use rushes_ledger::{Attributes, DrivePath, FileId, Name, OpId, Place, Purpose, Seen, Spot};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::state::Slot;
-use crate::state::queue::Action;
+use crate::state::drafts::{Attachment, Draft};
+use crate::state::next_key;
+use crate::state::queue::{Action, Filling, Put, Turn};
 use crate::{Content, Drive, Invalidation, NodeId, Saved, Stat, Task};
 
 /// Past this, the times of some folders fall back to the hub's.
 const MAX_TOUCHED_FOLDERS: usize = 100_000;
 
-/// A file's last save.
-pub(crate) struct Current {
-    pub saved: Saved,
+/// The file or folder that a name shows.
+#[derive(Clone)]
+pub(crate) struct Shown {
+    pub node: NodeId,
+    /// As in [`crate::state::queue::Op::file`].
+    pub file: FileId,
+    pub place: Place,
+    /// `None` for a new file that has only a draft.
+    pub saved: Option<Saved>,
     pub attributes: Attributes,
+    pub purpose: Purpose,
     pub changed_ns: i64,
+    pub is_local: bool,
+}
+
+impl Shown {
+    pub fn version(&self) -> Option<OpId> {
+        self.saved.as_ref().map(|saved| saved.version)
+    }
+
+    pub fn seen(&self) -> Option<Seen> {
+        Some(Seen { at: self.place.clone(), version: self.version()? })
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.saved.as_ref().is_some_and(|saved| saved.content == Content::Folder)
+    }
+
+    pub fn has_content(&self) -> bool {
+        self.saved.as_ref().is_some_and(|saved| saved.content.size() > 0)
+    }
+
+    /// Makes a new draft the next version of this file, which others read until it is saved.
+    pub fn attach(&self, draft: &mut Draft) {
+        draft.attachment = Attachment::Attached;
+        draft.live.grown_from = self.version();
+        (draft.live.replacing, draft.live.is_refill) = (self.has_content(), true);
+    }
+
+    pub fn filling(&self) -> Option<Filling> {
+        let (content, attributes) = (self.saved.clone()?.content, self.attributes.clone());
+        Some(Filling { node: self.node, content, attributes, purpose: self.purpose })
+    }
 }
 
 impl Drive {
-    /// Its folder and name. `None` for the root, and for a file that is gone.
-    pub(crate) fn position_of(&self, file: FileId) -> Option<(FileId, &Name)> {
-        let place = if let Some(draft) = self.drafts.introducing(file) {
-            &draft.place
-        } else if let Some(turn) = self.queue.index.placements.last(&file) {
-            self.queue.ops[&turn].placement()??
-        } else if let Some(entry) = self.mirror.entry(file) {
-            let Some(place) = self.contested_place(file) else {
-                return Some((entry.parent, &entry.name));
-            };
-            place
-        } else {
-            // Someone has deleted it, and a save made here is about to contest that.
-            let save = self.queue.edits_of(file).find_map(|op| op.save())?;
-            self.contested_place(file).unwrap_or(&save.place)
+    pub(crate) fn shown_at(&self, spot: &Spot) -> Option<Shown> {
+        let new = || self.drafts.at(spot).find(|(_, draft)| draft.is_new());
+        match new().or_else(|| self.drafts.at(spot).find(|(_, draft)| draft.mark.is_some())) {
+            Some((_, draft)) => Some(shown_draft(draft)),
+            None => self.shown_before(spot, Turn::MAX),
+        }
+    }
+
+    /// Leaves out drafts, and the operations from `end` on.
+    pub(crate) fn shown_before(&self, spot: &Spot, end: Turn) -> Option<Shown> {
+        let turns = self.queue.index.names.before(spot, end).rev();
+        let mut ops = turns.map(|turn| &self.queue.ops[&turn]);
+        let mut patches = Vec::new();
+        let last = ops.find(|op| {
+            if let Action::SetAttributes { patch, .. } = &op.action {
+                patches.push((patch, op.queued_ns));
+            }
+            op.is_shown()
+        });
+        let is_here = |place: &Place| place.spot() == *spot;
+        let mut shown = match last {
+            Some(op) if op.placement().is_some() => {
+                return self.shown_folder(op.file).filter(|it| is_here(&it.place));
+            }
+            Some(op) => {
+                let (place, version, filling) = op.filling().filter(|(at, ..)| is_here(at))?;
+                let Filling { node, content, attributes, purpose } = filling.clone();
+                Shown {
+                    node,
+                    file: op.file,
+                    place: place.clone(),
+                    saved: Some(Saved { version, content }),
+                    attributes,
+                    purpose,
+                    changed_ns: op.queued_ns,
+                    is_local: op.is_local(),
+                }
+            }
+            None => match self.shown_entry(self.mirror.at(spot)?)? {
+                it if it.is_folder() => {
+                    return self.shown_folder(it.file).filter(|it| is_here(&it.place));
+                }
+                file => file,
+            },
         };
-        Some((place.folder, &place.name))
+        for (patch, queued_ns) in patches.into_iter().rev() {
+            shown.attributes.patch(patch);
+            shown.changed_ns = queued_ns;
+        }
+        Some(shown)
     }
 
-    /// Where a queued save of `file` was made, if a colleague has since put another file there. That
-    /// may be a slow save, whose file will get this one, so the name must not show older content.
-    fn contested_place(&self, file: FileId) -> Option<&Place> {
-        let save = self.queue.edits_of(file).find_map(|op| op.save())?;
-        let place = save.opened_at.as_ref().unwrap_or(&save.place);
-        let slot = Slot::of(place);
-        let other = self.mirror.entry(self.mirror.at(&slot).filter(|other| *other != file)?)?;
-        // What has been put there on this workstation keeps the name.
-        let is_ours = self.drafts.introduced.contains_key(&slot)
-            || self.queue.last_at(&slot).is_some_and(|turn| self.queue.ops[&turn].file != file)
-            || save.opened_at.is_some()
-                && other.author.machine == self.machine
-                && !other.is_conflicted()
-                && Some(other.made_by) != save.base;
-        (!is_ours && !other.is_folder() && save.kind == Some(SaveKind::Ordinary)).then_some(place)
-    }
-
-    pub(crate) fn place_of(&self, file: FileId) -> Option<Place> {
-        self.position_of(file).map(|(folder, name)| Place { folder, name: name.clone() })
-    }
-
-    /// Where two files claim one name, the one that was put there on this workstation shows. If
-    /// that one has left, the name is empty until the hub has heard: a program that is half way
-    /// through a save must not find a colleague's file there.
-    pub(crate) fn occupant(&self, slot: &Slot) -> Option<FileId> {
-        let last = self.queue.last_at(slot).map(|turn| &self.queue.ops[&turn]);
-        let on_the_hub = self.mirror.at(slot).filter(|_| !last.is_some_and(|op| op.empties(slot)));
-        let queued = last.map(|op| op.file);
-        let opened_here = self.queue.index.names.last(slot).map(|turn| self.queue.ops[&turn].file);
-        let claims = [self.drafts.introduced.get(slot).copied(), queued, opened_here, on_the_hub];
-        claims.into_iter().flatten().find(|&file| {
-            let position = self.position_of(file);
-            position.is_some_and(|(folder, name)| folder == slot.folder && name.key() == slot.key)
-                && self.exists(file)
+    fn shown_entry(&self, file: FileId) -> Option<Shown> {
+        let known = self.mirror.entries.get(&file).filter(|it| it.entry.has_version())?;
+        let entry = &known.entry;
+        Some(Shown {
+            node: self.nodes.node(file),
+            file,
+            place: entry.place(),
+            saved: Some(Saved { version: entry.made_by, content: entry.content.clone().into() }),
+            attributes: entry.attributes.clone(),
+            purpose: entry.purpose,
+            changed_ns: known.changed_ns,
+            is_local: false,
         })
     }
 
-    fn exists(&self, file: FileId) -> bool {
-        self.mirror.entries.contains_key(&file)
-            || self.drafts.introducing(file).is_some()
-            || self
-                .queue
-                .edits_of(file)
-                .any(|op| !matches!(op.action, Action::SetAttributes { .. }))
-    }
-
-    pub(crate) fn current(&self, file: FileId) -> Option<Current> {
-        let marked =
-            self.drafts.of(file).find_map(|(_, draft)| Some((draft, draft.mark.as_ref()?)));
-        if let Some((draft, mark)) = marked {
-            let attributes =
-                Attributes { modified_ns: mark.modified_ns, ..draft.attributes.clone() };
-            let changed_ns = draft.live.changed_ns;
-            return Some(Current { saved: mark.saved.clone(), attributes, changed_ns });
-        }
-        let mut patches = Vec::new();
-        let queued = self.queue.edits_of(file).find_map(|op| {
-            let (content, attributes) = match &op.action {
-                Action::Save(save) => (save.content.clone(), &save.attributes),
-                Action::MakeFolder { attributes, .. } => (Content::Folder, attributes),
-                Action::SetAttributes { patch, .. } => {
-                    patches.push(patch);
+    /// Folders go by id, so one is wherever its last queued operation puts it.
+    pub(crate) fn shown_folder(&self, folder: FileId) -> Option<Shown> {
+        let placed = self.queue.index.placements.last(&folder);
+        let mut shown = match placed.map(|turn| &self.queue.ops[&turn]) {
+            None => self.shown_entry(folder)?,
+            Some(op) => {
+                let (Action::MakeFolder { place, attributes }
+                | Action::MoveFolder { to: place, attributes, .. }) = &op.action
+                else {
                     return None;
+                };
+                Shown {
+                    node: self.nodes.node(folder),
+                    file: folder,
+                    place: place.clone(),
+                    saved: Some(Saved { version: op.id, content: Content::Folder }),
+                    attributes: attributes.clone(),
+                    purpose: Purpose::Edit,
+                    changed_ns: op.queued_ns,
+                    is_local: false,
                 }
-                _ => return None,
-            };
-            let saved = Saved { version: op.id, content };
-            Some(Current { saved, attributes: attributes.clone(), changed_ns: op.queued_ns })
-        });
-        let mut current = queued.or_else(|| {
-            let known = self.mirror.entries.get(&file).filter(|it| it.entry.has_version())?;
-            let content = known.entry.content.clone().into();
-            let saved = Saved { version: known.entry.made_by, content };
-            let attributes = known.entry.attributes.clone();
-            Some(Current { saved, attributes, changed_ns: known.changed_ns })
-        })?;
-        patches.into_iter().rev().for_each(|patch| current.attributes.patch(patch));
-        if let Some((_, last)) = self.queue.last_of(file).filter(|(_, op)| op.is_visible()) {
-            current.changed_ns = last.queued_ns;
+            }
+        };
+        for turn in self.queue.index.files.all(&folder).filter(|turn| Some(*turn) > placed) {
+            let op = &self.queue.ops[&turn];
+            if let Action::SetFolderAttributes(patch) = &op.action {
+                shown.attributes.patch(patch);
+                shown.changed_ns = op.queued_ns;
+            }
         }
-        Some(current)
+        Some(shown)
     }
 
-    pub(crate) fn version_of(&self, file: FileId) -> Option<OpId> {
-        self.current(file).map(|current| current.saved.version)
+    /// `None` once no name shows it.
+    pub(crate) fn shown_as(&self, node: NodeId) -> Option<Shown> {
+        let file = self.nodes.file(node);
+        if let Some(folder) = file.filter(|it| self.is_folder(*it)) {
+            return self.shown_folder(folder);
+        }
+        let on_the_hub = || Some(self.mirror.entry(file?)?.place().spot());
+        let spot = self.spot_here(node).or_else(on_the_hub)?;
+        self.shown_at(&spot).filter(|shown| shown.node == node)
+    }
+
+    /// The name at which a draft or a queued operation has the node.
+    fn spot_here(&self, node: NodeId) -> Option<Spot> {
+        self.drafts.of(node).next().map(|(_, draft)| draft.place.spot()).or_else(|| {
+            let turn = self.queue.index.nodes.last(&node)?;
+            let spot = self.queue.ops[&turn].filling()?.0.spot();
+            (self.queue.last_at(&spot) == Some(turn)).then_some(spot)
+        })
+    }
+
+    /// A node has one name. Where work done here and the hub disagree about that name, each shows a
+    /// file, and the hub's gets a new node.
+    pub(crate) fn keep_apart(&mut self, node: NodeId) {
+        if let Some(here) = self.spot_here(node)
+            && let Some(file) = self.nodes.file(node)
+            && self.mirror.entry(file).is_some_and(|entry| entry.place().spot() != here)
+        {
+            let spare = self.new_file_id().into();
+            self.nodes.bind(spare, file);
+        }
+    }
+
+    /// The last save at `place`, if there is one. From now on it shows as `node`.
+    pub(crate) fn show_beneath(&mut self, place: &Place, node: NodeId) -> Option<Shown> {
+        let shown = self.shown_before(&place.spot(), Turn::MAX).filter(|it| !it.is_folder())?;
+        match self.queue.last_at(&place.spot()) {
+            Some(turn) => self.queue.rewrite(turn, |op| {
+                if let Action::Put(Put { filling, .. }) | Action::Move { filling, .. } = &mut op.action {
+                    filling.node = node;
+                }
+            }),
+            None => self.nodes.bind(node, shown.file),
+        }
+        Some(Shown { node, ..shown })
     }
 
     pub(crate) fn is_folder(&self, file: FileId) -> bool {
         file == FileId::ROOT
-            || self.queue.making(file).is_some()
+            || self.queue.index.placements.last(&file).is_some()
             || match self.mirror.entry(file) {
                 Some(entry) => entry.is_folder(),
                 None => self.mirror.listings.contains_key(&file),
@@ -138,28 +220,21 @@ impl Drive {
         self.mirror.entry(file).is_some_and(|entry| entry.is_conflicted())
     }
 
-    pub(crate) fn stat_of(&self, file: FileId) -> Option<Stat> {
-        let (parent, name) = self.position_of(file)?;
-        let current = self.current(file);
-        let version = current.as_ref().map(|current| current.saved.version);
-        let draft = self.drafts.of(file).find(|(_, it)| it.dirty || it.live.grown_from == version);
-        let (saved, attributes, changed_ns) = match current {
-            Some(Current { saved, attributes, changed_ns }) => {
-                (Some(saved), attributes, changed_ns)
-            }
-            None => draft.map(|(_, it)| (None, it.attributes.clone(), it.live.changed_ns))?,
-        };
+    pub(crate) fn stat_of(&self, shown: Shown) -> Stat {
+        let version = shown.version();
+        let mut drafts = self.drafts.of(shown.node);
+        let draft = drafts.find(|(_, it)| it.dirty || it.live.grown_from == version);
         let stat = Stat {
-            node: self.nodes.node(file),
-            parent: self.nodes.node(parent),
-            name: name.clone(),
-            saved,
+            node: shown.node,
+            parent: self.nodes.node(shown.place.folder),
+            name: shown.place.name,
+            saved: shown.saved,
             draft: draft.map(|(id, _)| id),
-            attributes,
-            changed_ns,
-            conflicted: self.is_conflicted(file),
+            attributes: shown.attributes,
+            changed_ns: shown.changed_ns,
+            conflicted: self.is_conflicted(shown.file),
         };
-        Some(self.with_touches(file, stat))
+        self.with_touches(shown.file, stat)
     }
 
     /// A folder that has no entry: the root, the folder of versions, or one moved out of sight.
@@ -206,27 +281,42 @@ impl Drive {
         })
     }
 
-    pub(crate) fn stat_at(&self, slot: &Slot) -> Option<Stat> {
-        match self.occupant(slot) {
-            Some(file) => self.stat_of(file),
-            None => self.read_only_stat(*self.mirror.read_only.by_name.get(slot)?),
+    pub(crate) fn stat_at(&self, spot: &Spot) -> Option<Stat> {
+        match self.shown_at(spot) {
+            Some(shown) => Some(self.stat_of(shown)),
+            None => self.read_only_stat(*self.mirror.read_only.by_name.get(spot)?),
         }
     }
 
-    /// The first name after `slot` in its folder that shows a file. `slot` is left at it.
-    pub(crate) fn next_stat(&self, slot: &mut Slot) -> Option<Stat> {
+    /// The first name after `spot` in its folder that shows a file. `spot` is left at it.
+    pub(crate) fn next_stat(&self, spot: &mut Spot) -> Option<Stat> {
         loop {
-            let keys: [Option<&NameKey>; 4] = [
-                self.mirror.next_key(slot),
-                self.queue.index.names.next_key(slot),
-                slot.next_in(&self.drafts.introduced),
-                slot.next_in(&self.mirror.read_only.by_name),
+            let keys = [
+                self.mirror.next_key(spot),
+                self.queue.index.names.next_key(spot),
+                next_key(&self.drafts.by_spot, spot),
+                next_key(&self.mirror.read_only.by_name, spot),
             ];
-            slot.key = keys.into_iter().flatten().min()?.clone();
-            if let Some(stat) = self.stat_at(slot) {
+            spot.key = keys.into_iter().flatten().min()?.clone();
+            if let Some(stat) = self.stat_at(spot) {
                 return Some(stat);
             }
         }
+    }
+
+    /// The folder and name of a folder, or of a file that a command is about. `None` for the root,
+    /// and for one that is gone.
+    pub(crate) fn position_of(&self, file: FileId) -> Option<(FileId, &Name)> {
+        let place = match (self.queue.index.placements.last(&file), self.mirror.entry(file)) {
+            (Some(turn), _) => self.queue.ops[&turn].placement()??,
+            (None, Some(entry)) => return Some((entry.parent, &entry.name)),
+            (None, None) => self.queue.last_of(file)?.1.filling()?.0,
+        };
+        Some((place.folder, &place.name))
+    }
+
+    pub(crate) fn place_of(&self, file: FileId) -> Option<Place> {
+        self.position_of(file).map(|(folder, name)| Place { folder, name: name.clone() })
     }
 
     /// `file` and the folders above it, up to the root or as far as they are known. The bound also
@@ -256,10 +346,10 @@ impl Drive {
     ) {
         places.sort_by(|a, b| (a.folder, &a.name).cmp(&(b.folder, &b.name)));
         places.dedup();
-        let before: Vec<_> = places.iter().map(|place| self.stat_at(&Slot::of(place))).collect();
+        let before: Vec<_> = places.iter().map(|place| self.stat_at(&place.spot())).collect();
         change(self);
         for (place, before) in places.into_iter().zip(before) {
-            let after = self.stat_at(&Slot::of(&place));
+            let after = self.stat_at(&place.spot());
             let identity = |stat: &Stat| (stat.node, stat.name.clone());
             let version = |stat: &Stat| stat.saved.as_ref().map(|saved| saved.version);
             let folder = self.nodes.node(place.folder);
@@ -283,6 +373,21 @@ impl Drive {
             self.view_changed |= !changes.is_empty();
             self.tasks.extend(changes.into_iter().map(Task::Invalidate));
         }
+    }
+}
+
+fn shown_draft(draft: &Draft) -> Shown {
+    let mark = draft.mark.as_ref();
+    let modified_ns = mark.map_or(draft.attributes.modified_ns, |mark| mark.modified_ns);
+    Shown {
+        node: draft.node,
+        file: draft.file,
+        place: draft.place.clone(),
+        saved: mark.map(|mark| mark.saved.clone()),
+        attributes: Attributes { modified_ns, ..draft.attributes.clone() },
+        purpose: mark.map_or(draft.basis.purpose, |mark| mark.purpose),
+        changed_ns: draft.live.changed_ns,
+        is_local: draft.is_local,
     }
 }
 

@@ -7,7 +7,7 @@ use serde_bytes::ByteBuf;
 
 /// A file or folder as POSIX sees it: it follows every rename, even where the hub's [`FileId`]
 /// stays with the name because the rename was part of a save. It lasts until the process ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u128);
 
 impl NodeId {
@@ -23,6 +23,13 @@ impl NodeId {
                 (mixed & i64::MAX as u64).max(2)
             }
         }
+    }
+}
+
+/// The file whose own node this is.
+impl From<NodeId> for FileId {
+    fn from(node: NodeId) -> Self {
+        Self(node.0.to_be_bytes())
     }
 }
 
@@ -151,7 +158,7 @@ pub struct Flush {
 #[derive(Debug, PartialEq, Eq)]
 pub struct SnapshotTicket {
     pub draft: DraftId,
-    pub(crate) purpose: crate::state::drafts::Purpose,
+    pub(crate) occasion: crate::state::drafts::Occasion,
     /// How many changes the draft had had.
     pub(crate) changes: u64,
 }

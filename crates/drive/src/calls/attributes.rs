@@ -1,10 +1,10 @@
 //! Modes, times and extended attributes. They make no version, and ride with a save if they can.
 
-use rushes_ledger::{AttributePatch, Attributes, FileId};
+use rushes_ledger::{AttributePatch, Attributes, FileId, Spot};
 
 use super::reading::not_found;
 use crate::state::drafts::Attachment;
-use crate::state::queue::Action;
+use crate::state::queue::{Action, Turn};
 use crate::{DraftId, Drive, Errno, NodeId, Now, Stop};
 
 impl Drive {
@@ -27,28 +27,32 @@ impl Drive {
         // What is set through a draft that is going to be saved is part of that save.
         if let Some((id, draft)) = draft.and_then(|id| Some((id, self.drafts.all.get(&id)?))) {
             let is_time_only = patch.mode.is_none() && patch.xattrs.is_empty();
-            let is_replacement =
-                draft.live.replacing && self.nodes.node(draft.file) != draft.file.into();
+            let is_replacement = draft.live.replacing && draft.live.is_refill;
             if draft.attachment != Attachment::Attached
                 || draft.mark.is_some()
-                || (draft.dirty
-                    && (is_time_only || is_replacement || self.is_conflicted(draft.file)))
+                || self.shown_as(node).is_none()
+                || (draft.dirty && (is_time_only || is_replacement || self.is_conflicted(draft.file)))
             {
                 return self.patch_draft(now, id, patch);
             }
         }
-        let file = self.revalidated(now, node)?;
-        let place = self.place_of(file).ok_or_else(not_found)?;
-        let drafts = self.drafts.ids_of(file);
-        let is_marked = self.drafts.of(file).any(|(_, draft)| draft.mark.is_some());
-        if let Some(current) = self.current(file).filter(|_| !is_marked)
-            && patched(&current.attributes, patch)? != current.attributes
+        let shown = self.revalidated(now, node)?;
+        let (file, drafts) = (shown.file, self.drafts.ids_of(node));
+        let is_marked = self.drafts.of(node).any(|(_, draft)| draft.mark.is_some());
+        if let Some(of) = shown.seen().filter(|_| !is_marked)
+            && patched(&shown.attributes, patch)? != shown.attributes
         {
-            if !self.fold_attributes(now, file, patch) {
-                self.check(now, &place, Some(file))?;
-                let base = (!self.is_folder(file)).then_some(current.saved.version);
-                let op =
-                    self.new_op(now, file, Action::SetAttributes { base, patch: patch.clone() });
+            let last = match shown.is_folder() {
+                true => self.queue.index.files.last(&file),
+                false => self.last_edit_at(&of.at.spot()),
+            };
+            if !last.is_some_and(|turn| self.fold_attributes(now, turn, patch)) {
+                self.check(now, &shown.place, Some(&shown))?;
+                let action = match shown.is_folder() {
+                    true => Action::SetFolderAttributes(patch.clone()),
+                    false => Action::SetAttributes { of, patch: patch.clone() },
+                };
+                let op = self.new_op(now, file, action);
                 self.queue.push(op);
             }
         } else if let Some(known) = self.mirror.entries.edit_volatile(&file) {
@@ -70,25 +74,29 @@ impl Drive {
         Ok(())
     }
 
-    /// Adds the patch to the file's last edit, if that has not left.
-    fn fold_attributes(&mut self, now: Now, file: FileId, patch: &AttributePatch) -> bool {
-        let last = self.queue.index.edits.last(&file);
-        let op = last.filter(|turn| {
+    fn last_edit_at(&self, spot: &Spot) -> Option<Turn> {
+        self.queue.index.names.all(spot).rev().find(|turn| {
             let op = &self.queue.ops[turn];
-            op.progress.never_sent || op.is_local()
-        });
-        let Some(op) = op.and_then(|turn| self.queue.ops.edit(&turn)) else { return false };
-        op.queued_ns = now.wall_ns;
+            op.is_shown() || matches!(op.action, Action::SetAttributes { .. })
+        })
+    }
+
+    /// Adds the patch to an operation that has attributes to send, if it has not left.
+    fn fold_attributes(&mut self, now: Now, turn: Turn, patch: &AttributePatch) -> bool {
+        let op = &self.queue.ops[&turn];
+        let is_unsent = op.is_local() || (op.progress.never_sent && !op.is_request());
+        let Some(op) = is_unsent.then(|| self.queue.ops.edit(&turn)).flatten() else { return false };
         match &mut op.action {
-            Action::Save(save) => save.attributes.patch(patch),
+            Action::Put(put) => put.filling.attributes.patch(patch),
             Action::MakeFolder { attributes, .. } => attributes.patch(patch),
-            Action::SetAttributes { patch: earlier, .. } => {
+            Action::SetAttributes { patch: earlier, .. } | Action::SetFolderAttributes(earlier) => {
                 earlier.mode = patch.mode.or(earlier.mode);
                 earlier.modified_ns = patch.modified_ns.or(earlier.modified_ns);
                 earlier.xattrs.extend(patch.xattrs.clone());
             }
             _ => return false,
         }
+        op.queued_ns = now.wall_ns;
         true
     }
 }

@@ -1,88 +1,78 @@
 //! The old content that a program renames away in the middle of a save.
 //!
-//! The file's id stays with its name, so the backup is a new file. It goes to the hub with the new
-//! version, unless its name is a temporary one, which the program is likely to delete at once.
+//! The file stays at its name, so what was renamed becomes a copy. A backup goes to the hub with the
+//! new version, unless its name is a temporary one, which the program is likely to delete at once.
 
 use std::time::Duration;
 
-use rushes_ledger::{FileId, Name, Place, SaveKind};
+use rushes_ledger::{Base, Name, Place, SaveKind};
 
 use super::joining::delay;
-use crate::state::Slot;
-use crate::state::queue::{Action, Op, Save};
-use crate::view::Current;
-use crate::{Caller, Drive, Now};
+use crate::state::queue::{Action, Put, Turn};
+use crate::{Drive, Now};
 
 /// A backup goes alone if the new content takes longer than this to write, since moves and releases
 /// of the folders above it wait for it.
 const MAX_WAIT_FOR_SAVE: Duration = Duration::from_secs(30);
 
 impl Drive {
-    /// What a program took for `file` under a new name becomes a new file with the old content.
-    pub(super) fn leave_backup(
-        &mut self,
-        now: Now,
-        file: FileId,
-        old: Current,
-        from: &Name,
-        place: Place,
-    ) {
-        let backup = self.new_file_id();
-        let is_backup = self.is_backup_name(&place.name, from);
-        let kind = if is_backup { SaveKind::Backup } else { SaveKind::Ordinary };
-        let kind = (!self.settings.is_local(&place.name)).then_some(kind);
-        let save = Save::new(None, place.clone(), old.saved.content, old.attributes, kind);
-        let mut op = self.new_op(now, backup, Action::Save(save));
-        let version = op.id;
-        if kind.is_some() {
-            delay(&mut op, now);
-            if is_backup && !self.settings.is_temporary(&place.name) {
-                await_save(&mut op, now, file);
-            }
-        }
-        self.queue.push(op);
-        self.bases.retire(&Slot::of(&place), None);
-        self.nodes.bind(self.nodes.node(file), backup);
-        self.move_drafts(file, backup, &place, Some(version));
-    }
-
-    /// The save that a rename onto `backup` made turns out to be the first half of a save of `file`.
-    pub(super) fn turn_into_backup(
-        &mut self,
-        now: Now,
-        caller: &Caller,
-        backup: FileId,
-        file: FileId,
-        of: &Name,
-    ) {
-        let place = self.place_of(backup);
-        let Some(place) = place.filter(|it| self.is_backup_name(&it.name, of)) else { return };
-        let is_temporary = self.settings.is_temporary(&place.name);
-        // Making a backup is not working on it, so it leaves no base for the next one to miss.
-        self.bases.retire(&Slot::of(&place), Some(caller));
-        let last = self.queue.last_of(backup);
-        let Some((turn, _)) = last.filter(|(_, op)| op.progress.never_sent) else { return };
+    /// Has the rename at `turn` leave its source, `original`, where it is.
+    pub(super) fn leave_copy(&mut self, now: Now, turn: Turn, original: &Place) {
+        self.turn_move_into_put(now, turn);
+        let Some(at) = self.queue.ops[&turn].put().map(|put| put.at.clone()) else { return };
+        let is_backup = self.is_backup_name(&at.name, &original.name)
+            && self.queue.last_at(&at.spot()) == Some(turn);
+        let is_temporary = self.settings.is_temporary(&at.name);
         self.queue.rewrite(turn, |op| {
-            if let (Action::Save(save), Some(replaced)) = (&mut op.action, op.progress.replaced) {
-                (save.kind, save.base) = (Some(SaveKind::Backup), Some(replaced));
-                if !is_temporary {
-                    await_save(op, now, file);
-                }
+            (op.awaits_refill, op.drains) = (false, None);
+            let Action::Put(put) = &mut op.action else { return };
+            put.from = None;
+            let Some(base) = op.progress.base_as_backup.filter(|_| is_backup) else { return };
+            (put.kind, put.base) = (Some(SaveKind::Backup), base);
+            if !is_temporary {
+                op.backup_of = Some(original.spot());
+                op.progress.not_before = Some(now.steady + MAX_WAIT_FOR_SAVE);
             }
         });
+    }
+
+    fn turn_move_into_put(&mut self, now: Now, turn: Turn) {
+        let Action::Move { from, to, .. } = self.queue.ops[&turn].action.clone() else { return };
+        let spot = to.spot();
+        let filling = self.shown_before(&spot, Turn::MAX).and_then(|it| it.filling());
+        let Some(filling) = filling else { return };
+        // Samba sets an attribute after every rename. Those are in the filling now.
+        let is_patch = |it: &Turn| matches!(self.queue.ops[it].action, Action::SetAttributes { .. });
+        let later = self.queue.index.names.all(&spot).filter(|later| *later > turn);
+        for obsolete in later.filter(is_patch).chain([turn]).collect::<Vec<_>>() {
+            self.queue.remove(obsolete);
+        }
+        let (file, node) = (self.new_file_id(), filling.node);
+        let put = Put::creation(to.clone(), filling, Some(SaveKind::Ordinary));
+        let mut op = self.new_op(now, file, Action::Put(put));
+        delay(&mut op, now);
+        op.progress.base_as_backup = Some(Base::Nothing);
+        self.replace_version(now, &spot, from.version, Some(op.id));
+        self.move_drafts(node, file, &to, Some((from.version, op.id)));
+        self.queue.insert(turn, op.into());
     }
 
     /// A backup may be dropped if it collides, so a name that a person chose must not pass for one.
     pub(super) fn is_backup_name(&self, name: &Name, of: &Name) -> bool {
         let stem = |name: &Name| name.as_bytes().split(|&byte| byte == b'.').next().map(Vec::from);
-        let is_alike = self.is_scratch_for(name, of) || stem(name) == stem(of);
+        let is_alike = extends(name, of) || stem(name) == stem(of);
         self.settings.is_temporary(name) || (is_alike && !is_same_sort(name, of))
+    }
+
+    /// Whether renaming `from` onto `to` finishes a save, as opposed to moving a file of its own.
+    pub(super) fn is_scratch_for(&self, from: &Name, to: &Name) -> bool {
+        extends(from, to) || (self.settings.is_temporary(from) && !extends(to, from))
     }
 }
 
-fn await_save(backup: &mut Op, now: Now, file: FileId) {
-    backup.backup_of = Some(file);
-    backup.progress.not_before = Some(now.steady + MAX_WAIT_FOR_SAVE);
+fn extends(long: &Name, short: &Name) -> bool {
+    let (long, short) = (long.as_bytes(), short.as_bytes());
+    long.len() > short.len() && long.windows(short.len()).any(|part| part == short)
 }
 
 /// A backup gets a new ending, as in `shot.blend1` or `plan.bak`. A renumbered frame keeps its

@@ -5,7 +5,8 @@
 
 use rushes_ledger::{Access, FileId, Name, Place, Refusal, Reservation};
 
-use crate::state::Slot;
+use crate::state::spot_of;
+use crate::view::Shown;
 use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
 use crate::{Drive, Errno, NodeId, Now, Stop};
 
@@ -17,7 +18,7 @@ impl Drive {
         &mut self,
         now: Now,
         place: &Place,
-        file: Option<FileId>,
+        file: Option<&Shown>,
     ) -> Result<(), Stop> {
         let objection = self.objection(place, file);
         self.refuse(now, place, objection)
@@ -38,7 +39,7 @@ impl Drive {
         let objection = objection.or_else(|| {
             let folder = folder?;
             let is_here =
-                |(above, name): (FileId, &Name)| Slot::new(above, name) == Slot::of(place);
+                |(above, name): (FileId, &Name)| spot_of(above, name) == place.spot();
             let is_in_the_way = |it: &&Reservation| {
                 it.scope == folder || it.ancestors.contains(&folder) || it.way().any(is_here)
             };
@@ -55,23 +56,23 @@ impl Drive {
     }
 
     /// The file at `place`, in any spelling. Names that belong to the drive itself are refused.
-    pub(super) fn changeable_occupant(&self, place: &Place) -> Result<Option<FileId>, Stop> {
-        let slot = Slot::of(place);
-        let occupant = self.occupant(&slot);
+    pub(super) fn changeable_occupant(&self, place: &Place) -> Result<Option<Shown>, Stop> {
+        let spot = place.spot();
+        let occupant = self.shown_at(&spot);
         let is_special = place.folder == VERSIONS_FOLDER
-            || (place.folder == FileId::ROOT && slot.key.0 == VERSIONS_NAME.as_bytes())
-            || (occupant.is_none() && self.mirror.read_only.by_name.contains_key(&slot));
+            || (place.folder == FileId::ROOT && spot.key.0 == VERSIONS_NAME.as_bytes())
+            || (occupant.is_none() && self.mirror.read_only.by_name.contains_key(&spot));
         if is_special { Err(read_only()) } else { Ok(occupant) }
     }
 
-    fn objection(&self, place: &Place, file: Option<FileId>) -> Option<Objection> {
-        let is_local = match file {
-            Some(file) => self.is_local_file(file),
-            None => self.settings.is_local(&place.name),
-        };
-        if is_local {
+    fn objection(&self, place: &Place, shown: Option<&Shown>) -> Option<Objection> {
+        if shown.map_or(self.settings.is_local(&place.name), |it| it.is_local) {
             return None;
         }
+        // A conflict holds its name even if it has no version to show there.
+        let spot = place.spot();
+        let unshown = || self.mirror.at(&spot).filter(|_| self.queue.last_at(&spot).is_none());
+        let file = shown.map(|it| it.file).or_else(unshown);
         if file.is_some_and(|file| self.is_conflicted(file)) {
             let reason =
                 "it has an open conflict; save under another name, or see `rushes conflicts`";

@@ -6,15 +6,14 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{Attributes, FileId, OpId, SaveKind};
+use rushes_ledger::{Attributes, Base, OpId, Purpose, SaveKind, Seen, Spot};
 
 use super::joining::delay;
-use crate::state::Slot;
-use crate::state::bases::Base;
-use crate::state::drafts::{Attachment, Mark, Purpose};
-use crate::state::queue::{Action, Save};
+use crate::state::drafts::{Attachment, Basis, Mark, Occasion};
+use crate::state::queue::{Action, Filling, Op, Put};
+use crate::view::Shown;
 use crate::{
-    Content, DraftId, Drive, Flush, HandleId, Now, ProcessId, Saved, SnapshotTicket, Task,
+    Caller, Content, DraftId, Drive, Flush, HandleId, NodeId, Now, ProcessId, Saved, SnapshotTicket, Task,
 };
 
 /// How long readers wait for a release that may follow a flush.
@@ -37,11 +36,11 @@ impl Drive {
             self.note_killed(now, id, flush.process);
         }
         let draft = self.drafts.all.edit_volatile(&id)?;
-        if !draft.dirty || draft.is_abandoned() || draft.attachment == Attachment::Detached {
+        if !draft.dirty || !draft.can_be_saved() {
             return None;
         }
         if draft.live.written && (is_opener || is_heir) {
-            return self.ticket(id, Purpose::Mark);
+            return self.ticket(id, Occasion::Mark);
         }
         if is_closed_by_opener {
             draft.live.closing_until = Some(now.steady + RELEASE_WAIT);
@@ -53,8 +52,8 @@ impl Drive {
     pub fn sync(&mut self, now: Now, handle: HandleId) -> Option<SnapshotTicket> {
         let id = self.drafts.handles.get(&handle)?.draft;
         let draft = &self.drafts.all[&id];
-        if draft.dirty && !draft.is_abandoned() && draft.attachment != Attachment::Detached {
-            return self.ticket(id, Purpose::Send);
+        if draft.dirty && draft.can_be_saved() {
+            return self.ticket(id, Occasion::Send);
         }
         self.send_mark(now, id);
         None
@@ -67,14 +66,12 @@ impl Drive {
         if !draft.live.handles.is_empty() {
             return None;
         }
-        let purpose = if draft.is_abandoned() || draft.attachment == Attachment::Detached {
-            let is_on_the_hub = draft.base.is_some() || draft.mark.is_some();
-            (draft.live.written && is_on_the_hub).then_some(Purpose::Unfinished)
-        } else {
-            Some(Purpose::Send)
+        let occasion = match draft.can_be_saved() {
+            true => Some(Occasion::Send),
+            false => (draft.live.written && draft.has_history()).then_some(Occasion::Unfinished),
         };
-        match purpose.filter(|_| draft.dirty) {
-            Some(purpose) => self.ticket(id, purpose),
+        match occasion.filter(|_| draft.dirty) {
+            Some(occasion) => self.ticket(id, occasion),
             None => {
                 self.finish_draft(now, id);
                 None
@@ -85,26 +82,26 @@ impl Drive {
     /// Every ticket must come back, with `None` if there is no snapshot to be had. Take one draft's
     /// snapshots one at a time.
     pub fn handle_snapshot(&mut self, now: Now, ticket: SnapshotTicket, content: Option<Content>) {
-        let SnapshotTicket { draft: id, purpose, changes } = ticket;
+        let SnapshotTicket { draft: id, occasion, changes } = ticket;
         let Some(draft) = self.drafts.all.edit_volatile(&id) else { return };
         draft.live.tickets -= 1;
         let is_new = changes > draft.live.changes_saved;
-        let is_detached = draft.attachment == Attachment::Detached;
+        let is_detached = draft.is_detached();
         // A new file of which nothing reached the disk still exists.
-        let is_blank = draft.attachment == Attachment::Introduces && draft.mark.is_none();
+        let is_blank = draft.is_new() && draft.mark.is_none();
         let is_last = draft.live.handles.is_empty();
         let is_cut_short = draft.live.killed.is_some();
         match content.or((is_blank && is_last).then_some(Content::Empty)) {
             Some(snapshot) => {
                 self.queue.uploads.hold(&snapshot);
                 let content = if snapshot.size() == 0 { Content::Empty } else { snapshot.clone() };
-                if is_new && (purpose == Purpose::Unfinished || is_detached) {
+                if is_new && (occasion == Occasion::Unfinished || is_detached) {
                     self.keep_unfinished(now, id, content, changes);
                 } else if is_new {
                     if is_cut_short {
                         self.keep_for_original(now, id, content.clone());
                     }
-                    self.mark(id, content, changes);
+                    self.mark(now, id, content, changes);
                 }
                 self.queue.uploads.let_go(&snapshot);
             }
@@ -114,7 +111,7 @@ impl Drive {
             }
             None => {}
         }
-        if purpose == Purpose::Send {
+        if occasion == Occasion::Send {
             self.send_mark(now, id);
         }
         if is_last {
@@ -133,8 +130,7 @@ impl Drive {
         for id in self.drafts.all.keys().copied().collect::<Vec<_>>() {
             self.send_mark(now, id);
             let draft = &self.drafts.all[&id];
-            let is_detached = draft.attachment == Attachment::Detached;
-            if !draft.dirty || (is_detached && draft.base.is_none()) {
+            if !draft.dirty || (draft.is_detached() && !draft.has_history()) {
                 self.finish_draft(now, id);
                 continue;
             }
@@ -142,46 +138,61 @@ impl Drive {
             if is_blank {
                 self.tell_cut_short(now, id, "this workstation stopped");
             }
-            if let Some(draft) = self.drafts.all.edit_volatile(&id) {
+            // This disk may be an old copy of one that went on to save the whole under the drawn id.
+            let fresh = self.new_op_id();
+            if let Some(draft) = self.drafts.all.edit(&id) {
+                draft.next_save = fresh;
                 (draft.live.changes, draft.live.killed) = (1, Some(ProcessId::default()));
             }
             tickets.extend(
-                self.ticket(id, if is_blank { Purpose::Send } else { Purpose::Unfinished }),
+                self.ticket(id, if is_blank { Occasion::Send } else { Occasion::Unfinished }),
             );
         }
         tickets
     }
 
-    fn ticket(&mut self, id: DraftId, purpose: Purpose) -> Option<SnapshotTicket> {
+    fn ticket(&mut self, id: DraftId, occasion: Occasion) -> Option<SnapshotTicket> {
         let live = &mut self.drafts.all.edit_volatile(&id)?.live;
         live.tickets += 1;
-        Some(SnapshotTicket { draft: id, purpose, changes: live.changes })
+        Some(SnapshotTicket { draft: id, occasion, changes: live.changes })
     }
 
-    fn mark(&mut self, id: DraftId, content: Content, changes: u64) {
+    fn mark(&mut self, now: Now, id: DraftId, content: Content, changes: u64) {
         let Some(version) = self.take_save_id(id, changes) else { return };
-        self.queue.uploads.hold(&content);
-        let Some(draft) = self.drafts.all.edit(&id) else { return };
-        // Only now has the name gone to another file: one that is never saved leaves no trace.
-        if draft.attachment == Attachment::Introduces && draft.mark.is_none() {
-            self.bases.retire(&Slot::of(&draft.place), draft.live.authors.first());
-        }
-        let (saved, modified_ns) = (Saved { version, content }, draft.attributes.modified_ns);
-        if let Some(superseded) = draft.mark.replace(Mark { saved, modified_ns }) {
-            self.queue.uploads.let_go(&superseded.saved.content);
-        }
-        draft.live.grown_from = Some(version);
-        draft.live.closing_until = None;
-        let authors = match draft.dirty {
-            true => draft.live.authors.clone(),
-            false => std::mem::take(&mut draft.live.authors),
+        let draft = &self.drafts.all[&id];
+        let (place, is_shown) = (draft.place.clone(), self.shown_as(draft.node).is_some());
+        let is_placeholder = content == Content::Empty
+            && draft.is_new()
+            && draft.basis.base == Base::Nothing
+            && !self.settings.is_lock(&place.name);
+        let purpose = if is_placeholder { Purpose::Placeholder } else { draft.basis.purpose };
+        let modified_ns = draft.attributes.modified_ns;
+        // After a restart, only the user is known.
+        let user = Caller { uid: draft.uid, ..Caller::default() };
+        let authors = match draft.live.authors.is_empty() {
+            true => vec![user],
+            false => draft.live.authors.clone(),
         };
-        let (file, uid, opened_at) = (draft.file, draft.uid, draft.place.clone());
-        // If a colleague has moved the file meanwhile, the program still knows it by its old name.
-        let moved_to = self.place_of(file).filter(|place| *place != opened_at);
-        for place in moved_to.into_iter().chain([opened_at]) {
-            self.note_save(&authors, uid, &place, Base { file, version });
+        let saved = Seen { at: place.clone(), version };
+        if !draft.is_local {
+            authors.iter().for_each(|author| self.note_save(now, author, &saved, purpose));
         }
+        for other in self.drafts.ids_at(&place.spot()).into_iter().filter(|it| *it != id) {
+            self.send_mark(now, other);
+        }
+        self.queue.uploads.hold(&content);
+        let mark = Mark { saved: Saved { version, content }, modified_ns, purpose };
+        // If the name has shown something else meanwhile, the kernel does not expect this.
+        self.observing(now.wall_ns, Vec::from_iter((!is_shown).then_some(place)), |drive| {
+            let Some(draft) = drive.drafts.all.edit(&id) else { return };
+            if let Some(superseded) = draft.mark.replace(mark) {
+                drive.queue.uploads.let_go(&superseded.saved.content);
+            }
+            (draft.live.grown_from, draft.live.closing_until) = (Some(version), None);
+            if !draft.dirty {
+                draft.live.authors.clear();
+            }
+        });
     }
 
     /// Notes that a save holds the draft's first `changes` changes, and returns that save's id.
@@ -197,19 +208,19 @@ impl Drive {
     fn keep_unfinished(&mut self, now: Now, id: DraftId, content: Content, changes: u64) {
         self.send_mark(now, id);
         let draft = &self.drafts.all[&id];
-        if content == Content::Empty || self.is_local_file(draft.file) || draft.base.is_none() {
+        if content == Content::Empty || !draft.has_history() {
             return;
         }
         let modified_ns = draft.attributes.modified_ns;
         if let Some(version) = self.take_save_id(id, changes) {
-            let mark = Mark { saved: Saved { version, content }, modified_ns };
+            let mark = Mark { saved: Saved { version, content }, modified_ns, purpose: Purpose::Edit };
             self.queue_draft(now, id, mark, SaveKind::Unfinished);
         }
     }
 
-    /// Whatever else is queued for a file must come after the saves that programs here can see.
-    pub(crate) fn send_marks(&mut self, now: Now, file: FileId) {
-        for id in self.drafts.ids_of(file) {
+    /// Whatever else is queued for a name must come after the saves that programs here can see.
+    pub(crate) fn send_marks(&mut self, now: Now, spot: &Spot) {
+        for id in self.drafts.ids_at(spot) {
             self.send_mark(now, id);
         }
     }
@@ -227,8 +238,8 @@ impl Drive {
     /// A save of the draft's file has been queued, and the draft's next one follows it.
     pub(super) fn attach(&mut self, id: DraftId, version: OpId) {
         self.drafts.relink(id, |draft| {
-            (draft.base, draft.predecessor) = (Some(version), None);
-            if draft.attachment == Attachment::Introduces {
+            draft.basis = Basis { purpose: draft.basis.purpose, ..Base::Edited(version).into() };
+            if draft.is_new() {
                 draft.attachment = Attachment::Attached;
             }
         });
@@ -236,46 +247,38 @@ impl Drive {
 
     pub(super) fn queue_draft(&mut self, now: Now, id: DraftId, mark: Mark, kind: SaveKind) {
         let draft = &self.drafts.all[&id];
-        let (file, reservation) = (draft.file, draft.reservation);
-        let place = self.place_of(file).unwrap_or_else(|| draft.place.clone());
-        let save = Save {
-            base: draft.base,
-            opened_at: (draft.place != place).then(|| draft.place.clone()),
-            place,
+        let (file, reservation, Basis { base, replaced, .. }) = (draft.file, draft.reservation, draft.basis);
+        let filling = Filling {
+            node: draft.node,
             content: mark.saved.content,
             attributes: Attributes { modified_ns: mark.modified_ns, ..draft.attributes.clone() },
-            kind: (!self.is_local_file(file)).then_some(kind),
-            predecessor: draft.predecessor,
+            purpose: mark.purpose,
+        };
+        let put = Put::creation(draft.place.clone(), filling, (!draft.is_local).then_some(kind));
+        let put = match draft.is_local {
+            true => put,
+            false => Put { base, replaced, is_creation: draft.is_new(), ..put },
         };
         // The file's ctime stays that of the program's last change, unless a restart has lost it.
         let changed_ns = Some(draft.live.changed_ns).filter(|time| *time != 0);
         let now = Now { wall_ns: changed_ns.unwrap_or(now.wall_ns), ..now };
-        self.queue_save(now, file, mark.saved.version, save, reservation);
+        let op = self.new_op(now, file, Action::Put(put));
+        // Programs here already know the save by this id.
+        let op = Op { id: mark.saved.version, reservation: reservation.or(op.reservation), ..op };
+        self.queue_put(now, op);
     }
 
-    /// Queues new content under the id that programs here already know it by.
-    pub(super) fn queue_save(
-        &mut self,
-        now: Now,
-        file: FileId,
-        id: OpId,
-        mut save: Save,
-        reservation: Option<rushes_ledger::ReservationId>,
-    ) {
+    pub(super) fn queue_put(&mut self, now: Now, mut op: Op) {
+        let Some(at) = op.put().map(|put| put.at.clone()) else { return };
+        let last = self.queue.last_at(&at.spot());
         // A file that stays here has no history: each save takes the place of the last.
-        if save.kind.is_none() {
-            save.base = None;
-            if let Some((turn, _)) = self.queue.last_of(file) {
-                self.queue.remove(turn);
-            }
+        if let Some(turn) = last.filter(|it| op.is_local() && self.queue.ops[it].is_local()) {
+            self.queue.remove(turn);
         }
-        let is_temporary = save.kind == Some(SaveKind::Ordinary)
-            && self.settings.is_temporary(&save.place.name)
-            && !self.mirror.entries.contains_key(&file);
-        let mut op = self.new_op(now, file, Action::Save(save));
-        op.id = id;
-        op.reservation = reservation.or(op.reservation);
-        if is_temporary {
+        if op.is_kind(SaveKind::Ordinary)
+            && self.settings.is_temporary(&at.name)
+            && !self.mirror.entries.contains_key(&op.file)
+        {
             delay(&mut op, now);
         }
         self.queue.push_save(op);
@@ -284,22 +287,24 @@ impl Drive {
     fn finish_draft(&mut self, now: Now, id: DraftId) {
         if self.drafts.all.get(&id).is_some_and(|draft| draft.live.tickets == 0) {
             self.send_mark(now, id);
-            let file = self.drafts.all[&id].file;
-            self.queue.stop_awaiting_save(file);
+            self.queue.stop_awaiting_save(&self.drafts.all[&id].place.spot());
             self.drafts.remove(id);
             self.tasks.push_back(Task::DropDraft(id));
         }
     }
 
-    /// Its name is going. Its handles keep working, and what they write later goes to history.
-    pub(super) fn detach_drafts(&mut self, now: Now, file: FileId) {
-        self.send_marks(now, file);
-        let is_local = self.is_local_file(file);
-        for id in self.drafts.ids_of(file) {
-            self.drafts.relink(id, |draft| {
-                draft.attachment = Attachment::Detached;
-                draft.base = draft.base.filter(|_| !is_local);
-            });
+    /// Its name is going. Its handles keep working, and what they write later goes to history, unless
+    /// the hub will never have heard of it and its own program is using it as scratch space.
+    pub(super) fn detach_drafts(&mut self, now: Now, caller: &Caller, shown: &Shown, is_unheard_of: bool) {
+        self.send_marks(now, &shown.place.spot());
+        let is_kept = !(is_unheard_of && self.is_only_writer(caller, shown.node));
+        for id in self.drafts.ids_of(shown.node) {
+            self.drafts.relink(id, |draft| draft.attachment = Attachment::Detached { is_kept });
         }
+    }
+
+    pub(super) fn is_only_writer(&self, caller: &Caller, node: NodeId) -> bool {
+        let mut handles = self.drafts.of(node).flat_map(|(_, draft)| &draft.live.handles);
+        handles.all(|handle| self.drafts.handles[handle].opener.process == caller.process)
     }
 }

@@ -3,11 +3,12 @@
 //! What was written is saved, as on a local disk. But it may be the temporary file of a save that
 //! never happened, so its author is told, and the file that it is named after keeps it as unfinished.
 
-use rushes_ledger::{FileId, Name, Place, SaveKind};
+use rushes_ledger::{Base, Name, Place, Purpose, SaveKind};
 
-use crate::state::Slot;
 use crate::state::drafts::Attachment;
-use crate::state::queue::Save;
+use crate::state::queue::{Action, Filling, Put};
+use crate::state::spot_of;
+use crate::view::Shown;
 use crate::{Content, DraftId, Drive, Now, ProcessId};
 
 impl Drive {
@@ -22,18 +23,18 @@ impl Drive {
     /// Whether the draft's file has no content that half a save could spoil.
     pub(super) fn is_first_content(&self, id: DraftId) -> bool {
         let draft = &self.drafts.all[&id];
-        match self.current(draft.file) {
-            Some(current) => current.saved.content.size() == 0,
-            // With a base, it is the next version of a file that may only be out of sight.
-            None => draft.attachment == Attachment::Introduces && draft.base.is_none(),
+        match (draft.attachment, &draft.mark) {
+            (Attachment::Detached { .. }, _) => false,
+            (Attachment::Introduces { has_lost_file }, None) => !has_lost_file,
+            _ => self.shown_at(&draft.place.spot()).is_some_and(|it| !it.has_content()),
         }
     }
 
     /// Where the draft's file is, unless it has gone, is a lock, or stays on this workstation.
     fn place_of_work(&self, id: DraftId) -> Option<Place> {
         let draft = &self.drafts.all[&id];
-        let is_shared = draft.attachment != Attachment::Detached && !self.is_local_file(draft.file);
-        self.place_of(draft.file).filter(|it| is_shared && !self.settings.is_lock(&it.name))
+        let is_shared = !draft.is_detached() && !draft.is_local;
+        Some(draft.place.clone()).filter(|it| is_shared && !self.settings.is_lock(&it.name))
     }
 
     pub(super) fn tell_cut_short(&mut self, now: Now, id: DraftId, cause: &str) {
@@ -46,26 +47,26 @@ impl Drive {
     pub(super) fn keep_for_original(&mut self, now: Now, id: DraftId, content: Content) {
         let draft = &self.drafts.all[&id];
         let original = self.place_of_work(id).and_then(|it| self.original_of(&it));
-        let Some((file, place)) = original.filter(|_| content != Content::Empty) else { return };
-        let (base, kind) = (self.version_of(file), Some(SaveKind::Unfinished));
-        let save = Save::new(base, place, content, draft.attributes.clone(), kind);
-        let id = self.new_op_id();
-        self.queue_save(now, file, id, save, None);
+        let Some(original) = original.filter(|_| content != Content::Empty) else { return };
+        let base = original.version().map_or(Base::Nothing, Base::Edited);
+        let (node, attributes) = (original.node, draft.attributes.clone());
+        let filling = Filling { node, content, attributes, purpose: Purpose::Edit };
+        let put = Put::creation(original.place, filling, Some(SaveKind::Unfinished));
+        let op = self.new_op(now, original.file, Action::Put(Put { base, is_creation: false, ..put }));
+        self.queue.push(op);
     }
 
     /// The file that a temporary one such as `.shot.exr.Xy12zQ` or `shot.blend@` is named after.
     /// Other endings, such as `~` and `-journal`, hold no new content for it.
-    fn original_of(&self, temporary: &Place) -> Option<(FileId, Place)> {
+    fn original_of(&self, temporary: &Place) -> Option<Shown> {
         let name = Some(&temporary.name).filter(|it| self.settings.is_temporary(it))?.as_bytes();
         let (file, next) = (1..name.len()).rev().find_map(|end| {
             let stems = [Some(&name[..end]), name[..end].strip_prefix(b".")].into_iter().flatten();
             let mut stems = stems.filter_map(|stem| Name::new(stem).ok());
-            let file = stems.find_map(|stem| self.occupant(&Slot::new(temporary.folder, &stem)))?;
+            let file = stems.find_map(|stem| self.shown_at(&spot_of(temporary.folder, &stem)))?;
             Some((file, name[end]))
         })?;
-        let has_history = !self.is_folder(file)
-            && !self.is_local_file(file)
-            && self.drafts.introducing(file).is_none();
-        Some((file, self.place_of(file)?)).filter(|_| has_history && matches!(next, b'.' | b'@'))
+        let has_history = !file.is_folder() && !file.is_local && file.saved.is_some();
+        Some(file).filter(|_| has_history && matches!(next, b'.' | b'@'))
     }
 }

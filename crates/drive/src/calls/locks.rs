@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Verdict,
+    Base, Change, FileId, LockMode, OpId, Outcome, Position, Purpose, Refusal, SaveKind, Spot, Verdict,
 };
 
-use crate::state::Slot;
-use crate::state::bases::Base;
+use crate::view::Shown;
 use crate::state::drafts::{Attachment, Mark};
 use crate::state::queue::Action;
 use crate::{
@@ -30,12 +29,17 @@ pub(crate) struct Locks {
     /// a file another node, so several may share one lock.
     nodes: BTreeMap<NodeId, FileId>,
     /// Lock files that a process has asked the hub for.
-    pub(super) claims: BTreeMap<Slot, (ProcessId, Base)>,
+    pub(super) claims: BTreeMap<Spot, Claim>,
     pub next_renewal: Option<Duration>,
     renewal: Option<OpId>,
     /// Locks and lock files whose grant has overtaken the feed, with its log index.
     pub ahead_of_feed: BTreeMap<OpId, u64>,
     pub feed_index: u64,
+}
+
+pub(super) struct Claim {
+    pub process: ProcessId,
+    pub version: OpId,
 }
 
 #[derive(Default)]
@@ -61,15 +65,15 @@ impl Locks {
         self.ahead_of_feed.retain(|_, granted| *granted > index);
     }
 
-    pub(super) fn add_claim(&mut self, slot: Slot, process: ProcessId, save: Base) {
+    pub(super) fn add_claim(&mut self, spot: Spot, claim: Claim) {
         if self.claims.len() >= MAX_CLAIMS {
             self.claims.pop_first();
         }
-        self.claims.insert(slot, (process, save));
+        self.claims.insert(spot, claim);
     }
 
-    pub(super) fn claim_of(&self, slot: &Slot, process: ProcessId) -> Option<Base> {
-        self.claims.get(slot).filter(|(claimant, _)| *claimant == process).map(|(_, save)| *save)
+    pub(super) fn claim_of(&self, spot: &Spot, process: ProcessId) -> Option<OpId> {
+        self.claims.get(spot).filter(|claim| claim.process == process).map(|claim| claim.version)
     }
 }
 
@@ -87,21 +91,23 @@ impl Drive {
             self.forget_idle_lock(asked);
             return Err(refusal);
         }
-        let file = self.nodes.file(node).filter(|file| self.position_of(*file).is_some());
-        let Some(file) = file else { return Ok(()) };
+        let Some(shown) = self.shown_as(node) else {
+            // Nobody else can reach a file that was unlinked here. One that a colleague moved, they can.
+            return if self.drafts.of(node).next().is_some() { Err(stale()) } else { Ok(()) };
+        };
         let version = match seen {
             Seen::Version(version) => Some(version),
             Seen::Draft(draft) => self.drafts.all.get(&draft).and_then(|it| it.live.grown_from),
         };
-        if version != self.version_of(file) && !self.is_folder(file) {
+        if version != shown.version() && !shown.is_folder() {
             return Err(stale());
         }
-        if self.online && !self.is_local_file(file) {
-            self.lock_on_hub(now, node, file, mode)?;
+        if self.online && !shown.is_local {
+            self.lock_on_hub(now, &shown, mode)?;
         }
         if let Seen::Draft(draft) = seen {
             let handles = self.drafts.all.get(&draft).map(|draft| draft.live.handles.clone());
-            handles.into_iter().flatten().for_each(|handle| self.read_through(handle));
+            handles.into_iter().flatten().for_each(|handle| self.read_through(now, handle));
         }
         Ok(())
     }
@@ -115,29 +121,24 @@ impl Drive {
         id: DraftId,
         start_over: impl FnOnce(&Saved) -> bool,
     ) -> bool {
-        let file = self.check_write(now, node).ok().and_then(|_| self.nodes.file(node));
-        let Some(newest) = file.and_then(|file| self.current(file)) else { return false };
+        let newest = self.check_write(now, node).ok().and_then(|_| self.shown_as(node));
+        let Some(Shown { saved: Some(saved), attributes, .. }) = newest else { return false };
         let Some(draft) = self.drafts.all.edit_volatile(&id) else { return false };
-        let version = Some(newest.saved.version);
+        let version = Some(saved.version);
         let is_behind = draft.attachment == Attachment::Attached
             && draft.live.grown_from != version
             && !draft.dirty
             && draft.mark.is_none();
-        let has_moved = is_behind && start_over(&newest.saved);
+        let has_moved = is_behind && start_over(&saved);
         if has_moved {
-            (draft.base, draft.live.grown_from) = (version, version);
-            draft.attributes = newest.attributes;
+            (draft.basis, draft.live.grown_from) = (Base::Edited(saved.version).into(), version);
+            draft.attributes = attributes;
         }
         has_moved
     }
 
-    fn lock_on_hub(
-        &mut self,
-        now: Now,
-        node: NodeId,
-        file: FileId,
-        mode: LockMode,
-    ) -> Result<(), Stop> {
+    fn lock_on_hub(&mut self, now: Now, shown: &Shown, mode: LockMode) -> Result<(), Stop> {
+        let (node, file, spot) = (shown.node, shown.file, shown.place.spot());
         let lock = self.locks.files.get(&file);
         let (held, asking) = lock.map_or((None, None), |lock| (lock.held, lock.asking));
         if let Some(grant) =
@@ -148,20 +149,28 @@ impl Drive {
             self.locks.nodes.insert(node, file);
             return Ok(());
         } else if let Some(asking) = asking {
-            return Err(match self.awaits_decision(asking) {
-                true => Need::Decision(asking).into(),
-                false => Errno::Locked.because("the hub is holding its saves; see `rushes status`"),
-            });
+            return Err(self.wait_to_lock(asking));
         }
-        self.send_marks(now, file);
-        self.announce_if_blank(now, file);
-        let Some(version) = self.version_of(file) else { return Ok(()) };
+        self.send_marks(now, &spot);
+        self.announce_if_blank(now, node);
+        let Some(version) = self.shown_as(node).and_then(|it| it.version()) else { return Ok(()) };
         self.queue.hurry(|op| op.file == file);
-        let base = (!self.is_folder(file)).then_some(version);
+        // Locks go by id, and only the hub can say which one a new file gets.
+        if let Some(turn) = self.queue.last_at(&spot).filter(|_| self.mirror.entry(file).is_none()) {
+            return Err(self.wait_to_lock(self.queue.ops[&turn].id));
+        }
+        let base = (!shown.is_folder()).then_some(version);
         let id = self.queue_request(now, file, Change::Lock { file, mode, base }, None);
         self.locks.files.entry(file).or_default().asking = Some(id);
         self.locks.nodes.insert(node, file);
         Err(Need::Decision(id).into())
+    }
+
+    fn wait_to_lock(&self, op: OpId) -> Stop {
+        match self.awaits_decision(op) {
+            true => Need::Decision(op).into(),
+            false => Errno::Locked.because("the hub is holding its saves; see `rushes status`"),
+        }
     }
 
     /// A lock's winner waits for the feed, or it would not see what the last holder saved.
@@ -173,12 +182,12 @@ impl Drive {
     }
 
     /// A file that was created in order to be locked must exist on the hub first.
-    fn announce_if_blank(&mut self, now: Now, file: FileId) {
-        let blank = self.drafts.of(file).find(|(_, it)| it.base.is_none() && !it.live.written);
+    fn announce_if_blank(&mut self, now: Now, node: NodeId) {
+        let blank = self.drafts.of(node).find(|(_, it)| it.is_new() && it.basis.base == Base::Nothing && !it.live.written);
         let Some((id, draft)) = blank else { return };
         let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
         let Some(version) = self.take_save_id(id, changes) else { return };
-        let mark = Mark { saved: Saved { version, content: Content::Empty }, modified_ns };
+        let mark = Mark { saved: Saved { version, content: Content::Empty }, modified_ns, purpose: Purpose::Edit };
         self.queue_draft(now, id, mark, SaveKind::Exclusive);
         self.attach(id, version);
         if let Some(draft) = self.drafts.all.edit_volatile(&id) {
@@ -188,8 +197,8 @@ impl Drive {
 
     /// This machine's last lock on the file has gone, or a waiter has given up.
     pub fn unlock(&mut self, now: Now, node: NodeId) {
-        if let Some(file) = self.nodes.file(node) {
-            self.send_marks(now, file);
+        for id in self.drafts.ids_of(node) {
+            self.send_mark(now, id);
         }
         let Some(file) = self.locks.nodes.remove(&node) else { return };
         if self.locks.nodes.values().any(|locked| *locked == file) {

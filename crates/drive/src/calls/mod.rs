@@ -2,6 +2,7 @@
 
 mod attributes;
 mod backups;
+mod bases;
 mod checks;
 mod closing;
 mod cut_short;
@@ -9,9 +10,9 @@ mod joining;
 pub(crate) mod locks;
 mod names;
 mod opening;
-mod predecessors;
 mod reading;
 mod renaming;
+mod replaced_folders;
 
 use rushes_ledger::{FileId, Place, ReservationId, Time};
 
@@ -27,9 +28,8 @@ impl Drive {
             action,
             reservation: None,
             ancestors: Vec::new(),
-            moved_onto: None,
             backup_of: None,
-            vacated: None,
+            awaits_refill: false,
             drains: None,
             goes_first: false,
             queued_ns: now.wall_ns,
@@ -38,7 +38,8 @@ impl Drive {
         };
         if !op.is_request() {
             let folders = op.places().map(|place| place.folder);
-            let folders = folders.chain(self.position_of(file).map(|(folder, _)| folder));
+            let own = self.position_of(file).filter(|_| self.is_folder(file));
+            let folders = folders.chain(own.map(|(folder, _)| folder));
             // A folder that has moved out of sight has no known way up, and still counts for the drive.
             let mut ancestors = vec![FileId::ROOT];
             for folder in folders {

@@ -1,13 +1,15 @@
 //! Making and removing names.
 
 use rushes_ledger::limits::{MAX_FOLDER_DEPTH, MAX_SYMLINK_BYTES};
-use rushes_ledger::{Attributes, FileId, Name, Place, SaveKind};
+use rushes_ledger::{Attributes, Name, Place, Purpose, SaveKind};
 
 use super::joining::is_delayed;
 use super::reading::not_found;
-use crate::state::Slot;
-use crate::state::queue::{Action, Save, Turn};
-use crate::view::same_spelling;
+use super::renaming::{link_basis, put_over};
+use crate::state::bases::Memory;
+use crate::state::queue::{Action, Filling, Op, Turn};
+use crate::state::start_of;
+use crate::view::{Shown, same_spelling};
 use crate::{Caller, Content, Drive, Errno, NodeId, Now, Stat, Stop};
 
 pub(super) fn exists() -> Stop {
@@ -32,11 +34,11 @@ impl Drive {
             return Err(Errno::NameTooLong.because("folders are nested too deeply there"));
         }
         self.touch(place.folder, now.wall_ns);
-        let file = self.new_file_id();
-        let attributes = new_attributes(now, mode);
+        self.bases.update(&place.spot(), &[], Memory::note_filled);
+        let (spot, file, attributes) = (place.spot(), self.new_file_id(), new_attributes(now, mode));
         let op = self.new_op(now, file, Action::MakeFolder { place, attributes });
         self.queue.push(op);
-        self.stat_of(file).ok_or_else(not_found)
+        self.stat_at(&spot).ok_or_else(not_found)
     }
 
     pub fn symlink(
@@ -51,121 +53,101 @@ impl Drive {
             return Err(Errno::NameTooLong.because("the link's target is too long"));
         }
         let place = self.free_place(now, folder, name)?;
-        let replaced = self.rejoin(now, caller, &place);
-        let node = self.new_file_id();
-        match replaced {
-            Some(replaced) => self.nodes.bind(node.into(), replaced.file),
-            None => self.check(now, &place, None)?,
+        let replaced = self.rejoin(now, &place);
+        if replaced.is_none() {
+            self.check(now, &place, None)?;
         }
-        // Following a link is not reading it, so there is nothing better to base it on.
-        let (file, base) = replaced.map_or((node, None), |it| (it.file, Some(it.present)));
-        self.bases.take(&Slot::of(&place));
+        self.note_placed(caller, &place.spot());
         self.touch(place.folder, now.wall_ns);
-        let content = Content::Symlink(target.to_vec().into());
-        let is_local = base.is_none() && self.settings.is_local(name);
-        let kind = (!is_local).then_some(SaveKind::Ordinary);
-        let save = Save::new(base, place, content, new_attributes(now, 0o777), kind);
-        let id = self.new_op_id();
-        self.queue_save(now, file, id, save, None);
-        self.stat_of(file).ok_or_else(not_found)
+        let (new, content) = (self.new_file_id(), Content::Symlink(target.to_vec().into()));
+        let attributes = new_attributes(now, 0o777);
+        let filling = Filling { node: new.into(), content, attributes, purpose: Purpose::Edit };
+        let is_local = replaced.is_none() && self.settings.is_local(name);
+        let put = put_over(&place, filling, link_basis(replaced), replaced, is_local);
+        let op = self.new_op(now, replaced.map_or(new, |it| it.file), Action::Put(put));
+        self.queue_put(now, op);
+        self.stat_at(&place.spot()).ok_or_else(not_found)
     }
 
-    pub fn unlink(&mut self, now: Now, folder: NodeId, name: &Name) -> Result<(), Stop> {
-        let (file, place) = self.named(now, folder, name)?;
-        if self.is_folder(file) {
+    pub fn unlink(&mut self, now: Now, caller: &Caller, folder: NodeId, name: &Name) -> Result<(), Stop> {
+        let shown = self.named(now, folder, name)?;
+        if shown.is_folder() {
             return Err(Errno::IsFolder.because("it is a folder"));
         }
-        self.check(now, &place, Some(file))?;
-        self.remove_file(now, file, &place);
+        self.check(now, &shown.place, Some(&shown))?;
+        self.remove_file(now, caller, &shown);
         Ok(())
     }
 
     pub fn remove_folder(&mut self, now: Now, folder: NodeId, name: &Name) -> Result<(), Stop> {
-        let (file, place) = self.named(now, folder, name)?;
-        self.check_removable(now, file, &place)?;
-        self.queue_folder_removal(now, file, place);
-        Ok(())
+        let shown = self.named(now, folder, name)?;
+        self.delete_folder(now, shown)
     }
 
-    pub(super) fn check_removable(
-        &mut self,
-        now: Now,
-        folder: FileId,
-        place: &Place,
-    ) -> Result<(), Stop> {
-        self.enter(now, self.nodes.node(folder))?;
-        if self.next_stat(&mut Slot::start_of(folder)).is_some() {
+    pub(super) fn delete_folder(&mut self, now: Now, shown: Shown) -> Result<(), Stop> {
+        let (folder, from) = (self.enter(now, shown.node)?, shown.place);
+        if self.next_stat(&mut start_of(folder)).is_some() {
             return Err(Errno::NotEmpty.because("the folder is not empty"));
         }
-        self.check_folder(now, place, Some(folder))
-    }
-
-    pub(super) fn queue_folder_removal(&mut self, now: Now, folder: FileId, from: Place) {
+        self.check_folder(now, &from, Some(folder))?;
         self.touch(from.folder, now.wall_ns);
         // No name in it can be refilled now.
         self.queue.hasten_within(folder);
-        self.note_departure(now, folder, &from);
-        let op = self.new_op(now, folder, Action::Delete { from, version: None });
-        self.queue.push(op);
+        self.note_folder_left(&from.spot(), folder, Some(now.wall_ns));
+        let since = self.new_op_id();
+        let op = self.new_op(now, folder, Action::DeleteFolder { from, since });
+        self.queue.push(Op { id: since, ..op });
+        Ok(())
     }
 
-    pub(super) fn remove_file(&mut self, now: Now, file: FileId, place: &Place) {
-        // What is still being written to a backup was meant for its file, and needs a history.
-        let is_open_backup = self.drafts.of(file).any(|(_, it)| !it.live.handles.is_empty())
-            && self.queue.last_of(file).is_some_and(|(_, op)| op.is_kind(SaveKind::Backup));
-        self.detach_drafts(now, file);
+    pub(super) fn remove_file(&mut self, now: Now, caller: &Caller, shown: &Shown) {
+        let spot = shown.place.spot();
+        self.send_marks(now, &spot);
         // An old disk can hold as unsent a file that the hub has had since. Its saves must stay, or
-        // the delete would be based on a version that nobody here has been shown.
-        let unsent =
-            self.unsent_creation(file).filter(|_| !self.mirror.entries.contains_key(&file));
-        if let Some(turns) = unsent.filter(|it| !is_open_backup && self.is_disposable(now, it)) {
-            turns.into_iter().for_each(|turn| drop(self.queue.remove(turn)));
-            self.drafts.orphan(file);
-            self.bases.retire(&Slot::of(place), None);
+        // the hub would keep a file that has been deleted here.
+        let unsent = self.unsent_creation(&spot).filter(|turns| {
+            shown.saved.is_some()
+                && !self.mirror.entries.contains_key(&shown.file)
+                && self.is_disposable(now, caller, shown, turns)
+        });
+        self.detach_drafts(now, caller, shown, shown.saved.is_none() || unsent.is_some());
+        self.touch(shown.place.folder, now.wall_ns);
+        match unsent {
+            Some(turns) => self.withdraw(now, &spot, turns),
+            None => self.clear(now, shown),
         }
-        match self.version_of(file) {
-            Some(version) => {
-                let delete = Action::Delete { from: place.clone(), version: Some(version) };
-                let op = self.new_op(now, file, delete);
-                self.vacate(now, op, place, true);
-            }
-            None => {
-                self.nodes.forget(file);
-                self.touch(place.folder, now.wall_ns);
-            }
+    }
+
+    pub(super) fn clear(&mut self, now: Now, shown: &Shown) {
+        if let Some(seen) = shown.seen() {
+            self.note_emptied(now, shown, true);
+            let op = self.new_op(now, shown.file, Action::Clear(seen));
+            self.vacate(now, op, &shown.place, true);
         }
     }
 
     /// Whether these saves of a deleted file may go without a trace. Anything else that a person
     /// saved must reach the trash.
-    fn is_disposable(&self, now: Now, turns: &[Turn]) -> bool {
-        // What is saved on top of a backup was written to the file that the backup used to be.
-        if turns.len() > 1 && self.queue.ops[&turns[0]].is_kind(SaveKind::Backup) {
-            return false;
+    fn is_disposable(&self, now: Now, caller: &Caller, shown: &Shown, turns: &[Turn]) -> bool {
+        let (name, first) = (&shown.place.name, &self.queue.ops[&turns[0]]);
+        if first.is_kind(SaveKind::Backup) {
+            // What is written to a backup was meant for the file that it used to be.
+            return turns.len() == 1 && self.drafts.of(shown.node).next().is_none();
         }
-        turns.iter().map(|turn| &self.queue.ops[turn]).all(|op| {
-            op.is_local()
-                || op.is_kind(SaveKind::Backup)
-                || op.save().is_some_and(|save| {
-                    // Even an empty refill must be judged, as the next one will not be.
-                    (save.content == Content::Empty && save.predecessor.is_none())
-                        || self.settings.is_lock(&save.place.name)
-                        || (self.settings.is_temporary(&save.place.name) && is_delayed(op, now))
-                })
-        })
+        let is_worthless = |turn| {
+            let op = &self.queue.ops[turn];
+            op.content() == Some(&Content::Empty)
+                || self.settings.is_lock(name)
+                || (self.settings.is_temporary(name) && is_delayed(op, now))
+        };
+        shown.is_local || (self.is_only_writer(caller, shown.node) && turns.iter().all(is_worthless))
     }
 
-    /// An existing file, and its place as it is spelled.
-    pub(super) fn named(
-        &mut self,
-        now: Now,
-        folder: NodeId,
-        name: &Name,
-    ) -> Result<(FileId, Place), Stop> {
+    /// An existing file or folder.
+    pub(super) fn named(&mut self, now: Now, folder: NodeId, name: &Name) -> Result<Shown, Stop> {
         let place = Place { folder: self.enter(now, folder)?, name: name.clone() };
-        let file = self.changeable_occupant(&place)?.ok_or_else(not_found)?;
-        let place = self.place_of(file).filter(|it| same_spelling(&it.name, name));
-        Ok((file, place.ok_or_else(not_found)?))
+        let shown = self.changeable_occupant(&place)?;
+        shown.filter(|it| same_spelling(&it.place.name, name)).ok_or_else(not_found)
     }
 
     fn free_place(&mut self, now: Now, folder: NodeId, name: &Name) -> Result<Place, Stop> {

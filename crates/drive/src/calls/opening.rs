@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{AttributePatch, Attributes, FileId, Name, OpId, Place, Predecessor, SaveKind};
+use rushes_ledger::{AttributePatch, Attributes, Base, FileId, Name, Place, Purpose, SaveKind};
 
-use super::joining::Target;
+use super::bases::Target;
+use super::locks::Claim;
 use super::names::{exists, new_attributes};
 use super::reading::not_found;
-use crate::state::Slot;
-use crate::state::bases::Base;
-use crate::state::drafts::{Attachment, Draft, Handle, Live};
-use crate::state::queue::{Action, Save};
+use crate::state::bases::Departure;
+use crate::state::drafts::{Attachment, Basis, Draft, Handle, Live, Unread};
+use crate::state::queue::{Action, Filling, Put};
+use crate::view::Shown;
 use crate::{
     Caller, Content, DraftId, Drive, Errno, HandleId, Need, NodeId, Now, OpenFlags, Opened,
     ProcessId, Stop,
@@ -22,8 +23,8 @@ const MAX_WRITERS_PER_HANDLE: usize = 64;
 impl Drive {
     /// What `open_write` would say, without opening: the draft that it would share, if any.
     pub fn check_write(&mut self, now: Now, node: NodeId) -> Result<Option<DraftId>, Stop> {
-        let (file, _) = self.writable(now, node)?;
-        Ok(self.shared_draft(file))
+        let shown = self.writable(now, node)?;
+        Ok(self.shared_draft(&shown))
     }
 
     pub fn open_write(
@@ -33,34 +34,36 @@ impl Drive {
         node: NodeId,
         flags: OpenFlags,
     ) -> Result<Opened, Stop> {
-        let (file, place) = self.writable(now, node)?;
+        let shown = self.writable(now, node)?;
         // The last writer's release may still be on its way. Its save is a version of its own.
-        self.send_marks(now, file);
-        let current = self.current(file);
-        let present = current.as_ref().map(|it| Base { file, version: it.saved.version });
-        let (draft, starts_as) = match self.shared_draft(file) {
+        self.send_marks(now, &shown.place.spot());
+        let (draft, starts_as) = match self.shared_draft(&shown) {
             Some(shared) => {
                 // It may have been opened outside the scope, as a temporary file, or before the grant.
                 if self.drafts.all[&shared].reservation.is_none()
-                    && let Some(held) = self.reservation_at(file, &place)
+                    && let Some(held) = self.reservation_at(shown.file, &shown.place)
                 {
                     self.drafts.relink(shared, |draft| draft.reservation = Some(held));
                 }
                 (shared, None)
             }
             None => {
-                let current = current.ok_or_else(not_found)?;
-                let version = Some(current.saved.version);
-                let draft = self.new_draft(now, caller, file, &place, version, current.attributes);
-                let content = if flags.truncate { Content::Empty } else { current.saved.content };
+                let saved = shown.saved.clone().ok_or_else(not_found)?;
+                let draft = self.new_draft(now, caller, &shown);
+                let content = if flags.truncate { Content::Empty } else { saved.content };
                 (self.add_draft(draft), Some(content))
             }
         };
-        let target = present.map(|present| self.target(now, caller, &place, present));
         let is_appending = flags.append && !flags.truncate;
-        let outdated = target.filter(|it| it.base != it.present && !is_appending);
-        let outdated = outdated.map(|it| (it.base, it.predecessor));
-        let handle = self.add_handle(caller, draft, outdated);
+        let unread = Target::of(&shown).filter(|_| !is_appending && !shown.is_local).map(|target| {
+            let basis = self.basis(now, caller, &shown.place, Some(target));
+            let is_current = match basis.base.version() {
+                Some(version) => version == target.version,
+                None => target.purpose == Purpose::Placeholder,
+            };
+            Unread { basis, current: is_current.then_some(target.version) }
+        });
+        let handle = self.add_handle(caller, draft, unread);
         if flags.truncate {
             self.truncate_at_open(now, handle);
         }
@@ -85,32 +88,40 @@ impl Drive {
         if let Some(opened) = self.finish_claim(now, caller, &place)? {
             return Ok(opened);
         }
-        if let Some(occupant) = self.changeable_occupant(&place)? {
-            // A conflict holds its name even if it has no version to show there.
-            if self.stat_of(occupant).is_none() {
-                self.check(now, &place, Some(occupant))?;
-            }
+        if self.changeable_occupant(&place)?.is_some() {
             return Err(exists());
         }
-        let attributes = new_attributes(now, mode);
-        let draft = if let Some(target) = self.rejoin(now, caller, &place) {
-            self.replacing_draft(now, caller, &place, target, attributes)
-        } else {
+        let target = self.rejoin(now, &place);
+        if target.is_none() {
             self.check(now, &place, None)?;
-            let target = self.vanished(caller, &place);
-            let predecessor = self.predecessor_at(now, caller, &place);
-            let file = target.map_or_else(|| self.new_file_id(), |it| it.file);
-            let is_contested = self.online && self.reservation_at(file, &place).is_none();
-            if self.settings.is_lock(name) && is_contested {
-                return Err(self.claim(now, caller, file, place, attributes));
-            }
-            let mut draft = self.new_draft(now, caller, file, &place, None, attributes);
-            draft.attachment = Attachment::Introduces;
-            draft.live.replacing = target.is_some();
-            (draft.base, draft.predecessor) = (target.map(|it| it.base), predecessor);
-            draft
+        }
+        let new = self.new_file_id();
+        let (node, file) = (new.into(), target.map_or(new, |it| it.file));
+        let attributes = new_attributes(now, mode);
+        let is_contested = self.online && self.reservation_at(file, &place).is_none();
+        if target.is_none() && self.settings.is_lock(name) && is_contested {
+            return Err(self.claim(now, caller, file, place, attributes));
+        }
+        let basis = self.basis(now, caller, &place, target);
+        let is_emptied_here =
+            matches!(self.bases.get(&place.spot(), &[]).departure, Some(Departure::File { .. }));
+        let has_lost_file = basis.base != Base::Nothing && basis.replaced.is_none() && !is_emptied_here;
+        let blank = Shown {
+            node,
+            file,
+            place: place.clone(),
+            saved: None,
+            attributes,
+            purpose: basis.purpose,
+            changed_ns: now.wall_ns,
+            is_local: target.is_none() && self.settings.is_local(name),
         };
-        let node = self.nodes.node(draft.file);
+        let mut draft = self.new_draft(now, caller, &blank);
+        (draft.basis, draft.live.replacing) = (basis, has_lost_file);
+        match target.and_then(|_| self.show_beneath(&place, node)) {
+            Some(replaced) => replaced.attach(&mut draft),
+            None => draft.attachment = Attachment::Introduces { has_lost_file },
+        }
         let draft = self.add_draft(draft);
         let handle = self.add_handle(caller, draft, None);
         self.note_change(now, handle);
@@ -120,15 +131,12 @@ impl Drive {
 
     /// The program has read through a read-write handle, so it knows the version that it opened.
     /// The open alone does not count, nor does the kernel filling a page in order to write to it.
-    pub fn read_through(&mut self, handle: HandleId) {
+    pub fn read_through(&mut self, now: Now, handle: HandleId) {
         let Some(handle) = self.drafts.handles.get_mut(&handle) else { return };
-        handle.outdated_base.take_if(|_| !self.settings.is_copier(&handle.opener.program));
+        handle.unread.take_if(|_| !self.settings.is_copier(&handle.opener.program));
         let (opener, draft) = (handle.opener.clone(), &self.drafts.all[&handle.draft]);
-        if let Some(version) = draft.live.grown_from
-            && !draft.dirty
-            && draft.attachment != Attachment::Detached
-        {
-            self.note_read(&opener, Base { file: draft.file, version });
+        if let Some(version) = draft.live.grown_from.filter(|_| !draft.dirty && !draft.is_detached()) {
+            self.open_read(now, &opener, draft.node, version);
         }
     }
 
@@ -156,8 +164,8 @@ impl Drive {
         if size == 0 && self.only_touch_if_empty(now, id) {
             return None;
         }
-        let current = self.current(self.drafts.all[&id].file);
-        let had_content = current.is_some_and(|it| it.saved.content.size() > 0);
+        // If a colleague has taken the file from its name, its content is not known.
+        let had_content = self.shown_as(self.drafts.all[&id].node).is_none_or(|it| it.has_content());
         let draft = self.note_change(now, handle)?;
         draft.live.replacing |= size == 0 && had_content;
         Some(draft)
@@ -167,25 +175,27 @@ impl Drive {
     /// `flock 9 9>file` would conflict over the very file that keeps them apart.
     fn only_touch_if_empty(&mut self, now: Now, id: DraftId) -> bool {
         let draft = &self.drafts.all[&id];
-        let is_empty = self.current(draft.file).is_some_and(|current| {
-            current.saved.content == Content::Empty
-                && draft.live.grown_from == Some(current.saved.version)
+        let saved = self.shown_as(draft.node).and_then(|it| it.saved);
+        let is_empty = saved.is_some_and(|saved| {
+            saved.content == Content::Empty && draft.live.grown_from == Some(saved.version)
         });
-        let (node, is_clean) = (self.nodes.node(draft.file), !draft.dirty);
+        let (node, is_clean) = (draft.node, !draft.dirty);
         let patch = AttributePatch { modified_ns: Some(now.wall_ns), ..AttributePatch::default() };
         is_empty && is_clean && self.set_attributes(now, node, Some(id), &patch).is_ok()
     }
 
     fn note_change(&mut self, now: Now, handle: HandleId) -> Option<&mut Draft> {
         let handle = self.drafts.handles.get_mut(&handle)?;
-        let outdated_base = handle.outdated_base.take();
-        let draft = if outdated_base.is_none() && self.drafts.all.get(&handle.draft)?.dirty {
+        let unread = handle.unread.take();
+        let draft = if unread.is_none() && self.drafts.all.get(&handle.draft)?.dirty {
             self.drafts.all.edit_volatile(&handle.draft)?
         } else {
             self.drafts.all.edit(&handle.draft)?
         };
-        if let Some((base, predecessor)) = outdated_base {
-            (draft.base, draft.predecessor) = (Some(base), predecessor);
+        if let Some(Unread { basis, current }) = unread
+            && current.is_none_or(|it| draft.basis.base == Base::Edited(it))
+        {
+            draft.basis = basis;
         }
         draft.dirty = true;
         draft.attributes.modified_ns = now.wall_ns;
@@ -201,65 +211,39 @@ impl Drive {
         Some(draft)
     }
 
-    fn writable(&mut self, now: Now, node: NodeId) -> Result<(FileId, Place), Stop> {
+    fn writable(&mut self, now: Now, node: NodeId) -> Result<Shown, Stop> {
         self.check_not_read_only(node)?;
-        let file = self.revalidated(now, node)?;
-        if self.is_folder(file) {
+        let shown = self.revalidated(now, node)?;
+        if shown.is_folder() {
             return Err(Errno::IsFolder.because("it is a folder"));
         }
-        let place = self.place_of(file).ok_or_else(not_found)?;
-        self.check(now, &place, Some(file))?;
-        Ok((file, place))
+        self.check(now, &shown.place, Some(&shown))?;
+        Ok(shown)
     }
 
     /// Writers share a draft for as long as it grew from the newest version known.
-    fn shared_draft(&self, file: FileId) -> Option<DraftId> {
-        let newest = self.version_of(file);
-        let mut drafts = self.drafts.of(file);
-        drafts.find(|(_, it)| it.live.grown_from == newest && !it.is_abandoned()).map(|(id, _)| id)
+    fn shared_draft(&self, shown: &Shown) -> Option<DraftId> {
+        let mut drafts = self.drafts.of(shown.node);
+        let shared = drafts.find(|(_, it)| it.live.grown_from == shown.version() && it.can_be_saved());
+        shared.map(|(id, _)| id)
     }
 
-    /// For a name that was emptied a moment ago. Others read the old file until this one is saved.
-    fn replacing_draft(
-        &mut self,
-        now: Now,
-        caller: &Caller,
-        place: &Place,
-        target: Target,
-        attributes: Attributes,
-    ) -> Draft {
-        let node = self.new_file_id().into();
-        self.nodes.bind(node, target.file);
-        let current = self.current(target.file);
-        let version = current.as_ref().map(|it| it.saved.version);
-        let mut draft = self.new_draft(now, caller, target.file, place, version, attributes);
-        (draft.base, draft.predecessor) = (Some(target.base), target.predecessor);
-        draft.live.replacing = current.is_some_and(|it| it.saved.content.size() > 0);
-        draft
-    }
-
-    fn new_draft(
-        &mut self,
-        now: Now,
-        caller: &Caller,
-        file: FileId,
-        place: &Place,
-        version: Option<OpId>,
-        attributes: Attributes,
-    ) -> Draft {
+    /// One that grows from what is shown.
+    fn new_draft(&mut self, now: Now, caller: &Caller, shown: &Shown) -> Draft {
         Draft {
-            file,
-            place: place.clone(),
+            node: shown.node,
+            file: shown.file,
+            place: shown.place.clone(),
             attachment: Attachment::Attached,
-            base: version,
-            predecessor: None,
+            basis: Basis::from(shown.version().map_or(Base::Nothing, Base::Edited)),
+            is_local: shown.is_local,
             next_save: self.new_op_id(),
-            attributes,
+            attributes: shown.attributes.clone(),
             uid: caller.uid,
-            reservation: self.reservation_at(file, place),
+            reservation: self.reservation_at(shown.file, &shown.place),
             mark: None,
             dirty: false,
-            live: Live { grown_from: version, changed_ns: now.wall_ns, ..Live::default() },
+            live: Live { grown_from: shown.version(), changed_ns: now.wall_ns, ..Live::default() },
         }
     }
 
@@ -273,14 +257,14 @@ impl Drive {
         &mut self,
         caller: &Caller,
         draft: DraftId,
-        outdated_base: Option<(OpId, Option<Predecessor>)>,
+        unread: Option<Unread>,
     ) -> HandleId {
         let id = HandleId(self.new_local_id());
         if let Some(draft) = self.drafts.all.edit_volatile(&draft) {
             draft.live.handles.insert(id);
         }
         let (opener, writers) = (caller.clone(), BTreeSet::new());
-        let handle = Handle { draft, opener, outdated_base, flushed: false, writers };
+        let handle = Handle { draft, opener, unread, flushed: false, writers };
         self.drafts.handles.insert(id, handle);
         id
     }
@@ -294,11 +278,11 @@ impl Drive {
         place: Place,
         attributes: Attributes,
     ) -> Stop {
-        let slot = Slot::of(&place);
-        let kind = Some(SaveKind::Exclusive);
-        let save = Save::new(None, place, Content::Empty, attributes, kind);
-        let op = self.new_op(now, file, Action::Save(save));
-        self.locks.add_claim(slot, caller.process, Base { file, version: op.id });
+        let (spot, node) = (place.spot(), file.into());
+        let filling = Filling { node, content: Content::Empty, attributes, purpose: Purpose::Edit };
+        let put = Put::creation(place, filling, Some(SaveKind::Exclusive));
+        let op = self.new_op(now, file, Action::Put(put));
+        self.locks.add_claim(spot, Claim { process: caller.process, version: op.id });
         let need = Need::Decision(op.id);
         self.queue.push(op);
         need.into()
@@ -311,27 +295,26 @@ impl Drive {
         caller: &Caller,
         place: &Place,
     ) -> Result<Option<Opened>, Stop> {
-        let slot = Slot::of(place);
-        let Some(Base { file, version }) = self.locks.claim_of(&slot, caller.process) else {
+        let spot = place.spot();
+        let Some(version) = self.locks.claim_of(&spot, caller.process) else {
             return Ok(None);
         };
         if self.awaits_decision(version) {
             return Err(Need::Decision(version).into());
         }
-        self.locks.claims.remove(&slot);
+        self.locks.claims.remove(&spot);
+        let shown = self.shown_at(&spot).filter(|it| it.version() == Some(version));
+        let shown = shown.ok_or_else(exists)?;
         if self.online && self.queue.turn_of(version).is_some() {
-            self.remove_file(now, file, place);
+            self.remove_file(now, caller, &shown);
             return Err(
                 Errno::Busy.because("the hub is holding changes there; see `rushes status`")
             );
         }
-        let current = self.current(file).filter(|_| self.occupant(&slot) == Some(file));
-        let attributes = current.ok_or_else(exists)?.attributes;
-        let draft = self.new_draft(now, caller, file, place, Some(version), attributes);
+        let draft = self.new_draft(now, caller, &shown);
         let draft = self.add_draft(draft);
         let handle = self.add_handle(caller, draft, None);
         self.touch(place.folder, now.wall_ns);
-        let node = self.nodes.node(file);
-        Ok(Some(Opened { node, handle, draft, starts_as: Some(Content::Empty) }))
+        Ok(Some(Opened { node: shown.node, handle, draft, starts_as: Some(Content::Empty) }))
     }
 }

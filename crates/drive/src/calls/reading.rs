@@ -1,12 +1,10 @@
 //! Looking, listing and opening to read.
 
-use rushes_ledger::{Attributes, FileId, Name, NameKey, OpId};
+use rushes_ledger::{Attributes, FileId, Name, NameKey, OpId, Spot};
 
-use crate::state::Slot;
-use crate::state::bases::{Base, Origin};
-use crate::state::drafts::Attachment;
+use crate::state::{spot_of, start_of};
 use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
-use crate::view::same_spelling;
+use crate::view::{Shown, same_spelling};
 use crate::{Caller, DraftId, Drive, Errno, Listed, Need, NodeId, Now, ProcessId, Stat, Stop};
 
 pub(super) fn not_found() -> Stop {
@@ -18,8 +16,8 @@ impl Drive {
         if folder == NodeId::ROOT && name.as_bytes() == VERSIONS_NAME.as_bytes() {
             return Ok(Stat { name: name.clone(), ..self.bare_folder(VERSIONS_FOLDER) });
         }
-        let slot = Slot::new(self.enter(now, folder)?, name);
-        let stat = self.stat_at(&slot).filter(|stat| same_spelling(&stat.name, name));
+        let spot = spot_of(self.enter(now, folder)?, name);
+        let stat = self.stat_at(&spot).filter(|stat| same_spelling(&stat.name, name));
         self.settled(now, stat.ok_or_else(not_found)?)
     }
 
@@ -28,15 +26,15 @@ impl Drive {
         if let Some(stat) = self.read_only_stat(node) {
             return Ok(stat);
         }
-        let file = self.nodes.file(node).ok_or_else(not_found)?;
-        let is_bare = [FileId::ROOT, VERSIONS_FOLDER].contains(&file)
-            || (self.mirror.listings.contains_key(&file)
-                && !self.mirror.entries.contains_key(&file));
-        if is_bare {
-            return Ok(self.bare_folder(file));
+        let is_bare = |file: &FileId| {
+            [FileId::ROOT, VERSIONS_FOLDER].contains(file)
+                || (self.mirror.listings.contains_key(file) && !self.mirror.entries.contains_key(file))
+        };
+        if let Some(folder) = self.nodes.file(node).filter(is_bare) {
+            return Ok(self.bare_folder(folder));
         }
-        let file = self.revalidated(now, node)?;
-        let stat = self.stat_of(file).ok_or_else(not_found)?;
+        let shown = self.revalidated(now, node)?;
+        let stat = self.stat_of(shown);
         self.settled(now, Stat { node, ..stat })
     }
 
@@ -52,9 +50,9 @@ impl Drive {
         if folder == VERSIONS_FOLDER {
             return Ok(Vec::new());
         }
-        let mut slot =
-            after.map_or(Slot::start_of(folder), |key| Slot { folder, key: key.clone() });
-        let next = || self.next_stat(&mut slot).map(|stat| Listed { key: slot.key.clone(), stat });
+        let mut spot =
+            after.map_or(start_of(folder), |key| Spot { folder, key: key.clone() });
+        let next = || self.next_stat(&mut spot).map(|stat| Listed { key: spot.key.clone(), stat });
         Ok(std::iter::from_fn(next).take(limit).collect())
     }
 
@@ -64,7 +62,7 @@ impl Drive {
         let is_saved = !draft.dirty && draft.live.changes > 0;
         let mut handles = draft.live.handles.iter().map(|handle| &self.drafts.handles[handle]);
         // Once it has closed and all is saved, it gets the save, which later writers cannot alter.
-        (draft.attachment == Attachment::Introduces && draft.mark.is_none())
+        (draft.is_new() && draft.mark.is_none())
             || handles.any(|handle| {
                 (handle.opener.process == process || handle.writers.contains(&Some(process)))
                     && !(handle.flushed && is_saved)
@@ -82,41 +80,23 @@ impl Drive {
     }
 
     /// Notes the version that a read-only open really got: it is the base of the caller's next save.
-    pub fn open_read(&mut self, caller: &Caller, node: NodeId, version: OpId) {
-        if let Some(file) = self.nodes.file(node) {
-            self.note_read(caller, Base { file, version });
+    pub fn open_read(&mut self, now: Now, caller: &Caller, node: NodeId, version: OpId) {
+        if let Some(shown) = self.shown_as(node) {
+            self.note_read(now, caller, &shown, version);
         }
-    }
-
-    pub(super) fn note_read(&mut self, caller: &Caller, base: Base) {
-        let Some((folder, name)) = self.position_of(base.file) else { return };
-        let slot = Slot::new(folder, name);
-        let is_shell = self.settings.is_shell(&caller.program);
-        let is_copier = self.settings.is_copier(&caller.program);
-        let is_previewer = self.settings.is_previewer(&caller.program);
-        self.bases.update(&slot, |memory| {
-            if is_copier {
-                let earlier = memory.before_copying(caller).unwrap_or(base);
-                memory.set_process(caller.process, earlier, Origin::Copying);
-            } else if !is_shell {
-                memory.set_process(caller.process, base, Origin::Reading);
-            }
-            if !is_previewer {
-                memory.set_user(caller.uid, base);
-            }
-        });
     }
 
     /// The id of a folder whose names are known well enough to use.
     pub(super) fn enter(&mut self, now: Now, folder: NodeId) -> Result<FileId, Stop> {
-        let folder = self.nodes.file(folder).ok_or_else(not_found)?;
+        let node = folder;
+        let folder = self.nodes.file(node).ok_or_else(not_found)?;
         if folder == VERSIONS_FOLDER {
             return Ok(folder);
         }
         let is_deleted = self.queue.index.placements.last(&folder).is_some()
             && self.position_of(folder).is_none();
         if is_deleted || !self.is_folder(folder) {
-            return Err(match self.position_of(folder) {
+            return Err(match self.shown_as(node) {
                 Some(_) => Errno::NotFolder.because("it is not a folder"),
                 None => not_found(),
             });
@@ -125,13 +105,12 @@ impl Drive {
         Ok(folder)
     }
 
-    /// The id of a file that exists, by a view of its folder that is as new as can be had.
-    pub(super) fn revalidated(&mut self, now: Now, node: NodeId) -> Result<FileId, Stop> {
-        let file = self.nodes.file(node).ok_or_else(not_found)?;
-        let (folder, _) = self.position_of(file).ok_or_else(not_found)?;
-        match self.visit(now, folder) {
+    /// What shows as `node`, by a view of its folder that is as new as can be had.
+    pub(super) fn revalidated(&mut self, now: Now, node: NodeId) -> Result<Shown, Stop> {
+        let shown = self.shown_as(node).ok_or_else(not_found)?;
+        match self.visit(now, shown.place.folder) {
             Err(need @ Stop::Need(_)) => Err(need),
-            _ => Ok(file),
+            _ => Ok(shown),
         }
     }
 

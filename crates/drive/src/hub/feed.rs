@@ -70,7 +70,8 @@ impl Drive {
                     self.end_reservation(now, reservation.id, position)
                 }
                 News::Unlocked(file) if self.mirror.entries.contains_key(&file) => {
-                    let unlocked = Invalidation::Unlocked(self.nodes.node(file));
+                    let shown = self.place_of(file).and_then(|it| self.shown_at(&it.spot()));
+                    let unlocked = Invalidation::Unlocked(shown.map_or(file.into(), |it| it.node));
                     self.tasks.push_back(Task::Invalidate(unlocked));
                 }
                 News::Notice(notice) => self.handle_notice(*notice),

@@ -251,7 +251,7 @@ impl Drive {
         let listings = &self.mirror.listings;
         let parents = listings.keys().filter_map(|id| self.mirror.entry(*id)).map(|it| it.parent);
         let open = self.drafts.all.values().map(|draft| draft.place.folder);
-        let local = self.irreplaceable_files().map(|(_, place)| place.folder);
+        let local = self.irreplaceable_files().map(|place| place.folder);
         let needed: BTreeSet<_> =
             parents.chain(open).chain(local).chain([FileId::ROOT, in_use]).collect();
         let is_spare = |folder: &FileId| {

@@ -6,10 +6,8 @@ mod outcomes;
 mod refused;
 mod stranded;
 
-use rushes_ledger::{Entry, Place, Position, Update};
+use rushes_ledger::{Entry, FileId, Place, Position, Spot, Update};
 
-use crate::state::Slot;
-use crate::state::queue::Action;
 use crate::{Drive, Now, Task, side_name};
 
 impl Drive {
@@ -34,9 +32,6 @@ impl Drive {
                 Update::Absent { .. } => None,
             };
             places.extend(self.place_of(update.file()));
-            // A file that is deleted elsewhere shows where its queued save was made.
-            let queued = self.queue.edits_of(update.file()).find(|op| op.save().is_some());
-            places.extend(queued.into_iter().flat_map(|op| op.places().cloned()));
             for entry in new.into_iter().chain(self.mirror.entry(update.file())) {
                 places.extend(shown_as(entry));
             }
@@ -47,17 +42,20 @@ impl Drive {
     /// Takes in the state of some files at log index `index`.
     fn apply_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let (mut departed, mut has_lost_folder) = (Vec::new(), false);
+        let folders = self.folders_displaced_by(&updates);
         for update in updates {
             match update {
-                Update::Present(entry) => {
-                    self.make_way_for(&entry, index);
-                    self.learn_entry(*entry, index, Some(now.wall_ns));
-                }
+                Update::Present(entry) => self.learn_entry(*entry, index, Some(now.wall_ns)),
                 Update::Absent { folder, file } => {
                     has_lost_folder |= self.is_folder(file);
                     self.mirror.absent(folder, file, index);
                     departed.push(file);
                 }
+            }
+        }
+        for (spot, folder) in folders {
+            if self.mirror.at(&spot) != Some(folder) && self.queue.last_at(&spot).is_none() {
+                self.note_folder_left(&spot, folder, None);
             }
         }
         for folder in departed {
@@ -71,30 +69,24 @@ impl Drive {
         }
     }
 
-    /// A deleted file whose late save went to its successor can come back as a file of its own.
+    /// The folders that `updates` may take from their names.
+    fn folders_displaced_by(&self, updates: &[Update]) -> Vec<(Spot, FileId)> {
+        let occupants = updates.iter().filter_map(|update| match update {
+            Update::Present(entry) => self.mirror.at(&entry.place().spot()),
+            Update::Absent { .. } => None,
+        });
+        let known = updates.iter().map(Update::file).chain(occupants);
+        let folders = known.filter_map(|it| self.mirror.entry(it)).filter(|it| it.is_folder());
+        folders.map(|entry| (entry.place().spot(), entry.id)).collect()
+    }
+
     fn learn_entry(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) {
-        let file = entry.id;
+        let node = self.nodes.node(entry.id);
         self.mirror.present(entry, index, now_ns);
-        if self.mirror.entry(file).is_some() {
-            self.nodes.unmerge(file);
-        }
+        self.keep_apart(node);
     }
 
-    /// News of a name's next owner can come before news of the queued rename that freed the name.
-    /// The renamed file must not vanish in between.
-    fn make_way_for(&mut self, entry: &Entry, index: u64) {
-        if let Some(former) = self.mirror.at(&Slot::new(entry.parent, &entry.name))
-            && former != entry.id
-            && let Some(turn) = self.queue.index.placements.all(&former).next()
-            && let op = &self.queue.ops[&turn]
-            && let Action::Rename { to, .. } = &op.action
-            && !op.progress.never_sent
-        {
-            self.mirror.relocate(former, to.clone(), index);
-        }
-    }
-
-    fn leave_folder(&mut self, folder: rushes_ledger::FileId) {
+    fn leave_folder(&mut self, folder: FileId) {
         self.mirror.drop_listing(folder);
         self.touched_ns.remove(&folder);
         self.listings.forget(folder);

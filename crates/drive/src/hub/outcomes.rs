@@ -8,8 +8,7 @@ use rushes_ledger::{
     Submission, Update, Verdict,
 };
 
-use crate::state::Slot;
-use crate::state::queue::{Action, Op, Turn};
+use crate::state::queue::{Action, Op, Put, Turn};
 use crate::{Content, Drive, Invalidation, Now, Source, Task};
 
 /// Keeps a hub that answers nothing useful from being asked in a tight loop.
@@ -81,7 +80,7 @@ impl Drive {
         match &hold {
             Hold::Behind(_) => self.queue.put_back(turn, None, after(RESEND_AFTER)),
             Hold::NoReceipt => {
-                if let Some(content) = self.queue.ops[&turn].save().map(|it| it.content.clone()) {
+                if let Some(content) = self.queue.ops[&turn].content().cloned() {
                     self.queue.uploads.void(&content);
                 }
                 self.queue.put_back(turn, None, after(RETRY_HELD_AFTER));
@@ -111,66 +110,73 @@ impl Drive {
         let op = &self.queue.ops[&turn];
         let mut places = self.places_of(&updates);
         places.extend(op.places().cloned().chain(self.place_of(op.file)));
-        let sealed = op.save().and_then(|save| self.queue.uploads.sealed(&save.content));
+        let sealed = op.content().and_then(|content| self.queue.uploads.sealed(content));
         if op.is_kind(SaveKind::Exclusive) && matches!(verdict, Verdict::Committed { .. }) {
             self.await_feed(op.id, at);
         }
         self.observing(now.wall_ns, places, |drive| {
             let Some(mut op) = drive.queue.remove(turn) else { return };
             let landed = match verdict {
-                Verdict::Committed { file } | Verdict::Conflict { file, .. } => file,
+                Verdict::Committed { file }
+                | Verdict::Conflict { file, .. }
+                | Verdict::Kept { file, .. } => file,
                 _ => op.file,
             };
-            // A save that went to its name's successor leaves the old file a file of its own.
-            let lives_on =
-                updates.iter().any(|it| matches!(it, Update::Present(it) if it.id == op.file));
-            // A merge renames the operations in flight, whose answers are still about the old file.
-            let may_merge = matches!(op.action, Action::Save(_) | Action::MakeFolder { .. })
-                && drive.nodes.merged_into(landed) != op.file
-                && updates.iter().any(|it| it.file() == op.file);
-            if landed != op.file && !lives_on && may_merge {
-                drive.merge(op.file, landed);
-                op.places().for_each(|place| drive.merge_predecessor(place, op.file, landed));
-            } else if matches!(
-                (&op.action, &verdict),
-                (Action::MakeFolder { .. }, Verdict::Committed { .. })
-            ) {
-                drive.adopt_folder(now, landed);
+            if let (Action::MakeFolder { .. }, Verdict::Committed { .. }) = (&op.action, &verdict) {
+                // A merge renames the operations in flight, whose answers are still about the old id.
+                if landed == op.file {
+                    drive.adopt_folder(now, landed);
+                } else if drive.nodes.merged_into(landed) != op.file {
+                    drive.merge_folder(op.file, landed);
+                }
             }
+            let named: Vec<_> = updates.iter().map(Update::file).collect();
             drive.apply_updates(now, at.index, updates);
             if let Verdict::Refused(refusal) = verdict {
                 return drive.refused(now, *op, &refusal);
             }
-            // The file's ctime must not move when its save commits, or tar and git see a change.
-            if let Some(known) = drive.mirror.entries.edit(&op.file).filter(|_| op.is_visible()) {
-                known.changed_ns = op.queued_ns;
-            } else if matches!(op.action, Action::Delete { .. })
-                && drive.queue.last_of(op.file).is_none()
-            {
-                drive.nodes.forget(op.file);
+            for file in named.into_iter().filter(|it| !drive.mirror.entries.contains_key(it)) {
+                drive.nodes.forget(file);
             }
-            if let (Action::Save(save), Some(content)) = (&mut op.action, sealed) {
-                save.content = Content::Blocks(content);
+            drive.keep_looks(&op, landed);
+            if let (Action::Put(Put { filling, .. }) | Action::Move { filling, .. }, Some(content)) =
+                (&mut op.action, sealed)
+            {
+                filling.content = Content::Blocks(content);
+            }
+            if let Some(content) = sealed.filter(|_| op.put().is_some()) {
                 drive.tasks.push_back(Task::Committed { file: landed, content });
             }
-            if !matches!(op.save().map(|save| &save.content), Some(Content::Staged { .. })) {
+            if !matches!(op.content(), Some(Content::Staged { .. })) {
                 drive.queue.remember(turn, op, now.wall());
             }
         });
     }
 
-    /// The hub found a folder of the same name, or a file, and `from` is now another name for it.
-    fn merge(&mut self, from: FileId, into: FileId) {
+    /// A file's inode and ctime must not change when its save commits, or tar and git see a change.
+    fn keep_looks(&mut self, op: &Op, file: FileId) {
+        let is_seen = op.filling().is_some()
+            || op.placement().flatten().is_some()
+            || matches!(op.action, Action::SetAttributes { .. } | Action::SetFolderAttributes(_));
+        let Some(known) = is_seen.then(|| self.mirror.entries.edit(&file)).flatten() else { return };
+        known.changed_ns = op.queued_ns;
+        if let Some((at, _, filling)) = op.filling()
+            && known.entry.place().spot() == at.spot()
+            && !known.entry.is_folder()
+        {
+            self.nodes.bind(filling.node, file);
+            self.keep_apart(filling.node);
+        }
+    }
+
+    /// The hub found a folder of the same name, and `from` is now another id for it.
+    fn merge_folder(&mut self, from: FileId, into: FileId) {
         self.nodes.merge(from, into);
         self.queue.follow_alias(from, into);
-        self.bases.merge_folder(from, into);
-        let drafts = self.drafts.all.iter();
-        let affected = drafts.filter(|(_, it)| it.file == from || it.place.folder == from);
-        for id in affected.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.drafts.relink(id, |draft| {
-                let ids = [&mut draft.file, &mut draft.place.folder];
-                ids.into_iter().filter(|id| **id == from).for_each(|id| *id = into);
-            });
+        self.bases.copy_folder(from, into);
+        let drafts = self.drafts.all.iter().filter(|(_, it)| it.place.folder == from);
+        for id in drafts.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.drafts.relink(id, |draft| draft.place.folder = into);
         }
         self.tasks.push_back(Task::Invalidate(Invalidation::Folder(self.nodes.node(from))));
     }
@@ -179,34 +185,20 @@ impl Drive {
         let path = op.places().last().map_or_else(|| self.path_of(op.file), |it| self.path_to(it));
         match &op.action {
             // Losing is what these are for.
-            Action::Save(save)
-                if matches!(save.kind, Some(SaveKind::Backup | SaveKind::Exclusive)) => {}
+            _ if op.is_kind(SaveKind::Backup) || op.is_kind(SaveKind::Exclusive) => {}
             // An old copy of this disk can hold either as the ordinary save that it began as, and
             // gets the first verdict. No ordinary save is refused for these reasons.
-            Action::Save(_) if matches!(refusal, Refusal::Stale | Refusal::Moved) => {}
-            Action::Save(save)
-                if save.content == Content::Empty
+            Action::Put(_) if matches!(refusal, Refusal::Stale | Refusal::Moved) => {}
+            Action::Put(put)
+                if put.filling.content == Content::Empty
                     && matches!(refusal, Refusal::NameTaken | Refusal::Forbidden) => {}
-            Action::Save(_) => {
+            Action::Put(_) => {
                 self.keep_here(now, op, "refused", &format!("was refused by the hub: {refusal}"))
             }
             // The hub itself tells people of refused moves and of folders that were kept.
-            Action::Rename { to, .. } => self.withdraw_removals_at(op.file, to),
+            Action::Move { .. } | Action::MoveFolder { .. } => {}
             _ if matches!(refusal, Refusal::NotFound | Refusal::NotEmpty) => {}
             _ => self.tell(now, path, format!("was not changed: {refusal}")),
-        }
-    }
-
-    /// The file never got to `place`. Deleting it there, or replacing it with a newer backup, was
-    /// meant for a backup, and must not follow the id to the file that people work on.
-    fn withdraw_removals_at(&mut self, file: FileId, place: &Place) {
-        let slot = Slot::of(place);
-        for turn in self.queue.index.names.all(&slot).collect::<Vec<_>>() {
-            let op = &self.queue.ops[&turn];
-            let is_deletion = matches!(op.action, Action::Delete { version: Some(_), .. });
-            if op.file == file && (is_deletion || op.is_kind(SaveKind::Backup)) {
-                self.queue.remove(turn);
-            }
         }
     }
 
@@ -225,10 +217,9 @@ impl Drive {
                 (Change::Release { reservation }, Verdict::Done) => {
                     self.end_reservation(now, *reservation, position)
                 }
-                // Whoever chose this version knows of it, but a program with the file loaded does not.
                 (Change::Resolve { .. } | Change::Restore { .. }, Verdict::Committed { file }) => {
-                    if let Some(slot) = self.place_of(*file).as_ref().map(Slot::of) {
-                        self.bases.update(&slot, |memory| memory.forget_users());
+                    if let Some(place) = self.place_of(*file) {
+                        self.forget_users_bases(&place.spot());
                     }
                 }
                 _ => {}

@@ -1,7 +1,9 @@
 //! Saves that the hub refused outright, or that this machine's disk has damaged. Each is kept
 //! nowhere else, so it must stay within reach.
 
-use crate::state::queue::{Action, Op, Progress};
+use rushes_ledger::Place;
+
+use crate::state::queue::{Action, Filling, Op, Progress, Put};
 use crate::{Content, Drive, Now, Source};
 
 impl Drive {
@@ -11,7 +13,7 @@ impl Drive {
         self.queue.uploads.abandon(source);
         let is_damaged = |content: &Content| matches!(content, Content::Staged { snapshot, .. } if Source::Snapshot(*snapshot) == source);
         let ops = self.queue.ops.iter().filter(|(_, op)| !op.is_local());
-        let damaged = ops.filter(|(_, op)| op.save().is_some_and(|save| is_damaged(&save.content)));
+        let damaged = ops.filter(|(_, op)| op.put().is_some_and(|put| is_damaged(&put.filling.content)));
         for turn in damaged.map(|(turn, _)| *turn).collect::<Vec<_>>() {
             let op = &self.queue.ops[&turn];
             let places = op.places().cloned().chain(self.place_of(op.file)).collect();
@@ -26,13 +28,13 @@ impl Drive {
 
     /// Makes a save that has left the queue a file of this workstation only, with `note` in its name.
     pub(super) fn keep_here(&mut self, now: Now, mut op: Op, note: &str, why: &str) {
-        let Action::Save(save) = &mut op.action else { return };
-        let path = self.path_to(&save.place);
+        let Action::Put(Put { at, filling, .. }) = op.action else { return };
+        let path = self.path_to(&at);
         let note = format!("{note}, {:x}", op.id.sequence ^ op.id.incarnation);
-        save.place.name = save.place.name.with_note(&note);
-        (save.base, save.kind) = (None, None);
-        let text = format!("{why}. It is on this workstation only, as {}", save.place.name);
+        let at = Place { name: at.name.with_note(&note), ..at };
+        let text = format!("{why}. It is on this workstation only, as {}", at.name);
         (op.file, op.backup_of, op.progress) = (self.new_file_id(), None, Progress::default());
+        op.action = Action::Put(Put::creation(at, Filling { node: op.file.into(), ..filling }, None));
         self.observing(now.wall_ns, op.places().cloned().collect(), |drive| drive.queue.push(op));
         self.tell(now, path, text);
         self.ask_for_cut_off_folders();

@@ -7,23 +7,22 @@ use std::collections::BTreeSet;
 
 use rushes_ledger::{FileId, Place};
 
-use crate::state::Slot;
 use crate::state::queue::Action;
+use crate::state::spot_of;
 use crate::{Drive, Now};
 
 impl Drive {
     /// The local files that are no mere caches, saved or only open so far.
-    pub(super) fn irreplaceable_files(&self) -> impl Iterator<Item = (FileId, &Place)> {
-        let saved = self.queue.index.local.turns().map(|turn| &self.queue.ops[&turn]);
-        let saved = saved.filter_map(|op| Some((op.file, &op.save()?.place)));
-        let open = self.drafts.introduced.values().filter(|file| self.is_local_file(**file));
-        let open = open.filter_map(|file| Some((*file, &self.drafts.introducing(*file)?.place)));
-        saved.chain(open).filter(|(_, place)| !self.settings.is_cache(&place.name))
+    pub(super) fn irreplaceable_files(&self) -> impl Iterator<Item = &Place> {
+        let saved = self.queue.index.local.turns().filter_map(|turn| self.queue.ops[&turn].put());
+        let open = self.drafts.all.values().filter(|draft| draft.is_local && draft.is_new());
+        let places = saved.map(|put| &put.at).chain(open.map(|draft| &draft.place));
+        places.filter(|place| !self.settings.is_cache(&place.name))
     }
 
     /// A folder that no path leads to may only have moved out of sight. Listing it tells.
     pub(super) fn ask_for_cut_off_folders(&mut self) {
-        let folders: BTreeSet<_> = self.irreplaceable_files().map(|(_, it)| it.folder).collect();
+        let folders: BTreeSet<_> = self.irreplaceable_files().map(|place| place.folder).collect();
         for folder in folders {
             if self.online && self.lineage(folder).last() != Some(&FileId::ROOT) {
                 self.ask_for(folder);
@@ -41,28 +40,30 @@ impl Drive {
 
     pub(super) fn rescue_files_in(&mut self, now: Now, folder: FileId) {
         self.drop_caches_in(folder);
-        let stranded = self.irreplaceable_files().filter(|(_, place)| place.folder == folder);
-        let stranded: Vec<_> = stranded.map(|(file, place)| (file, place.name.clone())).collect();
-        for (file, mut name) in stranded {
-            if self.occupant(&Slot::new(FileId::ROOT, &name)).is_some() {
+        let stranded = self.irreplaceable_files().filter(|place| place.folder == folder);
+        for old in stranded.cloned().collect::<Vec<_>>() {
+            let mut name = old.name.clone();
+            if self.shown_at(&spot_of(FileId::ROOT, &name)).is_some() {
                 name = name.with_note(&format!("{:x}", self.new_local_id()));
             }
             let place = Place { folder: FileId::ROOT, name };
-            self.observing(now.wall_ns, vec![place.clone()], |drive| drive.put_at(file, &place));
+            self.observing(now.wall_ns, vec![place.clone()], |drive| drive.move_local_file(&old, &place));
             let text = "is now at the top of the drive, as its folder has gone. It is still on \
                         this workstation only";
             self.tell(now, self.path_to(&place), text);
         }
     }
 
-    fn put_at(&mut self, file: FileId, place: &Place) {
-        self.move_drafts(file, file, place, None);
-        if let Some((turn, _)) = self.queue.last_of(file) {
+    fn move_local_file(&mut self, from: &Place, to: &Place) {
+        if let Some(turn) = self.queue.last_at(&from.spot()) {
             self.queue.rewrite(turn, |op| {
-                if let Action::Save(save) = &mut op.action {
-                    save.place = place.clone();
+                if let Action::Put(put) = &mut op.action {
+                    put.at = to.clone();
                 }
             });
+        }
+        for id in self.drafts.ids_at(&from.spot()) {
+            self.drafts.relink(id, |draft| draft.place = to.clone());
         }
     }
 }

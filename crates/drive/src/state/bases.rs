@@ -1,271 +1,173 @@
-//! What each process and each user last read or saved at each name.
+//! What each process and each user last read, saved or found missing at each name.
 //!
-//! Both survive a restart, since programs can outlive this one. Past the bounds the names used
-//! longest ago are forgotten, and a save there is based on the version present when it opens the file.
+//! It is all on the disk, since programs outlive this process, and a base that was forgotten would
+//! let its program overwrite a colleague. Only the names in use are in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use rushes_ledger::{FileId, OpId};
+use rushes_ledger::{Base, FileId, NameKey, OpId, Spot};
 use serde::{Deserialize, Serialize};
 
-use super::Slot;
-use super::table::Table;
-use crate::{Caller, ProcessId};
+use super::disk_table::DiskTable;
+use crate::{ProcessId, Row, StoredRows};
 
-/// Names plus process records. Numbered frames are counted apart from everything else, so that
-/// playing a few sequences does not push out the project file that was opened last week.
-const MAX_RECORDS: [usize; 2] = [200_000, 50_000];
-const MAX_PROCESSES_PER_NAME: usize = 128;
+/// Past this, the records changed longest ago get rows of their own, so that a read stays cheap.
+const MAX_RECORDS_IN_ROW: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Base {
-    pub file: FileId,
-    pub version: OpId,
+pub(crate) enum Owner {
+    Process(ProcessId),
+    User(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ProcessBase {
-    process: ProcessId,
+pub(crate) struct Record {
+    pub owner: Owner,
+    /// [`Base::Nothing`] is a process's miss.
     pub base: Base,
     pub origin: Origin,
-    /// That file has since lost the name, by a change made on this workstation.
-    pub is_retired: bool,
-    /// Recorded since the start, so its start time is surely not from an earlier boot.
-    #[serde(skip)]
-    is_of_this_boot: bool,
+    /// It also counts while the name is empty.
+    pub outlasts_file: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until_ns: Option<i64>,
 }
 
-/// How a process came by its base.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// How an owner came by its base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
-    /// It is a copier, and took over what its user had read before it looked at the file.
+    Missing,
+    /// It is a copier, and took over what its user knew before it looked at the file.
     Copying,
     /// It has only written the file.
     Saving,
     Reading,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+impl Record {
+    pub fn new(owner: Owner, base: Base, origin: Origin) -> Self {
+        let outlasts_file = has_loaded(owner, origin);
+        Self { owner, base, origin, outlasts_file, until_ns: None }
+    }
+
+    pub fn holds_at(&self, wall_ns: i64) -> bool {
+        self.until_ns.is_none_or(|until_ns| wall_ns < until_ns)
+    }
+}
+
+/// Such a process holds the file's content, so its save contests a colleague's deletion.
+pub(crate) fn has_loaded(owner: Owner, origin: Origin) -> bool {
+    matches!(owner, Owner::Process(_)) && origin == Origin::Reading
+}
+
+/// All that is remembered of one name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Memory {
-    users: Vec<(u32, Base)>,
-    used: u64,
     /// Least recently changed first.
-    #[serde(default)]
-    processes: Vec<ProcessBase>,
-    /// Stands for the processes that were dropped from the list: the oldest base among them, and
-    /// their latest start. Using it can make a needless conflict, but never an overwrite.
-    #[serde(skip)]
-    dropped: Option<(Base, u64)>,
-    /// Forgotten once this workstation saves or moves another file there.
+    pub records: Vec<Record>,
+    /// Until when each user's miss counts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub misses: Vec<(u32, i64)>,
+    /// Some records are in [`Bases::spilled`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_spilled: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub departure: Option<Departure>,
 }
 
-/// The file or folder that last lost a name by a change made on this workstation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Departure {
-    pub file: FileId,
-    pub wall_ns: i64,
-    /// Their bases at that moment.
-    users: Vec<(u32, Base)>,
+/// What last left a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Departure {
+    /// A file, by a change made here. It is forgotten when this workstation fills the name.
+    File {
+        wall_ns: i64,
+        /// The version that was seen, if it left by a move, which does not check that.
+        moved: Option<OpId>,
+        was_render: bool,
+    },
+    /// `wall_ns` is `None` if a colleague moved or deleted it.
+    Folder { folder: FileId, wall_ns: Option<i64> },
 }
 
 impl Memory {
-    pub fn of_user(&self, uid: u32) -> Option<Base> {
-        base_of(&self.users, uid)
-    }
-
-    /// The user's base from before the departure, unless they have read a later file there.
-    pub fn former_of_user(&self, uid: u32) -> Option<Base> {
-        base_of(&self.departure.as_ref()?.users, uid).filter(|_| self.of_user(uid).is_none())
-    }
-
-    pub fn of_process(&self, process: ProcessId) -> Option<ProcessBase> {
-        let recorded = self.processes.iter().find(|record| record.process == process);
-        recorded.copied().or_else(|| {
-            let (base, latest_start) = self.dropped?;
-            (process.started <= latest_start).then_some(ProcessBase {
-                process,
-                base,
-                origin: Origin::Saving,
-                is_retired: false,
-                is_of_this_boot: true,
-            })
-        })
-    }
-
-    pub fn set_user(&mut self, uid: u32, base: Base) {
-        self.users.retain(|(user, _)| *user != uid);
-        // Most names have one of each, and there are many names.
-        self.users.reserve_exact(1);
-        self.users.push((uid, base));
-    }
-
-    pub fn set_process(&mut self, process: ProcessId, base: Base, origin: Origin) {
-        let at = self.processes.iter().position(|record| record.process == process);
-        let origin = at.map_or(origin, |at| self.processes[at].origin.max(origin));
-        let record =
-            ProcessBase { process, base, origin, is_retired: false, is_of_this_boot: true };
-        if at.is_some_and(|at| self.processes[at] == record) {
-            return;
-        }
-        self.processes.retain(|other| other.process != process);
-        self.processes.reserve_exact(1);
-        self.processes.push(record);
-        if self.processes.len() > MAX_PROCESSES_PER_NAME
-            && let oldest = self.processes.remove(0)
-            && oldest.is_of_this_boot
-        {
-            let (_, latest_start) = self.dropped.get_or_insert((oldest.base, 0));
-            *latest_start = oldest.process.started.max(*latest_start);
+    pub fn set(&mut self, record: Record) {
+        if !self.records.contains(&record) {
+            self.records.retain(|other| other.owner != record.owner);
+            self.records.push(record);
         }
     }
 
-    /// The base from before a copier looked at the file. rsync looks from two processes, a parent
-    /// and its child.
-    pub fn before_copying(&self, copier: &Caller) -> Option<Base> {
-        let earlier = self.processes.iter().rev().find(|record| {
-            record.process == copier.process
-                || (record.origin == Origin::Copying && copier.ancestors.contains(&record.process))
-        });
-        earlier.map(|record| record.base).or_else(|| self.of_user(copier.uid))
-    }
-
-    /// A child's save counts as its parent's. A parent that never touched the file needs no record.
-    pub fn advance(&mut self, ancestors: &[ProcessId], base: Base) {
-        let parents = self.processes.extract_if(.., |it| ancestors.contains(&it.process));
-        let parents: Vec<_> = parents.map(|record| ProcessBase { base, ..record }).collect();
-        self.processes.extend(parents);
-    }
-
-    pub fn forget_users(&mut self) {
-        self.users.clear();
-        self.departure.iter_mut().for_each(|departure| departure.users.clear());
-    }
-
-    fn records(&self) -> usize {
-        1 + self.processes.len()
+    /// This workstation has filled the name, so nobody here is missing a colleague's file.
+    pub fn note_filled(&mut self) {
+        self.records.retain(|record| record.origin != Origin::Missing);
+        self.misses.clear();
+        self.departure.take_if(|it| matches!(it, Departure::File { .. }));
     }
 }
 
-#[derive(Default)]
-struct Class {
-    by_use: BTreeMap<u64, Slot>,
-    records: usize,
-}
-
-#[derive(Default)]
 pub(crate) struct Bases {
-    pub names: Table<b'b', Slot, Memory>,
-    classes: [Class; 2],
-    clock: u64,
+    pub names: DiskTable<b'B', FileId, NameKey, Memory>,
+    pub spilled: DiskTable<b'P', FileId, (NameKey, ProcessId), Record>,
 }
 
 impl Bases {
-    pub fn rebuild(&mut self) {
-        for (slot, memory) in self.names.iter() {
-            let class = &mut self.classes[class_of(slot)];
-            class.by_use.insert(memory.used, slot.clone());
-            class.records += memory.records();
-            self.clock = self.clock.max(memory.used);
-        }
+    pub fn new(disk: &Arc<dyn StoredRows>) -> Self {
+        Self { names: DiskTable::new(disk.clone()), spilled: DiskTable::new(disk.clone()) }
     }
 
-    pub fn update(&mut self, slot: &Slot, change: impl FnOnce(&mut Memory)) {
-        let index = class_of(slot);
-        let class = &mut self.classes[index];
-        let mut memory = self.names.edit_volatile(slot).map_or_else(Memory::default, |memory| {
-            class.by_use.remove(&memory.used);
-            class.records -= memory.records();
-            std::mem::take(memory)
-        });
-        let before = (memory.users.clone(), memory.processes.clone(), memory.departure.clone());
-        change(&mut memory);
-        self.clock += 1;
-        memory.used = self.clock;
-        class.by_use.insert(self.clock, slot.clone());
-        class.records += memory.records();
-        // Reading one version again, as playback does, writes nothing.
-        if (&memory.users, &memory.processes, &memory.departure)
-            == (&before.0, &before.1, &before.2)
-        {
-            self.names.insert_volatile(slot.clone(), memory);
-        } else {
-            self.names.insert(slot.clone(), memory);
-        }
-        while self.classes[index].records > MAX_RECORDS[index]
-            && let Some((_, oldest)) = self.classes[index].by_use.pop_first()
-        {
-            self.take(&oldest);
-        }
+    pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        self.names.take_rows(out);
+        self.spilled.take_rows(out);
     }
 
-    pub fn take(&mut self, slot: &Slot) -> Option<Memory> {
-        let memory = self.names.remove(slot)?;
-        let class = &mut self.classes[class_of(slot)];
-        class.by_use.remove(&memory.used);
-        class.records -= memory.records();
-        Some(memory)
-    }
-
-    /// The name is being emptied or given to another file. A process that read or saved the old one
-    /// knows nothing of that, and must not overwrite whatever comes next. Returns all that was known.
-    pub fn retire(&mut self, slot: &Slot, by: Option<&Caller>) -> Option<Memory> {
-        let memory = self.take(slot)?;
-        let knows =
-            |process| by.is_some_and(|by| by.process == process || by.ancestors.contains(&process));
-        let unaware = memory.processes.iter().filter(|it| !knows(it.process));
-        let unaware: Vec<_> = unaware.map(|it| ProcessBase { is_retired: true, ..*it }).collect();
-        if !unaware.is_empty() {
-            self.update(slot, |empty| empty.processes = unaware);
-        }
-        Some(memory)
-    }
-
-    /// Forgets the bases that are versions of `file`. What was known of earlier files there stays.
-    pub fn forget_file(&mut self, slot: &Slot, file: FileId) {
-        let Some(mut memory) = self.take(slot) else { return };
-        memory.users.retain(|(_, base)| base.file != file);
-        memory.processes.retain(|record| record.base.file != file);
-        if !memory.users.is_empty() || !memory.processes.is_empty() || memory.departure.is_some() {
-            self.put_back(slot, memory);
-        }
-    }
-
-    /// Notes that `file` has left the name, where `known` is what [`Self::retire`] returned.
-    pub fn note_departure(&mut self, slot: &Slot, file: FileId, wall_ns: i64, known: &Memory) {
-        let departure = Departure { file, wall_ns, users: known.users.clone() };
-        self.update(slot, |memory| memory.departure = Some(departure));
-    }
-
-    /// Undoes [`Self::retire`].
-    pub fn put_back(&mut self, slot: &Slot, memory: Memory) {
-        self.update(slot, |known| *known = memory);
-    }
-
-    pub fn merge_folder(&mut self, from: FileId, into: FileId) {
-        let slots = self.names.range(Slot::start_of(from)..).map(|(slot, _)| slot);
-        let slots: BTreeSet<_> = slots.take_while(|slot| slot.folder == from).cloned().collect();
-        for slot in slots {
-            if let Some(memory) = self.take(&slot) {
-                self.update(&Slot { folder: into, key: slot.key }, |known| {
-                    memory.users.iter().for_each(|&(uid, base)| known.set_user(uid, base));
-                    for ProcessBase { process, base, origin, .. } in memory.processes {
-                        known.set_process(process, base, origin);
-                    }
-                });
+    /// It is sure to include whatever records `processes` have there.
+    pub fn get(&self, spot: &Spot, processes: &[ProcessId]) -> Memory {
+        let mut memory = self.names.get(&(spot.folder, spot.key.clone())).unwrap_or_default();
+        for &process in processes.iter().filter(|_| memory.has_spilled) {
+            if memory.records.iter().all(|record| record.owner != Owner::Process(process)) {
+                let spilled = self.spilled.get(&(spot.folder, (spot.key.clone(), process)));
+                // It has missed whatever has happened to the name since, so it errs on the safe side.
+                memory.records.extend(spilled.map(|it| Record { outlasts_file: true, ..it }));
             }
         }
+        memory
     }
-}
 
-fn base_of(users: &[(u32, Base)], uid: u32) -> Option<Base> {
-    users.iter().find(|(user, _)| *user == uid).map(|(_, base)| *base)
-}
+    pub fn update(&mut self, spot: &Spot, processes: &[ProcessId], change: impl FnOnce(&mut Memory)) {
+        let mut memory = self.get(spot, processes);
+        for &process in processes.iter().filter(|_| memory.has_spilled) {
+            self.spilled.remove(&(spot.folder, (spot.key.clone(), process)));
+        }
+        change(&mut memory);
+        let mut excess = memory.records.len().saturating_sub(MAX_RECORDS_IN_ROW);
+        memory.has_spilled |= excess > 0;
+        memory.records.retain(|record| match record.owner {
+            Owner::Process(process) if excess > 0 => {
+                self.spilled.insert((spot.folder, (spot.key.clone(), process)), *record);
+                excess -= 1;
+                false
+            }
+            _ => true,
+        });
+        let key = (spot.folder, spot.key.clone());
+        if memory == Memory::default() {
+            self.names.remove(&key);
+        } else {
+            self.names.insert(key, memory);
+        }
+    }
 
-/// 1 for a name such as `shot.1001.exr`, else 0.
-fn class_of(slot: &Slot) -> usize {
-    const FRAME_DIGITS: usize = 4;
-    let stem = slot.key.0.rsplitn(2, |&byte| byte == b'.').nth(1).unwrap_or_default();
-    usize::from(stem.iter().rev().take_while(|byte| byte.is_ascii_digit()).count() >= FRAME_DIGITS)
+    /// They stay at `from` too, as a hub that is restored may not merge the two again.
+    pub fn copy_folder(&mut self, from: FileId, into: FileId) {
+        for (key, record) in self.spilled.group(&from) {
+            self.spilled.insert((into, key), record);
+        }
+        for (key, copied) in self.names.group(&from) {
+            self.update(&Spot { folder: into, key }, &[], |memory| {
+                copied.records.into_iter().for_each(|record| memory.set(record));
+                memory.misses.extend(copied.misses);
+                memory.has_spilled |= copied.has_spilled;
+                memory.departure = copied.departure.or(memory.departure);
+            });
+        }
+    }
 }

@@ -6,25 +6,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rushes_ledger::{Attributes, FileId, OpId, Place, Predecessor, ReservationId};
+use rushes_ledger::{Attributes, Base, FileId, OpId, Place, Purpose, ReservationId, Spot};
 use serde::{Deserialize, Serialize};
 
-use super::Slot;
 use super::table::Table;
-use crate::{Caller, DraftId, HandleId, ProcessId, Saved};
+use crate::{Caller, DraftId, HandleId, NodeId, ProcessId, Saved};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
+    pub node: NodeId,
+    /// As in [`super::queue::Op::file`].
     pub file: FileId,
+    /// Where it will be saved. Only a rename made on this workstation changes that.
     pub place: Place,
     pub attachment: Attachment,
-    /// What its next save names as its base.
-    pub base: Option<OpId>,
-    /// What its first save names, if its name was emptied here before.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub predecessor: Option<Predecessor>,
-    /// The id of its next save, drawn ahead so that an old copy of this disk repeats that save
-    /// instead of making another.
+    /// That of its next save.
+    pub basis: Basis,
+    /// It stays on this workstation.
+    pub is_local: bool,
+    /// The id of its next save.
     pub next_save: OpId,
     pub attributes: Attributes,
     pub uid: u32,
@@ -37,19 +37,42 @@ pub(crate) struct Draft {
     pub live: Live,
 }
 
+/// What the hub is told of how a save came about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Basis {
+    pub base: Base,
+    /// The folder that `base` was read in, if another has taken its path.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced: Option<FileId>,
+    pub purpose: Purpose,
+}
+
+impl From<Base> for Basis {
+    fn from(base: Base) -> Self {
+        Self { base, replaced: None, purpose: Purpose::Edit }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Attachment {
-    /// Only the draft gives the file its name: no save of it is queued yet.
-    Introduces,
+    /// It was created at an empty name, and no save of it is queued yet.
+    Introduces {
+        /// It stands for a file that a colleague has taken from there, so half of it is no save.
+        has_lost_file: bool,
+    },
     Attached,
-    /// The file was unlinked or replaced here while it was open.
-    Detached,
+    /// It was unlinked or replaced here while it was open.
+    Detached {
+        /// False for scratch space: a new file that its own program has removed.
+        is_kept: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub saved: Saved,
     pub modified_ns: i64,
+    pub purpose: Purpose,
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +90,8 @@ pub(crate) struct Live {
     pub written: bool,
     /// Its old content was thrown away, so half of the new is worse than none.
     pub replacing: bool,
+    /// It was made to refill a name, so the file that the name shows is not its own.
+    pub is_refill: bool,
     /// A writer that died. After a crash, it is not known which.
     pub killed: Option<ProcessId>,
     pub tickets: u32,
@@ -76,15 +101,27 @@ pub(crate) struct Live {
 }
 
 impl Draft {
-    /// Its writer died while replacing the file's content.
-    pub fn is_abandoned(&self) -> bool {
-        self.live.killed.is_some() && self.live.replacing
+    pub fn is_new(&self) -> bool {
+        matches!(self.attachment, Attachment::Introduces { .. })
+    }
+
+    pub fn is_detached(&self) -> bool {
+        matches!(self.attachment, Attachment::Detached { .. })
+    }
+
+    /// What it holds can become a version: it has a name, and no writer died while replacing it.
+    pub fn can_be_saved(&self) -> bool {
+        !self.is_detached() && !(self.live.killed.is_some() && self.live.replacing)
+    }
+
+    pub fn has_history(&self) -> bool {
+        !self.is_local && self.attachment != Attachment::Detached { is_kept: false }
     }
 }
 
 /// Why a snapshot was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Purpose {
+pub(crate) enum Occasion {
     Mark,
     Send,
     Unfinished,
@@ -94,21 +131,30 @@ pub(crate) enum Purpose {
 pub(crate) struct Handle {
     pub draft: DraftId,
     pub opener: Caller,
-    /// What the opener last read, if that is older than what it opened, until it reads again.
-    pub outdated_base: Option<(OpId, Option<Predecessor>)>,
+    /// Until it reads or first changes the draft.
+    pub unread: Option<Unread>,
     /// The opener has closed a descriptor.
     pub flushed: bool,
     /// Other processes that have written through it; `None` stands for the kernel's writeback.
     pub writers: BTreeSet<Option<ProcessId>>,
 }
 
+/// What a handle's changes are built on if it makes them without reading.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Unread {
+    pub basis: Basis,
+    /// The version that it opened, if the basis agrees with that. Another writer's save supersedes it.
+    pub current: Option<OpId>,
+}
+
 #[derive(Default)]
 pub(crate) struct Drafts {
-    pub all: Table<b'd', DraftId, Draft>,
+    pub all: Table<b'D', DraftId, Draft>,
     pub handles: BTreeMap<HandleId, Handle>,
-    /// Oldest first. Detached drafts are in neither index.
-    by_file: BTreeMap<FileId, Vec<DraftId>>,
-    pub introduced: BTreeMap<Slot, FileId>,
+    /// Oldest first, detached ones included.
+    pub by_spot: BTreeMap<Spot, Vec<DraftId>>,
+    /// Those that are not detached.
+    by_node: BTreeSet<(NodeId, DraftId)>,
 }
 
 impl Drafts {
@@ -132,7 +178,7 @@ impl Drafts {
         self.all.remove(&id);
     }
 
-    /// For changes to its file, place or attachment.
+    /// For changes to its node, place or attachment.
     pub fn relink(&mut self, id: DraftId, change: impl FnOnce(&mut Draft)) {
         self.unindex(id);
         if let Some(draft) = self.all.edit(&id) {
@@ -141,48 +187,41 @@ impl Drafts {
         self.index(id);
     }
 
-    /// The hub will never hear of `file`, so what its open handles write has no history to go to.
-    pub fn orphan(&mut self, file: FileId) {
-        let ids = self.all.iter().filter(|(_, draft)| draft.file == file).map(|(id, _)| *id);
-        for id in ids.collect::<Vec<_>>() {
-            self.relink(id, |draft| draft.base = None);
-        }
+    pub fn ids_at(&self, spot: &Spot) -> Vec<DraftId> {
+        self.by_spot.get(spot).cloned().unwrap_or_default()
     }
 
-    pub fn ids_of(&self, file: FileId) -> Vec<DraftId> {
-        self.by_file.get(&file).cloned().unwrap_or_default()
+    /// Newest first, and none that is detached.
+    pub fn at(&self, spot: &Spot) -> impl Iterator<Item = (DraftId, &Draft)> + use<'_> {
+        let ids = self.by_spot.get(spot).into_iter().flatten().rev();
+        ids.map(|id| (*id, &self.all[id])).filter(|(_, draft)| !draft.is_detached())
     }
 
-    /// Newest first.
-    pub fn of(&self, file: FileId) -> impl Iterator<Item = (DraftId, &Draft)> {
-        let ids = self.by_file.get(&file).into_iter().flatten().rev();
-        ids.map(|id| (*id, &self.all[id]))
+    pub fn ids_of(&self, node: NodeId) -> Vec<DraftId> {
+        self.of(node).map(|(id, _)| id).collect()
     }
 
-    pub fn introducing(&self, file: FileId) -> Option<&Draft> {
-        self.of(file).map(|(_, draft)| draft).find(|it| it.attachment == Attachment::Introduces)
+    /// Newest first, and none that is detached.
+    pub fn of(&self, node: NodeId) -> impl Iterator<Item = (DraftId, &Draft)> {
+        let pairs = self.by_node.range((node, DraftId(0))..=(node, DraftId(u64::MAX)));
+        pairs.rev().map(|(_, id)| (*id, &self.all[id]))
     }
 
     fn index(&mut self, id: DraftId) {
         let Some(draft) = self.all.get(&id) else { return };
-        if draft.attachment != Attachment::Detached {
-            self.by_file.entry(draft.file).or_default().push(id);
-        }
-        if draft.attachment == Attachment::Introduces {
-            self.introduced.insert(Slot::of(&draft.place), draft.file);
-        }
+        self.by_spot.entry(draft.place.spot()).or_default().push(id);
+        self.by_node.extend((!draft.is_detached()).then_some((draft.node, id)));
     }
 
     fn unindex(&mut self, id: DraftId) {
         let Some(draft) = self.all.get(&id) else { return };
-        if let Some(ids) = self.by_file.get_mut(&draft.file) {
+        self.by_node.remove(&(draft.node, id));
+        let spot = draft.place.spot();
+        if let Some(ids) = self.by_spot.get_mut(&spot) {
             ids.retain(|other| *other != id);
             if ids.is_empty() {
-                self.by_file.remove(&draft.file);
+                self.by_spot.remove(&spot);
             }
-        }
-        if draft.attachment == Attachment::Introduces {
-            self.introduced.remove(&Slot::of(&draft.place));
         }
     }
 }

@@ -8,10 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use rushes_ledger::{Entry, FileId, NameKey, Place};
+use rushes_ledger::{Entry, FileId, NameKey, Spot};
 use serde::{Deserialize, Serialize};
 
-use super::Slot;
 use super::read_only::ReadOnlyFiles;
 use super::table::Table;
 
@@ -82,11 +81,11 @@ impl Mirror {
         self.entries.get(&file).is_some_and(|known| known.as_of > index)
     }
 
-    pub fn at(&self, slot: &Slot) -> Option<FileId> {
-        self.listings.get(&slot.folder)?.names.get(&slot.key).copied()
+    pub fn at(&self, spot: &Spot) -> Option<FileId> {
+        self.listings.get(&spot.folder)?.names.get(&spot.key).copied()
     }
 
-    pub fn next_key(&self, after: &Slot) -> Option<&NameKey> {
+    pub fn next_key(&self, after: &Spot) -> Option<&NameKey> {
         let names = &self.listings.get(&after.folder)?.names;
         names.range((Bound::Excluded(&after.key), Bound::Unbounded)).next().map(|(key, _)| key)
     }
@@ -136,14 +135,6 @@ impl Mirror {
         let committed_ns = i64::try_from(entry.committed.0).unwrap_or(0).saturating_mul(1_000_000);
         let changed_ns = now_ns.unwrap_or(committed_ns);
         self.entries.insert(entry.id, Box::new(Mirrored { entry, changed_ns, as_of: index }));
-    }
-
-    /// Moves an entry that is no newer than log index `index`, with no claim to know more about it.
-    pub fn relocate(&mut self, file: FileId, to: Place, index: u64) {
-        if let Some(known) = self.entries.get(&file).filter(|known| known.as_of <= index) {
-            let entry = Entry { parent: to.folder, name: to.name, ..known.entry.clone() };
-            self.present(entry, known.as_of, Some(known.changed_ns));
-        }
     }
 
     /// Records that `file` was not in `folder` at log index `index`.

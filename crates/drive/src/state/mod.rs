@@ -2,7 +2,6 @@
 //! rules that join them are in `calls` and `hub`.
 
 pub(crate) mod bases;
-#[cfg_attr(not(test), expect(dead_code))]
 pub(crate) mod disk_table;
 pub(crate) mod drafts;
 pub(crate) mod mirror;
@@ -15,33 +14,19 @@ pub(crate) mod table;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use rushes_ledger::{FileId, Name, NameKey, Place};
-use serde::{Deserialize, Serialize};
+use rushes_ledger::{FileId, Name, NameKey, Spot};
 
-/// A name in a folder, in any spelling.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Slot {
-    pub folder: FileId,
-    pub key: NameKey,
+pub(crate) fn spot_of(folder: FileId, name: &Name) -> Spot {
+    Spot { folder, key: name.key() }
 }
 
-impl Slot {
-    pub fn new(folder: FileId, name: &Name) -> Self {
-        Self { folder, key: name.key() }
-    }
+/// Sorts before every name in the folder, as no name is empty.
+pub(crate) fn start_of(folder: FileId) -> Spot {
+    Spot { folder, key: NameKey(Vec::new()) }
+}
 
-    pub fn of(place: &Place) -> Self {
-        Self::new(place.folder, &place.name)
-    }
-
-    /// Sorts before every name in the folder, as no name is empty.
-    pub fn start_of(folder: FileId) -> Self {
-        Self { folder, key: NameKey(Vec::new()) }
-    }
-
-    /// The next key in this slot's folder.
-    pub fn next_in<'a, V>(&self, slots: &'a BTreeMap<Self, V>) -> Option<&'a NameKey> {
-        let (next, _) = slots.range((Bound::Excluded(self), Bound::Unbounded)).next()?;
-        (next.folder == self.folder).then_some(&next.key)
-    }
+/// The next key in the folder of `after`.
+pub(crate) fn next_key<'a, V>(spots: &'a BTreeMap<Spot, V>, after: &Spot) -> Option<&'a NameKey> {
+    let (next, _) = spots.range((Bound::Excluded(after), Bound::Unbounded)).next()?;
+    (next.folder == after.folder).then_some(&next.key)
 }

@@ -21,7 +21,7 @@ pub(crate) struct Nodes {
     /// needs one, because a colleague's edit can bring it back.
     spares: BTreeSet<NodeId>,
     spares_made: u128,
-    /// Nodes of files that the hub merged into others, which a program may still be standing in.
+    /// Nodes of folders that the hub merged into others, which a program may still be standing in.
     merged: BTreeMap<NodeId, FileId>,
 }
 
@@ -33,7 +33,7 @@ impl Nodes {
     /// `None` if another node has taken its file.
     pub fn file(&self, node: NodeId) -> Option<FileId> {
         let bound = self.merged.get(&node).or_else(|| self.file_of.get(&node)).copied();
-        bound.or_else(|| Some(owner(node)).filter(|file| !self.node_of.contains_key(file)))
+        bound.or_else(|| Some(FileId::from(node)).filter(|file| !self.node_of.contains_key(file)))
     }
 
     /// From now on `node`, and no other, shows `file`.
@@ -43,7 +43,7 @@ impl Nodes {
         let previous = self.file_of.insert(node, file);
         previous.inspect(|previous| _ = self.node_of.remove(previous));
         self.node_of.insert(file, node);
-        [Some(owner(node)), previous, released.map(owner)]
+        [Some(FileId::from(node)), previous, released.map(FileId::from)]
             .into_iter()
             .flatten()
             .for_each(|file| self.settle(file));
@@ -51,10 +51,6 @@ impl Nodes {
 
     pub fn merge(&mut self, from: FileId, into: FileId) {
         self.merged.insert(self.node(from), into);
-    }
-
-    pub fn unmerge(&mut self, file: FileId) {
-        self.merged.remove(&self.node(file));
     }
 
     /// The hub has lost history, and may merge differently this time.
@@ -69,7 +65,7 @@ impl Nodes {
     pub fn forget(&mut self, file: FileId) {
         if let Some(released) = self.unbind(file) {
             self.settle(file);
-            self.settle(owner(released));
+            self.settle(FileId::from(released));
         }
     }
 
@@ -85,6 +81,7 @@ impl Nodes {
         let own = NodeId::from(file);
         let is_taken = !is_spare(own) && self.file_of.contains_key(&own);
         match self.node_of.get(&file) {
+            Some(node) if *node == own => _ = self.unbind(file),
             None if is_taken => {
                 let spare = NodeId(FIRST_SPARE + self.spares_made);
                 self.spares_made += 1;
@@ -96,11 +93,6 @@ impl Nodes {
             _ => {}
         }
     }
-}
-
-/// The file whose own node this is.
-fn owner(node: NodeId) -> FileId {
-    FileId(node.0.to_be_bytes())
 }
 
 fn is_spare(node: NodeId) -> bool {

@@ -4,9 +4,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rushes_ledger::{self as ledger, Attributes, Entry, FileId, Name, OpId, Place, Side};
+use rushes_ledger::{self as ledger, Attributes, Entry, FileId, Name, OpId, Place, Side, Spot};
 
-use super::Slot;
+use super::spot_of;
+
 use crate::{NodeId, Saved};
 
 /// The unlisted folder in the root that holds versions from history.
@@ -25,8 +26,8 @@ pub(crate) struct ReadOnlyFile {
 #[derive(Default)]
 pub(crate) struct ReadOnlyFiles {
     pub by_node: BTreeMap<NodeId, ReadOnlyFile>,
-    pub by_name: BTreeMap<Slot, NodeId>,
-    versions: VecDeque<Slot>,
+    pub by_name: BTreeMap<Spot, NodeId>,
+    versions: VecDeque<Spot>,
 }
 
 impl ReadOnlyFiles {
@@ -42,7 +43,7 @@ impl ReadOnlyFiles {
 
     pub fn remove_sides(&mut self, entry: &Entry) {
         for side in &entry.sides {
-            self.remove(&Slot::new(entry.parent, &side_name(entry, side)));
+            self.remove(&spot_of(entry.parent, &side_name(entry, side)));
         }
     }
 
@@ -56,10 +57,10 @@ impl ReadOnlyFiles {
     ) -> Name {
         let name = name.with_note(&format!("{:x}-{}", version.incarnation, version.sequence));
         let place = Place { folder: VERSIONS_FOLDER, name: name.clone() };
-        let slot = Slot::of(&place);
-        if !self.by_name.contains_key(&slot) {
+        let spot = place.spot();
+        if !self.by_name.contains_key(&spot) {
             self.add(place, Saved { version, content: content.into() }, modified_ns, None);
-            self.versions.push_back(slot);
+            self.versions.push_back(spot);
         }
         if self.versions.len() > MAX_VERSIONS_SHOWN
             && let Some(oldest) = self.versions.pop_front()
@@ -76,12 +77,12 @@ impl ReadOnlyFiles {
         hasher.finalize_xof().fill(&mut id);
         let node = NodeId(u128::from_be_bytes(id));
         let attributes = Attributes { mode: 0o444, modified_ns, ..Attributes::default() };
-        self.by_name.insert(Slot::of(&place), node);
+        self.by_name.insert(place.spot(), node);
         self.by_node.insert(node, ReadOnlyFile { place, saved, attributes, side_of });
     }
 
-    fn remove(&mut self, slot: &Slot) {
-        if let Some(node) = self.by_name.remove(slot) {
+    fn remove(&mut self, spot: &Spot) {
+        if let Some(node) = self.by_name.remove(spot) {
             self.by_node.remove(&node);
         }
     }

@@ -5,19 +5,17 @@
 
 use std::time::Duration;
 
-use rushes_ledger::FileId;
+use rushes_ledger::Spot;
 
 use super::{Op, Queue, Turn};
-use crate::state::Slot;
 
 const MAX_WAIT_FOR_RECEIPTS: Duration = Duration::from_secs(2);
 
 impl Queue {
-    /// Queues a save, and behind it the backups that have been waiting for one of its file.
+    /// Queues a save, and behind it the backups that have been waiting for one at its name.
     pub fn push_save(&mut self, save: Op) {
-        let file = save.file;
+        let mut moving = save.filling().map_or(Vec::new(), |(at, ..)| self.awaiting_save(&at.spot()));
         self.push(save);
-        let mut moving = self.awaiting_save(file);
         while let Some(turn) = moving.pop() {
             // Programs that keep several backups shift each along: the backup has one of its own.
             let older = self.backups_behind(turn);
@@ -32,28 +30,27 @@ impl Queue {
     }
 
     /// The writer has gone without saving.
-    pub fn stop_awaiting_save(&mut self, file: FileId) {
-        self.awaiting_save(file).into_iter().for_each(|turn| self.hasten(turn));
+    pub fn stop_awaiting_save(&mut self, spot: &Spot) {
+        self.awaiting_save(spot).into_iter().for_each(|turn| self.hasten(turn));
     }
 
-    fn awaiting_save(&self, file: FileId) -> Vec<Turn> {
+    fn awaiting_save(&self, spot: &Spot) -> Vec<Turn> {
         let is_waiting = |op: &Op| op.progress.never_sent && op.progress.not_before.is_some();
-        self.index.backups.all(&file).filter(|turn| is_waiting(&self.ops[turn])).collect()
+        self.index.backups.all(spot).filter(|turn| is_waiting(&self.ops[turn])).collect()
     }
 
     /// Nothing later depends on its place in the order.
     fn can_move(&self, turn: Turn) -> bool {
         let op = &self.ops[&turn];
         op.progress.never_sent
-            && self.index.files.last(&op.file) == Some(turn)
-            && op.places().all(|place| self.index.names.last(&Slot::of(place)) == Some(turn))
+            && op.places().all(|place| self.index.names.last(&place.spot()) == Some(turn))
     }
 
     /// The backups that directly follow the save at `turn`.
     fn backups_behind(&self, turn: Turn) -> Vec<Turn> {
-        let file = self.ops[&turn].file;
-        let follows = |it: &Turn| self.index.files.before(&file, *it).next_back() == Some(turn);
-        self.index.backups.all(&file).filter(follows).collect()
+        let Some(spot) = self.ops[&turn].put().map(|put| put.at.spot()) else { return Vec::new() };
+        let follows = |it: &Turn| self.index.names.before(&spot, *it).next_back() == Some(turn);
+        self.index.backups.all(&spot).filter(follows).collect()
     }
 
     /// Whether the save at `turn`, which is otherwise ready, waits for a backup's receipt.
@@ -61,8 +58,8 @@ impl Queue {
         let (mut backups, mut is_waiting) = (self.backups_behind(turn), false);
         while let Some(backup) = backups.pop() {
             backups.extend(self.backups_behind(backup));
-            if let Some(save) = self.ops[&backup].save() {
-                is_waiting |= self.uploads.evidence(&save.content, turn, now).is_none();
+            if let Some(content) = self.ops[&backup].content() {
+                is_waiting |= self.uploads.evidence(content, turn, now).is_none();
             }
         }
         let Some(op) = self.ops.edit_volatile(&turn).filter(|_| is_waiting) else { return false };

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
-use rushes_ledger::{FileId, NameKey};
+use rushes_ledger::{FileId, NameKey, Spot};
 
 use super::{Op, Turn};
-use crate::state::Slot;
+use crate::NodeId;
 
 pub(crate) struct Index<K>(BTreeSet<(K, Turn)>);
 
@@ -46,8 +46,8 @@ impl<K: Ord + Clone> Index<K> {
     }
 }
 
-impl Index<Slot> {
-    pub fn next_key(&self, after: &Slot) -> Option<&NameKey> {
+impl Index<Spot> {
+    pub fn next_key(&self, after: &Spot) -> Option<&NameKey> {
         let from = Bound::Excluded((after.clone(), Turn::MAX));
         let (next, _) = self.0.range((from, Bound::Unbounded)).next()?;
         (next.folder == after.folder).then_some(&next.key)
@@ -57,17 +57,17 @@ impl Index<Slot> {
 #[derive(Default)]
 pub(crate) struct Indexes {
     pub files: Index<FileId>,
-    /// Those that create, move or delete a file.
+    /// Those that create, move or delete a folder.
     pub placements: Index<FileId>,
-    /// Those that change a file's content or attributes.
-    pub edits: Index<FileId>,
-    pub names: Index<Slot>,
+    /// Those that leave a file at a name.
+    pub nodes: Index<NodeId>,
+    pub names: Index<Spot>,
     /// Changes bound for the hub that are directly in a folder.
     pub within: Index<FileId>,
     /// Changes bound for the hub that are to a file or folder, or anywhere below it.
     pub under: Index<FileId>,
-    /// The backups of a file.
-    pub backups: Index<FileId>,
+    /// The backups of a name.
+    pub backups: Index<Spot>,
     /// The files in a folder that stay on this workstation.
     pub local: Index<FileId>,
 }
@@ -79,14 +79,14 @@ impl Indexes {
         if op.placement().is_some() {
             self.placements.set(op.file, turn, present);
         }
-        if op.edits() {
-            self.edits.set(op.file, turn, present);
+        if let Some((.., filling)) = op.filling() {
+            self.nodes.set(filling.node, turn, present);
         }
-        if let Some(file) = op.backup_of {
-            self.backups.set(file, turn, present);
+        if let Some(spot) = &op.backup_of {
+            self.backups.set(spot.clone(), turn, present);
         }
         for place in op.places() {
-            self.names.set(Slot::of(place), turn, present);
+            self.names.set(place.spot(), turn, present);
             if is_shared {
                 self.within.set(place.folder, turn, present);
             } else {

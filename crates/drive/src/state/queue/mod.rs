@@ -1,6 +1,6 @@
 //! The changes made here that the hub has not decided, in the order in which they were made.
 //!
-//! The queue is also the overlay on the hub's entries: what a file looks like here is found through
+//! The queue is also the overlay on the hub's entries: what a name shows here is found through
 //! its last operations, so queueing, cancelling or deciding one costs the same however many wait.
 //! A crash loses no change, only requests, receipts and timers.
 
@@ -14,11 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use index::{Index, Indexes};
-pub(crate) use op::{Action, Op, Progress, Save};
-use rushes_ledger::{FileId, OpId, Time};
+pub(crate) use op::{Action, Filling, Op, Progress, Put};
+use rushes_ledger::{FileId, OpId, Spot, Time};
 use uploads::Uploads;
 
-use super::Slot;
 use super::table::Table;
 use crate::Content;
 
@@ -33,8 +32,8 @@ const RECENT_SPAN: Duration = Duration::from_secs(20 * 60);
 
 #[derive(Default)]
 pub(crate) struct Queue {
-    pub ops: Table<b'q', Turn, Box<Op>>,
-    pub recent: Table<b'c', Turn, Box<Op>>,
+    pub ops: Table<b'Q', Turn, Box<Op>>,
+    pub recent: Table<b'C', Turn, Box<Op>>,
     pub index: Indexes,
     pub uploads: Uploads,
     pub next_turn: Turn,
@@ -72,8 +71,8 @@ impl Queue {
         for time in op.progress.not_before.into_iter().chain(op.progress.backups_due) {
             self.timers.remove(&(time, turn));
         }
-        if let Some(save) = op.save() {
-            self.uploads.let_go(&save.content);
+        if let Some(content) = op.content() {
+            self.uploads.let_go(content);
         }
         self.wake_waiters(turn);
         Some(op)
@@ -95,23 +94,15 @@ impl Queue {
         self.index.files.last(&file).map(|turn| (turn, &*self.ops[&turn]))
     }
 
-    /// The last operation to fill or empty a name. A save that was only opened there does neither.
-    pub fn last_at(&self, slot: &Slot) -> Option<Turn> {
-        self.index.names.all(slot).rev().find(|turn| {
-            let moved = self.ops[turn].save().filter(|save| save.opened_at.is_some());
-            moved.is_none_or(|save| Slot::of(&save.place) == *slot)
-        })
-    }
-
-    /// Newest first.
-    pub fn edits_of(&self, file: FileId) -> impl Iterator<Item = &Op> {
-        self.index.edits.all(&file).rev().map(|turn| &*self.ops[&turn])
+    /// The last operation to fill or empty a name.
+    pub fn last_at(&self, spot: &Spot) -> Option<Turn> {
+        self.index.names.all(spot).rev().find(|turn| self.ops[turn].is_shown())
     }
 
     /// The turn of the operation that creates `folder`.
     pub fn making(&self, folder: FileId) -> Option<Turn> {
-        let first = self.index.edits.all(&folder).next()?;
-        matches!(self.ops[&first].action, Action::MakeFolder { .. }).then_some(first)
+        let mut placements = self.index.placements.all(&folder);
+        placements.find(|turn| matches!(self.ops[turn].action, Action::MakeFolder { .. }))
     }
 
     pub fn follow_alias(&mut self, from: FileId, into: FileId) {
@@ -148,7 +139,7 @@ impl Queue {
         turns.len()
     }
 
-    fn insert(&mut self, turn: Turn, op: Box<Op>) {
+    pub fn insert(&mut self, turn: Turn, op: Box<Op>) {
         if op.is_request() {
             self.ops.insert_volatile(turn, op);
         } else {
@@ -161,12 +152,13 @@ impl Queue {
         let op = &self.ops[&turn];
         self.index.set(turn, op, true);
         self.turns.insert(op.id, turn);
-        if let Some(save) = op.save() {
-            self.uploads.hold(&save.content);
+        if let Some(content) = op.content() {
+            self.uploads.hold(content);
             // New bytes move at once, whatever their save waits for. Blocks that exist already
             // need only a receipt, which can wait until the save is sure to be sent.
-            if matches!(save.content, Content::Staged { .. }) && !op.is_local() {
-                self.uploads.start(&save.content);
+            let is_sent = op.put().is_some_and(|put| put.kind.is_some());
+ if is_sent && matches!(content, Content::Staged { .. }) {
+                self.uploads.start(content);
             }
         }
         if op.is_request() {

@@ -4,97 +4,86 @@ use std::time::Duration;
 
 use rushes_format::FileRef;
 use rushes_ledger::{
-    self as ledger, AttributePatch, Attributes, Change, FileId, Hold, OpId, Operation, Place,
-    Predecessor, ReservationId, SaveKind, Time,
+    self as ledger, AttributePatch, Attributes, Base, Change, FileId, Hold, OpId, Operation, Place,
+    Purpose, ReservationId, SaveKind, Seen, Spot, Time,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Content;
-use crate::state::Slot;
-use crate::state::bases::Memory;
+use crate::{Content, NodeId, Now};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Op {
     pub id: OpId,
+    /// The folder that it changes; or the file that its name showed, or that it expects to start.
+    /// A file's id serves only commands, locks and reservations: the name decides what is changed.
     pub file: FileId,
     pub action: Action,
     pub reservation: Option<ReservationId>,
     /// The folders that it was under when it was queued, at both ends of a move.
     pub ancestors: Vec<FileId>,
-    /// The file that this one's content was moved onto, which must be saved first.
-    pub moved_onto: Option<FileId>,
-    /// The file whose old content this save keeps. It goes out with that file's next save.
+    /// The name whose old content this put keeps. It goes out with the next save there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub backup_of: Option<FileId>,
-    /// What had been read at the name that it empties, for the program that refills it. It is gone
-    /// from the disk before the operation is sent, so a restart can tell which were still waiting.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub vacated: Option<Box<Memory>>,
+    pub backup_of: Option<Spot>,
+    /// It empties a name, and a refill would take that back. This is cleared on the disk before the
+    /// operation is sent, so a restart can tell which were still waiting.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_refill: bool,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
     /// It remakes a folder that the hub has lost. Earlier operations wait for it, so it waits for none.
-    #[serde(default)]
     pub goes_first: bool,
     /// When a program made the change, which is also its file's ctime.
     pub queued_ns: i64,
     /// Zero until the hub has decided it.
-    #[serde(default)]
     pub decided: Time,
     #[serde(skip)]
     pub progress: Progress,
 }
 
+/// Each is sent as the [`Change`] of the same name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Action {
-    Save(Save),
-    MakeFolder {
-        place: Place,
-        attributes: Attributes,
-    },
-    SetAttributes {
-        base: Option<OpId>,
-        patch: AttributePatch,
-    },
-    /// `version` is what the file held, and `None` for a folder.
-    Rename {
-        from: Place,
-        to: Place,
-        version: Option<OpId>,
-    },
-    Delete {
-        from: Place,
-        version: Option<OpId>,
-    },
-    /// The file comes to another's path by a move. It changes nothing in the view.
-    Succeed(Predecessor),
-    /// A lock or a command. It changes nothing in the view, and is never written to the journal.
+    Put(Put),
+    Clear(Seen),
+    Move { from: Seen, to: Place, filling: Filling },
+    SetAttributes { of: Seen, patch: AttributePatch },
+    MakeFolder { place: Place, attributes: Attributes },
+    MoveFolder { from: Place, to: Place, attributes: Attributes },
+    DeleteFolder { from: Place, since: OpId },
+    SetFolderAttributes(AttributePatch),
+    Succeed { at: Place, replaced: FileId, base: OpId },
+    /// A lock or a command. It is never written to the journal.
     Request(Change),
 }
 
+/// What an operation has its name show until the hub has decided it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Save {
-    pub base: Option<OpId>,
-    pub place: Place,
+pub(crate) struct Filling {
+    pub node: NodeId,
     pub content: Content,
     pub attributes: Attributes,
-    /// `None` for a file that stays on this workstation: its save is never sent.
-    pub kind: Option<SaveKind>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub predecessor: Option<Predecessor>,
-    /// Where its program opened the file, if that is not `place`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub opened_at: Option<Place>,
+    pub purpose: Purpose,
 }
 
-impl Save {
-    pub fn new(
-        base: Option<OpId>,
-        place: Place,
-        content: Content,
-        attributes: Attributes,
-        kind: Option<SaveKind>,
-    ) -> Self {
-        Self { base, place, content, attributes, kind, predecessor: None, opened_at: None }
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Put {
+    pub at: Place,
+    pub base: Base,
+    pub filling: Filling,
+    /// `None` for a file that stays on this workstation: it is never sent.
+    pub kind: Option<SaveKind>,
+    /// The name showed nothing, so [`Op::file`] is a new id.
+    pub is_creation: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<Seen>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced: Option<FileId>,
+}
+
+impl Put {
+    pub fn creation(at: Place, filling: Filling, kind: Option<SaveKind>) -> Self {
+        let base = Base::Nothing;
+        Self { at, base, filling, kind, is_creation: true, from: None, replaced: None }
     }
 }
 
@@ -110,24 +99,16 @@ pub(crate) struct Progress {
     pub delayed_at: Option<Duration>,
     /// Why the hub last put it off.
     pub hold: Option<Hold>,
-    /// The version that a save by renaming found at its name.
-    pub replaced: Option<OpId>,
+    /// What its base will be if it turns out to make a backup.
+    pub base_as_backup: Option<Base>,
     /// When a save that is ready stops waiting for its backups' receipts.
     pub backups_due: Option<Duration>,
 }
 
 impl Op {
-    pub fn save(&self) -> Option<&Save> {
+    pub fn put(&self) -> Option<&Put> {
         match &self.action {
-            Action::Save(save) => Some(save),
-            _ => None,
-        }
-    }
-
-    pub fn predecessor(&self) -> Option<Predecessor> {
-        match &self.action {
-            Action::Save(save) => save.predecessor,
-            Action::Succeed(predecessor) => Some(*predecessor),
+            Action::Put(put) => Some(put),
             _ => None,
         }
     }
@@ -136,109 +117,137 @@ impl Op {
         matches!(self.action, Action::Request(_))
     }
 
-    /// Whether programs here can see any effect of it.
-    pub fn is_visible(&self) -> bool {
-        self.edits() || self.placement().is_some()
-    }
-
     pub fn is_local(&self) -> bool {
-        self.save().is_some_and(|save| save.kind.is_none())
+        self.put().is_some_and(|put| put.kind.is_none())
     }
 
     pub fn is_kind(&self, kind: SaveKind) -> bool {
-        self.save().is_some_and(|save| save.kind == Some(kind))
+        self.put().is_some_and(|put| put.kind == Some(kind))
     }
 
-    /// Whether it says where its file is: `Some(None)` for nowhere.
-    pub fn placement(&self) -> Option<Option<&Place>> {
+    /// The content that must stay readable while it is queued.
+    pub fn content(&self) -> Option<&Content> {
         match &self.action {
-            Action::Save(save) if save.base.is_none() && self.edits() => Some(Some(&save.place)),
-            Action::MakeFolder { place, .. } | Action::Rename { to: place, .. } => {
-                Some(Some(place))
-            }
-            Action::Delete { .. } => Some(None),
+            Action::Put(Put { filling, .. }) | Action::Move { filling, .. } => Some(&filling.content),
             _ => None,
         }
     }
 
-    pub fn empties(&self, slot: &Slot) -> bool {
+    /// The file that it leaves at a name, and that file's version.
+    pub fn filling(&self) -> Option<(&Place, OpId, &Filling)> {
         match &self.action {
-            Action::Rename { from, .. } | Action::Delete { from, .. } => Slot::of(from) == *slot,
-            _ => false,
+            Action::Put(put) if put.kind != Some(SaveKind::Unfinished) => {
+                Some((&put.at, self.id, &put.filling))
+            }
+            Action::Move { from, to, filling } => Some((to, from.version, filling)),
+            _ => None,
         }
     }
 
-    /// Whether it changes its file's content or attributes.
-    pub fn edits(&self) -> bool {
+    /// The file that it takes from a name.
+    pub fn taken(&self) -> Option<&Seen> {
         match &self.action {
-            Action::Save(save) => save.kind != Some(SaveKind::Unfinished),
-            Action::MakeFolder { .. } | Action::SetAttributes { .. } => true,
-            _ => false,
+            Action::Put(put) => put.from.as_ref(),
+            Action::Clear(from) | Action::Move { from, .. } => Some(from),
+            _ => None,
         }
     }
 
-    /// The names that it fills or empties, the one that it ends at last.
+    /// Whether it says where its folder is: `Some(None)` for nowhere.
+    pub fn placement(&self) -> Option<Option<&Place>> {
+        match &self.action {
+            Action::MakeFolder { place, .. } | Action::MoveFolder { to: place, .. } => {
+                Some(Some(place))
+            }
+            Action::DeleteFolder { .. } => Some(None),
+            _ => None,
+        }
+    }
+
+    /// Whether it fills or empties its names, as opposed to only being ordered by them.
+    pub fn is_shown(&self) -> bool {
+        self.filling().is_some() || self.taken().is_some() || self.placement().is_some()
+    }
+
+    /// The names that it is about, the one that it ends at last.
     pub fn places(&self) -> impl Iterator<Item = &Place> {
         let (from, to) = match &self.action {
-            Action::Save(save) => (save.opened_at.as_ref(), Some(&save.place)),
-            Action::MakeFolder { place, .. } => (None, Some(place)),
-            Action::Rename { from, to, .. } => (Some(from), Some(to)),
-            Action::Delete { from, .. } => (Some(from), None),
-            Action::SetAttributes { .. } | Action::Succeed(_) | Action::Request(_) => (None, None),
+            Action::Put(put) => (put.from.as_ref().map(|from| &from.at), Some(&put.at)),
+            Action::Move { from, to, .. } => (Some(&from.at), Some(to)),
+            Action::MoveFolder { from, to, .. } => (Some(from), Some(to)),
+            Action::Clear(Seen { at, .. })
+            | Action::SetAttributes { of: Seen { at, .. }, .. }
+            | Action::MakeFolder { place: at, .. }
+            | Action::DeleteFolder { from: at, .. }
+            | Action::Succeed { at, .. } => (None, Some(at)),
+            Action::SetFolderAttributes(_) | Action::Request(_) => (None, None),
         };
         from.into_iter().chain(to)
     }
 
-    /// The hub has said that `from` is another name for `into`.
+    /// Its name in the folder that its own has replaced, where its base is checked.
+    pub fn replaced_spot(&self) -> Option<Spot> {
+        match &self.action {
+            Action::Put(Put { at, replaced: Some(folder), .. })
+            | Action::Succeed { at, replaced: folder, .. } => {
+                Some(Spot { folder: *folder, key: at.name.key() })
+            }
+            _ => None,
+        }
+    }
+
+    /// The hub has said that the folder `from` is `into`.
     pub fn follow_alias(&mut self, from: FileId, into: FileId) {
         let mut ids = vec![&mut self.file];
-        ids.extend(self.ancestors.iter_mut().chain(&mut self.moved_onto).chain(&mut self.drains));
-        match &mut self.action {
-            Action::Save(Save { place, opened_at, .. }) => {
-                ids.extend(opened_at.iter_mut().chain([place]).map(|place| &mut place.folder))
-            }
-            Action::MakeFolder { place, .. } | Action::Delete { from: place, .. } => {
-                ids.push(&mut place.folder)
-            }
-            Action::Rename { from, to, .. } => ids.extend([&mut from.folder, &mut to.folder]),
-            Action::SetAttributes { .. } | Action::Succeed(_) | Action::Request(_) => {}
-        }
+        ids.extend(self.ancestors.iter_mut().chain(&mut self.drains));
+        ids.extend(self.backup_of.as_mut().map(|spot| &mut spot.folder));
+        let places = match &mut self.action {
+            Action::Put(put) => [put.from.as_mut().map(|from| &mut from.at), Some(&mut put.at)],
+            Action::Move { from: Seen { at: from, .. }, to, .. }
+            | Action::MoveFolder { from, to, .. } => [Some(from), Some(to)],
+            Action::Clear(Seen { at, .. })
+            | Action::SetAttributes { of: Seen { at, .. }, .. }
+            | Action::MakeFolder { place: at, .. }
+            | Action::DeleteFolder { from: at, .. }
+            | Action::Succeed { at, .. } => [None, Some(at)],
+            Action::SetFolderAttributes(_) | Action::Request(_) => [None, None],
+        };
+        ids.extend(places.into_iter().flatten().map(|place| &mut place.folder));
         ids.into_iter().filter(|id| **id == from).for_each(|id| *id = into);
     }
 
     /// `sealed` is what a staged or borrowed content was published as. `None` if it cannot be sent.
     pub fn operation(&self, sealed: Option<FileRef>) -> Option<Operation> {
-        let file = self.file;
+        let folder = self.file;
         let change = match self.action.clone() {
-            Action::Save(Save {
-                base,
-                place,
-                content,
-                attributes,
-                kind,
-                predecessor,
-                opened_at,
-            }) => {
+            Action::Put(Put { at, base, filling, kind, is_creation, from, replaced }) => {
+                let Filling { content, attributes, purpose, .. } = filling;
                 let content = match content {
                     Content::Folder => ledger::Content::Folder,
                     Content::Empty => ledger::Content::Empty,
                     Content::Symlink(target) => ledger::Content::Symlink(target),
                     Content::Blocks(_) | Content::Staged { .. } => ledger::Content::Blocks(sealed?),
                 };
-                let save = ledger::Save::new(file, base, place, content, attributes);
-                ledger::Save { kind: kind?, predecessor, opened_at, ..save }.into()
+                let spare_id = FileId::new(self.id.incarnation, self.id.sequence);
+                let new_file = if is_creation { self.file } else { spare_id };
+                let put = ledger::Put::new(new_file, base, at, content, attributes);
+                ledger::Put { kind: kind?, purpose, from, replaced, ..put }.into()
             }
+            Action::Clear(seen) => Change::Clear(seen),
+            Action::Move { from, to, filling } => {
+                Change::Move { from, to, is_render: filling.purpose == Purpose::Render }
+            }
+            Action::SetAttributes { of, patch } => Change::SetAttributes { of, patch },
             Action::MakeFolder { place, attributes } => {
-                Change::MakeFolder { folder: file, place, attributes }
+                Change::MakeFolder { folder, place, attributes }
             }
-            Action::SetAttributes { base, patch } => Change::SetAttributes { file, base, patch },
-            Action::Rename { from, to, .. } => Change::Rename { file, from, to },
-            Action::Delete { version, from } => {
-                Change::Delete { file, base: version, from: Some(from) }
-            }
-            Action::Succeed(predecessor) => Change::Succeed { file, predecessor },
+            Action::MoveFolder { from, to, .. } => Change::MoveFolder { folder, from, to },
+            Action::DeleteFolder { since, .. } => Change::DeleteFolder { folder, since },
+            Action::SetFolderAttributes(patch) => Change::SetFolderAttributes { folder, patch },
+            Action::Succeed { at, replaced, base } => Change::Succeed { at, replaced, base },
             Action::Request(change) => change,
         };
-        Some(Operation { id: self.id, reservation: self.reservation, change })
+        let made = Now { wall_ns: self.queued_ns, ..Now::default() }.wall();
+        Some(Operation { id: self.id, reservation: self.reservation, made, change })
     }
 }

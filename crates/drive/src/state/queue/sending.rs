@@ -6,10 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rushes_ledger::{Change, FileId, Hold, Submission, limits::MAX_SUBMISSIONS};
+use rushes_ledger::{Change, FileId, Hold, Place, Submission, limits::MAX_SUBMISSIONS};
 
 use super::{Action, Op, Progress, Queue, Turn};
-use crate::state::Slot;
 
 /// Leaves room under the hub's message limit for one more operation of the largest size.
 const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
@@ -63,8 +62,8 @@ impl Queue {
             self.waiters.set(blocker, turn, true);
             return None;
         }
-        let evidence = match op.save() {
-            Some(save) => self.uploads.evidence(&save.content, turn, now)?,
+        let evidence = match op.put() {
+            Some(put) => self.uploads.evidence(&put.filling.content, turn, now)?,
             None => None,
         };
         if self.awaits_backups(turn, now) {
@@ -82,15 +81,17 @@ impl Queue {
         if op.goes_first || matches!(op.action, Action::Request(Change::RenewLocks { .. })) {
             return earlier;
         }
-        for file in [op.file].iter().chain(&op.moved_onto).chain(&op.backup_of) {
-            earlier.extend(index.files.before(file, turn).next_back());
+        // Changes to files go by name, and the rest by id.
+        if op.placement().is_some() || op.places().next().is_none() {
+            earlier.extend(index.files.before(&op.file, turn).next_back());
         }
-        for place in op.places() {
-            earlier.extend(index.names.before(&Slot::of(place), turn).next_back());
-            earlier.extend(self.making(place.folder).filter(|making| *making < turn));
+        let others = op.backup_of.clone().into_iter().chain(op.replaced_spot());
+        for spot in op.places().map(Place::spot).chain(others) {
+            earlier.extend(index.names.before(&spot, turn).next_back());
+            earlier.extend(self.making(spot.folder).filter(|making| *making < turn));
         }
         // Two moves of folders can each be legal only after the other.
-        if let Action::Rename { version: None, .. } = op.action {
+        if let Action::MoveFolder { .. } = op.action {
             for folder in &op.ancestors {
                 earlier.extend(index.placements.before(folder, turn).next_back());
             }
@@ -103,14 +104,11 @@ impl Queue {
     fn barrier(&self, turn: Turn, op: &Op) -> Option<Turn> {
         let drained = op.drains.and_then(|it| self.index.within.before(&it, turn).next_back());
         drained.or_else(|| match op.action {
-            Action::Rename { version: None, .. }
-            | Action::Delete { version: None, .. }
+            Action::MoveFolder { .. }
+            | Action::DeleteFolder { .. }
             | Action::Request(Change::Release { .. }) => {
                 self.index.under.before(&op.file, turn).next_back()
             }
-            // It is withdrawn if the file never gets the name that it was deleted under.
-            Action::Delete { .. } => (self.index.placements.before(&op.file, turn).rev())
-                .find(|earlier| matches!(self.ops[earlier].action, Action::Rename { .. })),
             _ => None,
         })
     }
@@ -156,10 +154,10 @@ impl Queue {
     }
 
     fn stop_awaiting_refill(&mut self, turn: Turn) {
-        if self.ops[&turn].vacated.is_some()
+        if self.ops[&turn].awaits_refill
             && let Some(op) = self.ops.edit(&turn)
         {
-            op.vacated = None;
+            op.awaits_refill = false;
         }
     }
 
@@ -217,14 +215,15 @@ fn variable_bytes(op: &Op) -> usize {
     const FRAMING_BYTES: usize = 8;
     let pair = |name: &[u8], value: &[u8]| name.len() + value.len() + FRAMING_BYTES;
     match &op.action {
-        Action::Save(super::Save { attributes, .. }) | Action::MakeFolder { attributes, .. } => {
-            let link = match op.save().map(|save| &save.content) {
+        Action::Put(super::Put { filling: super::Filling { attributes, .. }, .. })
+        | Action::MakeFolder { attributes, .. } => {
+            let link = match op.content() {
                 Some(crate::Content::Symlink(target)) => target.len(),
                 _ => 0,
             };
             link + attributes.xattrs.iter().map(|(name, value)| pair(name, value)).sum::<usize>()
         }
-        Action::SetAttributes { patch, .. } => {
+        Action::SetAttributes { patch, .. } | Action::SetFolderAttributes(patch) => {
             let values = patch.xattrs.iter();
             values.map(|(name, value)| pair(name, value.as_ref().map_or(&[], |it| it))).sum()
         }

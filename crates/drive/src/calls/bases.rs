@@ -1,0 +1,351 @@
+//! What a save is based on: what its process knew at that name, or else its user, or else what was
+//! there when it began.
+
+use std::time::Duration;
+
+use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, Seen, Spot};
+
+use crate::state::bases::{Departure, Memory, Origin, Owner, Record, has_loaded};
+use crate::state::drafts::Basis;
+use crate::view::Shown;
+use crate::{Caller, Drive, NodeId, Now, ProcessId};
+
+/// How long a miss binds its user's other programs.
+const USERS_MISS_LIFE: Duration = Duration::from_secs(10 * 60);
+/// How long after this workstation has emptied a name the user's base there still counts: time for
+/// the steps of a script. Later, a person who removed a file means to start afresh.
+const USERS_BASE_LIFE: Duration = Duration::from_secs(60);
+
+/// The version that content put at a name replaces.
+#[derive(Clone, Copy)]
+pub(super) struct Target {
+    pub file: FileId,
+    pub version: OpId,
+    pub purpose: Purpose,
+}
+
+impl Target {
+    pub fn of(shown: &Shown) -> Option<Self> {
+        Some(Self { file: shown.file, version: shown.version()?, purpose: shown.purpose })
+    }
+}
+
+impl Drive {
+    /// For a save that `caller` begins now, over `target` or at an empty name.
+    pub(super) fn basis(
+        &self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        target: Option<Target>,
+    ) -> Basis {
+        let target = target.filter(|it| it.purpose != Purpose::Placeholder);
+        let memory = self.bases.get(&place.spot(), &[caller.process]);
+        let own = memory.of(Owner::Process(caller.process), now);
+        let is_render = self.settings.is_render(&caller.program, &place.name)
+            && own.is_none_or(|it| it.origin != Origin::Reading);
+        let recalled = || self.recall(now, caller, place, &memory, target.is_none());
+        let (base, replaced) = match (target, memory.departure) {
+            // A render is not built on the one that it replaces, unless it found the frame missing.
+            (Some(Target { version, purpose: Purpose::Render, .. }), _)
+                if is_render && own.is_none_or(|it| it.origin != Origin::Missing) =>
+            {
+                (Base::Unread(version), None)
+            }
+            (Some(Target { version, .. }), _) => match recalled() {
+                Some((base, _)) => (base, None),
+                None if self.has_missed(now, caller, place, &memory) => (Base::Nothing, None),
+                None => (Base::Unread(version), None),
+            },
+            (None, Some(Departure::File { was_render: true, .. })) if is_render => {
+                (Base::Nothing, None)
+            }
+            // Whoever creates a lock file claims to have found none.
+            (None, _) if self.settings.is_lock(&place.name) => (Base::Nothing, None),
+            (None, departure) => {
+                let (version, replaced) = match (recalled(), departure) {
+                    (Some((base, replaced)), _) => (base.version(), replaced),
+                    // Its save began when it moved the file away.
+                    (None, Some(Departure::File { wall_ns, moved, .. })) => {
+                        (moved.filter(|_| now.wall_ns < after(wall_ns, USERS_BASE_LIFE)), None)
+                    }
+                    (None, _) => (None, None),
+                };
+                version.map_or((Base::Nothing, None), |it| (Base::Refilled(it), replaced))
+            }
+        };
+        Basis { base, replaced, purpose: if is_render { Purpose::Render } else { Purpose::Edit } }
+    }
+
+    /// What the caller or its user knows of the path, and the replaced folder if it was learnt there.
+    fn recall(
+        &self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        memory: &Memory,
+        is_empty: bool,
+    ) -> Option<(Base, Option<FileId>)> {
+        let former = self.former_folder(place.folder);
+        let former = former.map(|it| (self.former_memory(caller, &it, &place.name), it.folder));
+        self.owners(caller).find_map(|owner| {
+            memory.base(owner, now, is_empty).map(|base| (base, None)).or_else(|| {
+                let (memory, folder) = former.as_ref()?;
+                Some((memory.base(owner, now, is_empty)?, Some(*folder)))
+            })
+        })
+    }
+
+    /// Whether its user has found the name missing, or it or its user a folder on the way there.
+    fn has_missed(&self, now: Now, caller: &Caller, place: &Place, memory: &Memory) -> bool {
+        let shows_miss = |memory: &Memory| {
+            let own = memory.of(Owner::Process(caller.process), now);
+            own.is_some_and(|it| it.origin == Origin::Missing)
+                || memory.misses.iter().any(|&(uid, until)| uid == caller.uid && now.wall_ns < until)
+        };
+        let mut above = self.lineage(place.folder).into_iter().filter_map(|it| self.place_of(it));
+        shows_miss(memory)
+            || above.any(|folder| shows_miss(&self.bases.get(&folder.spot(), &[caller.process])))
+    }
+
+    /// Whose bases count for a caller, in order.
+    pub(super) fn owners(&self, caller: &Caller) -> impl Iterator<Item = Owner> + use<> {
+        let is_shell = self.settings.is_shell(&caller.program);
+        let own = (!is_shell).then_some(Owner::Process(caller.process));
+        own.into_iter().chain([Owner::User(caller.uid)])
+    }
+
+    /// Call it when a program's `lookup` has found nothing: that is the base of its next save there.
+    pub fn note_missing(&mut self, now: Now, caller: &Caller, folder: NodeId, name: &Name) {
+        let Some(folder) = self.nodes.file(folder) else { return };
+        let place = Place { folder, name: name.clone() };
+        if self.shown_at(&place.spot()).is_none() {
+            self.note_miss(now, caller, &place);
+        }
+    }
+
+    /// A miss never replaces a base, as every creation begins with one.
+    fn note_miss(&mut self, now: Now, caller: &Caller, place: &Place) {
+        if self.settings.is_lock(&place.name) || self.settings.is_local(&place.name) {
+            return;
+        }
+        let owners = self.owners(caller);
+        let is_previewer = self.settings.is_previewer(&caller.program);
+        self.bases.update(&place.spot(), &[caller.process], |memory| {
+            for owner in owners {
+                match owner {
+                    Owner::User(uid) if !is_previewer => memory.note_users_miss(uid, now),
+                    Owner::Process(_) if memory.of(owner, now).is_none() => {
+                        memory.set(Record::new(owner, Base::Nothing, Origin::Missing))
+                    }
+                    _ => {}
+                }
+            }
+        });
+    }
+
+    /// `version` may be older than the one that is shown.
+    pub(super) fn note_read(&mut self, now: Now, caller: &Caller, shown: &Shown, version: OpId) {
+        if shown.is_local {
+            return;
+        } else if shown.purpose == Purpose::Placeholder && shown.version() == Some(version) {
+            return self.note_miss(now, caller, &shown.place);
+        }
+        let (owners, base) = (self.owners(caller), Base::Edited(version));
+        let is_previewer = self.settings.is_previewer(&caller.program);
+        let copied = self.settings.is_copier(&caller.program).then(|| {
+            // rsync looks from two processes, a parent and its child.
+            let parents = self.bases.get(&shown.place.spot(), &[]).records.into_iter().find(|it| {
+                let is_parent = caller.ancestors.iter().any(|id| it.owner == Owner::Process(*id));
+                is_parent && it.origin == Origin::Copying
+            });
+            let target = Target { file: shown.file, version, purpose: Purpose::Edit };
+            parents.map_or_else(|| self.basis(now, caller, &shown.place, Some(target)).base, |it| it.base)
+        });
+        self.bases.update(&shown.place.spot(), &[caller.process], |memory| {
+            for owner in owners {
+                match (owner, copied) {
+                    (Owner::User(_), _) if is_previewer => {}
+                    (Owner::Process(_), Some(earlier)) => {
+                        memory.learn(owner, earlier, Origin::Copying)
+                    }
+                    _ => memory.learn(owner, base, Origin::Reading),
+                }
+            }
+        });
+    }
+
+    /// A child's save counts as its ancestors', if they have a base there.
+    pub(super) fn note_save(
+        &mut self,
+        now: Now,
+        author: &Caller,
+        saved: &Seen,
+        purpose: Purpose,
+    ) {
+        if purpose == Purpose::Placeholder {
+            return self.note_miss(now, author, &saved.at);
+        }
+        let (owners, base, family) = (self.owners(author), Base::Edited(saved.version), family(author));
+        self.bases.update(&saved.at.spot(), &family, |memory| {
+            memory.note_filled();
+            let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
+            let ancestors: Vec<_> = ancestors.filter(|it| memory.of(*it, now).is_some()).collect();
+            owners.chain(ancestors).for_each(|owner| memory.learn(owner, base, Origin::Saving));
+        });
+    }
+
+    /// The caller has put something there that it has not written, so what it knew no longer applies.
+    pub(super) fn note_placed(&mut self, caller: &Caller, spot: &Spot) {
+        let family = family(caller);
+        self.bases.update(spot, &family, |memory| {
+            memory.note_filled();
+            memory.records.retain(|record| match record.owner {
+                Owner::Process(process) => !family.contains(&process),
+                Owner::User(uid) => uid != caller.uid,
+            });
+        });
+    }
+
+    /// Bases go along with a rename, and stay at the old name too. `arrived` is what `left` has
+    /// become. Nobody works on a backup, so only outdated bases go to one.
+    pub(super) fn carry_bases(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        left: &Seen,
+        arrived: &Seen,
+        is_backup: bool,
+    ) {
+        let mut source = self.bases.get(&left.at.spot(), &[caller.process]);
+        source.bind_misses(now.wall_ns);
+        let is_current = |record: &Record| record.base.version() == Some(left.version);
+        let callers: Vec<_> = self.owners(caller).collect();
+        let outdated = callers.iter().find_map(|it| source.of(*it, now)).filter(|it| !is_current(it));
+        self.bases.update(&arrived.at.spot(), &[caller.process], |memory| {
+            for record in source.records.iter().filter(|it| !(is_backup && is_current(it))) {
+                if callers.contains(&record.owner) || memory.of(record.owner, now).is_none() {
+                    let current = Base::Edited(arrived.version);
+                    let base = if is_current(record) { current } else { record.base };
+                    memory.learn(record.owner, base, record.origin);
+                }
+            }
+            // It may be its user's, which its own save by renaming must not hide.
+            outdated.inspect(|it| memory.learn(callers[0], it.base, it.origin));
+        });
+    }
+
+    /// `is_checked` is false for a move, which carries whatever the hub has.
+    pub(super) fn note_emptied(&mut self, now: Now, left: &Shown, is_checked: bool) {
+        let Some(version) = left.version().filter(|_| left.purpose != Purpose::Placeholder) else {
+            return;
+        };
+        self.bases.update(&left.place.spot(), &[], |memory| {
+            memory.outlast_file(now.wall_ns);
+            // Whoever had that very version has missed nothing, and may simply start a new file.
+            for record in memory.records.iter_mut().filter(|_| is_checked) {
+                record.outlasts_file = record.base.version() != Some(version);
+            }
+            let (moved, was_render) = ((!is_checked).then_some(version), left.purpose == Purpose::Render);
+            let is_needed = moved.is_some() || !memory.records.is_empty();
+            memory.departure =
+                is_needed.then_some(Departure::File { wall_ns: now.wall_ns, moved, was_render });
+        });
+    }
+
+    /// Undoes [`Self::note_emptied`], and forgets the misses since, which were of no real absence.
+    pub(super) fn note_taken_back(&mut self, spot: &Spot) {
+        self.bases.update(spot, &[], |memory| {
+            (memory.departure, memory.misses) = (None, Vec::new());
+            memory.records.retain(|record| record.base != Base::Nothing);
+            for record in &mut memory.records {
+                record.outlasts_file = has_loaded(record.owner, record.origin);
+                record.until_ns = None;
+            }
+        });
+    }
+
+    /// The hub will never hear of `old` at that name. Whoever had it has `new`, or else has a miss.
+    pub(super) fn replace_version(&mut self, now: Now, spot: &Spot, old: OpId, new: Option<OpId>) {
+        self.bases.update(spot, &[], |memory| {
+            let records = memory.records.extract_if(.., |it| it.base.version() == Some(old));
+            for record in records.collect::<Vec<_>>() {
+                match (new, record.owner) {
+                    (Some(new), _) => memory.set(Record { base: Base::Edited(new), ..record }),
+                    (None, Owner::User(uid)) => memory.note_users_miss(uid, now),
+                    (None, owner) => memory.set(Record::new(owner, Base::Nothing, Origin::Missing)),
+                }
+            }
+        });
+    }
+
+    /// For a name whose version a person here has chosen. A program with the file loaded knows
+    /// nothing of that.
+    pub(crate) fn forget_users_bases(&mut self, spot: &Spot) {
+        self.bases.update(spot, &[], |memory| {
+            memory.records.retain(|record| matches!(record.owner, Owner::Process(_)));
+            memory.misses.clear();
+        });
+    }
+}
+
+impl Memory {
+    fn of(&self, owner: Owner, now: Now) -> Option<Record> {
+        let record = self.records.iter().find(|record| record.owner == owner);
+        record.copied().filter(|record| record.holds_at(now.wall_ns))
+    }
+
+    /// `None` if the owner knows nothing that counts.
+    pub(super) fn base(&self, owner: Owner, now: Now, is_empty: bool) -> Option<Base> {
+        match self.of(owner, now)? {
+            record if !is_empty => Some(record.base),
+            Record { base: Base::Nothing, .. } => None,
+            record => Some(if record.outlasts_file { record.base } else { Base::Nothing }),
+        }
+    }
+
+    /// A process that has once read the file stays a reader.
+    fn learn(&mut self, owner: Owner, base: Base, origin: Origin) {
+        let is_reader = self.records.iter().any(|it| it.owner == owner && it.origin == Origin::Reading);
+        self.set(Record::new(owner, base, if is_reader { Origin::Reading } else { origin }));
+    }
+
+    fn note_users_miss(&mut self, uid: u32, now: Now) {
+        // Rounded, so that a program that polls does not write a row each time.
+        const SECOND_NS: i64 = 1_000_000_000;
+        self.misses.retain(|(user, _)| *user != uid);
+        self.misses.push((uid, after(now.wall_ns - now.wall_ns % SECOND_NS, USERS_MISS_LIFE)));
+    }
+
+    /// The file that was missed has come. A miss becomes a base that matches no version, so that it
+    /// is outdated even where no file is left to conflict with.
+    fn bind_misses(&mut self, wall_ns: i64) {
+        self.records.retain(|record| record.holds_at(wall_ns));
+        for (uid, until_ns) in std::mem::take(&mut self.misses) {
+            if wall_ns < until_ns && self.records.iter().all(|it| it.owner != Owner::User(uid)) {
+                self.set(Record::new(Owner::User(uid), Base::Nothing, Origin::Missing));
+            }
+        }
+        let misses = self.records.iter_mut().filter(|record| record.base == Base::Nothing);
+        misses.for_each(|record| record.base = Base::Edited(OpId::NONE));
+    }
+
+    /// This workstation has taken the file from its path, which may be the first half of a save.
+    pub(super) fn outlast_file(&mut self, wall_ns: i64) {
+        self.bind_misses(wall_ns);
+        for record in &mut self.records {
+            record.outlasts_file = true;
+            if let Owner::User(_) = record.owner {
+                record.until_ns = Some(after(wall_ns, USERS_BASE_LIFE));
+            }
+        }
+    }
+}
+
+fn after(wall_ns: i64, life: Duration) -> i64 {
+    wall_ns.saturating_add(life.as_nanos() as i64)
+}
+
+fn family(caller: &Caller) -> Vec<ProcessId> {
+    [&[caller.process], &caller.ancestors[..]].concat()
+}
