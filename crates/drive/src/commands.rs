@@ -134,7 +134,8 @@ impl Drive {
     }
 
     fn is_draft_under(&self, draft: &Draft, under: FileId) -> bool {
-        let is_under = [FileId::ROOT, draft.file].contains(&under) || self.lineage(draft.place.folder).contains(&under);
+        let is_under = [FileId::ROOT, draft.file].contains(&under)
+            || self.lineage(draft.place.folder).contains(&under);
         is_under && !draft.is_local
     }
 
@@ -174,10 +175,7 @@ impl Drive {
             }
         }
         let mut op = self.new_op(now, file, Action::Request(change));
-        if let Action::Request(
-            Change::Resolve { .. } | Change::Restore { .. },
-        ) = op.action
-        {
+        if let Action::Request(Change::Resolve { .. } | Change::Restore { .. }) = op.action {
             op.reservation = self.own_reservation_over(&self.lineage(file));
         }
         let id = op.id;

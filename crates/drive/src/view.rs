@@ -198,7 +198,9 @@ impl Drive {
         let shown = self.shown_before(&place.spot(), Turn::MAX).filter(|it| !it.is_folder())?;
         match self.queue.last_at(&place.spot()) {
             Some(turn) => self.queue.rewrite(turn, |op| {
-                if let Action::Put(Put { filling, .. }) | Action::Move { filling, .. } = &mut op.action {
+                if let Action::Put(Put { filling, .. }) | Action::Move { filling, .. } =
+                    &mut op.action
+                {
                     filling.node = node;
                 }
             }),

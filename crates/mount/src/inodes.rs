@@ -94,7 +94,7 @@ pub(crate) enum Attempt {
 pub(crate) struct Inodes {
     by_number: HashMap<INodeNo, Inode>,
     by_node: HashMap<NodeId, Vec<INodeNo>>,
-    /// The names that the kernel may have cached in each folder, present or missing.
+    /// The names that the kernel may have cached in each folder.
     cached_names: HashMap<NodeId, HashMap<Name, bool>>,
     retries: HashMap<u32, Retry>,
     next_spare_number: u64,

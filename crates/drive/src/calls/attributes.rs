@@ -31,7 +31,8 @@ impl Drive {
             if draft.attachment != Attachment::Attached
                 || draft.mark.is_some()
                 || self.shown_as(node).is_none()
-                || (draft.dirty && (is_time_only || is_replacement || self.is_conflicted(draft.file)))
+                || (draft.dirty
+                    && (is_time_only || is_replacement || self.is_conflicted(draft.file)))
             {
                 return self.patch_draft(now, id, patch);
             }
@@ -85,7 +86,9 @@ impl Drive {
     fn fold_attributes(&mut self, now: Now, turn: Turn, patch: &AttributePatch) -> bool {
         let op = &self.queue.ops[&turn];
         let is_unsent = op.is_local() || (op.progress.never_sent && !op.is_request());
-        let Some(op) = is_unsent.then(|| self.queue.ops.edit(&turn)).flatten() else { return false };
+        let Some(op) = is_unsent.then(|| self.queue.ops.edit(&turn)).flatten() else {
+            return false;
+        };
         match &mut op.action {
             Action::Put(put) => put.filling.attributes.patch(patch),
             Action::MakeFolder { attributes, .. } => attributes.patch(patch),

@@ -42,7 +42,8 @@ impl Drive {
         let filling = self.shown_before(&spot, Turn::MAX).and_then(|it| it.filling());
         let Some(filling) = filling else { return };
         // Samba sets an attribute after every rename. Those are in the filling now.
-        let is_patch = |it: &Turn| matches!(self.queue.ops[it].action, Action::SetAttributes { .. });
+        let is_patch =
+            |it: &Turn| matches!(self.queue.ops[it].action, Action::SetAttributes { .. });
         let later = self.queue.index.names.all(&spot).filter(|later| *later > turn);
         for obsolete in later.filter(is_patch).chain([turn]).collect::<Vec<_>>() {
             self.queue.remove(obsolete);

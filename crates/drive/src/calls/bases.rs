@@ -101,7 +101,10 @@ impl Drive {
         let shows_miss = |memory: &Memory| {
             let own = memory.of(Owner::Process(caller.process), now);
             own.is_some_and(|it| it.origin == Origin::Missing)
-                || memory.misses.iter().any(|&(uid, until)| uid == caller.uid && now.wall_ns < until)
+                || memory
+                    .misses
+                    .iter()
+                    .any(|&(uid, until)| uid == caller.uid && now.wall_ns < until)
         };
         let mut above = self.lineage(place.folder).into_iter().filter_map(|it| self.place_of(it));
         shows_miss(memory)
@@ -160,7 +163,10 @@ impl Drive {
                 is_parent && it.origin == Origin::Copying
             });
             let target = Target { file: shown.file, version, purpose: Purpose::Edit };
-            parents.map_or_else(|| self.basis(now, caller, &shown.place, Some(target)).base, |it| it.base)
+            parents.map_or_else(
+                || self.basis(now, caller, &shown.place, Some(target)).base,
+                |it| it.base,
+            )
         });
         self.bases.update(&shown.place.spot(), &[caller.process], |memory| {
             for owner in owners {
@@ -176,17 +182,12 @@ impl Drive {
     }
 
     /// A child's save counts as its ancestors', if they have a base there.
-    pub(super) fn note_save(
-        &mut self,
-        now: Now,
-        author: &Caller,
-        saved: &Seen,
-        purpose: Purpose,
-    ) {
+    pub(super) fn note_save(&mut self, now: Now, author: &Caller, saved: &Seen, purpose: Purpose) {
         if purpose == Purpose::Placeholder {
             return self.note_miss(now, author, &saved.at);
         }
-        let (owners, base, family) = (self.owners(author), Base::Edited(saved.version), family(author));
+        let (owners, base, family) =
+            (self.owners(author), Base::Edited(saved.version), family(author));
         self.bases.update(&saved.at.spot(), &family, |memory| {
             memory.note_filled();
             let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
@@ -221,7 +222,8 @@ impl Drive {
         source.bind_misses(now.wall_ns);
         let is_current = |record: &Record| record.base.version() == Some(left.version);
         let callers: Vec<_> = self.owners(caller).collect();
-        let outdated = callers.iter().find_map(|it| source.of(*it, now)).filter(|it| !is_current(it));
+        let outdated =
+            callers.iter().find_map(|it| source.of(*it, now)).filter(|it| !is_current(it));
         self.bases.update(&arrived.at.spot(), &[caller.process], |memory| {
             for record in source.records.iter().filter(|it| !(is_backup && is_current(it))) {
                 if callers.contains(&record.owner) || memory.of(record.owner, now).is_none() {
@@ -246,7 +248,8 @@ impl Drive {
             for record in memory.records.iter_mut().filter(|_| is_checked) {
                 record.outlasts_file = record.base.version() != Some(version);
             }
-            let (moved, was_render) = ((!is_checked).then_some(version), left.purpose == Purpose::Render);
+            let (moved, was_render) =
+                ((!is_checked).then_some(version), left.purpose == Purpose::Render);
             let is_needed = moved.is_some() || !memory.records.is_empty();
             memory.departure =
                 is_needed.then_some(Departure::File { wall_ns: now.wall_ns, moved, was_render });
@@ -306,7 +309,8 @@ impl Memory {
 
     /// A process that has once read the file stays a reader.
     fn learn(&mut self, owner: Owner, base: Base, origin: Origin) {
-        let is_reader = self.records.iter().any(|it| it.owner == owner && it.origin == Origin::Reading);
+        let is_reader =
+            self.records.iter().any(|it| it.owner == owner && it.origin == Origin::Reading);
         self.set(Record::new(owner, base, if is_reader { Origin::Reading } else { origin }));
     }
 

@@ -5,9 +5,9 @@
 
 use rushes_ledger::{Access, FileId, Name, Place, Refusal, Reservation};
 
+use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
 use crate::state::spot_of;
 use crate::view::Shown;
-use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
 use crate::{Drive, Errno, NodeId, Now, Stop};
 
 type Objection = (Errno, String);
@@ -38,8 +38,7 @@ impl Drive {
         };
         let objection = objection.or_else(|| {
             let folder = folder?;
-            let is_here =
-                |(above, name): (FileId, &Name)| spot_of(above, name) == place.spot();
+            let is_here = |(above, name): (FileId, &Name)| spot_of(above, name) == place.spot();
             let is_in_the_way = |it: &&Reservation| {
                 it.scope == folder || it.ancestors.contains(&folder) || it.way().any(is_here)
             };

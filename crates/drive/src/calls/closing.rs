@@ -13,7 +13,8 @@ use crate::state::drafts::{Attachment, Basis, Mark, Occasion};
 use crate::state::queue::{Action, Filling, Op, Put};
 use crate::view::Shown;
 use crate::{
-    Caller, Content, DraftId, Drive, Flush, HandleId, NodeId, Now, ProcessId, Saved, SnapshotTicket, Task,
+    Caller, Content, DraftId, Drive, Flush, HandleId, NodeId, Now, ProcessId, Saved,
+    SnapshotTicket, Task,
 };
 
 /// How long readers wait for a release that may follow a flush.
@@ -213,7 +214,8 @@ impl Drive {
         }
         let modified_ns = draft.attributes.modified_ns;
         if let Some(version) = self.take_save_id(id, changes) {
-            let mark = Mark { saved: Saved { version, content }, modified_ns, purpose: Purpose::Edit };
+            let mark =
+                Mark { saved: Saved { version, content }, modified_ns, purpose: Purpose::Edit };
             self.queue_draft(now, id, mark, SaveKind::Unfinished);
         }
     }
@@ -247,7 +249,8 @@ impl Drive {
 
     pub(super) fn queue_draft(&mut self, now: Now, id: DraftId, mark: Mark, kind: SaveKind) {
         let draft = &self.drafts.all[&id];
-        let (file, reservation, Basis { base, replaced, .. }) = (draft.file, draft.reservation, draft.basis);
+        let (file, reservation, Basis { base, replaced, .. }) =
+            (draft.file, draft.reservation, draft.basis);
         let filling = Filling {
             node: draft.node,
             content: mark.saved.content,
@@ -295,7 +298,13 @@ impl Drive {
 
     /// Its name is going. Its handles keep working, and what they write later goes to history, unless
     /// the hub will never have heard of it and its own program is using it as scratch space.
-    pub(super) fn detach_drafts(&mut self, now: Now, caller: &Caller, shown: &Shown, is_unheard_of: bool) {
+    pub(super) fn detach_drafts(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        shown: &Shown,
+        is_unheard_of: bool,
+    ) {
         self.send_marks(now, &shown.place.spot());
         let is_kept = !(is_unheard_of && self.is_only_writer(caller, shown.node));
         for id in self.drafts.ids_of(shown.node) {

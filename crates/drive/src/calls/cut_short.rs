@@ -52,7 +52,8 @@ impl Drive {
         let (node, attributes) = (original.node, draft.attributes.clone());
         let filling = Filling { node, content, attributes, purpose: Purpose::Edit };
         let put = Put::creation(original.place, filling, Some(SaveKind::Unfinished));
-        let op = self.new_op(now, original.file, Action::Put(Put { base, is_creation: false, ..put }));
+        let op =
+            self.new_op(now, original.file, Action::Put(Put { base, is_creation: false, ..put }));
         self.queue.push(op);
     }
 

@@ -35,7 +35,8 @@ impl Drive {
 
     /// Gives a whole wait again to each step that the last run was still holding back.
     pub(super) fn resume_waits(&mut self, now: Now) {
-        let waiting = self.queue.ops.iter().filter(|(_, op)| op.awaits_refill && op.drains.is_none());
+        let waiting =
+            self.queue.ops.iter().filter(|(_, op)| op.awaits_refill && op.drains.is_none());
         for turn in waiting.map(|(turn, _)| *turn).collect::<Vec<_>>() {
             self.queue.rewrite(turn, |op| {
                 op.progress.delayed_at = Some(now.steady);
@@ -51,7 +52,8 @@ impl Drive {
         let op = &self.queue.ops[&turn];
         let from = &op.taken()?.at;
         // A lock file's removal has no delay. Until it leaves, the lock is still this workstation's.
-        let is_waiting = op.progress.not_before.map_or(op.progress.never_sent, |it| now.steady < it);
+        let is_waiting =
+            op.progress.not_before.map_or(op.progress.never_sent, |it| now.steady < it);
         let is_built_on = matches!(&op.action, Action::Move { to, .. } if self.queue.last_at(&to.spot()) != Some(turn));
         let is_joinable = op.awaits_refill
             && is_waiting

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Base, Change, FileId, LockMode, OpId, Outcome, Position, Purpose, Refusal, SaveKind, Spot, Verdict,
+    Base, Change, FileId, LockMode, OpId, Outcome, Position, Purpose, Refusal, SaveKind, Spot,
+    Verdict,
 };
 
-use crate::view::Shown;
 use crate::state::drafts::{Attachment, Mark};
 use crate::state::queue::Action;
+use crate::view::Shown;
 use crate::{
     Content, DraftId, Drive, Errno, Need, NodeId, Now, ProcessId, Saved, Seen, Stop, Task,
 };
@@ -156,7 +157,8 @@ impl Drive {
         let Some(version) = self.shown_as(node).and_then(|it| it.version()) else { return Ok(()) };
         self.queue.hurry(|op| op.file == file);
         // Locks go by id, and only the hub can say which one a new file gets.
-        if let Some(turn) = self.queue.last_at(&spot).filter(|_| self.mirror.entry(file).is_none()) {
+        if let Some(turn) = self.queue.last_at(&spot).filter(|_| self.mirror.entry(file).is_none())
+        {
             return Err(self.wait_to_lock(self.queue.ops[&turn].id));
         }
         let base = (!shown.is_folder()).then_some(version);
@@ -183,11 +185,18 @@ impl Drive {
 
     /// A file that was created in order to be locked must exist on the hub first.
     fn announce_if_blank(&mut self, now: Now, node: NodeId) {
-        let blank = self.drafts.of(node).find(|(_, it)| it.is_new() && it.basis.base == Base::Nothing && !it.live.written);
+        let blank = self
+            .drafts
+            .of(node)
+            .find(|(_, it)| it.is_new() && it.basis.base == Base::Nothing && !it.live.written);
         let Some((id, draft)) = blank else { return };
         let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
         let Some(version) = self.take_save_id(id, changes) else { return };
-        let mark = Mark { saved: Saved { version, content: Content::Empty }, modified_ns, purpose: Purpose::Edit };
+        let mark = Mark {
+            saved: Saved { version, content: Content::Empty },
+            modified_ns,
+            purpose: Purpose::Edit,
+        };
         self.queue_draft(now, id, mark, SaveKind::Exclusive);
         self.attach(id, version);
         if let Some(draft) = self.drafts.all.edit_volatile(&id) {

@@ -35,7 +35,8 @@ impl Drive {
         }
         self.touch(place.folder, now.wall_ns);
         self.bases.update(&place.spot(), &[], Memory::note_filled);
-        let (spot, file, attributes) = (place.spot(), self.new_file_id(), new_attributes(now, mode));
+        let (spot, file, attributes) =
+            (place.spot(), self.new_file_id(), new_attributes(now, mode));
         let op = self.new_op(now, file, Action::MakeFolder { place, attributes });
         self.queue.push(op);
         self.stat_at(&spot).ok_or_else(not_found)
@@ -69,7 +70,13 @@ impl Drive {
         self.stat_at(&place.spot()).ok_or_else(not_found)
     }
 
-    pub fn unlink(&mut self, now: Now, caller: &Caller, folder: NodeId, name: &Name) -> Result<(), Stop> {
+    pub fn unlink(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        folder: NodeId,
+        name: &Name,
+    ) -> Result<(), Stop> {
         let shown = self.named(now, folder, name)?;
         if shown.is_folder() {
             return Err(Errno::IsFolder.because("it is a folder"));
@@ -140,7 +147,8 @@ impl Drive {
                 || self.settings.is_lock(name)
                 || (self.settings.is_temporary(name) && is_delayed(op, now))
         };
-        shown.is_local || (self.is_only_writer(caller, shown.node) && turns.iter().all(is_worthless))
+        shown.is_local
+            || (self.is_only_writer(caller, shown.node) && turns.iter().all(is_worthless))
     }
 
     /// An existing file or folder.

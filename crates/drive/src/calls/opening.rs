@@ -55,14 +55,15 @@ impl Drive {
             }
         };
         let is_appending = flags.append && !flags.truncate;
-        let unread = Target::of(&shown).filter(|_| !is_appending && !shown.is_local).map(|target| {
-            let basis = self.basis(now, caller, &shown.place, Some(target));
-            let is_current = match basis.base.version() {
-                Some(version) => version == target.version,
-                None => target.purpose == Purpose::Placeholder,
-            };
-            Unread { basis, current: is_current.then_some(target.version) }
-        });
+        let unread =
+            Target::of(&shown).filter(|_| !is_appending && !shown.is_local).map(|target| {
+                let basis = self.basis(now, caller, &shown.place, Some(target));
+                let is_current = match basis.base.version() {
+                    Some(version) => version == target.version,
+                    None => target.purpose == Purpose::Placeholder,
+                };
+                Unread { basis, current: is_current.then_some(target.version) }
+            });
         let handle = self.add_handle(caller, draft, unread);
         if flags.truncate {
             self.truncate_at_open(now, handle);
@@ -105,7 +106,8 @@ impl Drive {
         let basis = self.basis(now, caller, &place, target);
         let is_emptied_here =
             matches!(self.bases.get(&place.spot(), &[]).departure, Some(Departure::File { .. }));
-        let has_lost_file = basis.base != Base::Nothing && basis.replaced.is_none() && !is_emptied_here;
+        let has_lost_file =
+            basis.base != Base::Nothing && basis.replaced.is_none() && !is_emptied_here;
         let blank = Shown {
             node,
             file,
@@ -135,7 +137,9 @@ impl Drive {
         let Some(handle) = self.drafts.handles.get_mut(&handle) else { return };
         handle.unread.take_if(|_| !self.settings.is_copier(&handle.opener.program));
         let (opener, draft) = (handle.opener.clone(), &self.drafts.all[&handle.draft]);
-        if let Some(version) = draft.live.grown_from.filter(|_| !draft.dirty && !draft.is_detached()) {
+        if let Some(version) =
+            draft.live.grown_from.filter(|_| !draft.dirty && !draft.is_detached())
+        {
             self.open_read(now, &opener, draft.node, version);
         }
     }
@@ -165,7 +169,8 @@ impl Drive {
             return None;
         }
         // If a colleague has taken the file from its name, its content is not known.
-        let had_content = self.shown_as(self.drafts.all[&id].node).is_none_or(|it| it.has_content());
+        let had_content =
+            self.shown_as(self.drafts.all[&id].node).is_none_or(|it| it.has_content());
         let draft = self.note_change(now, handle)?;
         draft.live.replacing |= size == 0 && had_content;
         Some(draft)
@@ -224,7 +229,8 @@ impl Drive {
     /// Writers share a draft for as long as it grew from the newest version known.
     fn shared_draft(&self, shown: &Shown) -> Option<DraftId> {
         let mut drafts = self.drafts.of(shown.node);
-        let shared = drafts.find(|(_, it)| it.live.grown_from == shown.version() && it.can_be_saved());
+        let shared =
+            drafts.find(|(_, it)| it.live.grown_from == shown.version() && it.can_be_saved());
         shared.map(|(id, _)| id)
     }
 
@@ -253,12 +259,7 @@ impl Drive {
         id
     }
 
-    fn add_handle(
-        &mut self,
-        caller: &Caller,
-        draft: DraftId,
-        unread: Option<Unread>,
-    ) -> HandleId {
+    fn add_handle(&mut self, caller: &Caller, draft: DraftId, unread: Option<Unread>) -> HandleId {
         let id = HandleId(self.new_local_id());
         if let Some(draft) = self.drafts.all.edit_volatile(&draft) {
             draft.live.handles.insert(id);

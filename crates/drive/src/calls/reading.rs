@@ -2,8 +2,8 @@
 
 use rushes_ledger::{Attributes, FileId, Name, NameKey, OpId, Spot};
 
-use crate::state::{spot_of, start_of};
 use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
+use crate::state::{spot_of, start_of};
 use crate::view::{Shown, same_spelling};
 use crate::{Caller, DraftId, Drive, Errno, Listed, Need, NodeId, Now, ProcessId, Stat, Stop};
 
@@ -28,7 +28,8 @@ impl Drive {
         }
         let is_bare = |file: &FileId| {
             [FileId::ROOT, VERSIONS_FOLDER].contains(file)
-                || (self.mirror.listings.contains_key(file) && !self.mirror.entries.contains_key(file))
+                || (self.mirror.listings.contains_key(file)
+                    && !self.mirror.entries.contains_key(file))
         };
         if let Some(folder) = self.nodes.file(node).filter(is_bare) {
             return Ok(self.bare_folder(folder));
@@ -50,8 +51,7 @@ impl Drive {
         if folder == VERSIONS_FOLDER {
             return Ok(Vec::new());
         }
-        let mut spot =
-            after.map_or(start_of(folder), |key| Spot { folder, key: key.clone() });
+        let mut spot = after.map_or(start_of(folder), |key| Spot { folder, key: key.clone() });
         let next = || self.next_stat(&mut spot).map(|stat| Listed { key: spot.key.clone(), stat });
         Ok(std::iter::from_fn(next).take(limit).collect())
     }

@@ -4,7 +4,7 @@ use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, Sav
 
 use super::bases::Target;
 use super::names::exists;
-use crate::state::drafts::{Basis};
+use crate::state::drafts::Basis;
 use crate::state::queue::{Action, Filling, Put, Turn};
 use crate::view::{Shown, same_spelling};
 use crate::{Caller, Content, Drive, Errno, NodeId, Now, Stop};
@@ -40,7 +40,8 @@ impl Drive {
         }
         // A save whose first step has succeeded must not be left with no file at all.
         let is_refill = occupant.is_none() && self.joinable(now, &to).is_some();
-        let is_unsent = source.saved.is_none() || self.unsent_creation(&source.place.spot()).is_some();
+        let is_unsent =
+            source.saved.is_none() || self.unsent_creation(&source.place.spot()).is_some();
         if !(is_refill && is_unsent) {
             self.check(now, &source.place, Some(&source))?;
         }
@@ -120,15 +121,16 @@ impl Drive {
         let (Some(left), Some(mut filling)) = (source.seen(), source.filling()) else {
             return self.rename_draft(&source, &to, target, (!is_respelt).then_some(basis));
         };
-        let is_placeholder =
-            source.purpose == Purpose::Placeholder && target.is_none() && basis.base == Base::Nothing;
+        let is_placeholder = source.purpose == Purpose::Placeholder
+            && target.is_none()
+            && basis.base == Base::Nothing;
         filling.purpose = if is_placeholder { source.purpose } else { basis.purpose };
         let purpose = filling.purpose;
 
         let is_scratch = self.is_scratch_for(&left.at.name, &to.name);
         let is_backup = !is_scratch && self.is_backup_name(&to.name, &left.at.name);
         let is_local = target.is_none() && self.settings.is_local(&to.name);
-        let unsent = self.unsent_scratch(&left.at, &to);
+        let unsent = self.unsent_scratch(&left.at, &to).filter(|_| !is_respelt || source.is_local);
         // A file that comes back to its name as it left is no new version of anything.
         let is_free = target.is_none() && basis.base.version().is_none_or(|it| it == left.version);
         let is_move = is_free && unsent.is_none() && !is_local;
@@ -206,7 +208,13 @@ impl Drive {
     }
 
     /// A new file that is renamed before it is saved will be saved at its new name instead.
-    fn rename_draft(&mut self, new: &Shown, to: &Place, target: Option<Target>, basis: Option<Basis>) {
+    fn rename_draft(
+        &mut self,
+        new: &Shown,
+        to: &Place,
+        target: Option<Target>,
+        basis: Option<Basis>,
+    ) {
         let file = target.map_or(new.file, |it| it.file);
         let reservation = self.reservation_at(file, to);
         let replaced = target.and_then(|_| self.show_beneath(to, new.node));
@@ -263,6 +271,11 @@ pub(super) fn put_over(
     let creation = Put::creation(at.clone(), filling, (!is_local).then_some(SaveKind::Ordinary));
     match is_local {
         true => creation,
-        false => Put { base: basis.base, replaced: basis.replaced, is_creation: target.is_none(), ..creation },
+        false => Put {
+            base: basis.base,
+            replaced: basis.replaced,
+            is_creation: target.is_none(),
+            ..creation
+        },
     }
 }

@@ -63,7 +63,13 @@ impl Drive {
 
     /// Has the hub judge each file in `folder`, which is about to move to `to`, against the one
     /// that had its path. The move waits for that, so nobody sees an outdated file there.
-    pub(super) fn queue_successions(&mut self, now: Now, caller: &Caller, folder: FileId, to: &Place) {
+    pub(super) fn queue_successions(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        folder: FileId,
+        to: &Place,
+    ) {
         let former = self.former_at(self.former_folder(to.folder), to);
         let mut pairs = Vec::from_iter(former.map(|former| (folder, former)));
         while let Some((folder, former)) = pairs.pop() {

@@ -139,8 +139,10 @@ impl Drive {
                 drive.nodes.forget(file);
             }
             drive.keep_looks(&op, landed);
-            if let (Action::Put(Put { filling, .. }) | Action::Move { filling, .. }, Some(content)) =
-                (&mut op.action, sealed)
+            if let (
+                Action::Put(Put { filling, .. }) | Action::Move { filling, .. },
+                Some(content),
+            ) = (&mut op.action, sealed)
             {
                 filling.content = Content::Blocks(content);
             }
@@ -158,7 +160,9 @@ impl Drive {
         let is_seen = op.filling().is_some()
             || op.placement().flatten().is_some()
             || matches!(op.action, Action::SetAttributes { .. } | Action::SetFolderAttributes(_));
-        let Some(known) = is_seen.then(|| self.mirror.entries.edit(&file)).flatten() else { return };
+        let Some(known) = is_seen.then(|| self.mirror.entries.edit(&file)).flatten() else {
+            return;
+        };
         known.changed_ns = op.queued_ns;
         if let Some((at, _, filling)) = op.filling()
             && known.entry.place().spot() == at.spot()

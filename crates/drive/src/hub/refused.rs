@@ -13,7 +13,8 @@ impl Drive {
         self.queue.uploads.abandon(source);
         let is_damaged = |content: &Content| matches!(content, Content::Staged { snapshot, .. } if Source::Snapshot(*snapshot) == source);
         let ops = self.queue.ops.iter().filter(|(_, op)| !op.is_local());
-        let damaged = ops.filter(|(_, op)| op.put().is_some_and(|put| is_damaged(&put.filling.content)));
+        let damaged =
+            ops.filter(|(_, op)| op.put().is_some_and(|put| is_damaged(&put.filling.content)));
         for turn in damaged.map(|(turn, _)| *turn).collect::<Vec<_>>() {
             let op = &self.queue.ops[&turn];
             let places = op.places().cloned().chain(self.place_of(op.file)).collect();
@@ -34,7 +35,8 @@ impl Drive {
         let at = Place { name: at.name.with_note(&note), ..at };
         let text = format!("{why}. It is on this workstation only, as {}", at.name);
         (op.file, op.backup_of, op.progress) = (self.new_file_id(), None, Progress::default());
-        op.action = Action::Put(Put::creation(at, Filling { node: op.file.into(), ..filling }, None));
+        op.action =
+            Action::Put(Put::creation(at, Filling { node: op.file.into(), ..filling }, None));
         self.observing(now.wall_ns, op.places().cloned().collect(), |drive| drive.queue.push(op));
         self.tell(now, path, text);
         self.ask_for_cut_off_folders();

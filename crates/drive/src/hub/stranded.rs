@@ -47,7 +47,9 @@ impl Drive {
                 name = name.with_note(&format!("{:x}", self.new_local_id()));
             }
             let place = Place { folder: FileId::ROOT, name };
-            self.observing(now.wall_ns, vec![place.clone()], |drive| drive.move_local_file(&old, &place));
+            self.observing(now.wall_ns, vec![place.clone()], |drive| {
+                drive.move_local_file(&old, &place)
+            });
             let text = "is now at the top of the drive, as its folder has gone. It is still on \
                         this workstation only";
             self.tell(now, self.path_to(&place), text);

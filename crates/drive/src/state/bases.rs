@@ -132,7 +132,12 @@ impl Bases {
         memory
     }
 
-    pub fn update(&mut self, spot: &Spot, processes: &[ProcessId], change: impl FnOnce(&mut Memory)) {
+    pub fn update(
+        &mut self,
+        spot: &Spot,
+        processes: &[ProcessId],
+        change: impl FnOnce(&mut Memory),
+    ) {
         let mut memory = self.get(spot, processes);
         for &process in processes.iter().filter(|_| memory.has_spilled) {
             self.spilled.remove(&(spot.folder, (spot.key.clone(), process)));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileAttr, INodeNo, RenameFlags};
-use rushes_drive::{Content, NodeId, Stat};
+use rushes_drive::{Caller, Content, NodeId, Stat};
 use rushes_ledger::Name;
 
 use super::attributes::check_permission;
@@ -44,19 +44,17 @@ impl Volume {
         folder: INodeNo,
         name: &OsStr,
     ) -> Result<Entry> {
-        // Identifying the caller is slow, and matters only for a file that is being rewritten.
-        let mut process = None;
+        // Identifying the caller is slow, and matters only for a file that is missing or being rewritten.
+        let mut caller: Option<Arc<Caller>> = None;
         loop {
             let entry = self.ask(|locked| {
                 let (folder, name) = (locked.inodes.node(folder)?, Name::new(name.as_bytes())?);
                 let Some(stat) = found(locked.drive.lookup(locked.now, folder, &name))? else {
+                    let Some(caller) = &caller else { return Ok(None) };
+                    locked.drive.note_missing(locked.now, caller, folder, &name);
                     locked.inodes.note_missing(sender.thread, folder, &name);
-                    let caches_name = locked.inodes.cache_name(folder, &name, false);
-                    return Ok(Some(Entry::new(
-                        INodeNo(0),
-                        self.owner.root_attributes(),
-                        caches_name,
-                    )));
+                    // Each program's miss is its base, so the kernel must not answer the next one.
+                    return Ok(Some(Entry::new(INodeNo(0), self.owner.root_attributes(), false)));
                 };
                 let is_file =
                     !matches!(stat.content(), Some(Content::Folder | Content::Symlink(_)));
@@ -69,6 +67,7 @@ impl Volume {
                         begun => return begun.map(Some),
                     }
                 }
+                let process = caller.as_ref().map(|caller| caller.process);
                 let shows = match (Shows::last_save(&stat), stat.draft, process) {
                     (Some(_), Some(_), None) => return Ok(None),
                     (_, Some(draft), Some(process)) if locked.drive.sees_draft(process, draft) => {
@@ -86,7 +85,7 @@ impl Volume {
             });
             match entry.await? {
                 Some(entry) => return Ok(entry),
-                None => process = Some(self.callers.identify(sender).await.process),
+                None => caller = Some(self.callers.identify(sender).await),
             }
         }
     }
@@ -155,10 +154,11 @@ impl Volume {
     }
 
     pub async fn unlink(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {
+        let caller = self.callers.identify(sender).await;
         let node = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             let node = locked.drive.lookup(locked.now, folder, &name)?.node;
-            locked.drive.unlink(locked.now, folder, &name)?;
+            locked.drive.unlink(locked.now, &caller, folder, &name)?;
             locked.inodes.uncache_name(folder, &name);
             Ok(node)
         });

@@ -14,7 +14,8 @@ const MAX_WAIT_FOR_RECEIPTS: Duration = Duration::from_secs(2);
 impl Queue {
     /// Queues a save, and behind it the backups that have been waiting for one at its name.
     pub fn push_save(&mut self, save: Op) {
-        let mut moving = save.filling().map_or(Vec::new(), |(at, ..)| self.awaiting_save(&at.spot()));
+        let mut moving =
+            save.filling().map_or(Vec::new(), |(at, ..)| self.awaiting_save(&at.spot()));
         self.push(save);
         while let Some(turn) = moving.pop() {
             // Programs that keep several backups shift each along: the backup has one of its own.

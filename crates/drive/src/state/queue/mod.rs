@@ -157,7 +157,7 @@ impl Queue {
             // New bytes move at once, whatever their save waits for. Blocks that exist already
             // need only a receipt, which can wait until the save is sure to be sent.
             let is_sent = op.put().is_some_and(|put| put.kind.is_some());
- if is_sent && matches!(content, Content::Staged { .. }) {
+            if is_sent && matches!(content, Content::Staged { .. }) {
                 self.uploads.start(content);
             }
         }

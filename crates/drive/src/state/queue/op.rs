@@ -45,13 +45,34 @@ pub(crate) struct Op {
 pub(crate) enum Action {
     Put(Put),
     Clear(Seen),
-    Move { from: Seen, to: Place, filling: Filling },
-    SetAttributes { of: Seen, patch: AttributePatch },
-    MakeFolder { place: Place, attributes: Attributes },
-    MoveFolder { from: Place, to: Place, attributes: Attributes },
-    DeleteFolder { from: Place, since: OpId },
+    Move {
+        from: Seen,
+        to: Place,
+        filling: Filling,
+    },
+    SetAttributes {
+        of: Seen,
+        patch: AttributePatch,
+    },
+    MakeFolder {
+        place: Place,
+        attributes: Attributes,
+    },
+    MoveFolder {
+        from: Place,
+        to: Place,
+        attributes: Attributes,
+    },
+    DeleteFolder {
+        from: Place,
+        since: OpId,
+    },
     SetFolderAttributes(AttributePatch),
-    Succeed { at: Place, replaced: FileId, base: OpId },
+    Succeed {
+        at: Place,
+        replaced: FileId,
+        base: OpId,
+    },
     /// A lock or a command. It is never written to the journal.
     Request(Change),
 }
@@ -128,7 +149,9 @@ impl Op {
     /// The content that must stay readable while it is queued.
     pub fn content(&self) -> Option<&Content> {
         match &self.action {
-            Action::Put(Put { filling, .. }) | Action::Move { filling, .. } => Some(&filling.content),
+            Action::Put(Put { filling, .. }) | Action::Move { filling, .. } => {
+                Some(&filling.content)
+            }
             _ => None,
         }
     }

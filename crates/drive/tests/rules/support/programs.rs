@@ -48,6 +48,12 @@ impl Station {
         self.call(|drive, now| drive.locate(now, &path(text)))
     }
 
+    /// A lookup on a program's behalf, such as the kernel makes before it creates or renames.
+    pub fn look(&mut self, caller: &Caller, text: &str) -> Result<Stat, Errno> {
+        let (folder, name) = self.split(text)?;
+        self.stat(text).inspect_err(|_| self.drive.note_missing(self.now(), caller, folder, &name))
+    }
+
     fn split(&mut self, text: &str) -> Result<(NodeId, Name), Errno> {
         let (folder, name) = text.rsplit_once('/').unwrap_or(("", text));
         Ok((self.stat(folder)?.node, Name::new(name).unwrap()))
@@ -75,7 +81,7 @@ impl Station {
             return self.disk.drafts[&draft].clone();
         }
         let saved = stat.saved.unwrap();
-        self.drive.open_read(caller, stat.node, saved.version);
+        self.drive.open_read(self.now(), caller, stat.node, saved.version);
         self.text(&saved.content)
     }
 
@@ -87,7 +93,7 @@ impl Station {
     /// `open` with `O_CREAT`.
     pub fn open(&mut self, caller: &Caller, text: &str, flags: OpenFlags) -> Result<Opened, Errno> {
         let (folder, name) = self.split(text)?;
-        let opened = match self.stat(text) {
+        let opened = match self.look(caller, text) {
             Ok(stat) => self.call(|drive, now| drive.open_write(now, caller, stat.node, flags)),
             Err(_) => self.call(|drive, now| drive.create(now, caller, folder, &name, 0o644)),
         }?;
@@ -158,7 +164,7 @@ impl Station {
         let exists = self.stat(text).is_ok();
         match style {
             Style::Vim if exists => self.rename(caller, text, &beside("%~"))?,
-            Style::Tar if exists => self.unlink(text)?,
+            Style::Tar if exists => self.unlink_as(caller, text)?,
             _ => {}
         }
         self.run();
@@ -171,10 +177,10 @@ impl Station {
         self.close(caller, &opened);
         self.run();
         match style {
-            Style::Vim if exists => self.unlink(&beside("%~"))?,
+            Style::Vim if exists => self.unlink_as(caller, &beside("%~"))?,
             Style::Blender if exists => {
                 if self.stat(&beside("%1")).is_ok() {
-                    self.unlink(&beside("%1"))?;
+                    self.unlink_as(caller, &beside("%1"))?;
                 }
                 self.rename(caller, text, &beside("%1"))?;
                 self.run();
@@ -189,13 +195,18 @@ impl Station {
     }
 
     pub fn rename(&mut self, caller: &Caller, from: &str, to: &str) -> Result<(), Errno> {
+        _ = self.look(caller, to);
         let (from, to) = (self.split(from)?, self.split(to)?);
         self.call(|drive, now| drive.rename(now, caller, (from.0, &from.1), (to.0, &to.1), true))
     }
 
     pub fn unlink(&mut self, text: &str) -> Result<(), Errno> {
+        self.unlink_as(&process(), text)
+    }
+
+    pub fn unlink_as(&mut self, caller: &Caller, text: &str) -> Result<(), Errno> {
         let (folder, name) = self.split(text)?;
-        self.call(|drive, now| drive.unlink(now, folder, &name))
+        self.call(|drive, now| drive.unlink(now, caller, folder, &name))
     }
 
     pub fn mkdir(&mut self, text: &str) -> Result<Stat, Errno> {
