@@ -23,7 +23,7 @@ enum Target {
     /// Its name is empty, and it has missed nothing there.
     Free(Option<Last>),
     /// It has missed a version or a deletion, and its name has a placeholder at most.
-    Contested(Last, Option<Node>),
+    Contested(Last, Option<Box<Node>>),
 }
 
 impl<T: TablesMut> Step<'_, T> {
@@ -52,9 +52,8 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Refusal::Stale.into());
         }
         match &target {
-            Target::Present(node)
-            | Target::Followed(Last { file: node, .. })
-            | Target::Contested(_, Some(node)) => {
+            Target::Contested(_, Some(node)) => self.require_changeable(op, node, None)?,
+            Target::Present(node) | Target::Followed(Last { file: node, .. }) => {
                 let project = self.project(&node.entry);
                 self.require_editor(op, put, project)?;
                 self.require_changeable(op, node, put.base.version())?;
@@ -119,7 +118,7 @@ impl<T: TablesMut> Step<'_, T> {
             let base = put.base.version().filter(|base| !self.is_placeholder(&node, *base));
             let refill = Put { base: base.map_or(Base::Nothing, Base::Refilled), ..put.clone() };
             if let Target::Contested(last, _) = self.target_if_empty(op, site, &refill) {
-                return Target::Contested(last, Some(node));
+                return Target::Contested(last, Some(Box::new(node)));
             }
         }
         Target::Present(node)
@@ -237,12 +236,12 @@ impl<T: TablesMut> Step<'_, T> {
         site: &Site,
         put: &Put,
         last: Last,
-        placeholder: Option<Node>,
+        placeholder: Option<Box<Node>>,
         item: Version,
     ) -> Verdict {
         let folder = self.revive(op, site);
         let (old, mut node) = match placeholder {
-            Some(node) => (Some(node.clone()), node),
+            Some(node) => (Some((*node).clone()), *node),
             None => self.heir(op, site, put, Some(&last)),
         };
         let deletion = last.file.deleted.clone().filter(|_| !last.is_emptied_by(op));

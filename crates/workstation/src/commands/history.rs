@@ -38,6 +38,7 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
             VersionKind::Deleted => "deleted",
             VersionKind::Side(_) => "side",
             VersionKind::Unfinished => "unfinished",
+            VersionKind::Yielded => "placeholder",
         };
         Ok(Version {
             version: version.number,
