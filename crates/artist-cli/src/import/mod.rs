@@ -34,7 +34,7 @@ use file::{Copied, FileImport};
 const BATCH_BYTES: u64 = 1 << 30;
 const BATCH_FILES: usize = 2000;
 
-const NOT_SHARED: &str = "a file of that name stays on its workstation (see `local_names`)";
+const NOT_SHARED: &str = "a file of that name stays on its workstation (see `local-names`)";
 
 #[derive(clap::Args)]
 pub struct Import {
