@@ -7,12 +7,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use rushes_format::Role;
+use rushes_format::{MachineId, Role};
 use rushes_hub_api::{Enrolment, HubClient, HubError};
 use rushes_ledger::Action;
-use rushes_store::{Backend, Bucket, S3Settings};
+use rushes_store::{Backend, Bucket, S3Settings, Siblings};
 use rushes_terminal::{DataFolder, stop_signal};
 use rushes_wire::Server;
+use tokio::sync::watch;
 
 const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
 const CLAIM_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -77,10 +78,14 @@ impl Run {
         }
 
         let server = Server::bind(enrolment.listen, &identity)?;
-        let _listener = rushes_store::serve(server, bucket, receipts, Default::default()).start();
+        let others = watch::Sender::default();
+        let siblings = Siblings { identity: identity.clone(), addresses: others.subscribe() };
+        let _listener =
+            rushes_store::serve(server, bucket, receipts, Default::default(), Some(siblings))
+                .start();
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the store is running");
-        claim_bucket(&hub, &id, replace).await?;
-        std::future::pending().await
+        tokio::try_join!(claim_bucket(&hub, &id, replace), list_others(&hub, identity.id(), others))
+            .map(drop)
     }
 
     fn backend(&self, enrolment: &Enrolment) -> Result<Backend> {
@@ -100,6 +105,21 @@ impl Run {
             access_key: key("AWS_ACCESS_KEY_ID")?,
             secret_key: key("AWS_SECRET_ACCESS_KEY")?,
         }))
+    }
+}
+
+/// Keeps `others` current with the addresses of the studio's other stores, and never returns.
+async fn list_others(
+    hub: &HubClient,
+    me: MachineId,
+    others: watch::Sender<Vec<String>>,
+) -> Result<()> {
+    let mut rosters = hub.roster();
+    loop {
+        let stores = rosters.borrow_and_update().stores.clone().into_iter();
+        let addresses: Vec<_> = stores.filter(|it| it.id != me).map(|it| it.address).collect();
+        others.send_if_modified(|old| std::mem::replace(old, addresses) != *old);
+        rosters.changed().await?;
     }
 }
 

@@ -1,4 +1,5 @@
-//! The store as other machines use it. No call waits on a store that is known to be unreachable.
+//! The studio's stores as other machines use them: as one. A request whose store fails is sent to
+//! the next. With none left, only an upload waits.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,13 +11,16 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connections::Connections;
+use crate::line::{Line, State};
 use crate::protocol::{MAX_IDS, Request, Response};
-use crate::reach::{Line, Reach};
+use crate::reach::{Choice, Reach, Stores};
 
 /// A block this small is sent at once: asking first would cost more than sending it.
 const MAX_UNOFFERED_BYTES: usize = 160 << 10;
 /// Every request is safe to repeat, and is repeated if its connection breaks or its bytes are wrong.
 const MAX_TRIES: usize = 3;
+/// An upload waits out an outage this long, because its failure would start a whole save again.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -39,7 +43,7 @@ pub enum Walked {
 /// Cheap to clone. The connection closes with the last clone.
 #[derive(Clone)]
 pub struct StoreClient {
-    line: Arc<Line>,
+    stores: Arc<Stores>,
     _maintenance: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -50,7 +54,27 @@ enum Failure {
 
 impl From<rushes_wire::Error> for Failure {
     fn from(error: rushes_wire::Error) -> Self {
-        Self::TryAgain(StoreError::Failed(error.to_string()))
+        use rushes_wire::Error::{Busy, Lost, Unreachable};
+        Self::TryAgain(match error {
+            Unreachable { .. } | Lost(_) | Busy => StoreError::Unreachable,
+            error => StoreError::Failed(error.to_string()),
+        })
+    }
+}
+
+/// Counts a request as open until it is dropped.
+struct OpenRequest<'a>(&'a watch::Sender<usize>);
+
+impl<'a> OpenRequest<'a> {
+    fn new(count: &'a watch::Sender<usize>) -> Self {
+        count.send_modify(|count| *count += 1);
+        Self(count)
+    }
+}
+
+impl Drop for OpenRequest<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
     }
 }
 
@@ -67,50 +91,40 @@ impl From<Response> for Failure {
 impl StoreClient {
     /// `addresses` are the studio's stores as `HOST:PORT`, in the same order on every machine.
     pub fn start(identity: Identity, addresses: watch::Receiver<Vec<String>>) -> Self {
-        let line = Arc::new(Line::new());
-        let maintained = line.clone();
+        let stores = Arc::new(Stores::new());
+        let maintained = stores.clone();
         let task = tokio::spawn(async move { maintained.maintain(identity, addresses).await });
-        Self { line, _maintenance: Arc::new(AbortOnDropHandle::new(task)) }
+        Self { stores, _maintenance: Arc::new(AbortOnDropHandle::new(task)) }
     }
 
     pub fn reach(&self) -> watch::Receiver<Reach> {
-        self.line.reach.subscribe()
+        self.stores.reach.subscribe()
     }
 
     pub fn is_reachable(&self) -> bool {
-        !self.line.reach.borrow().is_out()
+        !self.stores.reach.borrow().is_out()
     }
 
-    /// Whether only the stores or their bucket are away, and the uplink works.
-    pub fn is_away(&self) -> bool {
-        *self.line.reach.borrow() == Reach::Away
-    }
-
-    /// Returns once a store serves.
-    pub async fn back(&self) {
-        let _ = self.reach().wait_for(|reach| *reach == Reach::Reachable).await;
-    }
-
-    /// The shortest round trip seen on the current connection, or zero.
+    /// How long before it is needed a block must be asked for, on an idle uplink: the shortest round
+    /// trip seen to the store in use, and its bucket's. Zero if unknown.
     pub fn round_trip(&self) -> Duration {
-        let connections = self.line.connections.borrow();
-        connections.as_ref().and_then(|open| open.first().round_trip()).unwrap_or_default().minimum
+        let Some(line) = self.stores.choice.borrow().used.clone() else { return Duration::ZERO };
+        let path = line.open_connections().and_then(|open| open.first().round_trip());
+        path.unwrap_or_default().minimum + line.state.borrow().lead_time
     }
 
     /// For when there is reason to think that the network is back: until one fresh attempt to reach
     /// the store has ended, requests wait for it instead of failing.
     pub fn try_again(&self) {
-        let was_unreachable = self.line.reach.send_if_modified(|reach| {
-            reach.is_out() && std::mem::replace(reach, Reach::Doubtful) != *reach
-        });
-        if was_unreachable {
-            self.line.retry.notify_one();
+        if *self.stores.reach.borrow() == Reach::Unreachable {
+            self.stores.choice.borrow().lines.iter().for_each(|line| line.try_again());
+            self.stores.choose();
         }
     }
 
     /// Changes whenever the store names blocks of which it needs a sound copy.
     pub fn damaged(&self) -> watch::Receiver<Vec<BlockId>> {
-        self.line.damaged.subscribe()
+        self.stores.board.damaged.subscribe()
     }
 
     /// Fetches a block, at whatever priority `urgency` has reached.
@@ -125,7 +139,8 @@ impl StoreClient {
     /// Returns once the store holds a sound, synced copy. A large block that it already has is not
     /// sent again, and one that it lacks waits for its turn on the office's uplink.
     pub async fn put(&self, block: &VerifiedBlock, priority: Priority) -> Result<(), StoreError> {
-        self.exchange(|connections| put(connections, block, priority)).await
+        let upload = |connections| put(connections, block, priority);
+        self.exchange_within(UPLOAD_PATIENCE, upload).await
     }
 
     /// Which of `ids` the store lacks. It does not reread the others, so whoever is about to
@@ -194,27 +209,73 @@ impl StoreClient {
         &self,
         attempt: impl Fn(Arc<Connections>) -> F,
     ) -> Result<T, StoreError> {
+        self.exchange_within(Duration::ZERO, attempt).await
+    }
+
+    /// Fails once no store has served for `patience`.
+    async fn exchange_within<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        patience: Duration,
+        attempt: impl Fn(Arc<Connections>) -> F,
+    ) -> Result<T, StoreError> {
+        let _open = OpenRequest::new(&self.stores.board.open_requests);
         let tries = async {
-            let mut connections = self.line.connections.subscribe();
             let mut tries_left = MAX_TRIES;
             loop {
-                let is_open = |open: &Option<Arc<Connections>>| {
-                    open.as_ref().is_some_and(|open| !open.first().is_closed())
+                let (line, connections) = self.line_in_use().await;
+                let result = tokio::select! {
+                    biased;
+                    result = attempt(connections) => result,
+                    () = self.abandonment_of(&line) => continue,
                 };
-                let open = connections.wait_for(is_open).await.ok().and_then(|open| open.clone());
                 tries_left -= 1;
-                match attempt(open.ok_or(StoreError::Unreachable)?).await {
+                match result {
                     Err(Failure::TryAgain(_)) if tries_left > 0 => {}
                     Err(Failure::TryAgain(error) | Failure::Final(error)) => return Err(error),
                     Ok(answer) => return Ok(answer),
                 }
             }
         };
-        let mut reach = self.reach();
         tokio::select! {
             biased;
-            _ = reach.wait_for(|reach| reach.is_out()) => Err(StoreError::Unreachable),
+            () = self.outage_of(patience) => Err(StoreError::Unreachable),
             answer = tries => answer,
+        }
+    }
+
+    async fn line_in_use(&self) -> (Arc<Line>, Arc<Connections>) {
+        let mut choices = self.stores.choice.subscribe();
+        loop {
+            if let Some(line) = choices.borrow_and_update().used.clone()
+                && let Some(connections) = line.open_connections()
+            {
+                return (line, connections);
+            }
+            let _ = choices.changed().await;
+        }
+    }
+
+    /// Returns once another store is used because this one ails. One that is left in good health
+    /// finishes what it was asked.
+    async fn abandonment_of(&self, line: &Arc<Line>) {
+        let is_ailing = |state: &State| state.reach != Reach::Reachable;
+        let is_abandoned = |choice: &Choice| {
+            let is_used = choice.used.as_ref().is_some_and(|used| Arc::ptr_eq(used, line));
+            !is_used && is_ailing(&line.state.borrow())
+        };
+        let _ = self.stores.choice.subscribe().wait_for(is_abandoned).await;
+    }
+
+    async fn outage_of(&self, length: Duration) {
+        let mut reach = self.reach();
+        loop {
+            let _ = reach.wait_for(|reach| reach.is_out()).await;
+            let lasted = self.stores.choice.borrow().out_since.map(|since| since.elapsed());
+            let left = length.saturating_sub(lasted.unwrap_or_default());
+            let end = reach.wait_for(|reach| !reach.is_out());
+            if left.is_zero() || tokio::time::timeout(left, end).await.is_err() {
+                return;
+            }
         }
     }
 }

@@ -58,6 +58,6 @@ impl Connections {
     }
 }
 
-async fn dial(identity: &Identity, address: &str) -> Result<Connection<Store>> {
+pub(crate) async fn dial(identity: &Identity, address: &str) -> Result<Connection<Store>> {
     Connection::connect(address, identity, Expect::Role(Role::Store)).await
 }

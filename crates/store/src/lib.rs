@@ -7,10 +7,12 @@
 mod bucket;
 mod client;
 mod connections;
+mod line;
 mod meter;
 mod protocol;
 mod reach;
 mod server;
+mod siblings;
 mod uplink;
 mod walk;
 mod wanted;
@@ -21,3 +23,4 @@ pub use meter::{Carried, Meter, Usage};
 pub use protocol::{MAX_IDS, MAX_OBJECT_BYTES};
 pub use reach::Reach;
 pub use server::serve;
+pub use siblings::Siblings;

@@ -1,5 +1,7 @@
 //! What machines and the store say to each other.
 
+use std::time::Duration;
+
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, Receipt};
 use rushes_wire::{Priority, Protocol};
 use serde::{Deserialize, Serialize};
@@ -60,7 +62,8 @@ pub enum Request {
     },
     /// Answered by `Blocks` when readers are waiting for any, most urgent first.
     Wanted,
-    /// Answered by `Blocks`: those of which the store needs a sound copy.
+    /// Answered by `Blocks`: those of which the store needs a sound copy. The payload is its
+    /// [`Condition`], which earlier releases neither send nor read.
     Ping,
     /// Named objects hold the hub's backups, and only the hub may use them.
     PutObject {
@@ -73,6 +76,10 @@ pub enum Request {
     /// Answered like a `Pull` of the lowest priority, but with padding, which opens TCP's windows.
     Prime {
         transfer: TransferId,
+    },
+    /// From another store over this bucket. Answered by `News`, for as long as both run.
+    Follow {
+        bucket: String,
     },
 }
 
@@ -87,4 +94,31 @@ pub enum Response {
     Objects(Vec<String>),
     NotFound,
     Failed(String),
+    News(News),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Condition {
+    /// Its bucket does not answer.
+    pub is_away: bool,
+    /// How much earlier a block must be asked for, because of the bucket.
+    pub lead_time: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct News {
+    /// Now on stable storage.
+    pub stored: Vec<BlockId>,
+    /// Some that were stored have not been told.
+    pub has_gap: bool,
+    pub needs: Needs,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Needs {
+    /// What readers are waiting for, most urgent first.
+    pub wanted: Vec<(BlockId, Priority)>,
+    pub damaged: Vec<BlockId>,
+    /// Rises while holders are working through what is wanted.
+    pub urgent_offers: u64,
 }

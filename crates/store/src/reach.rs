@@ -1,37 +1,32 @@
-//! Keeps in touch with a store, and knows within two seconds when it has gone silent.
+//! Which store a machine uses: the first in the studio's list that serves.
+//!
+//! Every machine stays in touch with every store and follows this one rule, so an office moves
+//! together, away and back, without having to agree on anything.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::stream::{FuturesUnordered, StreamExt};
 use rushes_format::BlockId;
-use rushes_wire::{Connection, Identity, Priority};
+use rushes_wire::Identity;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::connections::Connections;
-use crate::protocol::{Request, Response, Store};
+use crate::line::Line;
 
-const PING_INTERVAL: Duration = Duration::from_millis(600);
-/// Silence is counted in ticks, so that a pause of this process is not blamed on the store.
-const TICK: Duration = Duration::from_millis(100);
-const DOUBTFUL_TICKS: u32 = 4;
-const UNREACHABLE_TICKS: u32 = 11;
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Attempts overlap, so that the end of a cut is noticed without waiting for one to time out.
-const RECONNECT_DELAY: Duration = Duration::from_millis(250);
-/// Over a shorter path than this, TCP's slow start costs too little to be worth priming for.
-const MIN_PRIMED_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// An office does not leave a steady store for one that has only just come back.
+const STEADY_TIME: Duration = Duration::from_secs(3);
+const STEADINESS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reach {
     Reachable,
     /// Connecting, or a ping is late. Requests wait.
     Doubtful,
-    /// The far end of the uplink answers, but no store there can serve. Requests fail at once.
+    /// A store answers, but its bucket does not. Requests fail at once.
     Away,
-    /// Every store is silent. Requests fail at once.
+    /// No store answers. Requests fail at once.
     Unreachable,
 }
 
@@ -42,153 +37,122 @@ impl Reach {
     }
 }
 
-pub(crate) struct Line {
-    pub reach: watch::Sender<Reach>,
-    pub connections: watch::Sender<Option<Arc<Connections>>>,
-    /// Asks for an attempt now, during which requests wait.
-    pub retry: Notify,
+/// What a machine's lines have in common.
+#[derive(Default)]
+pub(crate) struct Switchboard {
+    /// Some line's state has changed.
+    pub changes: Notify,
     pub damaged: watch::Sender<Vec<BlockId>>,
+    pub open_requests: watch::Sender<usize>,
 }
 
-impl Line {
+#[derive(Clone, Default)]
+pub(crate) struct Choice {
+    pub lines: Vec<Arc<Line>>,
+    pub used: Option<Arc<Line>>,
+    pub out_since: Option<Instant>,
+}
+
+pub(crate) struct Stores {
+    pub reach: watch::Sender<Reach>,
+    pub choice: watch::Sender<Choice>,
+    pub board: Arc<Switchboard>,
+}
+
+impl Stores {
     pub fn new() -> Self {
-        Self {
-            reach: watch::Sender::new(Reach::Doubtful),
-            connections: watch::Sender::new(None),
-            retry: Notify::new(),
-            damaged: watch::Sender::default(),
-        }
+        let (choice, board) = Default::default();
+        Self { reach: watch::Sender::new(Reach::Doubtful), choice, board }
     }
 
     pub async fn maintain(&self, identity: Identity, mut addresses: watch::Receiver<Vec<String>>) {
-        let mut was_lost_while_priming = false;
+        let mut kept: Vec<(Arc<Line>, AbortOnDropHandle<()>)> = Vec::new();
         loop {
-            let connections = Arc::new(self.connect(&identity, &mut addresses).await);
-            self.connections.send_replace(Some(connections.clone()));
-            // Priming may be what ended the last one, on a bad line or with a store of release 0.1.0.
-            let mut is_priming = !was_lost_while_priming;
-            let priming = async {
-                if is_priming {
-                    let _ =
-                        self.reach.subscribe().wait_for(|reach| *reach == Reach::Reachable).await;
-                    is_priming = prime(connections.first()).await.is_err();
-                }
-                std::future::pending().await
-            };
-            let was_reset = tokio::select! {
-                never = priming => never,
-                () = self.listen(connections.first()) => false,
-                reason = connections.first().closed() => {
-                    tracing::debug!(%reason, "lost the store");
-                    *self.reach.borrow() == Reach::Reachable
+            let mut old = std::mem::take(&mut kept);
+            for address in addresses.borrow_and_update().iter() {
+                let known = old.iter().position(|(line, _)| line.address == *address);
+                kept.push(match known {
+                    Some(place) => old.swap_remove(place),
+                    None => Line::start(address.clone(), identity.clone(), self.board.clone()),
+                });
+            }
+            old.into_iter().for_each(|(line, _)| line.hang_up());
+            let lines = kept.iter().map(|(line, _)| line.clone()).collect();
+            self.choice.send_modify(|choice| choice.lines = lines);
+            let choosing = async {
+                loop {
+                    let is_held_back = self.choose();
+                    let wait = if is_held_back { STEADINESS_CHECK_INTERVAL } else { Duration::MAX };
+                    let _ = timeout(wait, self.board.changes.notified()).await;
                 }
             };
-            was_lost_while_priming = is_priming;
-            self.set(if was_reset { Reach::Doubtful } else { Reach::Unreachable });
-            self.connections.send_replace(None);
-            connections.close();
-            if !was_reset {
-                sleep(TICK).await;
+            tokio::select! {
+                Ok(()) = addresses.changed() => {}
+                () = choosing => {}
             }
         }
     }
 
-    async fn connect(
-        &self,
-        identity: &Identity,
-        addresses: &mut watch::Receiver<Vec<String>>,
-    ) -> Connections {
-        let mut attempts = FuturesUnordered::new();
-        loop {
-            attempts.push(connect_to_any(identity, addresses.borrow_and_update().clone()));
-            let mut pause = std::pin::pin!(sleep(RECONNECT_DELAY));
-            loop {
-                tokio::select! {
-                    Some(connected) = attempts.next() => match connected {
-                        Some(connections) => return connections,
-                        None => self.set(Reach::Unreachable),
-                    },
-                    () = self.retry.notified() => {
-                        attempts.clear();
-                        self.set(Reach::Doubtful);
-                        break;
-                    }
-                    Ok(()) = addresses.changed() => break,
-                    () = &mut pause => break,
-                }
+    /// Returns whether an earlier store will be chosen once it is steady.
+    pub fn choose(&self) -> bool {
+        let mut is_held_back = false;
+        self.choice.send_modify(|Choice { lines, used, out_since }| {
+            let states: Vec<_> = lines.iter().map(|line| line.standing()).collect();
+            let is_used = |line: &Arc<Line>| used.as_ref().is_some_and(|it| Arc::ptr_eq(it, line));
+            let current = lines.iter().position(is_used);
+            let chosen = pick(&states, current);
+            let is_reachable = |(reach, _): &(Reach, Duration)| *reach == Reach::Reachable;
+            is_held_back = states.iter().take(chosen.unwrap_or(0)).any(is_reachable);
+            if let Some(chosen) = chosen.filter(|_| current.is_some() && chosen != current) {
+                tracing::info!(address = lines[chosen].address, "moving to another store");
             }
-        }
-    }
-
-    /// Returns when the connection has been silent for too long.
-    async fn listen(&self, connection: &Connection<Store>) {
-        loop {
-            let mut ping = connection.call(Request::Ping, Bytes::new(), Priority::Waiting);
-            let (mut heard, mut silent_ticks) = (connection.last_heard(), 0);
-            let pong = loop {
-                if let Ok(pong) = timeout(TICK, ping.next()).await {
-                    break pong;
-                }
-                let was_heard = std::mem::replace(&mut heard, connection.last_heard());
-                silent_ticks = if heard == was_heard { silent_ticks + 1 } else { 0 };
-                match silent_ticks {
-                    DOUBTFUL_TICKS if *self.reach.borrow() == Reach::Reachable => {
-                        self.set(Reach::Doubtful)
-                    }
-                    UNREACHABLE_TICKS => return,
-                    _ => {}
-                }
-            };
-            if let Ok(Response::Blocks(damaged)) = pong.map(|pong| pong.head) {
-                self.set(Reach::Reachable);
-                if !damaged.is_empty() {
-                    self.damaged.send_replace(damaged);
-                }
+            *used = chosen.map(|chosen| lines[chosen].clone());
+            let reach = chosen.map_or(Reach::Unreachable, |chosen| states[chosen].0);
+            match reach {
+                Reach::Reachable => *out_since = None,
+                Reach::Doubtful => {}
+                _ => _ = out_since.get_or_insert_with(Instant::now),
             }
-            sleep(PING_INTERVAL).await;
-        }
-    }
-
-    fn set(&self, reach: Reach) {
-        self.reach.send_if_modified(|old| {
-            if *old != reach && [*old, reach].contains(&Reach::Unreachable) {
-                tracing::info!(?reach, "the store");
-            }
-            std::mem::replace(old, reach) != reach
+            self.reach.send_if_modified(|old| {
+                if old.is_out() != reach.is_out() {
+                    tracing::info!(?reach, "the store");
+                }
+                std::mem::replace(old, reach) != reach
+            });
         });
+        is_held_back
     }
 }
 
-/// Takes a long connection through TCP's slow start while nobody is waiting. Otherwise a room's first
-/// read would take every keeper's connection through it, at seven round trips for a block.
-async fn prime(connection: &Connection<Store>) -> rushes_wire::Result<()> {
-    if connection.round_trip().is_none_or(|path| path.minimum < MIN_PRIMED_ROUND_TRIP) {
-        return Ok(());
-    }
-    let transfer = rand::random();
-    let mut call = connection.call(Request::Prime { transfer }, Bytes::new(), Priority::Waiting);
-    loop {
-        let bytes = match call.next().await {
-            Ok(piece) => piece.payload.len() as u64,
-            Err(rushes_wire::Error::Ended) => return Ok(()),
-            Err(error) => return Err(error),
-        };
-        connection.notify(
-            Request::Received { transfer, bytes },
-            Bytes::new(),
-            Priority::Waiting,
-        )?;
-    }
+/// `states` says how each store is, and for how long it has been so.
+fn pick(states: &[(Reach, Duration)], current: Option<usize>) -> Option<usize> {
+    let best = (0..states.len()).min_by_key(|&place| states[place].0)?;
+    let is_steady =
+        |place: usize| matches!(states[place], (Reach::Reachable, time) if time >= STEADY_TIME);
+    let stays = |&current: &usize| match states[best].0 {
+        Reach::Reachable => is_steady(current) && !is_steady(best),
+        no_better => states[current].0 == no_better,
+    };
+    current.filter(stays).or(Some(best))
 }
 
-/// Prefers the first address, so that one store sees all of an office's traffic.
-async fn connect_to_any(identity: &Identity, addresses: Vec<String>) -> Option<Connections> {
-    for address in addresses {
-        match timeout(CONNECT_TIMEOUT, Connections::open(identity, &address)).await {
-            Ok(Ok(connections)) => return Some(connections),
-            Ok(Err(error)) => tracing::debug!(%error, "cannot reach a store"),
-            Err(_) => tracing::debug!(address, "a store did not answer"),
+#[cfg(test)]
+mod tests {
+    use super::Reach::*;
+    use super::*;
+
+    #[test]
+    fn the_first_store_that_serves_is_used_but_a_steady_one_is_not_left_for_a_newcomer() {
+        let (fresh, steady) = ((Reachable, Duration::ZERO), (Reachable, STEADY_TIME));
+        let ailing = |reach| (reach, STEADY_TIME);
+        for reach in [Doubtful, Away, Unreachable] {
+            assert_eq!(pick(&[ailing(reach), fresh], Some(0)), Some(1));
         }
+        assert_eq!(pick(&[fresh, steady], Some(1)), Some(1));
+        assert_eq!(pick(&[steady, steady], Some(1)), Some(0));
+        // After a cut uplink, whichever happened to answer first.
+        assert_eq!(pick(&[fresh, fresh], Some(1)), Some(0));
+        assert_eq!(pick(&[ailing(Doubtful), ailing(Doubtful)], Some(1)), Some(1));
+        assert_eq!(pick(&[], None), None);
     }
-    None
 }

@@ -7,15 +7,19 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, VerifiedBlock};
+use rand::seq::IteratorRandom;
+use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, VerifiedBlock, codec};
 use rushes_wire::{Message, Peer, Priority, Responder, RoundTrip, Server};
 use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
+use crate::bucket::Arrival;
 use crate::meter::Meter;
-use crate::protocol::{MAX_IDS, Request, Response, Store, TransferId};
+use crate::protocol::{Condition, MAX_IDS, Request, Response, Store, TransferId};
 use crate::uplink::{Direction, Turn, Uplink};
+use crate::walk::Walk;
 use crate::wanted::Wanted;
-use crate::{Bucket, walk};
+use crate::{Bucket, Siblings, siblings};
 
 /// Nothing is ever deleted, so no receipt has been voided.
 const RECEIPT_EPOCH: u64 = 0;
@@ -28,12 +32,21 @@ const DAMAGED_PER_PING: usize = 16;
 static PADDING: [u8; 256 << 10] = [0; 256 << 10];
 
 /// Adds the store's protocol to `server`.
-pub fn serve(server: Server, bucket: Bucket, receipt_key: ReceiptKey, meter: Meter) -> Server {
+pub fn serve(
+    server: Server,
+    bucket: Bucket,
+    receipt_key: ReceiptKey,
+    meter: Meter,
+    siblings: Option<Siblings>,
+) -> Server {
+    let (bucket, wanted) = (Arc::new(bucket), Arc::<Wanted>::default());
+    let following = siblings.map(|it| tokio::spawn(it.follow(bucket.clone(), wanted.clone())));
     let service = Arc::new(Service {
         bucket,
         receipt_key,
         meter,
-        wanted: Wanted::default(),
+        wanted,
+        _following: following.map(AbortOnDropHandle::new),
         uplinks: Mutex::default(),
         transfers: Mutex::default(),
     });
@@ -41,10 +54,11 @@ pub fn serve(server: Server, bucket: Bucket, receipt_key: ReceiptKey, meter: Met
 }
 
 struct Service {
-    bucket: Bucket,
+    bucket: Arc<Bucket>,
     receipt_key: ReceiptKey,
     meter: Meter,
-    wanted: Wanted,
+    wanted: Arc<Wanted>,
+    _following: Option<AbortOnDropHandle<()>>,
     uplinks: Mutex<HashMap<String, Arc<Uplink>>>,
     transfers: Mutex<HashMap<(MachineId, TransferId), watch::Sender<Progress>>>,
 }
@@ -136,42 +150,58 @@ impl Service {
         let response = match head {
             Request::Received { .. } | Request::Raise { .. } => None,
             Request::Pull { id, .. } => {
-                unless_cancelled(responder, self.pull(peer, id, transfer())).await?
+                unless_cancelled(responder, Box::pin(self.pull(peer, id, transfer()))).await?
             }
             Request::Prime { .. } => unless_cancelled(responder, prime(transfer())).await?,
             Request::Offer { id, bytes, .. } => {
-                unless_cancelled(responder, self.offer(id, bytes, transfer())).await?
+                unless_cancelled(responder, Box::pin(self.offer(id, bytes, transfer()))).await?
             }
             Request::Put { id, .. } => {
                 self.meter.count_received(peer, &self.uplink(peer, responder), payload.len());
-                self.bucket.put(&VerifiedBlock::verify(id, payload)?).await?;
+                Box::pin(self.bucket.put(&VerifiedBlock::verify(id, payload)?)).await?;
                 self.wanted.handle_stored(id);
                 Some(Response::Stored)
             }
             Request::Missing { ids } => {
                 ensure!(ids.len() <= MAX_IDS, "{} ids is over the limit of {MAX_IDS}", ids.len());
-                Some(Response::Blocks(walk::lacking(&self.bucket, ids, false).await?))
+                Some(Response::Blocks(Walk::new(&self.bucket, false).lacking(ids).await?))
             }
             Request::Walk { root, thorough } => {
-                unless_cancelled(responder, self.walk(root, thorough)).await?
+                unless_cancelled(responder, Box::pin(self.walk(root, thorough))).await?
             }
             Request::Wanted => {
                 let listing = async { Ok(Some(Response::Blocks(self.wanted.list().await))) };
                 unless_cancelled(responder, listing).await?
             }
-            Request::Ping => Some(Response::Blocks(self.bucket.damaged(DAMAGED_PER_PING))),
+            Request::Ping => return Ok(Some(self.pong())),
+            Request::Follow { bucket } => {
+                let is_sibling = peer.role == Role::Store && bucket == self.bucket.id();
+                ensure!(is_sibling, "only a store over the same bucket may follow this one");
+                match siblings::tell(responder, &self.bucket, &self.wanted).await? {}
+            }
             _ if peer.role != Role::Hub => bail!("only the hub may use the store's named objects"),
             Request::PutObject { name } => {
-                self.bucket.put_object(&name, payload).await?;
+                Box::pin(self.bucket.put_object(&name, payload)).await?;
                 Some(Response::Stored)
             }
-            Request::GetObject { name } => match self.bucket.get_object(&name).await? {
+            Request::GetObject { name } => match Box::pin(self.bucket.get_object(&name)).await? {
                 Some(bytes) => return Ok(Some((Response::Object, bytes))),
                 None => Some(Response::NotFound),
             },
-            Request::ListObjects => Some(Response::Objects(self.bucket.list_objects().await?)),
+            Request::ListObjects => {
+                Some(Response::Objects(Box::pin(self.bucket.list_objects()).await?))
+            }
         };
         Ok(response.map(|response| (response, Bytes::new())))
+    }
+
+    fn pong(&self) -> (Response, Bytes) {
+        let own = self.bucket.damaged(DAMAGED_PER_PING).into_iter();
+        let damaged = own.chain(self.wanted.damaged_elsewhere());
+        let damaged = damaged.choose_multiple(&mut rand::rng(), DAMAGED_PER_PING);
+        let is_away = self.bucket.trouble().borrow().is_some();
+        let condition = Condition { is_away, lead_time: self.bucket.lead_time() };
+        (Response::Blocks(damaged), codec::encode(&condition).into())
     }
 
     fn uplink(&self, peer: &Peer, responder: &Responder<Store>) -> Arc<Uplink> {
@@ -180,7 +210,7 @@ impl Service {
     }
 
     async fn walk(&self, root: BlockId, thorough: bool) -> Result<Option<Response>> {
-        let missing = walk::missing(&self.bucket, root, thorough).await?;
+        let missing = Walk::new(&self.bucket, thorough).missing(root).await?;
         if missing.is_empty() {
             return Ok(Some(Response::Receipt(self.receipt_key.issue(root, RECEIPT_EPOCH))));
         }
@@ -215,27 +245,26 @@ impl Service {
         id: BlockId,
         progress: &mut watch::Receiver<Progress>,
     ) -> Result<Option<VerifiedBlock>> {
+        let mut arrivals = self.bucket.arrivals();
         if let Some(block) = self.bucket.get(id).await? {
             return Ok(Some(block));
         }
         let want = self.wanted.add(id, progress.borrow().priority);
         // It may have been lost and not merely be on its way, so every office is asked for it.
-        self.bucket.record_absent(id);
-        let arrival = async {
-            loop {
-                let arrived = self.wanted.arrivals.notified();
-                if let Some(block) = self.bucket.get(id).await? {
-                    return Ok(Some(block));
-                }
-                tokio::select! {
-                    () = arrived => {}
-                    Ok(()) = progress.changed() => want.raise(progress.borrow().priority),
-                }
+        self.bucket.ask_offices_for(id);
+        let mut despair = std::pin::pin!(self.wanted.despair());
+        loop {
+            tokio::select! {
+                arrival = arrivals.recv() => match arrival {
+                    Ok(Arrival::Here(other) | Arrival::ThroughSibling(other)) if other != id => {}
+                    _ => if let Some(block) = self.bucket.get(id).await? {
+                        return Ok(Some(block));
+                    },
+                },
+                Ok(()) = progress.changed() => want.raise(progress.borrow().priority),
+                // It may have come through a store that this one cannot hear.
+                () = &mut despair => return self.bucket.get(id).await,
             }
-        };
-        tokio::select! {
-            block = arrival => block,
-            () = self.wanted.despair() => Ok(None),
         }
     }
 
@@ -246,8 +275,8 @@ impl Service {
         mut transfer: Transfer<'_>,
     ) -> Result<Option<Response>> {
         ensure!((1..=MAX_BLOCK_BYTES as u64).contains(&bytes), "no block has {bytes} bytes");
-        // The offer may be the last sound copy, so the stored one is read and not merely found.
-        if self.bucket.has_sound(id).await? {
+        let is_needed = self.wanted.damaged_elsewhere().contains(&id);
+        if !is_needed && self.bucket.has_sound(id, bytes).await? {
             return Ok(Some(Response::Stored));
         }
         self.wanted.handle_offered(transfer.priority());

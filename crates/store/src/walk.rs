@@ -1,76 +1,121 @@
 //! Finds which blocks of a file the bucket lacks. A receipt is given only when there are none.
+//!
+//! A tree is walked a level at a time, so a walk takes a few of the bucket's round trips however
+//! wide the file is.
 
 use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use rushes_format::{BlockId, BlockKind, Child, MAX_HEIGHT};
+use rushes_format::{BlockId, BlockKind, MAX_HEIGHT};
+use tokio::sync::Semaphore;
 
 use crate::Bucket;
 use crate::protocol::MAX_IDS;
 
-/// Hides the latency of S3.
-const CHECKS_AT_ONCE: usize = 64;
+/// For one walk, so that a huge file's never holds up a small one's.
+const REQUESTS_AT_ONCE: usize = 128;
 /// Marking a subtree costs a synced write, which pays only if it saves this many checks.
 const MIN_MARKED_CHILDREN: usize = 32;
 /// A 64 TB file.
 const MAX_INDEXES_WALKED: usize = 1 << 18;
 
-/// Up to [`MAX_IDS`] missing blocks. What lies under a missing index block cannot be seen.
-pub async fn missing(bucket: &Bucket, root: BlockId, thorough: bool) -> Result<Vec<BlockId>> {
-    let mut walk = Walk { bucket, thorough, whole: HashSet::new(), missing: Vec::new() };
-    walk.subtree(root, 0).await?;
-    walk.missing.truncate(MAX_IDS);
-    Ok(walk.missing)
-}
-
-/// Which of `ids` the bucket lacks, in the order given.
-pub async fn lacking(bucket: &Bucket, ids: Vec<BlockId>, thorough: bool) -> Result<Vec<BlockId>> {
-    let check = |id| async move {
-        let has = if thorough { bucket.has_sound(id).await? } else { bucket.has(id).await? };
-        Ok((!has).then_some(id))
-    };
-    let checked = stream::iter(ids).map(check).buffered(CHECKS_AT_ONCE);
-    checked.try_filter_map(async |id| Ok(id)).try_collect().await
-}
-
-struct Walk<'a> {
+pub struct Walk<'a> {
     bucket: &'a Bucket,
-    thorough: bool,
-    /// A file may repeat one subtree any number of times.
-    whole: HashSet<BlockId>,
-    missing: Vec<BlockId>,
+    /// Reads and hashes every block, and believes nothing that is marked or remembered.
+    is_thorough: bool,
+    room: Semaphore,
 }
 
-impl Walk<'_> {
-    async fn subtree(&mut self, id: BlockId, depth: u8) -> Result<()> {
-        ensure!(depth <= MAX_HEIGHT, "the tree under block {id} is too deep");
-        ensure!(self.whole.len() <= MAX_INDEXES_WALKED, "the file has too many blocks");
-        let may_be_marked = depth > 0 && !self.thorough;
-        if self.missing.len() >= MAX_IDS
-            || self.whole.contains(&id)
-            || may_be_marked && self.bucket.is_whole(id).await?
-        {
-            return Ok(());
+/// What was found in one index block, before looking into the index blocks that it names.
+#[derive(Default)]
+struct Opened {
+    missing: Vec<BlockId>,
+    indexes: Vec<BlockId>,
+    is_worth_marking: bool,
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(bucket: &'a Bucket, is_thorough: bool) -> Self {
+        Self { bucket, is_thorough, room: Semaphore::new(REQUESTS_AT_ONCE) }
+    }
+
+    /// Up to [`MAX_IDS`] missing blocks. What lies under a missing index block cannot be seen.
+    pub async fn missing(&self, root: BlockId) -> Result<Vec<BlockId>> {
+        // A file may repeat one subtree any number of times.
+        let (mut reached, mut next) = (HashSet::from([root]), vec![root]);
+        let (mut levels, mut missing) = (Vec::new(), Vec::new());
+        while !next.is_empty() && missing.len() < MAX_IDS {
+            ensure!(levels.len() <= MAX_HEIGHT.into(), "the tree under block {root} is too deep");
+            let open = |id| async move { anyhow::Ok((id, self.open(id, id == root).await?)) };
+            let mut opening =
+                stream::iter(std::mem::take(&mut next)).map(open).buffered(REQUESTS_AT_ONCE);
+            let mut level = Vec::new();
+            while missing.len() < MAX_IDS
+                && let Some((id, opened)) = opening.try_next().await?
+            {
+                next.extend(opened.indexes.iter().filter(|index| reached.insert(**index)));
+                ensure!(reached.len() <= MAX_INDEXES_WALKED, "the file has too many blocks");
+                missing.extend(&opened.missing);
+                level.extend(opened.missing.is_empty().then_some((id, opened)));
+            }
+            levels.push(level);
         }
-        let Some(block) = self.bucket.get(id).await?.filter(|_| self.bucket.is_settled(id)) else {
-            self.missing.push(id);
-            return Ok(());
+        self.mark_whole_subtrees(levels).await?;
+        missing.truncate(MAX_IDS);
+        Ok(missing)
+    }
+
+    /// Which of `ids` the bucket lacks, in the order given.
+    pub async fn lacking(&self, ids: Vec<BlockId>) -> Result<Vec<BlockId>> {
+        let is_unsure = |id: &BlockId| self.is_thorough || self.bucket.recall(*id) != Some(true);
+        let check = |id| async move {
+            let _room = self.room.acquire().await?;
+            let has = match self.is_thorough {
+                true => Box::pin(self.bucket.get_settled(id)).await?.is_some(),
+                false => Box::pin(self.bucket.has(id)).await?,
+            };
+            Ok((!has).then_some(id))
         };
-        let missing_before = self.missing.len();
-        let children = block.children()?;
-        let of_kind = |kind| children.iter().filter(move |child: &&Child| child.kind == kind);
-        let data = of_kind(BlockKind::Data).map(|child| child.id).collect();
-        self.missing.extend(lacking(self.bucket, data, self.thorough).await?);
-        for index in of_kind(BlockKind::Index).map(|child| child.id).collect::<Vec<_>>() {
-            Box::pin(self.subtree(index, depth + 1)).await?;
+        let unsure: Vec<_> = ids.into_iter().filter(is_unsure).collect();
+        let checked = stream::iter(unsure).map(check).buffered(REQUESTS_AT_ONCE);
+        checked.try_filter_map(async |id| Ok(id)).try_collect().await
+    }
+
+    async fn open(&self, id: BlockId, is_root: bool) -> Result<Opened> {
+        let may_be_marked = !is_root && !self.is_thorough;
+        let room = self.room.acquire().await?;
+        if may_be_marked && self.bucket.is_whole(id).await? {
+            return Ok(Opened::default());
         }
-        if self.missing.len() == missing_before {
-            self.whole.insert(id);
-            if may_be_marked && children.len() >= MIN_MARKED_CHILDREN {
-                self.bucket.mark_whole(id).await?;
+        let is_unsound = self.is_thorough && self.bucket.get_settled(id).await?.is_none();
+        let children = if is_unsound { None } else { self.bucket.children(id).await? };
+        drop(room);
+        let Some(children) = children else {
+            return Ok(Opened { missing: vec![id], ..Opened::default() });
+        };
+        let of_kind = |kind| -> Vec<BlockId> {
+            let mut seen = HashSet::new();
+            let ids = children.iter().filter(|child| child.kind == kind).map(|child| child.id);
+            ids.filter(|id| seen.insert(*id)).collect()
+        };
+        Ok(Opened {
+            missing: self.lacking(of_kind(BlockKind::Data)).await?,
+            indexes: of_kind(BlockKind::Index),
+            is_worth_marking: may_be_marked && children.len() >= MIN_MARKED_CHILDREN,
+        })
+    }
+
+    /// `levels` holds, from the root down, the index blocks that lack no data of their own.
+    async fn mark_whole_subtrees(&self, levels: Vec<Vec<(BlockId, Opened)>>) -> Result<()> {
+        let (mut whole, mut marked) = (HashSet::new(), Vec::new());
+        for (id, opened) in levels.into_iter().rev().flatten() {
+            if opened.indexes.iter().all(|index| whole.contains(index)) {
+                whole.insert(id);
+                marked.extend(opened.is_worth_marking.then_some(id));
             }
         }
-        Ok(())
+        let marks = stream::iter(marked).map(|id| self.bucket.mark_whole(id));
+        marks.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }
 }

@@ -1,14 +1,19 @@
 //! Blocks that readers are waiting for and the bucket lacks, so that their holders send them first.
 //!
 //! They belong to a LAN-first save that is still being archived, or the stored copy is damaged.
+//! Holders may be using another store, so each lists its siblings' wants with its own.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rushes_format::BlockId;
 use rushes_wire::Priority;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
+
+use crate::protocol::Needs;
 
 const MAX_LISTED: usize = 256;
 /// Holders ask again as soon as they are answered. This is what paces them.
@@ -22,7 +27,10 @@ const MAX_WAIT: Duration = Duration::from_secs(180);
 pub struct Wanted {
     /// By order of arrival.
     waiters: watch::Sender<BTreeMap<u64, (BlockId, Priority)>>,
-    pub arrivals: Notify,
+    /// By address.
+    siblings: Mutex<BTreeMap<String, Needs>>,
+    urgent_offers: AtomicU64,
+    progress: Notify,
 }
 
 /// Keeps a block on the list until it is dropped.
@@ -45,21 +53,46 @@ impl Wanted {
     /// any more: a reader that is kept waiting drops its read-ahead.
     pub fn handle_offered(&self, priority: Priority) {
         if priority <= Priority::Streaming {
-            self.arrivals.notify_waiters();
+            self.urgent_offers.fetch_add(1, Relaxed);
+            self.progress.notify_waiters();
         }
     }
 
     pub fn handle_stored(&self, id: BlockId) {
         if self.waiters.borrow().values().any(|(wanted, _)| *wanted == id) {
-            self.arrivals.notify_waiters();
+            self.progress.notify_waiters();
         }
+    }
+
+    pub fn handle_sibling(&self, address: &str, needs: Needs) {
+        let urgent_offers = needs.urgent_offers;
+        let before = self.siblings.lock().insert(address.into(), needs);
+        if before.is_some_and(|before| before.urgent_offers < urgent_offers) {
+            self.progress.notify_waiters();
+        }
+        self.waiters.send_modify(|_| {});
+    }
+
+    /// Returns whether it was being followed.
+    pub fn forget_sibling(&self, address: &str) -> bool {
+        self.siblings.lock().remove(address).is_some()
+    }
+
+    /// The blocks of which other stores need a sound copy.
+    pub fn damaged_elsewhere(&self) -> Vec<BlockId> {
+        self.siblings.lock().values().flat_map(|needs| &needs.damaged).copied().collect()
+    }
+
+    pub fn own_needs(&self) -> Needs {
+        let wanted = most_urgent(self.waiters.borrow().values().copied().collect());
+        Needs { wanted, damaged: Vec::new(), urgent_offers: self.urgent_offers.load(Relaxed) }
     }
 
     /// Returns when a pull should stop waiting. Over a slow uplink a block may queue for a long time
     /// behind the rest of a reader's read-ahead, which is no reason to fail the read.
     pub async fn despair(&self) {
         let flowing =
-            async { while timeout(MAX_SILENCE, self.arrivals.notified()).await.is_ok() {} };
+            async { while timeout(MAX_SILENCE, self.progress.notified()).await.is_ok() {} };
         let _ = timeout(MAX_WAIT, flowing).await;
     }
 
@@ -67,11 +100,21 @@ impl Wanted {
     pub async fn list(&self) -> Vec<BlockId> {
         tokio::time::sleep(LISTING_DELAY).await;
         let mut changes = self.waiters.subscribe();
-        let waiters = changes.wait_for(|waiters| !waiters.is_empty()).await;
-        let mut list: Vec<_> = waiters.expect("the sender is here").values().copied().collect();
-        list.sort_by_key(|(_, priority)| *priority);
-        list.into_iter().take(MAX_LISTED).map(|(id, _)| id).collect()
+        loop {
+            let mut list: Vec<_> = changes.borrow_and_update().values().copied().collect();
+            list.extend(self.siblings.lock().values().flat_map(|needs| &needs.wanted));
+            if !list.is_empty() {
+                return most_urgent(list).into_iter().map(|(id, _)| id).collect();
+            }
+            changes.changed().await.expect("the sender is here");
+        }
     }
+}
+
+fn most_urgent(mut list: Vec<(BlockId, Priority)>) -> Vec<(BlockId, Priority)> {
+    list.sort_by_key(|(_, priority)| *priority);
+    list.truncate(MAX_LISTED);
+    list
 }
 
 impl Want<'_> {

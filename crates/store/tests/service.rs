@@ -23,7 +23,7 @@ impl Rig {
         let (studio, folder) = (TestStudio::new(), tempfile::tempdir().unwrap());
         let bucket = Bucket::open(&Backend::Folder(folder.path().into())).await.unwrap();
         let server = Server::bind("127.0.0.1:0".parse().unwrap(), &studio.store()).unwrap();
-        let listener = serve(server, bucket, KEY, Default::default()).start();
+        let listener = serve(server, bucket, KEY, Default::default(), None).start();
         let addresses = watch::channel(vec![listener.local_addr().to_string()]).1;
         Self { folder, listener, client: StoreClient::start(studio.workstation("soho"), addresses) }
     }

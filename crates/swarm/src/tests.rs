@@ -33,7 +33,8 @@ impl Rig {
         let bucket = Bucket::open(&Backend::Folder(folder.path().join("bucket"))).await.unwrap();
         let server = Server::bind("127.0.0.1:0".parse().unwrap(), &studio.store()).unwrap();
         let store =
-            rushes_store::serve(server, bucket, ReceiptKey([1; 32]), Default::default()).start();
+            rushes_store::serve(server, bucket, ReceiptKey([1; 32]), Default::default(), None)
+                .start();
         Self { studio, folder, store, offices: Vec::new() }
     }
 

@@ -1,0 +1,126 @@
+//! How long the bucket usually takes, and whether it is away.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+/// A request that has waited this long has the bucket probed, unless others are being answered.
+const SUSPICIOUS_WAIT: Duration = Duration::from_millis(150);
+/// With the wait above and a ping, short enough for an office to move within a second.
+const MIN_PROBE_PATIENCE: Duration = Duration::from_millis(400);
+const PROBE_SPACING: Duration = Duration::from_millis(100);
+/// So that a store that nobody uses knows too.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// Keeps a very steady bucket's jitter from being hedged.
+const MIN_LATE_MARGIN: Duration = Duration::from_millis(30);
+
+/// The time that one kind of request takes, estimated as TCP estimates a round trip.
+#[derive(Default)]
+pub struct Latency(Mutex<Option<Estimate>>);
+
+#[derive(Clone, Copy, Default)]
+struct Estimate {
+    mean: Duration,
+    deviation: Duration,
+    /// Follows a rise only slowly, so that it leaves out the queues that load makes.
+    floor: Duration,
+}
+
+impl Latency {
+    pub fn record(&self, time: Duration) {
+        let mut estimate = self.0.lock();
+        let first = Estimate { mean: time, deviation: time / 8, floor: time };
+        *estimate = Some(estimate.map_or(first, |old| Estimate {
+            mean: (old.mean * 7 + time) / 8,
+            deviation: (old.deviation * 7 + old.mean.abs_diff(time)) / 8,
+            floor: time.min((old.floor * 63 + time) / 64),
+        }));
+    }
+
+    /// Few requests take longer. `None` until one has been answered.
+    pub fn late(&self) -> Option<Duration> {
+        self.0.lock().map(|it| it.mean + (3 * it.deviation).max(it.mean / 2).max(MIN_LATE_MARGIN))
+    }
+
+    pub fn unloaded(&self) -> Duration {
+        self.0.lock().unwrap_or_default().floor
+    }
+}
+
+#[derive(Default)]
+pub struct Health {
+    /// Why the bucket is away, while it is.
+    pub trouble: watch::Sender<Option<String>>,
+    answered_at: Mutex<Option<Instant>>,
+    last_failure: Mutex<Option<String>>,
+    suspicion: Notify,
+}
+
+impl Health {
+    pub fn handle_answer(&self) {
+        *self.answered_at.lock() = Some(Instant::now());
+        *self.last_failure.lock() = None;
+    }
+
+    pub fn handle_failure(&self, cause: String) {
+        *self.last_failure.lock() = Some(cause);
+    }
+
+    pub fn cause(&self) -> String {
+        self.last_failure.lock().clone().unwrap_or_else(|| "it does not answer".into())
+    }
+
+    /// Runs beside a request for as long as it waits.
+    pub async fn worry(&self) -> ! {
+        loop {
+            sleep(SUSPICIOUS_WAIT).await;
+            if !self.has_answered_within(SUSPICIOUS_WAIT) {
+                self.suspicion.notify_one();
+            }
+        }
+    }
+
+    /// Keeps `trouble` current. `probe` returns once the bucket has answered, rightly or wrongly.
+    pub async fn watch<F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        latency: &Latency,
+        probe: impl Fn() -> F,
+    ) -> ! {
+        loop {
+            if self.trouble.borrow().is_none() {
+                let _ = timeout(IDLE_PROBE_INTERVAL, self.suspicion.notified()).await;
+            }
+            let patience = MIN_PROBE_PATIENCE.max(2 * latency.late().unwrap_or_default());
+            let mut probing = std::pin::pin!(probe());
+            let verdict = loop {
+                match timeout(patience, &mut probing).await {
+                    Ok(verdict) => break verdict,
+                    Err(_) if self.has_answered_within(patience) => self.set(None),
+                    Err(_) => self.set(Some(self.cause())),
+                }
+            };
+            self.set(verdict.err().map(|error| format!("{error:#}")));
+            sleep(PROBE_SPACING).await;
+        }
+    }
+
+    fn has_answered_within(&self, time: Duration) -> bool {
+        self.answered_at.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
+    fn set(&self, trouble: Option<String>) {
+        self.trouble.send_if_modified(|old| {
+            let is_news = old.is_some() != trouble.is_some();
+            if is_news {
+                match &trouble {
+                    Some(cause) => tracing::warn!("the bucket is away: {cause}"),
+                    None => tracing::info!("the bucket is back"),
+                }
+                *old = trouble;
+            }
+            is_news
+        });
+    }
+}
