@@ -42,11 +42,13 @@ impl From<io::Error> for Failure {
     }
 }
 
-/// A program can act on a lack of room. Any other fault of the staging disk is the drive's own,
+/// A program can act on a lack of room or descriptors. Any other fault of the staging disk is the drive's own,
 /// and its errno would mislead.
 pub(crate) fn disk_errno(error: io::Error) -> Errno {
     match error.raw_os_error() {
-        Some(code @ (libc::ENOSPC | libc::EDQUOT | libc::EFBIG)) => Errno::from_i32(code),
+        Some(code @ (libc::ENOSPC | libc::EDQUOT | libc::EFBIG | libc::EMFILE | libc::ENFILE)) => {
+            Errno::from_i32(code)
+        }
         _ => {
             tracing::error!("cannot use the staged bytes of a file: {error}; check the disk");
             Errno::EIO

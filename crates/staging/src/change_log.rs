@@ -13,6 +13,7 @@ use rushes_format::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
+use crate::descriptors;
 use crate::extents::{Extent, Extents, ExtentsRecord, Source};
 use crate::spool::SpoolName;
 
@@ -45,6 +46,7 @@ impl ChangeLog {
         extents: &Extents,
         revision: u64,
     ) -> io::Result<Self> {
+        descriptors::check_spare(&folder.handle)?;
         let path = path_of(folder, draft);
         let file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;

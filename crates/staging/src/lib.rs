@@ -9,6 +9,7 @@
 mod area;
 mod change_log;
 mod checksums;
+mod descriptors;
 mod draft;
 mod extents;
 mod memo;

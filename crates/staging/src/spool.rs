@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
 use crate::checksums::{Checksums, Run};
+use crate::descriptors;
 use crate::draft::MAX_INLINE_BYTES;
 
 /// The disk starts on a large write this early, so that `close` waits only for the tail.
@@ -87,6 +88,7 @@ impl Spool {
     }
 
     pub fn create(folder: &Arc<Folder>, name: SpoolName) -> io::Result<(Arc<Self>, Arc<File>)> {
+        descriptors::check_spare(&folder.handle)?;
         let (path, mut options) = (path_of(folder, name), File::options());
         options.read(true).write(true).create_new(!folder.spares.move_one_to(&path)).mode(0o600);
         let file = Arc::new(options.open(path)?);
