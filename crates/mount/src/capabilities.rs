@@ -4,7 +4,7 @@ use std::io;
 
 use fuser::{InitFlags, KernelConfig};
 
-use crate::read_mode::ReadModes;
+use crate::volume::Volume;
 
 /// What the drive cannot be right without. Linux has had all of it since 3.9.
 const REQUIRED: InitFlags = InitFlags::FUSE_ATOMIC_O_TRUNC
@@ -22,13 +22,15 @@ const MAX_BACKGROUND_REQUESTS: u16 = 256;
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 
-pub(crate) fn negotiate(config: &mut KernelConfig, read_modes: &ReadModes) -> io::Result<()> {
+pub(crate) fn negotiate(config: &mut KernelConfig, volume: &Volume) -> io::Result<()> {
     config.add_capabilities(REQUIRED | (WANTED & config.capabilities())).map_err(|missing| {
         io::Error::other(format!("this kernel's FUSE lacks {missing:?}; upgrade Linux"))
     })?;
     if config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok() {
-        read_modes.can_bypass_cache.get_or_init(|| ());
+        volume.read_modes.can_bypass_cache.get_or_init(|| ());
     }
+    volume.inodes.lock().can_expire_names =
+        config.capabilities().contains(InitFlags::FUSE_HAS_EXPIRE_ONLY);
     config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("it is above zero");
     config.set_max_write(MAX_WRITE_BYTES).expect("it is within fuser's buffer");
     Ok(())

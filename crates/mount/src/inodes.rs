@@ -92,6 +92,9 @@ pub(crate) enum Attempt {
 }
 
 pub(crate) struct Inodes {
+    /// Kernels before 6.2 can only drop a cached name, which takes their paths away from the open
+    /// files and working folders at it. So they may cache only that a name is missing.
+    pub can_expire_names: bool,
     by_number: HashMap<INodeNo, Inode>,
     by_node: HashMap<NodeId, Vec<INodeNo>>,
     /// The names that the kernel may have cached in each folder, present or missing.
@@ -103,6 +106,7 @@ pub(crate) struct Inodes {
 impl Inodes {
     pub fn new(root: FileAttr) -> Self {
         let mut inodes = Self {
+            can_expire_names: false,
             by_number: HashMap::new(),
             by_node: HashMap::new(),
             cached_names: HashMap::new(),
@@ -260,9 +264,22 @@ impl Inodes {
         }
     }
 
-    /// Returns whether the kernel may cache the name. One with several spellings is never cached,
-    /// as a change made through one spelling would leave the others behind.
+    /// Returns whether the kernel may cache where the name leads.
     pub fn cache_name(&mut self, folder: NodeId, name: &Name, is_folder: bool) -> bool {
+        if !self.can_expire_names {
+            self.uncache_name(folder, name);
+        }
+        self.can_expire_names && self.note_cached(folder, name, is_folder)
+    }
+
+    /// Returns whether the kernel may cache that the name leads nowhere.
+    pub fn cache_missing_name(&mut self, folder: NodeId, name: &Name) -> bool {
+        self.note_cached(folder, name, false)
+    }
+
+    /// A name with several spellings is never cached, as a change made through one spelling would
+    /// leave the others behind.
+    fn note_cached(&mut self, folder: NodeId, name: &Name, is_folder: bool) -> bool {
         let names = self.cached_names.entry(folder).or_default();
         let may_cache = name.as_bytes().is_ascii() && names.len() < MAX_CACHED_NAMES;
         if may_cache {

@@ -36,10 +36,11 @@ impl KernelCache {
     }
 
     /// Has the name looked up again. Unlike dropping it, this leaves the paths of open files and
-    /// working folders intact. Kernels before 6.2 can only drop it.
+    /// working folders intact. A kernel that cannot do this has cached no name that leads anywhere.
     pub fn expire_name(&self, folder: INodeNo, name: &Name) {
-        if self.0.expire_entry(folder, OsStr::from_bytes(name.as_bytes())).is_err() {
-            self.drop_name(folder, name);
+        match self.0.expire_entry(folder, OsStr::from_bytes(name.as_bytes())) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
+            result => report(result),
         }
     }
 }

@@ -89,7 +89,7 @@ fn send_xattr(reply: ReplyXattr, size: u32, result: Result<Vec<u8>>) {
 
 impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        capabilities::negotiate(config, &self.volume.read_modes)
+        capabilities::negotiate(config, &self.volume)
     }
 
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<()> {

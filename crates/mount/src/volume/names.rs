@@ -51,7 +51,7 @@ impl Volume {
                 let (folder, name) = (locked.inodes.node(folder)?, Name::new(name.as_bytes())?);
                 let Some(stat) = found(locked.drive.lookup(locked.now, folder, &name))? else {
                     locked.inodes.note_missing(sender.thread, folder, &name);
-                    let caches_name = locked.inodes.cache_name(folder, &name, false);
+                    let caches_name = locked.inodes.cache_missing_name(folder, &name);
                     return Ok(Some(Entry::new(
                         INodeNo(0),
                         self.owner.root_attributes(),

@@ -218,6 +218,7 @@ impl Volume {
                         }
                     },
                 };
+                locked.inodes.uncache_name(folder, &name);
                 is_refill = was_free && stat.content().is_some_and(|old| old.size() > 0);
                 let shows = Shows::Draft(writer.draft.id);
                 let attributes = self.describe(locked, &stat, shows);
