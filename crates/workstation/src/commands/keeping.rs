@@ -53,7 +53,11 @@ pub(super) async fn warm(
     follow::catch_up(context.parts).await?;
     match at {
         Some(_) => Ok(None),
-        None => wait_until_ready(context, Owner::Warm(scope)).await.map(Some),
+        None => {
+            let ready = wait_until_ready(context, Owner::Warm(scope));
+            let spread = tokio::time::sleep(scopes::spreading_time(context.parts));
+            tokio::join!(ready, spread).0.map(Some)
+        }
     }
 }
 

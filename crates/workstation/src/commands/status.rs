@@ -42,8 +42,8 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
             .push(format!("it holds {bytes} for the office that the store has not received yet"));
     }
 
-    let scopes = |wanted: fn(Owner) -> bool| {
-        let all = parts.scopes.all().into_iter().filter(|(owner, ..)| wanted(*owner));
+    let scopes = |wanted: fn(Owner, &Standing) -> bool| {
+        let all = parts.scopes.all().into_iter().filter(|(owner, _, it)| wanted(*owner, it));
         all.map(|(_, path, standing)| scope(context.absolute(&path), &standing)).collect()
     };
     let mut reservations = keeping::active_reservations(context, |_| true);
@@ -73,8 +73,11 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         safe_to_shut_down: not_safe_because.is_empty(),
         not_safe_because,
         changes: queue.changes.into_iter().map(|queued| change(context, queued)).collect(),
-        pins: scopes(|owner| !matches!(owner, Owner::Warm(_))),
-        warming: scopes(|owner| matches!(owner, Owner::Warm(_))),
+        pins: scopes(|owner, _| owner.is_pinning()),
+        warming: scopes(|owner, standing| match owner {
+            Owner::Listings(_) => standing.does_not_fit,
+            _ => !owner.is_pinning(),
+        }),
         reservations,
         notices: (queue.notices.into_iter())
             .map(|n| Notice {

@@ -1,10 +1,11 @@
 //! Files and folder trees that are kept current: on this machine for a pin or a reservation, and
-//! in its office for a warm order.
+//! in its office for a warm order, whose listings every desk there keeps.
 //!
 //! Each scope has a task that reviews it whenever the feed says that something in it changed.
 //! Pins are in the journal; reservations and warm orders are the hub's, and are asked for again.
 
 mod automatic;
+mod listings;
 mod orders;
 mod review;
 mod walk;
@@ -24,6 +25,7 @@ use crate::control::Progress;
 use crate::control::reports::Kept;
 use crate::journal::{Table, Write};
 pub(crate) use automatic::Automatic;
+pub(crate) use listings::spreading_time;
 pub(crate) use orders::load as load_warm_orders;
 pub(crate) use walk::walk;
 
@@ -32,12 +34,16 @@ pub(crate) enum Owner {
     Pin(FileId),
     Reservation(ReservationId),
     Warm(FileId),
+    /// The names and keys of a warm order, whoever carries it out.
+    Listings(FileId),
 }
 
 pub(crate) struct Scopes {
     followed: Mutex<BTreeMap<Owner, Followed>>,
     /// Makes changes to the cache's pins one at a time, each after a look at who still wants them.
     pinning: Mutex<()>,
+    /// One order is listed at a time, so that they can share a bound and a pace.
+    listing: tokio::sync::Mutex<()>,
     orders: orders::Orders,
     pub automatic: Automatic,
 }
@@ -51,6 +57,9 @@ struct Followed {
     chain: HashSet<FileId>,
     /// It may hold a save that has no blocks yet.
     awaits_commit: bool,
+    /// How many names its last walk found.
+    entries: usize,
+    file_changes: usize,
     standing: watch::Sender<Standing>,
     _task: AbortOnDropHandle<()>,
 }
@@ -64,7 +73,7 @@ pub(crate) struct Standing {
     is_thorough: bool,
     pub progress: Progress,
     pub result: Option<Result<Kept, String>>,
-    does_not_fit: bool,
+    pub does_not_fit: bool,
 }
 
 impl Standing {
@@ -74,11 +83,16 @@ impl Standing {
 }
 
 impl Owner {
+    /// Whether it keeps the scope's blocks on this machine.
+    pub fn is_pinning(self) -> bool {
+        self.of_pins().is_some()
+    }
+
     fn of_pins(self) -> Option<PinOwner> {
         match self {
             Self::Pin(file) => Some(file.as_u128()),
             Self::Reservation(id) => Some(!u128::from(id.0)),
-            Self::Warm(_) => None,
+            Self::Warm(_) | Self::Listings(_) => None,
         }
     }
 }
@@ -91,12 +105,28 @@ impl Followed {
     fn is_touched_by(&self, update: &Update) -> bool {
         self.folders.contains(&update.folder()) || self.chain.contains(&update.file())
     }
+
+    fn handle(&mut self, owner: Owner, update: &Update) {
+        let is_known = self.folders.contains(&update.file()) || self.chain.contains(&update.file());
+        if self.is_touched_by(update)
+            && (!matches!(owner, Owner::Listings(_))
+                || listings::needs_review(update, is_known, &mut self.file_changes))
+        {
+            self.request_review();
+        }
+    }
 }
 
 impl Scopes {
     pub fn new(auto_warm: bool) -> Self {
         let (orders, automatic) = (orders::Orders::default(), Automatic::new(auto_warm));
-        Self { followed: Mutex::default(), pinning: Mutex::default(), orders, automatic }
+        Self {
+            followed: Mutex::default(),
+            pinning: Mutex::default(),
+            listing: Default::default(),
+            orders,
+            automatic,
+        }
     }
 
     pub fn all(&self) -> Vec<(Owner, DrivePath, Standing)> {
@@ -182,13 +212,9 @@ pub(crate) fn start(parts: &Arc<Parts>) -> anyhow::Result<()> {
 pub(crate) fn handle_news(parts: &Arc<Parts>, news: News) {
     match news {
         News::File(update) => {
-            parts
-                .scopes
-                .followed
-                .lock()
-                .values()
-                .filter(|f| f.is_touched_by(&update))
-                .for_each(Followed::request_review);
+            for (owner, followed) in parts.scopes.followed.lock().iter_mut() {
+                followed.handle(*owner, &update);
+            }
             parts.scopes.automatic.handle(&update, parts.member.id);
         }
         News::Reserved(_) | News::ReservationEnded(_) => follow_reservations(parts),
@@ -254,6 +280,8 @@ fn follow(parts: &Arc<Parts>, owner: Owner, scope: FileId, path: &DrivePath) {
             folders,
             chain,
             awaits_commit: true,
+            entries: 0,
+            file_changes: 0,
             standing,
             _task: AbortOnDropHandle::new(task),
         }

@@ -2,6 +2,7 @@
 //!
 //! The machine that gave an order carries it out. While that one is off, the few that rank first
 //! for the order do, if their users can see it. Two doing the same work cost no uplink traffic.
+//! Every desk keeps the listings of every order that its user can see, even before it is due.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -76,6 +77,11 @@ fn follow_due(parts: &Arc<Parts>) -> Option<Duration> {
     let due = orders.values().filter(|order| wait(order).is_zero() && is_mine(order));
     let due = due.map(|order| (Owner::Warm(order.scope), order.scope, order.path.clone()));
     follow_only(parts, |owner| matches!(owner, Owner::Warm(_)), due.collect());
+    let is_desk = !parts.mount.as_os_str().is_empty();
+    let listed = orders.values().filter(|_| is_desk);
+    let listed =
+        listed.map(|order| (Owner::Listings(order.scope), order.scope, order.path.clone()));
+    follow_only(parts, |owner| matches!(owner, Owner::Listings(_)), listed.collect());
     let waits = orders.values().map(wait);
     waits
         .map(|wait| if wait.is_zero() { MAX_CHECK_INTERVAL } else { wait.min(MAX_CHECK_INTERVAL) })

@@ -17,9 +17,10 @@ use rushes_ledger::{DrivePath, FileId, Query, Refusal};
 use rushes_wire::Priority;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::{Owner, Standing, let_go_of_folders, record_pin, walk};
+use super::walk::{Contents, Manner, walk_as};
+use super::{Owner, Standing, let_go_of_folders, listings, record_pin};
 use crate::control::Progress;
 use crate::control::reports::Kept;
 use crate::{Parts, ask};
@@ -45,6 +46,19 @@ impl std::fmt::Display for DoesNotFit {
         write!(
             f,
             "it is larger than this machine's cache of {room}; keep a part of it, or mount with a larger --cache"
+        )
+    }
+}
+
+#[derive(Debug)]
+struct TooManyNames;
+
+impl std::fmt::Display for TooManyNames {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "this office's warm orders cover over {} names, so part of this one will not open here offline; unwarm something, or pin it",
+            listings::MAX_ENTRIES
         )
     }
 }
@@ -85,6 +99,7 @@ pub(super) async fn run(
         let result = reviewer.review().await;
         let does_not_fit = result.as_ref().is_err_and(|error| {
             error.is::<DoesNotFit>()
+                || error.is::<TooManyNames>()
                 || matches!(error.downcast_ref(), Some(CacheError::Full { .. }))
         });
         let patience = if result.is_err() && !does_not_fit { RETRY_DELAY } else { Duration::MAX };
@@ -102,8 +117,11 @@ pub(super) async fn run(
 impl Reviewer {
     async fn review(&mut self) -> anyhow::Result<Kept> {
         self.report("listing it", 0, 0);
+        if let Owner::Listings(_) = self.owner {
+            return self.keep_listings().await;
+        }
         let started = Instant::now();
-        let files = self.list().await?;
+        let files = self.list(Manner::PROMPT).await?.files;
         self.listing_time = started.elapsed();
         let kept =
             Kept { files: files.len() as u64, bytes: files.iter().map(|file| file.size).sum() };
@@ -120,10 +138,26 @@ impl Reviewer {
         Ok(kept)
     }
 
+    async fn keep_listings(&mut self) -> anyhow::Result<Kept> {
+        let parts = self.parts.clone();
+        sleep(listings::start_delay(&parts)).await;
+        let _one_at_a_time = parts.scopes.listing.lock().await;
+        let started = Instant::now();
+        let contents = self.list(listings::manner(&parts, self.owner)).await?;
+        self.listing_time = started.elapsed().saturating_sub(contents.waited);
+        match contents.is_cut_short {
+            true => Err(anyhow::Error::msg(TooManyNames)),
+            false => Ok(Kept { files: 0, bytes: 0 }),
+        }
+    }
+
     /// Also keeps the scope's folders, and those that lead to it, in the drive's view.
-    async fn list(&self) -> anyhow::Result<Vec<FileRef>> {
+    async fn list(&self, manner: Manner) -> anyhow::Result<Contents> {
         let (parts, owner) = (&*self.parts, self.owner);
-        let Some(path) = self.current_path().await? else { return Ok(Vec::new()) };
+        let Some(path) = self.current_path().await? else {
+            parts.scopes.edit(owner, |followed| followed.entries = 0);
+            return Ok(Contents::default());
+        };
         let (top, chain) = self.locate(&path).await?;
         parts.scopes.edit(owner, |followed| {
             followed.chain.extend(&chain);
@@ -135,16 +169,17 @@ impl Reviewer {
             parts.scopes.edit(owner, |followed| _ = followed.folders.insert(folder));
             parts.local.with_drive(|drive, _| drive.keep_folder(folder, true));
         };
-        let contents = walk(parts, top, entering).await?;
+        let contents = walk_as(manner, parts, top, entering).await?;
 
         let mut before = Vec::new();
         parts.scopes.edit(owner, |followed| {
             before.extend(std::mem::replace(&mut followed.folders, entered.into_inner()));
             before.extend(std::mem::replace(&mut followed.chain, chain));
             followed.awaits_commit = contents.staged_files > 0;
+            followed.entries = contents.entries;
         });
         let_go_of_folders(parts, before.into_iter());
-        Ok(contents.files)
+        Ok(contents)
     }
 
     /// A scope follows its file through renames. `None` while it is in the trash.

@@ -1,22 +1,46 @@
 //! Listing a scope through the drive, which leaves its folders in the view for use offline.
 
-use futures::{StreamExt, stream};
-use rushes_drive::{Content, Errno, NodeId, Refusal, Stat};
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rushes_drive::{Content, Errno, NodeId, Refusal, Stat, Stop};
 use rushes_format::FileRef;
 use rushes_ledger::FileId;
+use tokio::time::sleep;
 
 use crate::Parts;
 
-const FOLDERS_AT_ONCE: usize = 32;
-
 /// Programs wait for the drive while it lists this many.
 const PAGE_ENTRIES: usize = 512;
+
+#[derive(Clone, Copy)]
+pub(super) struct Manner {
+    pub folders_at_once: usize,
+    /// No further folder is entered once this many names have been found.
+    pub max_entries: usize,
+    /// After each listing that had to come from the hub.
+    pub rest_per_fetched_entry: Duration,
+}
+
+impl Manner {
+    pub const PROMPT: Self = Self {
+        folders_at_once: 32,
+        max_entries: usize::MAX,
+        rest_per_fetched_entry: Duration::ZERO,
+    };
+}
 
 #[derive(Default)]
 pub(crate) struct Contents {
     pub files: Vec<FileRef>,
     /// Files whose latest save is queued, and so has no blocks yet.
     pub staged_files: u64,
+    pub(super) entries: usize,
+    pub(super) is_cut_short: bool,
+    /// For the hub and in rests, summed over the folders.
+    pub(super) waited: Duration,
 }
 
 /// Everything at or under `top`. `entering` hears of each folder before it is listed.
@@ -25,26 +49,42 @@ pub(crate) async fn walk(
     top: Stat,
     entering: impl Fn(FileId) + Sync,
 ) -> Result<Contents, Refusal> {
-    let (mut contents, mut folders) = (Contents::default(), Vec::new());
+    walk_as(Manner::PROMPT, parts, top, entering).await
+}
+
+pub(super) async fn walk_as(
+    manner: Manner,
+    parts: &Parts,
+    top: Stat,
+    entering: impl Fn(FileId) + Sync,
+) -> Result<Contents, Refusal> {
+    let (mut contents, mut folders) = (Contents::default(), VecDeque::new());
+    let mut listing = FuturesUnordered::new();
     contents.add(&top, &mut folders);
-    while !folders.is_empty() {
-        let level =
-            stream::iter(std::mem::take(&mut folders)).map(|folder| list(parts, folder, &entering));
-        let mut level = level.buffer_unordered(FOLDERS_AT_ONCE);
-        while let Some(listed) = level.next().await {
-            match listed {
-                Err(refusal) if refusal.errno == Errno::NotFound => {}
-                listed => listed?.iter().for_each(|stat| contents.add(stat, &mut folders)),
+    loop {
+        while listing.len() < manner.folders_at_once
+            && contents.entries <= manner.max_entries
+            && let Some(folder) = folders.pop_front()
+        {
+            listing.push(list(parts, folder, &entering, manner.rest_per_fetched_entry));
+        }
+        match listing.next().await {
+            None => return Ok(Contents { is_cut_short: !folders.is_empty(), ..contents }),
+            Some(Err(refusal)) if refusal.errno == Errno::NotFound => {}
+            Some(listed) => {
+                let (stats, waited) = listed?;
+                stats.iter().for_each(|stat| contents.add(stat, &mut folders));
+                contents.waited += waited;
             }
         }
     }
-    Ok(contents)
 }
 
 impl Contents {
-    fn add(&mut self, stat: &Stat, folders: &mut Vec<NodeId>) {
+    fn add(&mut self, stat: &Stat, folders: &mut VecDeque<NodeId>) {
+        self.entries += 1;
         match stat.content() {
-            Some(Content::Folder) => folders.push(stat.node),
+            Some(Content::Folder) => folders.push_back(stat.node),
             Some(Content::Blocks(file)) => self.files.push(*file),
             Some(Content::Staged { .. }) => self.staged_files += 1,
             Some(Content::Empty | Content::Symlink(_)) | None => {}
@@ -52,22 +92,32 @@ impl Contents {
     }
 }
 
+/// Also returns how long it waited.
 async fn list(
     parts: &Parts,
     folder: NodeId,
     entering: &(impl Fn(FileId) + Sync),
-) -> Result<Vec<Stat>, Refusal> {
+    rest_per_fetched_entry: Duration,
+) -> Result<(Vec<Stat>, Duration), Refusal> {
     parts.local.peek(|drive| drive.file_id(folder)).map(entering);
-    let (mut all, mut after) = (Vec::new(), None);
+    let (mut all, mut after, mut asked_hub) = (Vec::new(), None, None);
     loop {
         let page = parts
             .local
-            .patiently(|drive, now| drive.list(now, folder, after.as_ref(), PAGE_ENTRIES))
+            .patiently(|drive, now| {
+                let page = drive.list(now, folder, after.as_ref(), PAGE_ENTRIES);
+                if let Err(Stop::Need(_)) = page {
+                    asked_hub.get_or_insert_with(Instant::now);
+                }
+                page
+            })
             .await?;
         after = page.get(PAGE_ENTRIES - 1).map(|last| last.key.clone());
         all.extend(page.into_iter().map(|listed| listed.stat));
         if after.is_none() {
-            return Ok(all);
+            let Some(asked) = asked_hub else { return Ok((all, Duration::ZERO)) };
+            sleep(rest_per_fetched_entry * all.len() as u32).await;
+            return Ok((all, asked.elapsed()));
         }
         tokio::task::yield_now().await;
     }
