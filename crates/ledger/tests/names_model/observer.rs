@@ -1,0 +1,172 @@
+//! Judges every state. It keeps its own account of what each program has seen, by path, and never
+//! takes a base's word for it, so that a rule which loses a base cannot excuse itself.
+
+use crate::hub::Hub;
+use crate::terms::{
+    Bug, ByPath, BySpot, Folder, Id, IdSet, Label, MAX_IDS, MAX_NAMES, MAX_WORKSTATIONS, Op, Path,
+    Spot, Version,
+};
+use crate::workstation::{Queued, Workstation};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Breach {
+    ContentBuriedUnseen,
+    OutdatedSaveCommitted,
+    QueuedSaveHidden,
+    NameWentBack,
+    PlaceholderMadeAConflict,
+    NeedlessConflict,
+}
+
+/// How a long-lived program stands to a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Tie {
+    Missed,
+    /// It has read or written there, or a file that it never saw was cleared out of its way.
+    Bound(Folder),
+}
+
+/// What a save may follow without a conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Expectation {
+    seen: IdSet,
+    folder: Folder,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Witness {
+    pub ties: ByPath<Option<Tie>>,
+    /// The bytes that the long-lived program has read or written.
+    pub seen: IdSet,
+}
+
+impl Witness {
+    pub fn bind(&mut self, path: Path, spot: Spot, version: Version) {
+        self.ties[path] = Some(Tie::Bound(spot.folder));
+
+        self.seen.insert(version.bytes);
+    }
+
+    pub fn expectation(&self, path: Path) -> Option<Expectation> {
+        let Some(Tie::Bound(folder)) = self.ties[path] else { return None };
+        Some(Expectation { seen: self.seen, folder })
+    }
+
+    pub fn ties_below(&mut self, label: Label, change: impl Fn(Option<Tie>) -> Option<Tie>) {
+        for path in (0..MAX_NAMES as u8).map(|name| Path { label, name }) {
+            self.ties[path] = change(self.ties[path]);
+        }
+    }
+}
+
+/// How a version came about.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Origin {
+    pub parent: Option<Id>,
+    pub bytes: Id,
+    /// The names at which a renderer's save put it.
+    pub rendered_at: IdSet,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Observer {
+    pub witnesses: [Witness; MAX_WORKSTATIONS],
+    pub origins: [Origin; MAX_IDS],
+    /// Bytes that the hub has had.
+    arrived: IdSet,
+    /// Bytes that someone knowingly replaced or removed.
+    pub dismissed: IdSet,
+    /// Versions that became a side, or whose move was refused. Their authors are told.
+    lost: IdSet,
+    /// Versions that a person has moved to, or chosen at, each spot.
+    pub placed: BySpot<IdSet>,
+    /// The newest bytes committed at, or from, each spot.
+    newest: BySpot<Option<Id>>,
+    last_shown: [BySpot<Option<Id>>; MAX_WORKSTATIONS],
+}
+
+impl Observer {
+    pub fn judge_operation(
+        &mut self,
+        Queued { op, expectation, .. }: Queued,
+        landed: Option<Spot>,
+        [before, after]: [&Hub; 2],
+    ) -> Result<(), Breach> {
+        let arriving = op.arriving().map(|(at, version)| (before.site(at), version));
+        let mut versions =
+            arriving.map(|it| it.1).into_iter().chain(op.leaving().map(|it| it.seen));
+        let is_of_placeholders = op.former_spot().is_none() && !versions.any(|it| it.has_content());
+        if is_of_placeholders
+            && Spot::all().any(|it| after.spots[it].sides != before.spots[it].sides)
+        {
+            return Err(Breach::PlaceholderMadeAConflict);
+        }
+        let Some((at, version)) = arriving.filter(|it| it.1.has_content()) else { return Ok(()) };
+        if let (Some(landed), Some(Expectation { seen, folder })) = (landed, expectation) {
+            let at_its_path = self.newest[at.moved_to(before.after_merges(folder))];
+            if self.newest[landed].or(at_its_path).is_some_and(|it| !seen.contains(it)) {
+                return Err(Breach::OutdatedSaveCommitted);
+            }
+        }
+        match (op, after.spots[at].content()) {
+            (Op::Move { .. }, Some(moved)) => self.placed[at].insert(moved.id),
+            (Op::Move { .. }, None) => self.lost.insert(version.id),
+            _ => {
+                self.arrived.insert(version.bytes);
+                if let Some(landed) = landed {
+                    self.newest[at] = Some(version.bytes);
+                    let rendered_at = &mut self.origins[usize::from(version.id)].rendered_at;
+                    rendered_at.extend(rendered_at.contains(at.name).then_some(landed.name));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn judge_hub(&mut self, hub: &Hub, may_conflict: bool) -> Result<(), Breach> {
+        let mut accounted_for = self.dismissed;
+        for spot in Spot::all().filter(|it| hub.is_live(it.folder)) {
+            let record = &hub.spots[spot];
+            if !may_conflict && !record.sides.is_empty() {
+                return Err(Breach::NeedlessConflict);
+            }
+            let sides = record.sides.iter().filter_map(|side| side.version);
+            self.lost.extend(sides.clone().map(|it| it.id));
+            accounted_for.extend(sides.chain(record.content()).map(|it| it.bytes));
+            self.newest[spot] = record.content().map(|it| it.bytes).or(self.newest[spot]);
+        }
+        self.arrived.is_within(accounted_for).then_some(()).ok_or(Breach::ContentBuriedUnseen)
+    }
+
+    pub fn judge_view(
+        &mut self,
+        machine: usize,
+        workstation: &Workstation,
+        bug: Option<Bug>,
+    ) -> Result<(), Breach> {
+        for spot in Spot::all() {
+            let shown = workstation.shown(spot, bug);
+            let last = workstation.queue.iter().rfind(|it| it.op.leaves_at(spot).is_some());
+            if let Some(Queued { op: Op::Put(put), .. }) = last
+                && put.at == spot
+                && shown != Some(put.new)
+            {
+                return Err(Breach::QueuedSaveHidden);
+            }
+            let Some(now) = shown.filter(Version::has_content).map(|it| it.id) else { continue };
+
+            self.placed[spot]
+                .extend(last.filter(|it| matches!(it.op, Op::Move { .. })).map(|_| now));
+            let Some(before) = self.last_shown[machine][spot].replace(now) else { continue };
+            let parent = |id: &Id| self.origins[usize::from(*id)].parent;
+            if std::iter::successors(parent(&before), parent).any(|older| older == now)
+                && last.is_none()
+                && !self.lost.contains(before)
+                && !self.placed[spot].contains(now)
+            {
+                return Err(Breach::NameWentBack);
+            }
+        }
+        Ok(())
+    }
+}
