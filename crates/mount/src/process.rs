@@ -10,8 +10,11 @@ use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fuser::Errno;
 use parking_lot::Mutex;
 use rushes_drive::{Caller, ProcessId};
+
+use crate::failure::Result;
 
 const MAX_REMEMBERED_THREADS: usize = 1024;
 /// `status` lists every group of its user.
@@ -81,6 +84,19 @@ pub(crate) async fn doomed(thread: u32) {
         if pending.is_some_and(|signals| signals & 1 << (libc::SIGKILL - 1) != 0) {
             return;
         }
+    }
+}
+
+/// Gives up on `work` if the thread that waits for it is killed. The kernel holds a dying process
+/// until its request has been answered.
+pub(crate) async fn unless_doomed<T>(
+    thread: u32,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        () = doomed(thread) => Err(Errno::EINTR),
     }
 }
 

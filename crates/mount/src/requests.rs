@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::capabilities;
 use crate::failure::{Result, disk_errno};
 use crate::lock_table::{self, Family};
-use crate::process::Sender;
+use crate::process::{Sender, unless_doomed};
 use crate::volume::{CACHE_TIME, Entry, LockRequest, Volume};
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
@@ -273,7 +273,7 @@ impl Filesystem for Requests {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -282,8 +282,9 @@ impl Filesystem for Requests {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let thread = request.pid();
         self.run(async move |volume| {
-            answer!(reply, volume.read(handle, offset, len).await, parts => {
+            answer!(reply, unless_doomed(thread, volume.read(handle, offset, len)).await, parts => {
                 reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
             });
         });

@@ -71,10 +71,17 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
         peers_file: config.peers_file,
         saving: None,
     };
+    let remembered_others = gossip.remembered.keys().any(|other| *other != id);
     std::thread::Builder::new()
         .name("gossip".into())
         .spawn(move || runtime.block_on(gossip.run(command_receiver)))?;
-    Ok(Office { id, roster: roster_receiver, enrolled: enrolled_sender, commands })
+    Ok(Office {
+        id,
+        roster: roster_receiver,
+        enrolled: enrolled_sender,
+        commands,
+        remembered_others,
+    })
 }
 
 impl Gossip {
@@ -101,6 +108,7 @@ impl Gossip {
                 }
                 command = commands.recv() => match command {
                     Some(Command::Suspect(id)) => self.membership.handle_suspicion(id, self.started.elapsed()),
+                    Some(Command::CallRoll) => self.membership.call_roll(),
                     Some(Command::Leave) => {
                         self.membership.handle_leave();
                         self.transmit().await;

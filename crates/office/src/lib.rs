@@ -52,6 +52,7 @@ struct Enrolled {
 
 enum Command {
     Suspect(MachineId),
+    CallRoll,
     Leave,
 }
 
@@ -65,6 +66,7 @@ pub struct Office {
     roster: watch::Receiver<Arc<Roster>>,
     enrolled: watch::Sender<Enrolled>,
     commands: mpsc::Sender<Command>,
+    remembered_others: bool,
 }
 
 impl Office {
@@ -102,6 +104,17 @@ impl Office {
     /// answer does it become one of the roster's suspects, and then leave the roster.
     pub fn suspect(&self, id: MachineId) {
         let _ = self.commands.try_send(Command::Suspect(id));
+    }
+
+    /// Whether the hub or an earlier run has named another machine of this office, present or not.
+    pub fn knows_of_others(&self) -> bool {
+        self.remembered_others
+            || self.enrolled.borrow().addresses.iter().any(|(id, _)| *id != self.id)
+    }
+
+    /// Asks at once who is here, for a machine that has been away.
+    pub fn call_roll(&self) {
+        let _ = self.commands.try_send(Command::CallRoll);
     }
 
     /// Tells the office that this machine is going, and stops gossiping.

@@ -4,9 +4,9 @@
 //! - **Roll calls.** Machines compare digests and swap whole member lists, which forms a large
 //!   office in a few rounds and mends whatever gossip missed.
 //! - **Accusations.** Whoever suspects a machine keeps telling it so, and convicts only after
-//!   enough unanswered rounds. A round that the accuser itself ran late counts for little, so an
-//!   overloaded machine does not blame its neighbours. Meanwhile the whole office hears of the
-//!   suspicion, so that repair need not wait for the verdict.
+//!   enough unanswered rounds. A round that the accuser itself ran late counts for little, and so
+//!   does one in which it heard nobody, so an overloaded or unplugged machine does not blame its
+//!   neighbours. Meanwhile the whole office hears of the suspicion, so that repair need not wait.
 //! - **Rebirth.** A machine that learns it was given up for dead forgets its own verdicts, since
 //!   it was the one cut off, and comes back under a new generation.
 //!
@@ -37,6 +37,8 @@ const ROUND: Duration = Duration::from_millis(100);
 const PATIENCE: u32 = 15 * ON_TIME_COST;
 const ON_TIME_COST: u32 = 5;
 const LATE_COST: u32 = 1;
+/// A machine of any office but the smallest hears a few datagrams in each probe period.
+const DEAF_AFTER: Duration = Duration::from_millis(600);
 /// Others hear of an accusation once the suspect has had two rounds to answer.
 const PATIENCE_IN_PRIVATE: u32 = 2 * ON_TIME_COST;
 
@@ -105,6 +107,7 @@ pub(crate) struct Membership {
     /// Machines that may be in the office: from the hub, or remembered.
     contacts: Vec<(MachineId, SocketAddr)>,
     roll_call_pause: Duration,
+    heard_at: Duration,
     /// For how many rounds foca has had each of these as a suspect.
     suspected_rounds: BTreeMap<MachineId, u32>,
 }
@@ -116,7 +119,15 @@ impl Membership {
         agenda.set(Alarm::RollCall, Duration::ZERO);
         let foca = Foca::new(me, swim_config(), SmallRng::from_rng(&mut rng), PostcardCodec);
         let (contacts, suspected_rounds) = Default::default();
-        Self { foca, agenda, rng, contacts, roll_call_pause: FASTEST_ROLL_CALL, suspected_rounds }
+        Self {
+            foca,
+            agenda,
+            rng,
+            contacts,
+            roll_call_pause: FASTEST_ROLL_CALL,
+            heard_at: now,
+            suspected_rounds,
+        }
     }
 
     pub fn me(&self) -> Member {
@@ -172,7 +183,7 @@ impl Membership {
     }
 
     pub fn handle_datagram(&mut self, datagram: Datagram, now: Duration) {
-        self.agenda.now = now;
+        (self.agenda.now, self.heard_at) = (now, now);
         match datagram {
             Datagram::Swim(bytes) => {
                 if let Err(error) = self.foca.handle_data(&bytes, &mut self.agenda) {
@@ -215,7 +226,8 @@ impl Membership {
 
     fn run_round(&mut self, lateness: Duration) {
         self.agenda.round_is_set = false;
-        let cost = if lateness > ROUND / 2 { LATE_COST } else { ON_TIME_COST };
+        let is_deaf = self.foca.num_members() > 1 && self.agenda.now - self.heard_at > DEAF_AFTER;
+        let cost = if is_deaf || lateness > ROUND / 2 { LATE_COST } else { ON_TIME_COST };
         for (id, mut accusation) in std::mem::take(&mut self.agenda.accusations) {
             let (suspect, incarnation) =
                 (*accusation.suspect.id(), accusation.suspect.incarnation());
@@ -264,7 +276,7 @@ impl Membership {
     }
 
     /// Asks one member, to mend missed gossip, and one absent contact, to join a divided office.
-    fn call_roll(&mut self) {
+    pub fn call_roll(&mut self) {
         let present: BTreeMap<_, _> = self.members().map(|m| (m.id, m.address)).collect();
         let absent = self.contacts.iter().filter(|(id, _)| !present.contains_key(id));
         let count = if present.len() == 1 { CONTACTS_WHEN_ALONE } else { 1 };

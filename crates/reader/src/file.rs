@@ -11,6 +11,7 @@ use rushes_wire::Priority;
 
 use crate::activity::Tally;
 use crate::lookahead::{Lookahead, Span};
+use crate::outage::Stream;
 use crate::pattern::Runs;
 use crate::sequence::Frame;
 use crate::tree::{self, Part};
@@ -29,6 +30,7 @@ pub struct FileReader {
     file: FileRef,
     frame: Option<Frame>,
     tally: Option<Tally>,
+    stream: Arc<Stream>,
     ahead: Mutex<(Runs, Lookahead)>,
 }
 
@@ -37,10 +39,11 @@ impl FileReader {
         blocks: Arc<Blocks>,
         file: FileRef,
         frame: Option<Frame>,
+        stream: Arc<Stream>,
         tally: Option<Tally>,
     ) -> Self {
         let ahead = Mutex::new((Runs::default(), Lookahead::new(blocks.clone())));
-        Self { blocks, file, frame, tally, ahead }
+        Self { blocks, file, frame, stream, tally, ahead }
     }
 
     pub fn file(&self) -> FileRef {
@@ -57,16 +60,26 @@ impl FileReader {
         if priority != Priority::Waiting {
             self.open_ahead(range.end);
         }
-        let parts = self.blocks.parts(self.file, &range, priority).await?;
+        let bytes = self.stream.ride_out(&self.blocks, || self.gather(&range, priority)).await?;
+        self.stream.handle_served(&self.blocks);
+        Ok(bytes)
+    }
+
+    async fn gather(
+        &self,
+        range: &Range<u64>,
+        priority: Priority,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        let parts = self.blocks.parts(self.file, range, priority).await?;
         let last_block = match parts.last() {
             Some((_, Part::Entry(Entry { target: Target::Data { id, .. }, .. }))) => *id,
             _ => self.file.root,
         };
-        let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, &range, priority));
+        let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, range, priority));
         let bytes = futures::future::try_join_all(pieces).await?.concat();
         if let Some(tally) = &self.tally {
             let was_pulled = self.blocks.swarm.traffic().was_just_pulled(last_block);
-            self.blocks.activity.record(tally, range, was_pulled);
+            self.blocks.activity.record(tally, range.clone(), was_pulled);
         }
         Ok(bytes)
     }

@@ -1,12 +1,14 @@
 //! Turns a [`FileRef`] into bytes, and has the next bytes ready before they are asked for.
 //!
-//! `pattern` predicts, `lookahead` fetches the prediction, and `file` answers reads. This crate
-//! does not know where blocks come from, nor anything of FUSE, drafts or versions.
+//! `pattern` predicts, `lookahead` fetches the prediction, and `file` answers reads, which
+//! `outage` may hold until the network is back. This crate does not know where blocks come from, nor
+//! anything of FUSE, drafts or versions.
 
 mod activity;
 mod batch;
 mod file;
 mod lookahead;
+mod outage;
 mod pattern;
 mod sequence;
 mod tree;
@@ -27,6 +29,8 @@ use tokio::sync::OnceCell;
 use activity::{Activity, Tally};
 pub use activity::{FileReads, sequence_name};
 pub use file::FileReader;
+pub use outage::HubAnswers;
+use outage::Streams;
 use sequence::Sequences;
 pub use sequence::{Place, Siblings};
 use tree::{Node, Part};
@@ -49,6 +53,7 @@ pub enum ReadError {
 pub struct Readers {
     blocks: Arc<Blocks>,
     sequences: Arc<Sequences>,
+    streams: Arc<Streams>,
 }
 
 type Opening = Arc<OnceCell<Bytes>>;
@@ -56,6 +61,7 @@ type Opening = Arc<OnceCell<Bytes>>;
 /// Opened blocks, and the swarm that they come from.
 struct Blocks {
     swarm: Swarm,
+    hub_answers: HubAnswers,
     indexes: Mutex<Recent<Node, Arc<Index>>>,
     opened: Mutex<Recent<(BlockKey, u64), Opening>>,
     /// How many lookaheads share the machine's read-ahead budget.
@@ -64,26 +70,29 @@ struct Blocks {
 }
 
 impl Readers {
-    pub fn new(swarm: Swarm) -> Self {
+    pub fn new(swarm: Swarm, hub_answers: HubAnswers) -> Self {
         let blocks = Arc::new(Blocks {
             swarm,
+            hub_answers,
             indexes: Mutex::new(Recent::new(INDEX_CACHE_BYTES)),
             opened: Mutex::new(Recent::new(OPENED_CACHE_BYTES)),
             streams: AtomicUsize::new(0),
             activity: Activity::default(),
         });
-        Self { blocks, sequences: Arc::default() }
+        Self { blocks, sequences: Arc::default(), streams: Arc::new(Streams::new()) }
     }
 
     /// Waits for nothing while the store answers. Otherwise it fetches the root first, so that a
     /// file which is not here fails at `open`, where programs report errors best.
     pub async fn open(&self, file: FileRef, place: Option<Place>) -> Result<FileReader, ReadError> {
+        let stream = self.streams.join(&self.blocks, file.root, place.as_ref());
         if file.size > 0 && !self.blocks.swarm.store().is_reachable() {
-            self.blocks.index(Node::Root(file), Priority::Waiting).await?;
+            let root = || self.blocks.index(Node::Root(file), Priority::Waiting);
+            stream.ride_out(&self.blocks, root).await?;
         }
         let tally = place.as_ref().map(Tally::new);
         let frame = place.and_then(|place| self.sequences.open(&self.blocks, file, place));
-        Ok(FileReader::new(self.blocks.clone(), file, frame, tally))
+        Ok(FileReader::new(self.blocks.clone(), file, frame, stream, tally))
     }
 
     /// What programs have read since the last call.

@@ -6,10 +6,10 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rushes_format::{BlockId, Entry, FileRef, Index, Target};
 use rushes_swarm::Fetch;
@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Blocks;
 use crate::batch::Batch;
+use crate::outage::RETRY_INTERVAL;
 use crate::pattern::{Budget, REORDER_BYTES};
 use crate::tree::{self, Node, Part};
 
@@ -116,7 +117,19 @@ struct Held {
 enum HeldData {
     InMemory(Fetch),
     /// Let go of as soon as it arrives, which leaves it in the disk cache.
-    OnDisk(AbortOnDropHandle<()>),
+    OnDisk {
+        fetching: AbortOnDropHandle<()>,
+        has_failed: Arc<AtomicBool>,
+    },
+}
+
+impl HeldData {
+    fn on_disk(fetch: Fetch) -> Self {
+        let has_failed = Arc::<AtomicBool>::default();
+        let report = has_failed.clone();
+        let fetching = tokio::spawn(async move { report.store(fetch.await.is_err(), Relaxed) });
+        Self::OnDisk { fetching: AbortOnDropHandle::new(fetching), has_failed }
+    }
 }
 
 enum HeldIndex {
@@ -137,8 +150,13 @@ impl Held {
 
     async fn run(mut self, mut plan: watch::Receiver<Vec<Span>>) {
         let (mut last_pass, mut awaited_bytes) = (None, 0);
+        let mut retry_at = Instant::now() + RETRY_INTERVAL;
         loop {
             let (spans, now) = (plan.borrow_and_update().clone(), Instant::now());
+            if now >= retry_at && self.blocks.swarm.store().is_reachable() {
+                retry_at = now + RETRY_INTERVAL;
+                self.forget_failures();
+            }
             let elapsed = last_pass.replace(now).map_or(Duration::MAX, |last| now - last);
             let arrived_bytes = awaited_bytes - self.awaited_bytes();
             let resume_at = self.hold(&spans, Batch::new(now, elapsed, arrived_bytes));
@@ -159,10 +177,20 @@ impl Held {
         }
     }
 
+    /// So that they are asked for again. An outage would otherwise leave the rest of the window to
+    /// be fetched one read at a time.
+    fn forget_failures(&mut self) {
+        self.indexes.retain(|_, held| !matches!(held, HeldIndex::Failed));
+        self.data.retain(|_, (held, _)| match held {
+            HeldData::InMemory(fetch) => !matches!(fetch.outcome(), Some(Err(_))),
+            HeldData::OnDisk { has_failed, .. } => !has_failed.load(Relaxed),
+        });
+    }
+
     fn awaited_bytes(&self) -> u64 {
         let awaited = self.data.values().filter(|(held, _)| match held {
             HeldData::InMemory(fetch) => fetch.outcome().is_none(),
-            HeldData::OnDisk(fetching) => !fetching.is_finished(),
+            HeldData::OnDisk { fetching, .. } => !fetching.is_finished(),
         });
         awaited.map(|(_, length)| length).sum()
     }
@@ -229,10 +257,7 @@ impl Held {
                     held @ Some(HeldData::InMemory(_)) => held,
                     None if !blocks.swarm.cache().contains(id) && !batch.admit(length) => None,
                     _ if memory_left > 0 => Some(HeldData::InMemory(fetch())),
-                    None if !blocks.swarm.cache().contains(id) => {
-                        let fetching = tokio::spawn(fetch().into_future().map(drop));
-                        Some(HeldData::OnDisk(AbortOnDropHandle::new(fetching)))
-                    }
+                    None if !blocks.swarm.cache().contains(id) => Some(HeldData::on_disk(fetch())),
                     held => held,
                 };
                 memory_left = memory_left.saturating_sub(length);

@@ -23,8 +23,9 @@ const VISITS_KEPT: usize = 16;
 /// The content of another file in the same folder, by name. It must answer from memory.
 pub type Siblings = Arc<dyn Fn(&[u8]) -> Option<FileRef> + Send + Sync>;
 
-/// Where a file is, which is how its neighbouring frames are found.
+/// Where a file is, which is how its neighbouring frames are found, and who is opening it.
 pub struct Place {
+    pub process: u32,
     pub folder: u128,
     pub name: Vec<u8>,
     pub siblings: Siblings,

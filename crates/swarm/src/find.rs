@@ -1,21 +1,19 @@
 //! Carries out a [`Search`]: its requests, its probes and its clock.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::Slot;
-use rushes_wire::Priority;
-use tokio::sync::{Semaphore, watch};
+use rushes_wire::{Message, Priority};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::canvass::Canvass;
 use crate::protocol::{Contact, Request, Response};
 use crate::rules::search::{
     Attempt, FAILED_SILENCE, MAX_SOURCES_TRIED, SLOW_SILENCE, Search, Step,
@@ -32,55 +30,14 @@ const PATIENT_TICK: Duration = Duration::from_millis(300);
 /// would have every reader pull a block that is merely slow.
 const FIRST_ASK_PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_ASK_PATIENCE: Duration = Duration::from_secs(32);
-const CANVASS_TIMEOUT: Duration = Duration::from_millis(400);
-/// The slot's own machines are asked this much sooner. They usually have the block, and asking
-/// everyone in a large office starts hundreds of handshakes.
-const CANVASS_HEAD_START: Duration = Duration::from_millis(40);
-/// Enough to fill a port. More would only slow the block that a program needs first.
-const PATIENT_GETS_AT_ONCE: usize = 6;
+/// How often a keeper is asked again while it has yet to find the store that has just come back.
+const ASK_AGAIN_INTERVAL: Duration = Duration::from_millis(50);
 
-/// How long a keeper that was overdue is not asked. One that can receive but hardly send would go on
-/// pulling blocks that somebody else must then pull again.
-const PASS_OVER_TIME: Duration = Duration::from_secs(5);
-
-/// What all of a machine's searches share.
-pub(crate) struct Transfers {
-    patient_turns: Semaphore,
-    /// A moving average of how long a `Get` takes.
-    usual_micros: AtomicU64,
-    overdue_at: Mutex<HashMap<MachineId, Instant>>,
-}
-
-impl Default for Transfers {
-    fn default() -> Self {
-        let usual_micros = AtomicU64::new(0);
-        Self {
-            patient_turns: Semaphore::new(PATIENT_GETS_AT_ONCE),
-            usual_micros,
-            overdue_at: Mutex::default(),
-        }
-    }
-}
-
-impl Transfers {
-    fn usual(&self) -> Duration {
-        Duration::from_micros(self.usual_micros.load(Relaxed))
-    }
-
-    fn is_passed_over(&self, peer: MachineId) -> bool {
-        let mut overdue_at = self.overdue_at.lock();
-        overdue_at.retain(|_, at| at.elapsed() < PASS_OVER_TIME);
-        overdue_at.contains_key(&peer)
-    }
-
-    fn record(&self, took: Duration) {
-        self.usual_micros.store(((self.usual() * 7 + took) / 8).as_micros() as u64, Relaxed);
-    }
-}
-
-enum Finding {
+pub(crate) enum Finding {
     Block(VerifiedBlock),
     Source(Contact),
+    /// A machine that is pulling the block, or is about to.
+    Puller(Contact),
     Unobtainable(Cause),
     Nothing,
 }
@@ -94,6 +51,10 @@ struct Finder<'a> {
     running: FuturesUnordered<BoxFuture<'a, (Attempt, Finding)>>,
     keepers_asked: Vec<MachineId>,
     steps: Vec<(Instant, Attempt)>,
+    /// Whether this machine's directory can be trusted to know the block's holders.
+    is_settled: bool,
+    has_intent: bool,
+    arrivals: watch::Receiver<Instant>,
 }
 
 pub(crate) async fn find(
@@ -105,19 +66,30 @@ pub(crate) async fn find(
     if let Some(block) = swarm.0.shelf.get(id, priority.into()).await {
         return Ok(block);
     }
-    let mut isolated = swarm.0.isolated.subscribe();
+    let searching = async {
+        loop {
+            swarm.meet_office().await;
+            if let Some(found) = Finder::new(swarm, id, urgency.clone()).run().await {
+                return found;
+            }
+        }
+    };
+    let mut isolated = swarm.0.absence.isolated.subscribe();
     tokio::select! {
         biased;
         _ = isolated.wait_for(|isolated| *isolated && !swarm.0.store.is_reachable()) => Err(Cause::Offline),
-        found = Finder::new(swarm, id, urgency).run() => found,
+        found = searching => found,
     }
 }
 
 impl<'a> Finder<'a> {
     fn new(swarm: &'a Swarm, id: BlockId, urgency: watch::Receiver<Priority>) -> Self {
+        swarm.check_for_stall();
+        let arrivals = swarm.0.absence.arrived_at.subscribe();
         let (me, roster, slot) = (swarm.id(), swarm.0.office.roster(), Slot::of(id));
         let above = roster.ranked(slot).take(KEEPERS_ASKED).take_while(|member| member.id != me);
-        let above = above.filter(|keeper| !swarm.0.transfers.is_passed_over(keeper.id));
+        let passed_over = swarm.passed_over();
+        let above = above.filter(|keeper| !passed_over.contains(&keeper.id));
         let above: Vec<Contact> = above.map(Contact::from).collect();
         let holders = swarm.0.upkeep.holders(id).into_iter().filter(|holder| *holder != me);
         let mut listed: Vec<Contact> =
@@ -126,7 +98,9 @@ impl<'a> Finder<'a> {
         listed.sort_by_key(|holder| (shunned.contains(&holder.id), lot(id, holder.id)));
 
         let ids = |contacts: &[Contact]| contacts.iter().map(|contact| contact.id).collect();
-        let search = Search::new(ids(&above), ids(&listed), swarm.0.tenure.is_settled(slot, me));
+        let is_settled = swarm.0.tenure.is_settled(slot, me);
+        let is_sure = is_settled && !swarm.0.tenure.is_contested();
+        let search = Search::new(ids(&above), ids(&listed), is_sure);
         let contacts = above.into_iter().chain(listed).map(|peer| (peer.id, peer)).collect();
         let running = FuturesUnordered::new();
         Self {
@@ -138,25 +112,40 @@ impl<'a> Finder<'a> {
             running,
             keepers_asked: Vec::new(),
             steps: Vec::new(),
+            is_settled,
+            has_intent: false,
+            arrivals,
         }
     }
 
-    async fn run(mut self) -> Result<VerifiedBlock, Cause> {
+    /// `None` if this machine has been away, and the search should begin again.
+    async fn run(mut self) -> Option<Result<VerifiedBlock, Cause>> {
         let (links, id) = (&self.swarm.0.links, self.id);
         let mut cause = Cause::Offline;
         loop {
+            self.swarm.check_for_stall();
+            if self.arrivals.has_changed().unwrap_or(false) {
+                self.arrivals.mark_unchanged();
+                self.is_settled = false;
+                self.search.handle_return(Instant::now()).then_some(())?;
+            }
             let priority = *self.urgency.borrow_and_update();
             while let Some(step) = self.search.poll_step(Instant::now()) {
-                let Step::Start(attempt) = step else { return Err(cause) };
+                let Step::Start(attempt) = step else { return Some(Err(cause)) };
                 self.start(attempt, priority);
                 // A peer that is already known to be silent is not waited for again.
                 self.tick(None);
             }
+            self.declare_intent();
             let tick = if priority <= Priority::Streaming { URGENT_TICK } else { PATIENT_TICK };
             tokio::select! {
                 biased;
                 Some((attempt, finding)) = self.running.next() => match finding {
-                    Finding::Block(block) => return Ok(self.arrived(attempt, block)),
+                    Finding::Block(block) => return Some(Ok(self.arrived(attempt, block))),
+                    Finding::Puller(puller) => {
+                        self.contacts.insert(puller.id, puller);
+                        self.search.handle_puller(puller.id);
+                    }
                     Finding::Source(source) => {
                         self.contacts.insert(source.id, source);
                         self.search.handle_named(attempt, source.id);
@@ -182,7 +171,18 @@ impl<'a> Finder<'a> {
         }
     }
 
+    fn declare_intent(&mut self) {
+        let intent = self.search.intent();
+        if std::mem::replace(&mut self.has_intent, intent.is_some()) || intent.is_some() {
+            self.swarm.0.intents.declare(self.id, intent);
+        }
+    }
+
     fn tick(&mut self, probe_after: Option<Duration>) {
+        self.swarm.check_for_stall();
+        if self.arrivals.has_changed().unwrap_or(false) {
+            return;
+        }
         let (links, usual) = (&self.swarm.0.links, self.swarm.0.transfers.usual());
         // A suspect is hedged at once, but only this machine's own probe can make it overdue.
         let roster = self.swarm.0.office.roster();
@@ -206,9 +206,7 @@ impl<'a> Finder<'a> {
         if longest_silence >= URGENT_TICK {
             self.search.next_in_line().for_each(|peer| links.sound_out(self.contacts[&peer]));
         }
-        for peer in self.search.overdue() {
-            self.swarm.0.transfers.overdue_at.lock().insert(peer, Instant::now());
-        }
+        self.search.overdue().for_each(|peer| self.swarm.0.transfers.pass_over(peer));
     }
 
     fn start(&mut self, attempt: Attempt, priority: Priority) {
@@ -230,7 +228,10 @@ impl<'a> Finder<'a> {
                 .boxed()
             }
             Attempt::Get(source) => get(swarm, self.contacts[&source], id, urgency).boxed(),
-            Attempt::Canvass => canvass(swarm, id, self.search.tried().to_vec()).boxed(),
+            Attempt::Canvass => {
+                let (tried, asking) = (self.search.tried().to_vec(), self.search.asking());
+                Canvass { id, whole_office: !self.is_settled, tried, asking }.run(swarm).boxed()
+            }
             Attempt::Pull => pull(swarm, id, urgency).boxed(),
         };
         tracing::trace!(?id, ?attempt, ?priority, "searching");
@@ -272,6 +273,14 @@ impl<'a> Finder<'a> {
     }
 }
 
+impl Drop for Finder<'_> {
+    fn drop(&mut self) {
+        if self.has_intent {
+            self.swarm.0.intents.declare(self.id, None);
+        }
+    }
+}
+
 async fn ask(
     swarm: &Swarm,
     keeper: Contact,
@@ -287,9 +296,15 @@ async fn ask(
     let (mut call, mut patience) = (put(), FIRST_ASK_PATIENCE);
     let reply = loop {
         match timeout(patience, call.next()).await {
+            Ok(Ok(Message { head: Response::Unobtainable(Cause::Offline), .. }))
+                if swarm.is_store_unsteady(None) =>
+            {
+                sleep(ASK_AGAIN_INTERVAL).await;
+                call = put();
+            }
             Ok(reply) => break reply,
             // Two machines that ranked each other differently may be waiting for each other.
-            Err(_) if outranks(swarm, keeper.id, id) => return Finding::Nothing,
+            Err(_) if swarm.outranks(keeper.id, id) => return Finding::Nothing,
             // The new ask goes out before the old one is withdrawn, so the keeper's pull goes on.
             Err(_) => (call, patience) = (put(), LONGEST_ASK_PATIENCE.min(2 * patience)),
         }
@@ -304,12 +319,6 @@ async fn ask(
         Ok(Response::Unobtainable(cause)) => Finding::Unobtainable(cause),
         _ => Finding::Nothing,
     }
-}
-
-fn outranks(swarm: &Swarm, peer: MachineId, id: BlockId) -> bool {
-    let roster = swarm.0.office.roster();
-    let mut above_peer = roster.ranked(Slot::of(id)).take_while(|member| member.id != peer);
-    above_peer.any(|member| member.id == swarm.id())
 }
 
 async fn get(
@@ -337,36 +346,6 @@ async fn get(
         Err(error) => tracing::debug!(peer = %source.id, %error, "a peer failed"),
     }
     links.shun(source.id);
-    Finding::Nothing
-}
-
-/// Asks everyone, for when no keeper's directory can be trusted: it has just died or just arrived.
-async fn canvass(swarm: &Swarm, id: BlockId, tried: Vec<MachineId>) -> Finding {
-    let (links, roster) = (&swarm.0.links, swarm.0.office.roster());
-    let is_worth_asking = |peer: &Contact| {
-        peer.id != swarm.id()
-            && !tried.contains(&peer.id)
-            && links.silence(peer.id, None) <= SLOW_SILENCE
-    };
-    let peers = roster.members().iter().map(Contact::from).filter(is_worth_asking);
-    let likely: &Vec<_> = &roster.ranked(Slot::of(id)).map(|member| member.id).collect();
-    let inquire = |peer: Contact| async move {
-        if !likely.contains(&peer.id) {
-            sleep(CANVASS_HEAD_START).await;
-        }
-        let asking = links.ask(peer, Request::Has { id }, Bytes::new(), Priority::Waiting);
-        let reply = timeout(CANVASS_TIMEOUT, asking).await;
-        // Probing a peer that did not answer spares the next canvass the wait.
-        let reply = reply.inspect_err(|_| _ = links.silence(peer.id, Some(CANVASS_TIMEOUT)));
-        matches!(reply.ok()?.ok()?.head, Response::Yes).then_some(peer)
-    };
-    let mut answers: FuturesUnordered<_> = peers.map(inquire).collect();
-    metrics::counter!("rushes_swarm_canvasses_total").increment(1);
-    while let Some(answer) = answers.next().await {
-        if let Some(holder) = answer {
-            return Finding::Source(holder);
-        }
-    }
     Finding::Nothing
 }
 

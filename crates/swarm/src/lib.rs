@@ -4,6 +4,8 @@
 //! `keeper` (names a source) and `serve`. `upkeep` keeps copies where they belong. The decisions are
 //! in [`rules`]. This crate has no key to any block, and knows nothing of files, names or the hub.
 
+mod absence;
+mod canvass;
 mod fetch;
 mod find;
 mod keeper;
@@ -17,6 +19,7 @@ mod shelf;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod transfers;
 mod upkeep;
 
 use std::net::SocketAddr;
@@ -27,7 +30,6 @@ use rushes_format::{BlockId, MachineId};
 use rushes_office::Office;
 use rushes_store::StoreClient;
 use rushes_wire::{Identity, Priority, Server};
-use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use fetch::{Cause, Fetch, FetchError};
@@ -56,11 +58,11 @@ struct Shared {
     links: links::Links,
     shelf: Arc<shelf::Shelf>,
     flights: Arc<fetch::Flights>,
-    transfers: find::Transfers,
+    transfers: transfers::Transfers,
+    intents: canvass::Intents,
     keeper: keeper::Keeper,
     tenure: presence::Tenure,
-    /// Neither the store nor any peer answers, so a search would only waste time.
-    isolated: watch::Sender<bool>,
+    absence: absence::Absence,
     traffic: Traffic,
     upkeep: Upkeep,
     stopped: CancellationToken,
@@ -78,10 +80,11 @@ impl Swarm {
             store,
             shelf: shelf::Shelf::new(cache),
             flights: Arc::default(),
-            transfers: find::Transfers::default(),
+            transfers: transfers::Transfers::default(),
+            intents: canvass::Intents::default(),
             keeper: keeper::Keeper::default(),
             tenure: presence::Tenure::default(),
-            isolated: watch::Sender::new(false),
+            absence: absence::Absence::new(),
             traffic: Traffic::default(),
             stopped: CancellationToken::new(),
         }));
@@ -93,7 +96,8 @@ impl Swarm {
             std::future::pending().await
         });
         swarm.spawn(swarm.clone().follow_roster());
-        swarm.spawn(swarm.clone().follow_isolation());
+        swarm.spawn(swarm.clone().follow_outages());
+        swarm.spawn(swarm.clone().follow_stalls());
         swarm.start_upkeep();
         Ok(swarm)
     }

@@ -27,6 +27,8 @@ const REDIAL_SILENCE: Duration = Duration::from_secs(3);
 const TIMED_PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// How long a peer that was slow or wrong is used only as a last resort.
 const SHUN_TIME: Duration = Duration::from_secs(2);
+/// A starved machine in a large office must not make more work for everyone each time that it wakes.
+const MAX_TOLD_OF_RETURN: usize = 128;
 
 type Dialling = Shared<BoxFuture<'static, Result<Connection<Peers>, Error>>>;
 
@@ -138,6 +140,32 @@ impl Links {
             since.elapsed() < SHUN_TIME || self.silence(*peer, None) > SLOW_SILENCE
         });
         shunned.keys().chain(self.office.roster().suspects()).copied().collect()
+    }
+
+    /// A peer is back. If its connection is silent, that is only TCP waiting to retry.
+    pub fn forgive(&self, peer: MachineId) {
+        self.shunned.lock().remove(&peer);
+        if self.silence(peer, None) > SLOW_SILENCE {
+            self.links.lock().remove(&peer);
+        }
+    }
+
+    /// This machine is back, and tells its peers so. After a cut it dials them afresh, as TCP's
+    /// retries may be a minute apart.
+    pub fn handle_return(&self, cut_at: Option<Instant>) {
+        self.shunned.lock().clear();
+        let mut peers = Vec::new();
+        self.links.lock().retain(|&id, link| {
+            (link.probed_at, link.timed_probe) = (None, None);
+            peers.push(Contact { id, address: link.address });
+            cut_at.is_none_or(|at| link.connection().is_some_and(|open| open.last_heard() > at))
+        });
+        for peer in peers.into_iter().take(MAX_TOLD_OF_RETURN) {
+            let dialling = self.dial(peer);
+            tokio::spawn(async move {
+                dialling.await?.notify(Request::Back, Bytes::new(), Priority::Waiting)
+            });
+        }
     }
 
     /// Closes the connections to machines that have left.

@@ -48,11 +48,14 @@ pub(crate) enum Request {
         id: BlockId,
         priority: Priority,
     },
+    /// A canvass: the asker will pull the block unless somebody has it, or has it coming.
     Has {
         id: BlockId,
     },
     Ping,
     Upkeep(upkeep::Request),
+    /// The sender has been cut off or stalled, and can be counted on again.
+    Back,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +74,8 @@ pub(crate) enum Response {
     Yes,
     No,
     Upkeep(upkeep::Response),
+    /// This machine is pulling the block, or is about to. `Ask` it.
+    Coming,
 }
 
 impl Response {

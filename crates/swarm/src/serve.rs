@@ -21,8 +21,7 @@ impl Swarm {
         Message { head, payload }: Message<Request>,
         responder: Responder<Peers>,
     ) -> BoxFuture<'static, ()> {
-        let yes_or_no = |responder: Responder<Peers>, yes| {
-            let answer = if yes { Response::Yes } else { Response::No };
+        let answer = |responder: Responder<Peers>, answer| {
             responder.finish(answer, Bytes::new(), Priority::Waiting);
         };
         match head {
@@ -40,8 +39,12 @@ impl Swarm {
             }
             Request::Raise { id, priority } => self.handle_raise(id, priority),
             Request::Got { id, block_bytes } => self.handle_got(id, peer.id, block_bytes),
-            Request::Has { id } => yes_or_no(responder, self.has(id)),
-            Request::Ping => yes_or_no(responder, true),
+            Request::Has { id } => answer(responder, self.handle_canvass(peer.id, id)),
+            Request::Ping => answer(responder, Response::Yes),
+            Request::Back => {
+                self.0.links.forgive(peer.id);
+                self.0.transfers.forgive(peer.id);
+            }
         }
         ready(()).boxed()
     }

@@ -15,6 +15,7 @@ use rushes_office::{OfficeConfig, Roster, Slot};
 use rushes_store::{Backend, Bucket};
 use rushes_wire::testing::TestStudio;
 use rushes_wire::{Listener, Message, Responder};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::*;

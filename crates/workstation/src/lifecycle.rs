@@ -57,6 +57,8 @@ impl Workstation {
         let listener = control::server::bind(&control_socket)
             .with_context(|| format!("cannot listen on {}", control_socket.display()))?;
 
+        let watched_hub = hub.clone();
+        let hub_answers = Box::new(move || watched_hub.offline_reason().is_none());
         let parts = Arc::new(Parts {
             member: enrolment.member.clone(),
             mount: config.mount.clone(),
@@ -65,7 +67,7 @@ impl Workstation {
             local,
             hub,
             following: Following::new(&feed),
-            readers: Readers::new(swarm.clone()),
+            readers: Readers::new(swarm.clone(), hub_answers),
             swarm,
             publisher: Publisher::new(Sealer::new(enrolment.secrets.studio.clone())),
             archive,

@@ -97,10 +97,15 @@ fn router(state: &State, site: usize) -> String {
     }
 }
 
+/// The router's end of a node's cable.
+fn switch_port(state: &State, site: usize, node: &Node) -> String {
+    format!("port{}", node.address.ip().to_bits() - state.addresses.host(site, 0).to_bits())
+}
+
 fn shaper(device: &str, rate: Option<Rate>, queue: Duration) -> String {
     let Some(rate) = rate else { return String::new() };
     format!(
-        "qdisc add dev {device} root tbf rate {}bit burst {} limit {}\n",
+        "qdisc replace dev {device} root tbf rate {}bit burst {} limit {}\n",
         rate.bits_per_second,
         rate.bytes_in(BURST).max(SMALLEST_BURST_BYTES),
         rate.bytes_in(queue).max(SMALLEST_QUEUE_BYTES),
@@ -184,8 +189,7 @@ impl Lab {
             let netns = node.netns.as_deref().context("a node has no namespace")?;
             let site = state.site(node.office.as_deref())?;
             let (router, gateway) = (router(state, site), state.addresses.host(site, 0));
-            let ip = node.address.ip();
-            let port = format!("port{}", ip.to_bits() - gateway.to_bits());
+            let (ip, port) = (node.address.ip(), switch_port(state, site, node));
             let router_side = format!(
                 "netns add {netns}\n\
                  link add {port} {CABLE_END} type veth \
@@ -204,6 +208,22 @@ impl Lab {
             self.batch("tc", Some(netns), &shaper(PORT_INTERFACE, rate, PORT_QUEUE))
         })
         .map(drop)
+    }
+
+    /// Slows what the switch passes to these nodes, as if it were full. `None` undoes that.
+    pub fn limit_ports(&self, names: &[impl AsRef<str>], rate: Option<Rate>) -> Result<()> {
+        let state = self.state()?;
+        anyhow::ensure!(state.addresses.in_namespaces, "a loopback lab has no ports to slow");
+        for node in self.nodes_named(names)? {
+            let site = state.site(node.office.as_deref())?;
+            let port = switch_port(&state, site, &node);
+            let script = match rate.or(state.spec.links.port_rate()) {
+                None => format!("qdisc del dev {port} root"),
+                rate => shaper(&port, rate, PORT_QUEUE),
+            };
+            self.batch("tc", Some(&router(&state, site)), &script)?;
+        }
+        Ok(())
     }
 
     /// Makes the network drop what `after` says is cut, given that it drops what `before` says.

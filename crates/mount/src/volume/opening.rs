@@ -14,7 +14,7 @@ use super::{Entry, Handle, Locked, Volume, Writer};
 use crate::body::{Body, BodyReader, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno, found};
 use crate::inodes::{Attempt, Intent, Shows};
-use crate::process::{Sender, doomed};
+use crate::process::{Sender, doomed, unless_doomed};
 use crate::read_mode::DirectReads;
 
 /// The kernel's mark on the open that `execve` makes.
@@ -81,14 +81,17 @@ impl Volume {
         if let Body::Version(snapshot) = &handle.reader.body
             && let Some(file) = snapshot.as_stored()
         {
-            let place = stat.as_ref().map(|(stat, _)| self.place(stat));
+            let place = stat.as_ref().map(|(stat, _)| self.place(stat, caller));
             let readers = self.workstation.readers();
-            let mut opened = handle.reader.reader(readers, file, place).await.map(drop);
-            // The hub's silence is noticed first, as an idle link to the store is not probed.
-            if opened.is_ok() && !self.workstation.is_online() {
-                opened = handle.reader.read(readers, 0, 1).await.map(drop);
-            }
-            if let Err(errno) = opened {
+            let opening = async {
+                handle.reader.reader(readers, file, place).await?;
+                // The hub's silence is noticed first, as an idle link to the store is not probed.
+                if !self.workstation.is_online() {
+                    handle.reader.read(readers, 0, 1).await?;
+                }
+                Ok(())
+            };
+            if let Err(errno) = unless_doomed(sender.thread, opening).await {
                 self.release(handle_number).await;
                 return Err(errno);
             }
@@ -376,7 +379,7 @@ impl Volume {
     }
 
     /// Lets the reader find the frames that follow this one.
-    fn place(&self, stat: &Stat) -> Place {
+    fn place(&self, stat: &Stat, caller: &Caller) -> Place {
         let (workstation, folder) = (self.workstation.clone(), stat.parent);
         let siblings = move |name: &[u8]| {
             let name = Name::new(name).ok()?;
@@ -387,7 +390,12 @@ impl Volume {
                 _ => None,
             }
         };
-        Place { folder: folder.0, name: stat.name.as_bytes().into(), siblings: Arc::new(siblings) }
+        Place {
+            process: caller.process.pid,
+            folder: folder.0,
+            name: stat.name.as_bytes().into(),
+            siblings: Arc::new(siblings),
+        }
     }
 }
 

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use crate::support::*;
 
-const FILE: &str = "show/reel.mov";
+pub const FILE: &str = "show/reel.mov";
 
 /// An office of `readers` behind a shaped uplink, and an author elsewhere.
-fn room(readers: usize) -> (Studio, Workstation, Vec<Workstation>) {
+pub fn room(readers: usize) -> (Studio, Workstation, Vec<Workstation>) {
     let mut spec = Studio::spec(&[("soho", readers), ("leith", 1)]);
     spec.links.uplink = Some("400mbit".parse().unwrap());
     let studio = Studio::up(&spec);
@@ -21,23 +21,23 @@ fn room(readers: usize) -> (Studio, Workstation, Vec<Workstation>) {
     (studio, author, room)
 }
 
-fn publish(author: &Workstation, files: &[(String, Vec<u8>)], readers: &[Workstation]) {
+pub fn publish(author: &Workstation, files: &[(String, Vec<u8>)], readers: &[Workstation]) {
     files.iter().for_each(|(name, bytes)| author.write(name, bytes));
     author.rushes(&["sync", ".", "--archived"]);
     readers.iter().for_each(Workstation::sync);
 }
 
-fn frames(count: u64, bytes: u64) -> Vec<(String, Vec<u8>)> {
+pub fn frames(count: u64, bytes: u64) -> Vec<(String, Vec<u8>)> {
     let frame = |n| (format!("show/shot.{}.dpx", 990 + n), random_bytes(n, bytes + n * 4099));
     (0..count).map(frame).collect()
 }
 
-fn total_bytes(files: &[(String, Vec<u8>)]) -> f64 {
+pub fn total_bytes(files: &[(String, Vec<u8>)]) -> f64 {
     files.iter().map(|(_, bytes)| bytes.len() as f64).sum()
 }
 
 /// What came down the readers' uplink during `work`.
-fn pulled_during(studio: &Studio, work: impl FnOnce()) -> f64 {
+pub fn pulled_during(studio: &Studio, work: impl FnOnce()) -> f64 {
     let before = studio.traffic("soho").unwrap().rx_bytes;
     work();
     (studio.traffic("soho").unwrap().rx_bytes - before) as f64
@@ -85,7 +85,7 @@ fn a_header_scan_leaves_the_rest_of_each_frame_in_the_store() {
 }
 
 /// Reads on while `fault` is done, never waiting longer than `gap` for the next mebibyte.
-fn read_through(readers: &[Workstation], content: &[u8], gap: Duration, fault: impl FnOnce()) {
+pub fn read_through(readers: &[Workstation], content: &[u8], gap: Duration, fault: impl FnOnce()) {
     let underway = Barrier::new(readers.len() + 1);
     let (before, after) = content.split_at(40 * MIB as usize);
     let read = |reader: &Workstation| {

@@ -25,6 +25,7 @@ mod mounting;
 mod names;
 mod offline;
 mod old_kernels;
+mod outages;
 mod posix_suites;
 mod power_cuts;
 mod programs;

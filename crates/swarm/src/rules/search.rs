@@ -3,7 +3,8 @@
 //! It asks the machines ranked above it for the block's slot, best first. With none left it is the
 //! keeper itself: it tries the holders that it knows, then the office, and only then the store.
 //! Everyone ranks alike and asks only upwards, so requests form no cycle and end at one machine,
-//! which pulls once.
+//! which pulls once. Where machines disagree on who is in reach, the canvass just before the pull
+//! finds whoever else is about to make it.
 //!
 //! Pure. After any `handle_*` call, call `poll_step` until it returns nothing. A slow attempt is
 //! never cancelled; the first verified block ends the search.
@@ -25,13 +26,21 @@ const OVERDUE_TRANSFER_FACTOR: u32 = 20;
 const PEERS_IN_LINE: usize = 2;
 /// Also bounds the list that an `Ask` carries.
 pub const MAX_SOURCES_TRIED: usize = 16;
+const MAX_CANVASSES: usize = 16;
+/// Fewer machines than this may well fail together by chance.
+const MIN_WITNESSES: usize = 3;
+
+/// Whether so many of its peers seem silent or slow that the fault is more likely this machine's.
+pub fn is_own_fault(failing_count: usize, peer_count: usize) -> bool {
+    failing_count >= MIN_WITNESSES && 3 * failing_count > 2 * peer_count
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Attempt {
     /// Ask this keeper where to get the block.
     Ask(MachineId),
     Get(MachineId),
-    /// Ask the whole office who holds it.
+    /// Ask the whole office who holds it, or is pulling it.
     Canvass,
     Pull,
 }
@@ -40,6 +49,16 @@ pub enum Attempt {
 pub enum Step {
     Start(Attempt),
     GiveUp,
+}
+
+/// What a search tells another machine's canvass.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Intent {
+    /// It must not make those that it is `asking` wait for it in turn.
+    Canvassing {
+        asking: Vec<MachineId>,
+    },
+    Pulling,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,12 +75,15 @@ pub struct Search {
     tried: Vec<MachineId>,
     running: BTreeMap<Attempt, (Instant, Pace)>,
     may_canvass: bool,
+    canvass_count: usize,
+    /// Nothing has been waited for since a canvass found nobody.
+    has_just_canvassed: bool,
     may_pull: bool,
 }
 
 impl Search {
     /// `listed` comes from this machine's own directory, which is `complete` only if it has been the
-    /// slot's keeper for long enough to have heard from every holder.
+    /// slot's undisputed keeper for long enough to have heard from every holder.
     pub fn new(keepers: Vec<MachineId>, listed: Vec<MachineId>, complete: bool) -> Self {
         Self {
             keepers: keepers.into(),
@@ -70,6 +92,8 @@ impl Search {
             tried: Vec::new(),
             running: BTreeMap::new(),
             may_canvass: !complete,
+            canvass_count: 0,
+            has_just_canvassed: false,
             may_pull: true,
         }
     }
@@ -85,10 +109,47 @@ impl Search {
 
     /// The peers that this search no longer counts on.
     pub fn overdue(&self) -> impl Iterator<Item = MachineId> {
-        self.running.iter().filter_map(|entry| match entry {
-            (Attempt::Ask(peer) | Attempt::Get(peer), (_, Pace::Overdue)) => Some(*peer),
+        let blames_peers = !self.is_own_port_slow();
+        self.running.iter().filter_map(move |entry| match entry {
+            (Attempt::Ask(peer) | Attempt::Get(peer), (_, Pace::Overdue)) if blames_peers => {
+                Some(*peer)
+            }
             _ => None,
         })
+    }
+
+    /// The keepers whose answers are awaited.
+    pub fn asking(&self) -> Vec<MachineId> {
+        let keeper = |attempt: &Attempt| match attempt {
+            Attempt::Ask(keeper) => Some(*keeper),
+            _ => None,
+        };
+        self.running.keys().filter_map(keeper).collect()
+    }
+
+    pub fn intent(&self) -> Option<Intent> {
+        if self.running.contains_key(&Attempt::Pull) {
+            return Some(Intent::Pulling);
+        }
+        let is_canvassing = self.running.contains_key(&Attempt::Canvass);
+        is_canvassing.then(|| Intent::Canvassing { asking: self.asking() })
+    }
+
+    /// A canvass found a machine that is pulling the block. It is asked like a keeper.
+    pub fn handle_puller(&mut self, puller: MachineId) {
+        self.running.remove(&Attempt::Canvass);
+        if !self.running.contains_key(&Attempt::Pull) {
+            self.keepers.push_front(puller);
+            self.may_canvass = true;
+        }
+    }
+
+    /// This machine has been away, so nobody was slow, and the office may have the block by now.
+    /// Returns whether bytes may be on their way. If not, a new search will do better.
+    pub fn handle_return(&mut self, now: Instant) -> bool {
+        self.running.values_mut().for_each(|state| *state = (now, Pace::Prompt));
+        (self.may_canvass, self.has_just_canvassed) = (true, false);
+        self.running.contains_key(&Attempt::Pull) || self.transfer_count() > 0
     }
 
     /// An `Ask` or a `Canvass` found a source. If that fails, the same question is put again.
@@ -104,6 +165,7 @@ impl Search {
     }
 
     pub fn handle_failed(&mut self, attempt: Attempt) {
+        self.has_just_canvassed = attempt == Attempt::Canvass;
         self.running.remove(&attempt);
     }
 
@@ -149,11 +211,19 @@ impl Search {
     }
 
     pub fn poll_step(&mut self, now: Instant) -> Option<Step> {
-        let Some(attempt) = self.next_attempt() else {
+        let attempt = self.next_attempt();
+        self.has_just_canvassed = false;
+        let Some(attempt) = attempt else {
             return self.running.is_empty().then_some(Step::GiveUp);
         };
-        if let Attempt::Get(source) = attempt {
-            self.tried.push(source);
+        match attempt {
+            Attempt::Get(source) => self.tried.push(source),
+            Attempt::Canvass => {
+                self.may_canvass = false;
+                self.canvass_count += 1;
+            }
+            Attempt::Pull => self.may_pull = false,
+            Attempt::Ask(_) => {}
         }
         self.running.insert(attempt, (now, Pace::Prompt));
         Some(Step::Start(attempt))
@@ -165,23 +235,42 @@ impl Search {
             return None;
         }
         let expects_an_answer = prompt().next().is_some();
+        let can_canvass = self.canvass_count < MAX_CANVASSES
+            && self.tried.len() < MAX_SOURCES_TRIED
+            && !self.running.contains_key(&Attempt::Canvass);
         if self.tried.len() < MAX_SOURCES_TRIED {
             self.named.retain(|source| !self.tried.contains(source));
             self.listed.retain(|source| !self.tried.contains(source));
             if let Some(source) = self.named.pop_front() {
                 return Some(Attempt::Get(source));
+            } else if self.running.contains_key(&Attempt::Pull) && self.may_canvass && can_canvass {
+                // The machine has been away, and whoever stood in for it may have the block.
+                return Some(Attempt::Canvass);
             } else if expects_an_answer {
                 return None;
             } else if let Some(keeper) = self.keepers.pop_front() {
                 return Some(Attempt::Ask(keeper));
             } else if let Some(source) = self.listed.pop_front() {
                 return Some(Attempt::Get(source));
-            } else if std::mem::take(&mut self.may_canvass) {
+            } else if self.may_canvass && can_canvass {
                 return Some(Attempt::Canvass);
             }
         }
         let office_has_failed = self.running.values().all(|(_, pace)| *pace == Pace::Overdue);
-        (office_has_failed && std::mem::take(&mut self.may_pull)).then_some(Attempt::Pull)
+        if !office_has_failed || !self.may_pull || self.is_own_port_slow() {
+            return None;
+        }
+        let canvass_is_stale = self.canvass_count > 0 && !self.has_just_canvassed;
+        Some(if canvass_is_stale && can_canvass { Attempt::Canvass } else { Attempt::Pull })
+    }
+
+    fn transfer_count(&self) -> usize {
+        self.running.keys().filter(|attempt| matches!(attempt, Attempt::Get(_))).count()
+    }
+
+    /// Several holders are all slow to send, and the store's copy would come through the same port.
+    fn is_own_port_slow(&self) -> bool {
+        self.transfer_count() >= MIN_WITNESSES
     }
 }
 
@@ -232,7 +321,41 @@ mod tests {
         search.handle_failed(Canvass);
         expect(&mut search, now, &[]);
         search.handle_tick(now, USUAL, |_| Duration::from_millis(500));
+        expect(&mut search, now, &[Canvass]);
+        search.handle_failed(Canvass);
         expect(&mut search, now, &[Pull]);
+    }
+
+    #[test]
+    fn a_machine_that_finds_another_pulling_waits_for_it() {
+        let (mut search, now) = (Search::new(vec![], vec![], false), Instant::now());
+        expect(&mut search, now, &[Canvass]);
+        search.handle_puller(B);
+        expect(&mut search, now, &[Ask(B)]);
+        assert_eq!(search.intent(), None);
+    }
+
+    #[test]
+    fn a_machine_to_which_every_holder_is_slow_neither_pulls_nor_blames_them() {
+        let (mut search, mut now) = (Search::new(vec![], vec![A, B, C], true), Instant::now());
+        for holder in [A, B, C] {
+            expect(&mut search, now, &[Get(holder)]);
+            now += Duration::from_millis(100);
+            search.handle_tick(now, USUAL, |_| Duration::ZERO);
+        }
+        search.handle_tick(now + Duration::from_secs(9), USUAL, |_| Duration::ZERO);
+        expect(&mut search, now, &[]);
+        assert_eq!(search.overdue().count(), 0);
+    }
+
+    #[test]
+    fn a_keeper_that_wakes_with_a_pull_queued_looks_in_the_office_again() {
+        let (mut search, now) = (Search::new(vec![], vec![], true), Instant::now());
+        expect(&mut search, now, &[Pull]);
+        assert!(search.handle_return(now));
+        expect(&mut search, now, &[Canvass]);
+        search.handle_named(Canvass, B);
+        expect(&mut search, now, &[Get(B)]);
     }
 
     #[test]

@@ -1,0 +1,150 @@
+//! The last step before a pull that is not plainly this machine's to make: asking who has the block,
+//! or is about to pull it.
+//!
+//! Machines that disagree on who is in reach would each pull. Here they find each other, and all but
+//! one wait. A machine that hardly anyone answers does not take that for a no.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rushes_format::{BlockId, MachineId};
+use rushes_office::Slot;
+use rushes_wire::Priority;
+use tokio::time::{sleep, timeout};
+
+use crate::Swarm;
+use crate::find::Finding;
+use crate::protocol::{Contact, Request, Response};
+use crate::rules::search::{Intent, SLOW_SILENCE, is_own_fault};
+
+const TIMEOUT: Duration = Duration::from_millis(400);
+/// The slot's own machines are asked this much sooner. They usually have the block, and asking
+/// everyone in a large office starts hundreds of handshakes.
+const HEAD_START: Duration = Duration::from_millis(40);
+
+/// The blocks that this machine is pulling, or will pull unless its canvass finds them.
+#[derive(Default)]
+pub(crate) struct Intents(Mutex<HashMap<BlockId, Declared>>);
+
+struct Declared {
+    intent: Intent,
+    /// A machine that canvassed meanwhile, and was told to go ahead.
+    rival: Option<MachineId>,
+}
+
+impl Intents {
+    pub fn declare(&self, id: BlockId, intent: Option<Intent>) {
+        let mut intents = self.0.lock();
+        let rival = intents.remove(&id).and_then(|declared| declared.rival);
+        intents.extend(intent.map(|intent| (id, Declared { intent, rival })));
+    }
+
+    fn take_rival(&self, id: BlockId) -> Option<MachineId> {
+        self.0.lock().get_mut(&id)?.rival.take()
+    }
+}
+
+/// Whom a canvass asks, and whose answers are no use to it.
+pub(crate) struct Canvass {
+    pub id: BlockId,
+    /// Otherwise only the slot's own machines: this one's directory knows the holders.
+    pub whole_office: bool,
+    pub tried: Vec<MachineId>,
+    pub asking: Vec<MachineId>,
+}
+
+impl Swarm {
+    pub(crate) fn handle_canvass(&self, peer: MachineId, id: BlockId) -> Response {
+        if self.0.office.roster().rank(Slot::of(id), self.id()) == Some(0) {
+            self.0.tenure.handle_bypassed();
+        }
+        // Locked first, because an intent ends only after its block has been shelved.
+        let mut intents = self.0.intents.0.lock();
+        let Some(declared) = intents.get_mut(&id) else {
+            drop(intents);
+            return if self.has(id) { Response::Yes } else { Response::No };
+        };
+        match &declared.intent {
+            Intent::Pulling => Response::Coming,
+            Intent::Canvassing { asking } if asking.contains(&peer) => Response::No,
+            _ if self.outranks(peer, id) || self.passed_over().contains(&peer) => Response::Coming,
+            _ => {
+                declared.rival = Some(peer);
+                Response::No
+            }
+        }
+    }
+
+    /// An order on which any two machines agree, so that waiting by it forms no cycle.
+    pub(crate) fn outranks(&self, peer: MachineId, id: BlockId) -> bool {
+        let roster = self.0.office.roster();
+        let place = |machine| (roster.rank(Slot::of(id), machine).unwrap_or(usize::MAX), machine);
+        place(self.id()) < place(peer)
+    }
+}
+
+impl Canvass {
+    pub async fn run(self, swarm: &Swarm) -> Finding {
+        loop {
+            match self.ask_round(swarm).await {
+                Some(finding) => return finding,
+                None if swarm.is_store_unsteady(Some(swarm.0.transfers.handle_unheard())) => {
+                    sleep(SLOW_SILENCE).await;
+                }
+                // The store has answered all the while, so it is the others that have gone.
+                None => return Finding::Nothing,
+            }
+        }
+    }
+
+    /// `None` if so few answered that this machine may be the one that is cut off.
+    async fn ask_round(&self, swarm: &Swarm) -> Option<Finding> {
+        let (id, roster) = (self.id, swarm.0.office.roster());
+        let inquire = |peer: Contact| {
+            let is_likely = roster.rank(Slot::of(id), peer.id).is_some();
+            let is_asked = (is_likely || self.whole_office) && !self.tried.contains(&peer.id);
+            let wait = if is_likely { Duration::ZERO } else { HEAD_START };
+            is_asked.then_some(async move { (peer, inquire(swarm, peer, id, wait).await) })
+        };
+        let mut answers: FuturesUnordered<_> = swarm.peers(&roster).filter_map(inquire).collect();
+        let (asked_count, mut silent_count) = (answers.len(), 0);
+        metrics::counter!("rushes_swarm_canvasses_total").increment(1);
+        let is_awaited =
+            |peer: &MachineId| !self.asking.contains(peer) && !swarm.passed_over().contains(peer);
+        while let Some((peer, answer)) = answers.next().await {
+            match answer {
+                Some(Response::Yes) => return Some(Finding::Source(peer)),
+                Some(Response::Coming) if is_awaited(&peer.id) => {
+                    return Some(Finding::Puller(peer));
+                }
+                Some(_) => {}
+                None => silent_count += 1,
+            }
+        }
+        if is_own_fault(silent_count, asked_count) {
+            return None;
+        }
+        swarm.0.transfers.handle_heard();
+        let rival = swarm.0.intents.take_rival(id).and_then(|rival| roster.member(rival));
+        Some(rival.map_or(Finding::Nothing, |rival| Finding::Puller(rival.into())))
+    }
+}
+
+/// `None` if the peer is silent. A refused connection is an answer: the network works.
+async fn inquire(swarm: &Swarm, peer: Contact, id: BlockId, wait: Duration) -> Option<Response> {
+    let links = &swarm.0.links;
+    if links.silence(peer.id, None) > SLOW_SILENCE {
+        return None;
+    } else if !wait.is_zero() {
+        sleep(wait).await;
+    }
+    let asking = links.ask(peer, Request::Has { id }, Bytes::new(), Priority::Waiting);
+    let reply = timeout(TIMEOUT, asking).await;
+    // Probing a peer that did not answer spares the next canvass the wait.
+    let reply = reply.inspect_err(|_| _ = links.silence(peer.id, Some(TIMEOUT))).ok()?;
+    Some(reply.map_or(Response::No, |reply| reply.head))
+}
