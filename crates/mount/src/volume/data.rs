@@ -114,12 +114,13 @@ impl Volume {
     pub(super) fn note_read(&self, handle: &Handle) {
         let unnoted = handle.unnoted_read.lock().take();
         if let Some((caller, version)) = unnoted {
-            self.workstation.with_drive(|drive, _| drive.open_read(&caller, handle.node, version));
+            self.workstation
+                .with_drive(|drive, now| drive.open_read(now, &caller, handle.node, version));
         }
         let writer = handle.writer.as_ref();
         if let Some(writer) = writer.filter(|writer| !writer.has_read.swap(true, Ordering::Relaxed))
         {
-            self.workstation.with_drive(|drive, _| drive.read_through(writer.id));
+            self.workstation.with_drive(|drive, now| drive.read_through(now, writer.id));
         }
     }
 
