@@ -13,7 +13,7 @@ use serde::Serialize;
 use crate::{Bug, Scenario, Trial, Violation};
 
 /// A scenario stops early at this many, since they mostly share a cause.
-const MAX_FAILURES: usize = 20;
+const MAX_FAILURES: usize = 50;
 
 /// Runs the shipped rules in virtual time under seeded faults, and checks every promise.
 #[derive(Clone, Debug, clap::Args)]

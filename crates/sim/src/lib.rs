@@ -19,6 +19,8 @@ pub use report::{Promise, Report, Violation};
 pub enum Scenario {
     /// Programs on several workstations save, rename, delete and reserve through one hub.
     Editing,
+    /// As editing, with everyone on three names, and many slow saves, renames and restores.
+    Crowded,
     /// An office keeps its copies, and commits LAN-first, while its machines are lost.
     Office,
 }
@@ -42,7 +44,7 @@ impl Trial {
     pub fn run(self) -> Report {
         let thread = std::thread::Builder::new().name(format!("seed {}", self.seed));
         let run = move || match self.scenario {
-            Scenario::Editing => editing::run(self),
+            Scenario::Editing | Scenario::Crowded => editing::run(self),
             Scenario::Office => office::run(self),
         };
         thread.spawn(run).expect("a thread can be started").join().unwrap_or_else(|_| {

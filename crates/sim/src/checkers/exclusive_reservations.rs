@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushes_format::MachineId;
 use rushes_ledger::{
     Applied, Change, FileId, News, OpId, Outcome, Reply, Reservation, ReservationId, SaveKind,
-    Submission, Time, Update, Verdict, Version, VersionKind,
+    Submission, Time, Update, Verdict,
 };
 
+use super::names::Step;
 use super::require;
-use crate::editing::HubFile;
-use crate::editing::record::{Bytes, Record};
+use crate::editing::record::{Bytes, Grant, Record, Writing, grant};
 
 /// Its own account of the tree and of who holds what, kept from the hub's verdicts and feed.
 #[derive(Clone, Default)]
@@ -19,7 +19,10 @@ pub struct Scopes {
     /// Each file's last folder, and its version.
     files: BTreeMap<FileId, (FileId, u64)>,
     active: BTreeMap<ReservationId, Reservation>,
-    expired: BTreeMap<ReservationId, Time>,
+    /// When each is due to end, or did.
+    ends: BTreeMap<Grant, Time>,
+    /// Contents that have been a version or a side.
+    heard: BTreeSet<Bytes>,
     decided: BTreeSet<OpId>,
 }
 
@@ -30,8 +33,7 @@ impl Scopes {
         sent: &[Submission],
         applied: &Applied,
     ) -> Result<(), String> {
-        let expired = self.active.extract_if(.., |_, it| it.until <= applied.time);
-        self.expired.extend(expired.map(|(id, it)| (id, it.until)));
+        self.active.retain(|_, it| it.until > applied.time);
         if let [Reply::Outcomes(outcomes)] = &applied.replies[..] {
             for (submission, outcome) in sent.iter().zip(outcomes) {
                 if let Outcome::Decided { verdict, .. } = outcome {
@@ -86,7 +88,8 @@ impl Scopes {
         }
         match (&operation.change, verdict) {
             (_, Verdict::Reserved(granted)) => {
-                _ = self.active.insert(granted.id, (**granted).clone())
+                self.ends.insert(grant(granted), granted.until);
+                self.active.insert(granted.id, (**granted).clone());
             }
             (Change::Release { reservation }, _) if self.is_held_by(machine, *reservation) => {
                 self.active.remove(reservation);
@@ -133,50 +136,27 @@ impl Scopes {
         self.active.values().filter(move |it| lineage.contains(&it.scope))
     }
 
-    /// From the program's side: a file opened under a reservation takes no version once it expires.
-    pub fn check_late_saves(&self, record: &Record, files: &[HubFile]) -> Result<(), String> {
-        if record.has_time_warp {
-            return Ok(());
-        }
-        for intention in &record.intentions {
-            let Some(end) = intention.reservation.and_then(|id| self.expired.get(&id)) else {
+    /// From the program's side: what it wrote under a reservation, and the hub first hears of after
+    /// that has expired, is no version.
+    pub fn check_lateness(&mut self, record: &Record, step: &Step) -> Result<(), String> {
+        for turn in &step.turns {
+            let Some(new) = turn.after.as_ref().filter(|it| !self.heard.contains(&it.bytes)) else {
                 continue;
             };
-            if intention.reservation.is_some_and(|id| record.released.contains(&id)) {
-                continue;
-            }
-            let Some(content) = &intention.content else { continue };
+            let is_late = |writing: &&Writing| {
+                writing.reservation.is_some_and(|it| {
+                    !record.released.contains(&it)
+                        && self.ends.get(&it).is_some_and(|end| *end <= step.time)
+                })
+            };
+            let writings = record.writings(step.machine, &new.bytes, &turn.name);
             require!(
-                record.is_mingled(content) || !is_late_version(record, files, content, *end),
-                "{:?} was opened under {:?}, and committed after its end",
-                intention.content,
-                intention.reservation
+                step.conflict.is_some() || writings.is_empty() || !writings.iter().all(is_late),
+                "{step}: {:?} was opened under a reservation, and committed after its end",
+                new.bytes
             );
         }
+        self.heard.extend(step.shown.iter().cloned());
         Ok(())
     }
-}
-
-/// Whether `content` first reached the hub after `end`, and as a version.
-fn is_late_version(record: &Record, files: &[HubFile], content: &Bytes, end: Time) -> bool {
-    let items = files.iter().flat_map(|file| file.history.iter().map(move |item| (file, item)));
-    let items = items.filter(|(_, (_, bytes))| bytes.as_ref() == Some(content));
-    let items: Vec<_> = items.map(|(file, (version, _))| (file, version)).collect();
-    // Backups, sides that a resolve has kept as files, and what a program has since moved onto
-    // another file, perhaps outside the scope, are later acts and not the save itself.
-    let is_the_save = |(file, version): &&(&HubFile, &Version)| {
-        let is_kept_side = items.iter().any(|(other, side)| {
-            other.id != file.id
-                && side.op == version.op
-                && matches!(side.kind, VersionKind::Side(_))
-        });
-        !file.is_backup() && !is_kept_side && !record.made_by_moves.contains(&version.op)
-    };
-    let first = items.iter().filter(is_the_save).min_by_key(|(_, version)| version.committed);
-    items.iter().all(|(_, version)| version.committed > end)
-        && first.is_some_and(|(_, version)| {
-            // A new file that was moved before it was sent is created where it went.
-            let is_moved = version.number == 1 && record.relocated.contains(content);
-            version.kind == VersionKind::Saved && !is_moved
-        })
 }

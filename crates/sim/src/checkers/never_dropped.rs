@@ -9,14 +9,21 @@ use crate::editing::HubFile;
 use crate::editing::record::{Bytes, Record};
 
 pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
-    let items = files.iter().flat_map(|file| &file.history);
-    let finished = items.filter(|(version, _)| version.kind != VersionKind::Unfinished);
-    let kept: BTreeSet<_> = finished.filter_map(|(_, bytes)| bytes.as_ref()).collect();
-    for (bytes, machine) in &record.acknowledged {
+    let kept = |unfinished_too| -> BTreeSet<_> {
+        let items = files.iter().flat_map(|file| &file.history);
+        let items = items.filter(|(it, _)| unfinished_too || it.kind != VersionKind::Unfinished);
+        items.filter_map(|(_, bytes)| bytes.as_ref()).collect()
+    };
+    let (finished, all) = (kept(false), kept(true));
+    for save in record.saves.iter().filter(|it| it.acknowledged.is_some() && !it.is_scrapped) {
+        // What is written to a file with no name can be no version of it.
+        let (kept, contents) =
+            (if save.is_nameless { &all } else { &finished }, save.contents.borrow());
         require!(
-            kept.contains(bytes) || record.is_mingled(bytes),
-            "workstation {} saved {bytes:?}, and no file's history has it",
-            machine.0
+            contents.iter().any(|it| kept.contains(it)),
+            "workstation {} saved {contents:?} at {}, and no file's history has it",
+            save.machine.0,
+            save.path
         );
     }
     record.private.keys().try_for_each(|path| {
@@ -29,7 +36,7 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
 pub fn check_private(record: &Record, path: &str, found: &Option<Bytes>) -> Result<(), String> {
     let possible = record.private.get(path).map_or(&[None][..], Vec::as_slice);
     require!(
-        possible.contains(found) || record.has_time_warp,
+        possible.contains(found),
         "{path} holds {found:?}, and its only writer left one of {possible:?}"
     );
     Ok(())

@@ -3,13 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, Entry, FileId, News, OpId, Submission, Update, Version, VersionKind,
+    Applied, Change, ConflictReason, Entry, FileId, News, OpId, Submission, Update, VersionKind,
 };
 
+use super::names::{Choice, Shown, Step, Turn};
 use super::require;
-use crate::editing::record::{Bytes, Record};
-use crate::editing::{HubFile, STEADY_FILES};
+use crate::editing::HubFile;
+use crate::editing::record::{Contents, Grounds, Record, Writing};
 
 /// Follows the hub's log.
 #[derive(Clone, Default)]
@@ -60,19 +62,128 @@ impl Order {
     }
 }
 
+pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
+    step.turns.iter().try_for_each(|turn| {
+        let verdict = match step.choice {
+            Some(Choice { current, ref seen }) => check_choice(turn, current, seen),
+            None => check_turn(record, step, turn).and(check_conflict(record, step, turn)),
+        };
+        verdict.map_err(|reason| format!("{step}, at {}: {reason}", turn.label))
+    })
+}
+
+/// A resolve or a restore takes away only the version and the sides that its author saw.
+fn check_choice(turn: &Turn, current: Option<OpId>, seen: &[OpId]) -> Result<(), String> {
+    let Some(old) = &turn.before else { return Ok(()) };
+    let is_kept = turn.after.as_ref().is_some_and(|new| new.op == old.op);
+    require!(is_kept || current == Some(old.op), "{:?} was replaced unseen", old.bytes);
+    let stays = |side| turn.after.iter().any(|new| new.sides.iter().any(|it| it.op == side));
+    let lost = old.sides.iter().find(|side| !seen.contains(&side.op) && !stays(side.op));
+    require!(lost.is_none(), "{lost:?} was resolved unseen");
+    Ok(())
+}
+
+/// A name changes only as a program asked, and loses only what that program knew.
+fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
+    let writings = |new: &Shown| record.writings(step.machine, &new.bytes, &turn.name);
+    let [before, after] =
+        [&turn.before, &turn.after].map(|it| it.as_ref().filter(|it| !it.is_placeholder));
+    match (before, after) {
+        (Some(old), Some(new)) if old.bytes != new.bytes => require!(
+            writings(new).iter().any(|it| may_replace(record, step.machine, it, old)),
+            "{:?} silently replaced {:?}",
+            new.bytes,
+            old.bytes
+        ),
+        // A rename carries the newest version, seen or not.
+        (Some(old), None) => require!(
+            record.removals(step.machine, &turn.name).any(|it| {
+                it.shown.contains(&old.bytes) || it.to.is_some() && step.shown.contains(&old.bytes)
+            }),
+            "{:?} was removed unseen",
+            old.bytes
+        ),
+        (None, Some(new)) => {
+            let is_shown_again =
+                step.conflict.is_some() && turn.last.iter().any(|last| step.shown.contains(last));
+            let is_carried = step.has_moved(new.op)
+                && writings(new).iter().all(|it| it.name != turn.name)
+                && record
+                    .removals
+                    .iter()
+                    .any(|it| it.machine == step.machine && it.to.as_ref() == Some(&turn.name));
+            require!(
+                is_shown_again || is_carried || writings(new).iter().any(|it| may_refill(it, turn)),
+                "{:?} silently took the place of {:?}",
+                new.bytes,
+                turn.last.first()
+            );
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// The base is what the process last read or saved at the name, or its finding nothing there; else
+/// what its user last read or saved; else what was there.
+fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Shown) -> bool {
+    let was_here_by =
+        |tick| record.met.get(&(machine, old.bytes.clone())).is_some_and(|it| *it < tick);
+    let is_base = |Grounds { own, users, at }: &Grounds| {
+        let has = |contents: &Contents| contents.borrow().contains(&old.bytes);
+        // A miss is about colleagues' files, and not one that a program here made or removed.
+        let is_own_doing = |missed| old.author == machine || was_here_by(missed);
+        match (&own.contents, own.missed) {
+            (None, None) => users.as_ref().map_or(was_here_by(*at), has),
+            (contents, missed) => contents.iter().any(has) || missed.is_some_and(is_own_doing),
+        }
+    };
+    old.bytes.is_empty()
+        || writing.extends.contains(&old.bytes)
+        || writing.grounds.iter().any(is_base)
+}
+
+/// An empty name keeps its last version, so a save in two slow steps is judged as one.
+fn may_refill(writing: &Writing, turn: &Turn) -> bool {
+    let is_current = |Grounds { own, .. }: &Grounds| {
+        let is_last =
+            |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
+        own.missed.is_some() || own.contents.as_ref().is_none_or(is_last)
+    };
+    writing.name != turn.name
+        || turn.last.first().is_none_or(Vec::is_empty)
+        || writing.extends.iter().any(|it| turn.last.contains(it))
+        || writing.grounds.iter().any(is_current)
+}
+
+/// No conflict is opened by a save on the current version, a second render, or a placeholder.
+fn check_conflict(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
+    let (Some(old), Some(new)) = (&turn.before, &turn.after) else { return Ok(()) };
+    let ([], [side]) = (&old.sides[..], &new.sides[..]) else { return Ok(()) };
+    let Some(bytes) = side.bytes.as_ref() else { return Ok(()) };
+    let writings = record.writings(step.machine, bytes, &turn.name);
+    let is_entitled = !writings.is_empty()
+        && writings.iter().all(|it| it.name == turn.name && it.entitled == Some(old.op));
+    let has_placeholder = [new.op, side.op].iter().any(|op| record.placeholders.contains(op));
+    require!(
+        step.conflict == Some(ConflictReason::ReservationEnded) || !is_entitled && !has_placeholder,
+        "{bytes:?} is in a needless conflict with {:?}",
+        old.bytes
+    );
+    Ok(())
+}
+
 pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
-    let items = || files.iter().flat_map(|file| &file.history);
-    let sides = items().filter(|(version, _)| matches!(version.kind, VersionKind::Side(_)));
-    let sides: BTreeSet<_> = sides.filter_map(|(_, bytes)| bytes.as_ref()).collect();
-    for file in files.iter().filter(|file| file.content.is_some()) {
-        check_bases(record, file, &sides)?;
-        check_refills(record, file, files)?;
-        let mut saves =
-            file.history.iter().filter(|(version, _)| version.kind == VersionKind::Saved);
+    for file in files {
+        let mut saves = file.history.iter().filter(|(it, _)| it.kind == VersionKind::Saved);
         let mut made = BTreeSet::new();
         require!(saves.all(|(it, _)| made.insert(it.op)), "{} has one save twice", file.path);
+        // Its temporary files and backups have longer names.
+        let is_private = |path: &String| {
+            file.path.strip_prefix(path).is_some_and(|rest| !rest.starts_with(char::is_alphabetic))
+        };
         require!(
-            file.sides == 0 || !file.path.starts_with("/private") || record.has_time_warp,
+            file.sides == 0 || !record.private.keys().any(is_private),
             "{} has a conflict, and only one program ever touched it",
             file.path
         );
@@ -81,123 +192,8 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
 }
 
 /// Programs that take turns under a lock, all of them online, never conflict.
-pub fn check_locked(record: &Record, files: &[HubFile]) -> Result<(), String> {
-    // A conflict over a backup also strands the temporary files of the saves that it stops.
-    let is_stuck = files.iter().any(|it| {
-        it.sides > 0 && record.slow_backups.contains(&it.path) && it.path.starts_with("/locked")
-    });
-    let is_locked =
-        |path: &str| path.starts_with("/locked") && !(is_stuck && path.ends_with(['1', '@']));
-    let conflicted = files.iter().find(|file| is_locked(&file.path) && file.sides > 0);
+pub fn check_locked(files: &[HubFile]) -> Result<(), String> {
+    let conflicted = files.iter().find(|file| file.path.starts_with("/locked") && file.sides > 0);
     conflicted
         .map_or(Ok(()), |file| Err(format!("{} has a conflict in spite of its lock", file.path)))
-}
-
-/// A save in two slow steps may not bury a colleague's version either. Whichever file it lands in,
-/// as a version or as a side, must show that version too, or a later one of the removed file.
-fn check_refills(record: &Record, file: &HubFile, files: &[HubFile]) -> Result<(), String> {
-    if !STEADY_FILES.contains(&&*file.path) || record.has_time_warp {
-        return Ok(());
-    }
-    let has = |op| file.history.iter().any(|(it, _)| it.op == op);
-    for (save, content) in &file.history {
-        let Some(removed) = content.as_ref().and_then(|it| record.removed_unread.get(it)) else {
-            continue;
-        };
-        let own = save.author.machine;
-        let since = |old| history_from(old, *removed);
-        let is_colleagues = files.iter().map(since).any(|mut since| {
-            // The removal may have been a conflict in itself, or another program here took it back.
-            let is_more_than_removed =
-                |it: &Version| it.author.machine == own && it.kind != VersionKind::Deleted;
-            since.next().is_some_and(|it| it.author.machine != own && it.kind.took_effect())
-                && !since.any(is_more_than_removed)
-        });
-        // Another's backup can take the removed file's place, and is then what the hub looks for.
-        let is_shown = files
-            .iter()
-            .flat_map(since)
-            .any(|it| has(it.op) || save.number > 1 && record.saves_of_backups.contains(&it.op));
-        // If its steps were joined it removed nothing, and is only where its file's name has led.
-        let is_joined = |old: &HubFile| {
-            record.sent_for.get(&save.op) == Some(&old.id)
-                && history_from(old, *removed).next().is_some()
-        };
-        // Another program here can have been first to refill the name, by its own base.
-        let mut earlier = file.history.iter().take_while(|(it, _)| it.number < save.number);
-        let is_first = earlier.all(|(it, _)| it.author.machine != own)
-            && (save.number == 1
-                || !content.as_ref().is_some_and(|it| record.overtaken.contains(it)));
-        let is_new = is_first
-            && matches!(save.kind, VersionKind::Saved | VersionKind::Side(_))
-            && !files.iter().any(is_joined);
-        require!(
-            !(is_new && is_colleagues) || is_shown,
-            "{} ({:?}): {content:?} by {:?} silently took the place of {removed:?}",
-            file.path,
-            file.id,
-            save.op
-        );
-    }
-    Ok(())
-}
-
-fn history_from(file: &HubFile, op: OpId) -> impl Iterator<Item = &Version> {
-    file.history.iter().map(|(it, _)| it).skip_while(move |it| it.op != op)
-}
-
-/// Each version that replaced content must come from a program whose base was that content.
-fn check_bases(record: &Record, file: &HubFile, sides: &BTreeSet<&Bytes>) -> Result<(), String> {
-    let states: Vec<_> =
-        file.history.iter().filter(|(version, _)| version.kind.took_effect()).collect();
-    // A disk that was copied in the middle of a write takes its half, or its empty start, for the
-    // finished save, and either may reach the hub under their one id.
-    let is_half_of = |half: &Bytes, whole: &Bytes| {
-        whole.starts_with(half)
-            && (whole.len() == half.len() + 1 || half.is_empty() && whole.len() == 2)
-    };
-    let is_same_save = |base: &Bytes, replaced: &Bytes| {
-        base == replaced
-            || record.has_time_warp && (is_half_of(base, replaced) || is_half_of(replaced, base))
-    };
-    for [(_, replaced), (version, content)] in states.array_windows() {
-        let Some(replaced) = replaced.as_ref().filter(|it| !it.is_empty()) else { continue };
-        let is_explained = match version.kind {
-            // Backups and temporary files come and go with the saves that make them.
-            _ if file.is_backup() || file.path.ends_with('@') => true,
-            _ if record.saves_of_backups.contains(&version.op) => true,
-            _ if [Some(replaced), content.as_ref()]
-                .into_iter()
-                .flatten()
-                .any(|it| record.is_mingled(it)) =>
-            {
-                true
-            }
-            _ if content.as_ref() == Some(replaced) => true,
-            // A plain move onto a file still applies when a colleague has renamed that file.
-            VersionKind::Saved
-                if !record.sent_as_backups.contains(&version.op)
-                    && content.clone().is_some_and(|content| {
-                        record.moved_onto_backups.contains(&(content, replaced.clone()))
-                    }) =>
-            {
-                true
-            }
-            VersionKind::Deleted if sides.contains(replaced) => true,
-            VersionKind::Saved | VersionKind::Deleted => record.intentions.iter().any(|it| {
-                it.machine == version.author.machine
-                    && it.content == *content
-                    && it.base.as_ref().is_none_or(|base| is_same_save(base, replaced))
-            }),
-            _ => true,
-        };
-        require!(
-            is_explained,
-            "{} ({:?}): {content:?} by {:?} silently replaced {replaced:?}",
-            file.path,
-            file.id,
-            version.op
-        );
-    }
-    Ok(())
 }

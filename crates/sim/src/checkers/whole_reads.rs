@@ -4,13 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
-use rushes_ledger::{
-    Applied, Change, Content, FileId, News, OpId, Submission, Update, VersionKind,
-};
+use rushes_ledger::{FileId, Name, NameKey, OpId};
 
+use super::names::Step;
 use super::require;
 use crate::editing::record::{Bytes, Record};
-use crate::editing::{HubFile, STEADY_FILES, Tree};
+use crate::editing::{HubFile, Tree};
 
 /// The newest version of each file that each machine has given to a program.
 #[derive(Default)]
@@ -62,97 +61,87 @@ impl Seen {
     }
 }
 
-/// What the hub has had at each steady name, in order. Slow saves give a name several files, and
-/// version numbers say nothing across those.
-#[derive(Clone, Default)]
-pub struct Names {
-    steady: Option<FileId>,
-    shown: BTreeMap<String, Vec<(OpId, Content)>>,
-}
-
-impl Names {
-    /// Only a person's choice takes a name back to an earlier save.
-    pub fn observe(&mut self, sent: &[Submission], applied: &Applied) -> Result<(), String> {
-        let has_resolve =
-            sent.iter().any(|it| matches!(it.operation.change, Change::Resolve { .. }));
-        for event in &applied.events {
-            let News::File(Update::Present(new)) = &event.news else { continue };
-            if new.parent == FileId::ROOT && new.name.as_bytes() == b"steady" {
-                self.steady = Some(new.id);
-            }
-            let path = format!("/steady/{}", new.name);
-            if Some(new.parent) != self.steady
-                || !STEADY_FILES.contains(&&*path)
-                || !new.has_version()
-            {
-                continue;
-            }
-            let shown = self.shown.entry(path).or_default();
-            let has_changed = shown.last().is_some_and(|(_, content)| *content != new.content);
-            require!(
-                !has_changed || has_resolve || shown.iter().all(|(op, _)| *op != new.made_by),
-                "/steady/{} went back to {:?}",
-                new.name,
-                new.made_by
-            );
-            shown.push((new.made_by, new.content.clone()));
-        }
-        Ok(())
-    }
-}
-
-/// A machine shows its own queued save at a steady name, and nothing that the hub has there.
+/// Until the hub has decided a save, its machine shows it at its name. `None` is no file.
 pub fn check_own_save(
     record: &Record,
     machine: MachineId,
-    path: &str,
-    committed: &Bytes,
+    folder: FileId,
+    name: &Name,
+    shown: Option<&Bytes>,
 ) -> Result<(), String> {
-    let Some(own) = record.last_saved.get(&(machine, path.into())) else { return Ok(()) };
-    let is_excused =
-        !STEADY_FILES.contains(&path) || record.has_time_warp || record.is_mingled(own);
+    let last = record.last_saves.get(&(machine, folder, name.key()));
+    let Some(last) = last.filter(|it| it.name == *name && !record.decided.contains(&it.version))
+    else {
+        return Ok(());
+    };
+    let own = record.saves[last.index].contents.borrow();
     require!(
-        record.decided.contains(own) || is_excused,
-        "workstation {} read {committed:?} at {path}, where its own {own:?} is queued",
+        shown.is_some_and(|it| own.contains(it) || last.remains.contains(it)),
+        "workstation {} shows {shown:?} at {name}, where its own {own:?} is queued",
         machine.0
     );
     Ok(())
 }
 
-/// No save, in any style, shows its file to others as missing, empty or half written.
-pub fn check_versions(record: &Record, files: &[HubFile]) -> Result<(), String> {
-    for file in files.iter().filter(|file| STEADY_FILES.contains(&&*file.path)) {
-        if record.left_empty.contains(&file.path)
-            || record.contested.contains(&file.path)
-            || record.has_time_warp
-        {
-            continue;
-        }
-        // A file that had no content yet keeps whatever was written to it.
-        let is_blank = |(_, bytes): &&(_, Option<Bytes>)| bytes.as_ref().is_none_or(Vec::is_empty);
-        let shown = file.history.iter().filter(|(version, _)| version.kind.took_effect());
-        let shown: Vec<_> = shown.skip_while(is_blank).collect();
-        for [(_, before), (version, bytes)] in shown.array_windows() {
-            let is_whole = match (version.kind, bytes) {
-                // So does one that a resolve has made empty.
-                (VersionKind::Saved, _) if before.as_ref().is_some_and(Vec::is_empty) => true,
-                // One log entry shows only its final state.
-                (VersionKind::Deleted, _) => file
-                    .history
-                    .get(version.number as usize)
-                    .is_some_and(|(next, _)| next.committed == version.committed),
-                (VersionKind::Saved, Some(bytes)) => {
-                    record.is_mingled(bytes) || !bytes.is_empty() && !record.halves.contains(bytes)
-                }
-                _ => true,
-            };
-            require!(
-                is_whole,
-                "{} became {bytes:?} in the middle of a save, by {:?}",
-                file.path,
-                version.op
-            );
-        }
+/// Content is never replaced by the empty or half-written start of a save.
+pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
+    for turn in step.turns.iter().filter(|_| step.choice.is_none()) {
+        let (Some(old), Some(new)) = (&turn.before, &turn.after) else { continue };
+        let writings = record.writings(step.machine, &new.bytes, &turn.name);
+        require!(
+            old.bytes.is_empty()
+                || old.bytes == new.bytes
+                || !writings.iter().all(|it| it.is_partial),
+            "{step}, at {}: {:?} became {:?} in the middle of a save",
+            turn.label,
+            old.bytes,
+            new.bytes
+        );
+    }
+    Ok(())
+}
+
+/// A marker shows only after the saves that were closed before it.
+pub fn check_marker(record: &Record, step: &Step, decided: &BTreeSet<OpId>) -> Result<(), String> {
+    let earlier = record.markers.get(&step.op).into_iter().flatten();
+    let missing: Vec<_> = earlier.filter(|save| !decided.contains(save)).collect();
+    require!(missing.is_empty(), "{step}: a marker came before {missing:?}");
+    Ok(())
+}
+
+/// A workstation left a name empty for everyone to see.
+pub struct Gap {
+    machine: MachineId,
+    name: NameKey,
+    bytes: Bytes,
+    story: String,
+}
+
+/// Those that the steps of one log entry leave, since the feed shows nothing in between.
+pub fn gaps(steps: &[Step]) -> impl Iterator<Item = Gap> {
+    let turns = steps.iter().flat_map(|step| step.turns.iter().map(move |turn| (step, turn)));
+    let last: BTreeMap<_, _> = turns.map(|it| ((it.1.folder, &it.1.name), it)).collect();
+    last.into_values().filter_map(|(step, turn)| {
+        let old = turn.before.as_ref().filter(|_| turn.after.is_none() && step.choice.is_none())?;
+        let story = format!("{step}, at {}", turn.label);
+        Some(Gap {
+            machine: step.machine,
+            name: turn.name.clone(),
+            bytes: old.bytes.clone(),
+            story,
+        })
+    })
+}
+
+/// A save that refills its name promptly never shows its file to others as missing.
+pub fn check_gaps(record: &Record, gaps: &[Gap]) -> Result<(), String> {
+    for Gap { machine, name, bytes, story } in gaps {
+        let causes = record.removals(*machine, name).filter(|it| it.shown.contains(bytes));
+        let causes: Vec<_> = causes.collect();
+        require!(
+            causes.is_empty() || causes.iter().any(|it| it.refilled.is_none()),
+            "{story}: {bytes:?} went missing in the middle of a save"
+        );
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! A program that works where everyone does, on a few names, so that its work collides.
 //!
-//! In `/mixed` anything goes. In `/steady` files are only ever saved, so none may go missing.
+//! In `/mixed` anything goes. In `/steady` files are only ever saved, and in `/shots` it paints frames.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,14 +8,19 @@ use std::time::Duration;
 use rushes_drive::Errno;
 use rushes_ledger::{Answer, Change, DrivePath, Keep, KeptSide, Query};
 
-use super::mount::{Process, Spot, name};
+use super::mount::{Location, Process, name};
+use super::record::grant;
+use super::renderer::FRAMES;
 use super::saving::{Ending, Style};
+use super::witness::Motive;
 use super::workstation::Run;
 
 const FOLDERS: [&str; 7] =
     ["/mixed", "/mixed", "/mixed/a", "/mixed/b", "/mixed/A", "/mixed/a/b", "/mixed/b/a"];
-const FILES: [&str; 5] = ["x", "x", "y", "X", "z"];
+const FILES: [&str; 6] = ["x", "x", "y", "X", "z", "m.temp.wav"];
 pub const STEADY_FILES: [&str; 2] = ["/steady/x", "/steady/y"];
+const CROWDED_FILES: [&str; 6] =
+    ["/mixed/x", "/mixed/x", "/mixed/x", "/mixed/y", "/mixed/y", "/mixed/a/x"];
 
 pub async fn work(run: Rc<Run>) {
     let world = run.world.clone();
@@ -29,51 +34,79 @@ pub async fn work(run: Rc<Run>) {
 
 impl Process {
     async fn act(&mut self) -> Result<(), Errno> {
-        match self.world.between(0..100) {
-            0..35 => self.edit().await,
-            35..55 => self.read(&self.any_file().await?).await.map(drop),
-            55..60 => {
-                let at = self.mixed_file().await?;
-                self.forget(&at);
-                self.unlink(&at).await.map(drop)
+        let is_crowded = self.world.faults.is_crowded;
+        match self.world.between(0..if is_crowded { 130 } else { 105 }) {
+            0..35 => self.edit(self.any_file().await?).await,
+            35..52 => self.read(&self.any_file().await?).await.map(drop),
+            52..55 => self.exists(&self.any_file().await?).await.map(drop),
+            55..60 => self.unlink(&self.mixed_file().await?).await.map(drop),
+            60..67 | 105..117 => {
+                let (from, to) = (self.mixed_file().await?, self.mixed_file().await?);
+                self.rename(&from, &to, Motive::Move).await.map(drop)
             }
-            60..67 => self.relocate(&self.mixed_file().await?, &self.mixed_file().await?).await,
             67..76 => self.make_folder(&self.subfolder().await?).await,
-            76..80 => self.relocate(&self.subfolder().await?, &self.subfolder().await?).await,
+            76..80 => {
+                let (from, to) = (self.subfolder().await?, self.subfolder().await?);
+                self.rename(&from, &to, Motive::Move).await.map(drop)
+            }
             80..83 => self.remove_tree(self.subfolder().await?).await,
             83..86 => self.reserve().await,
-            86..88 => self.release().await,
-            88..90 => self.restore().await,
+            86..88 => self.release_reservation().await,
+            88..90 | 117..122 => self.restore().await,
+            100 => self.scan().await,
+            101..105 => self.rename_and_save().await,
             _ => self.resolve().await,
         }
     }
 
-    async fn mixed_file(&self) -> Result<Spot, Errno> {
-        self.spot(&format!("{}/{}", self.world.pick(&FOLDERS), self.world.pick(&FILES))).await
+    async fn mixed_file(&self) -> Result<Location, Errno> {
+        if self.world.faults.is_crowded && self.world.chance(0.9) {
+            return self.locate(self.world.pick::<&str>(&CROWDED_FILES)).await;
+        }
+        self.locate(&format!("{}/{}", self.world.pick(&FOLDERS), self.world.pick(&FILES))).await
     }
 
-    async fn any_file(&self) -> Result<Spot, Errno> {
-        // A slow save matters only if others come to its name in the meantime.
-        match self.world.chance(0.35_f64.max(self.world.faults.slow_refill)) {
-            true => self.spot(self.world.pick::<&str>(&STEADY_FILES)).await,
-            false => self.mixed_file().await,
+    async fn any_file(&self) -> Result<Location, Errno> {
+        match self.world.between(0..100) {
+            0..8 => self.locate(self.world.pick::<&str>(&FRAMES)).await,
+            8..40 if !self.world.faults.is_crowded => {
+                self.locate(self.world.pick::<&str>(&STEADY_FILES)).await
+            }
+            _ => self.mixed_file().await,
         }
     }
 
-    async fn subfolder(&self) -> Result<Spot, Errno> {
-        self.spot(self.world.pick::<&str>(&FOLDERS[2..])).await
+    async fn subfolder(&self) -> Result<Location, Errno> {
+        self.locate(self.world.pick::<&str>(&FOLDERS[2..])).await
     }
 
-    async fn edit(&mut self) -> Result<(), Errno> {
-        let (world, at) = (self.world.clone(), self.any_file().await?);
-        if world.chance(0.7) {
+    async fn think(&self) {
+        self.world.pause_ms(if self.world.chance(0.2) { 0..2_000 } else { 0..20 }).await;
+    }
+
+    async fn edit(&mut self, at: Location) -> Result<(), Errno> {
+        if self.world.chance(0.7) && self.exists(&at).await? {
             _ = self.read(&at).await;
         }
+        self.keep_saving(&at).await
+    }
+
+    async fn rename_and_save(&mut self) -> Result<(), Errno> {
+        let (from, to) = (self.mixed_file().await?, self.mixed_file().await?);
+        self.read(&from).await?;
+        self.world.pause_ms(0..2_000).await;
+        self.rename(&from, &to, Motive::Move).await?;
+        self.world.count("renames before a save");
+        self.keep_saving(&to).await
+    }
+
+    async fn keep_saving(&mut self, at: &Location) -> Result<(), Errno> {
+        let world = self.world.clone();
         for _ in 0..world.between(1..4) {
-            world.pause_ms(if world.chance(0.2) { 0..2_000 } else { 0..20 }).await;
-            if let Ending::Killed =
-                self.save(&at, *world.pick(&Style::ALL), world.next_number()).await?
-            {
+            self.think().await;
+            let ending = self.save(at, *world.pick(&Style::ALL), world.next_number()).await?;
+            // A program that has just started knows only what its user has read.
+            if matches!(ending, Ending::Killed) || world.chance(0.05) {
                 *self = Self::new(self.run.clone(), "editor");
                 break;
             }
@@ -81,23 +114,43 @@ impl Process {
         Ok(())
     }
 
-    async fn remove_tree(&mut self, top: Spot) -> Result<(), Errno> {
-        let found = self.stat(&top).await?;
-        if !found.is_folder() {
-            self.forget(&top);
+    /// Another program reads everything, which is more than the drive keeps in memory.
+    async fn scan(&self) -> Result<(), Errno> {
+        let scanner = Self::new(self.run.clone(), "grep");
+        let mut waiting = Vec::new();
+        for project in ["/mixed", "/steady", "/shots"] {
+            waiting.push(scanner.locate(project).await?);
+        }
+        while let Some(at) = waiting.pop() {
+            match scanner.stat(&at).await {
+                Ok(found) if found.is_folder() => waiting.extend(scanner.children(&at).await?),
+                Ok(_) if !at.path.contains(" (conflict") => _ = scanner.read(&at).await,
+                _ => {}
+            }
+        }
+        self.world.count("scans");
+        Ok(())
+    }
+
+    async fn children(&self, top: &Location) -> Result<Vec<Location>, Errno> {
+        let folder = self.stat(top).await?.node;
+        let locate = |name| Location { folder, path: format!("{}/{name}", top.path), name };
+        Ok(self.list(folder).await?.into_iter().map(|child| locate(child.name)).collect())
+    }
+
+    async fn remove_tree(&self, top: Location) -> Result<(), Errno> {
+        if !self.stat(&top).await?.is_folder() {
             return self.unlink(&top).await.map(drop);
         }
-        for child in self.list(found.node).await? {
-            let path = format!("{}/{}", top.path, child.name);
-            _ = Box::pin(self.remove_tree(Spot { folder: found.node, name: child.name, path }))
-                .await;
+        for child in self.children(&top).await? {
+            _ = Box::pin(self.remove_tree(child)).await;
         }
         self.remove_folder(&top).await
     }
 
     async fn reserve(&self) -> Result<(), Errno> {
         let at = match self.world.between(0..4) {
-            0 => self.spot("/steady").await?,
+            0 => self.locate("/steady").await?,
             1 => self.subfolder().await?,
             _ => self.any_file().await?,
         };
@@ -108,7 +161,7 @@ impl Process {
         Ok(())
     }
 
-    async fn release(&self) -> Result<(), Errno> {
+    async fn release_reservation(&self) -> Result<(), Errno> {
         let machine = self.run.machine.id;
         let own = self
             .run
@@ -116,9 +169,9 @@ impl Process {
             .borrow()
             .reservations()
             .find(|it| it.holder.machine == machine)
-            .map(|it| it.id);
-        let reservation = own.ok_or(Errno::NotFound)?;
-        self.world.record.borrow_mut().released.insert(reservation);
+            .map(grant);
+        let granted @ (reservation, _) = own.ok_or(Errno::NotFound)?;
+        self.world.record.borrow_mut().released.insert(granted);
         self.request(Change::Release { reservation }).await;
         Ok(())
     }

@@ -10,7 +10,7 @@ use super::workstation::Run;
 
 pub async fn work(run: Rc<Run>) {
     let world = run.world.clone();
-    let mut process = Process::new(run, "database");
+    let process = Process::new(run, "database");
     while !world.is_calm.get() {
         world.pause_ms(5..600).await;
         _ = match world.chance(0.5) {
@@ -22,31 +22,27 @@ pub async fn work(run: Rc<Run>) {
 
 impl Process {
     /// As SQLite does.
-    async fn append_under_lock(&mut self) -> Result<(), Errno> {
-        let at = self.spot("/locked/db").await?;
+    async fn append_under_lock(&self) -> Result<(), Errno> {
+        let at = self.locate("/locked/db").await?;
         let file = self.open(&at, OpenFlags::default()).await?;
         let locked = self.lock(&file).await;
         if locked.is_ok() {
             self.world.count("locks taken");
             let mark = self.world.next_number();
-            let stages = [self.write(&file, mark), self.write(&file, mark)];
-            for stage in &stages {
-                self.intend(Some(stage.clone()), file.present.clone(), None);
-            }
+            self.write(&file, mark, false);
+            self.write(&file, mark, true);
             self.fsync(&file).await;
-            let [_, whole] = stages;
-            self.world.record.borrow_mut().acknowledged.insert(whole, self.run.machine.id);
         }
         self.unlock(&file);
-        self.close(file, false).await;
+        self.abandon(file, false).await;
         locked
     }
 
     /// As Avid does.
-    async fn save_under_lock_file(&mut self) -> Result<(), Errno> {
-        let bin = self.spot("/locked/bin").await?;
+    async fn save_under_lock_file(&self) -> Result<(), Errno> {
+        let bin = self.locate("/locked/bin").await?;
         let lock = bin.beside(".lck");
-        self.create_exclusively(&lock).await?;
+        self.abandon(self.create(&lock).await?, false).await;
         self.world.count("lock files taken");
         _ = self.read(&bin).await;
         _ = self.save(&bin, *self.world.pick(&Style::ALL), self.world.next_number()).await;

@@ -13,6 +13,8 @@ const DAY_MS: u64 = 24 * 3600 * 1000;
 pub struct Faults {
     /// Messages are only ever late or repeated, and nothing dies, so locks must exclude.
     pub is_fair_weather: bool,
+    /// Everyone works on three names, and saves are often slow.
+    pub is_crowded: bool,
     pub message_lost: f64,
     pub message_repeated: f64,
     pub message_late: f64,
@@ -21,7 +23,6 @@ pub struct Faults {
     pub crash_at_answer: f64,
     pub slow_sync: f64,
     pub program_killed: f64,
-    /// Few seeds have it, as a file that it leaves missing cannot be checked for staying whole.
     pub slow_refill: f64,
     crash: f64,
     cut: f64,
@@ -32,7 +33,7 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub fn draw(dice: &Executor) -> Self {
+    pub fn draw(dice: &Executor, is_crowded: bool) -> Self {
         let sometimes = |share, most: f64| match dice.chance(share) {
             true => most * dice.between(1..11) as f64 / 10.0,
             false => 0.0,
@@ -41,6 +42,7 @@ impl Faults {
         let harsh = |share, most| if is_fair_weather { 0.0 } else { sometimes(share, most) };
         Self {
             is_fair_weather,
+            is_crowded,
             crash_at_answer: harsh(0.4, 0.2),
             message_lost: harsh(0.5, 0.2),
             message_repeated: sometimes(0.5, 0.2),
@@ -48,13 +50,13 @@ impl Faults {
             crash_at_sync: harsh(0.4, 0.03),
             slow_sync: sometimes(0.3, 0.2),
             program_killed: sometimes(0.4, 0.2),
-            slow_refill: sometimes(0.25, 1.0),
+            slow_refill: sometimes(if is_crowded { 1.0 } else { 0.4 }, 1.0),
             crash: harsh(0.4, 0.3),
             cut: harsh(0.7, 0.5),
             clock_jump: sometimes(0.3, 0.3),
             old_disk: harsh(0.1, 0.2),
             hub_outage: harsh(0.3, 0.2),
-            hub_restored: harsh(0.1, 0.2),
+            hub_restored: harsh(if is_crowded { 0.25 } else { 0.1 }, 0.2),
         }
     }
 }
@@ -107,9 +109,7 @@ pub async fn trouble_the_hub(world: Rc<World>) {
             trace!(world, "hub restored");
             world.count("hubs restored from a backup");
             world.hub.borrow_mut().restore(earlier);
-            let mut record = world.record.borrow_mut();
-            record.has_time_warp = true;
-            record.seen.forget_all();
+            world.record.borrow_mut().seen.forget_all();
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The hub: the shipped rules over a log, with a replica that lags behind it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -7,11 +8,12 @@ use rushes_format::{MachineId, Role};
 use rushes_ledger::*;
 
 use super::mount::name;
-use super::record::{Contents, Record};
-use super::{HubFile, World, is_backup};
+use super::record::Store;
+use super::{HubFile, World};
 use crate::checkers::exclusive_reservations::Scopes;
+use crate::checkers::names::{Names, Step};
 use crate::checkers::one_order::Order;
-use crate::checkers::whole_reads::Names;
+use crate::checkers::{one_order, whole_reads};
 use crate::executor::trace;
 use crate::{Bug, Promise};
 
@@ -28,6 +30,8 @@ pub struct LogEntry {
 pub struct Hub {
     tables: MemoryTables,
     lagging: MemoryTables,
+    /// Takes each operation as an entry of its own, as the feed shows only an entry's outcome.
+    stepping: MemoryTables,
     /// Entry `n` is at `log[n - 1]`.
     pub log: Vec<Rc<LogEntry>>,
     pub is_down: bool,
@@ -35,6 +39,9 @@ pub struct Hub {
     pub era: u64,
     pub order: Order,
     names: Names,
+    /// Operations that it has decided, and those that it is holding, with their senders.
+    decided: BTreeSet<OpId>,
+    held: BTreeMap<OpId, MachineId>,
     scopes: Scopes,
 }
 
@@ -62,15 +69,19 @@ impl Hub {
         let joins = machines.iter();
         let joins =
             joins.map(|&id| Command::Join { invitation: invitation.id, applicant: applicant(id) });
-        let projects =
-            ["private", "mixed", "steady", "locked"].map(|name| (FileId::ROOT, name.to_owned()));
+        let projects = ["private", "mixed", "steady", "locked", "shots"]
+            .map(|name| (FileId::ROOT, name.to_owned()));
         let own = machines.iter().map(|id| (FileId::new(1, 0), id.0.to_string()));
-        let folders = (0..).zip(projects.into_iter().chain(own)).map(|(number, (folder, name))| {
-            let place = Place { folder, name: Name::new(name).expect("it is a plain word") };
-            let attributes = Attributes::default();
-            let change = Change::MakeFolder { folder: FileId::new(1, number), place, attributes };
-            Operation { id: (1, number).into(), reservation: None, change }.into()
-        });
+        let frames = [(FileId::new(1, 4), "frames".to_owned())];
+        let folders = (0..).zip(projects.into_iter().chain(own).chain(frames)).map(
+            |(number, (folder, name))| {
+                let place = Place { folder, name: Name::new(name).expect("it is a plain word") };
+                let attributes = Attributes::default();
+                let change =
+                    Change::MakeFolder { folder: FileId::new(1, number), place, attributes };
+                Operation { id: (1, number).into(), reservation: None, change }.into()
+            },
+        );
 
         let action = Action::Invite(invitation.clone());
         let mut commands =
@@ -78,8 +89,8 @@ impl Hub {
         commands.extend(joins);
         commands.push(Command::Submit { actor: HUB.into(), submissions: folders.collect() });
         let mut hub = Self::default();
+        apply(&mut hub.stepping, 1, EPOCH, &commands);
         let entry = hub.append(Duration::ZERO, commands);
-        hub.names.observe(&[], &entry.applied).expect("there are no files yet");
         hub.scopes.observe(HUB, &[], &entry.applied).expect("nothing is reserved yet");
         hub
     }
@@ -120,7 +131,7 @@ impl Hub {
         (position(&self.lagging), query(&self.lagging, &machine.into(), question))
     }
 
-    pub fn files(&self, contents: &Contents) -> Vec<HubFile> {
+    pub fn files(&self, store: &Store) -> Vec<HubFile> {
         let (under, from) = (FileId::ROOT, Cursor::default);
         let walks = [Query::Tree { under, from: from() }, Query::Trash { under, from: from() }];
         let found = walks.iter().flat_map(|walk| match self.ask(HUB, walk) {
@@ -130,12 +141,11 @@ impl Hub {
         let describe = |Located { entry, path, deleted }| {
             let history = self.ask(HUB, &Query::History { file: entry.id, from: from() });
             let Ok(Answer::History(history)) = history else { panic!("{path} has no history") };
-            let open = |version: &Version| contents.open(version.content.as_ref()?);
+            let open = |version: &Version| store.open(version.content.as_ref()?);
             HubFile {
-                id: entry.id,
                 path: path.to_string(),
                 is_live: deleted.is_none() && entry.has_version(),
-                content: contents.open(&entry.content),
+                content: store.open(&entry.content),
                 sides: entry.sides.len(),
                 history: history.items.iter().map(|it| (it.clone(), open(it))).collect(),
             }
@@ -143,8 +153,24 @@ impl Hub {
         found.map(describe).collect()
     }
 
-    pub fn check_late_saves(&self, record: &Record, files: &[HubFile]) -> Result<(), String> {
-        self.scopes.check_late_saves(record, files)
+    /// What one operation of the last entry did to each name.
+    fn step(
+        &mut self,
+        store: &Store,
+        machine: MachineId,
+        sent: &Submission,
+        verdict: &Verdict,
+    ) -> Step {
+        let Applied { position, time, .. } = self.log.last().expect("it was appended").applied;
+        let command = Command::Submit { actor: machine.into(), submissions: vec![sent.clone()] };
+        let applied = apply(&mut self.stepping, position.index, time, &[command]);
+        let is_same = |it: &Outcome| matches!(it, Outcome::Decided { verdict: alone, .. } if alone == verdict);
+        assert!(
+            matches!(&applied.replies[..], [Reply::Outcomes(all)] if all.iter().all(is_same)),
+            "in its batch {sent:?} got {verdict:?}, and alone {:?}",
+            applied.replies
+        );
+        self.names.follow(store, machine, &sent.operation, verdict, &applied)
     }
 
     fn plant(&self, bug: Option<Bug>, operation: &mut Operation) {
@@ -173,27 +199,16 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
     let mut hub = world.hub.borrow_mut();
     let mut submissions = sent.to_vec();
     submissions.iter_mut().for_each(|it| hub.plant(world.bug, &mut it.operation));
-    for Submission { operation, .. } in sent {
-        if let Change::Save(save) = &operation.change
-            && is_backup(&save.place.name.to_string())
-            && matches!(hub.ask(HUB, &Query::File(save.file)), Ok(Answer::File(it)) if it.entry.name == save.place.name)
-        {
-            world.record.borrow_mut().saves_of_backups.insert(operation.id);
-        }
-    }
-    let entry =
-        hub.append(world.now(), vec![Command::Submit { actor: machine.into(), submissions }]);
+    let entry = hub.append(
+        world.now(),
+        vec![Command::Submit { actor: machine.into(), submissions: submissions.clone() }],
+    );
     let [Reply::Outcomes(outcomes)] = &entry.applied.replies[..] else {
         panic!("the hub turned down a whole batch: {:?}", entry.applied.replies)
     };
-    for (Submission { operation, .. }, outcome) in sent.iter().zip(outcomes) {
-        if let Change::Save(save) = &operation.change {
-            let mut record = world.record.borrow_mut();
-            let decided = world.contents.borrow().open(&save.content);
-            record.decided.extend(decided.filter(|_| matches!(outcome, Outcome::Decided { .. })));
-            record.sent_for.insert(operation.id, save.file);
-            record.sent_as_backups.extend((save.kind == SaveKind::Backup).then_some(operation.id));
-        }
+    let mut steps = Vec::new();
+    for (submission, outcome) in submissions.iter().zip(outcomes) {
+        let operation = &submission.operation;
         let verdict = match outcome {
             Outcome::Decided { verdict, .. } => Ok(verdict),
             Outcome::Held(hold) => Err(hold),
@@ -208,11 +223,32 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
         });
         let (index, what) = (entry.applied.position.index, describe(world, operation));
         trace!(world, "hub {index} from {}: {what} => {verdict:?}", machine.0);
+        let Ok(verdict) = verdict else {
+            hub.held.insert(operation.id, machine);
+            continue;
+        };
+        let step = hub.step(&world.store.borrow(), machine, submission, verdict);
+        hub.held.remove(&operation.id);
+        if hub.decided.insert(operation.id) {
+            judge(world, &mut hub, &step);
+            steps.push(step);
+        }
     }
+    world.gaps.borrow_mut().extend(whole_reads::gaps(&steps));
     world.check(Promise::OneOrder, hub.order.observe(sent, &entry.applied));
-    world.check(Promise::WholeReads, hub.names.observe(sent, &entry.applied));
     world.check(Promise::ExclusiveReservations, hub.scopes.observe(machine, sent, &entry.applied));
     (entry.applied.position, outcomes.clone())
+}
+
+fn judge(world: &World, hub: &mut Hub, step: &Step) {
+    let mut record = world.record.borrow_mut();
+    record.decided.insert(step.op);
+    world.check(Promise::OneOrder, one_order::check_step(&record, step));
+    world.check(Promise::WholeReads, whole_reads::check_step(&record, step));
+    if !hub.held.values().any(|&sender| sender == step.machine) {
+        world.check(Promise::WholeReads, whole_reads::check_marker(&record, step, &hub.decided));
+    }
+    world.check(Promise::ExclusiveReservations, hub.scopes.check_lateness(&record, step));
 }
 
 fn describe(
@@ -223,7 +259,7 @@ fn describe(
         match change {
             Change::Save(save) => {
                 let Save { file, base, place: Place { folder, name }, kind, .. } = &**save;
-                let bytes = world.contents.borrow().open(&save.content).unwrap_or_default();
+                let bytes = world.store.borrow().open(&save.content).unwrap_or_default();
                 write!(f, "{id:?} {kind:?} {bytes:?} to {file:?} ({folder:?}/{name}) on {base:?}")?;
                 save.predecessor.iter().try_for_each(|it| write!(f, " after {it:?}"))?;
             }

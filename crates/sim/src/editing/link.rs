@@ -208,7 +208,7 @@ impl Run {
                 let Some(bytes) = self.machine.disk.borrow().snapshots.get(&id).cloned() else {
                     return;
                 };
-                world.contents.borrow_mut().seal(&bytes)
+                world.store.borrow_mut().seal(&bytes)
             }
         };
         let receipt = Receipt::Store { epoch: 0, proof: [0; 32] };

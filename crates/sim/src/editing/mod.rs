@@ -8,11 +8,14 @@ mod clerk;
 mod faults;
 mod hub;
 mod link;
+mod memory;
 mod mount;
 mod previewer;
 pub mod record;
+mod renderer;
 mod saving;
 mod solo;
+mod witness;
 mod workstation;
 
 use std::cell::{Cell, RefCell};
@@ -22,17 +25,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rushes_format::MachineId;
-use rushes_ledger::FileId;
 
-pub use self::artist::STEADY_FILES;
 use self::faults::Faults;
 use self::hub::Hub;
 use self::mount::Process;
-use self::record::{Bytes, Contents, Record};
+use self::record::{Bytes, Record, Store};
 use self::workstation::Machine;
+use crate::checkers::whole_reads::Gap;
 use crate::checkers::{never_dropped, one_order, whole_reads};
 use crate::executor::{Executor, Life, trace};
-use crate::{Bug, Promise, Report, Trial};
+use crate::{Bug, Promise, Report, Scenario, Trial};
 
 /// Longer than any reservation, lease or retry here.
 const SETTLING_TIME: Duration = Duration::from_secs(120);
@@ -44,8 +46,9 @@ pub struct World {
     /// Set for the end of the run: no new fault starts, and programs finish.
     is_calm: Cell<bool>,
     hub: RefCell<Hub>,
-    contents: RefCell<Contents>,
+    store: RefCell<Store>,
     record: RefCell<Record>,
+    gaps: RefCell<Vec<Gap>>,
     last_number: Cell<u32>,
     /// For tasks that belong to no workstation.
     life: Life,
@@ -73,7 +76,7 @@ impl World {
 
 pub fn run(trial: Trial) -> Report {
     let executor = Executor::new(trial.seed, trial.is_tracing);
-    let faults = Faults::draw(&executor);
+    let faults = Faults::draw(&executor, trial.scenario == Scenario::Crowded);
     let machines: Vec<_> = (1..=executor.between(2..5)).map(MachineId).collect();
     trace!(executor, "{} workstations, {faults:?}", machines.len());
     let world = Rc::new(World {
@@ -82,8 +85,9 @@ pub fn run(trial: Trial) -> Report {
         faults,
         is_calm: Cell::new(false),
         hub: RefCell::new(Hub::found(&machines)),
-        contents: RefCell::default(),
+        store: RefCell::default(),
         record: RefCell::default(),
+        gaps: RefCell::default(),
         last_number: Cell::new(0),
         life: Life::default(),
     });
@@ -117,7 +121,7 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
         return world.fail(Promise::Progress, stuck.describe_queue());
     }
 
-    let files = world.hub.borrow().files(&world.contents.borrow());
+    let files = world.hub.borrow().files(&world.store.borrow());
     for machine in &machines {
         let shown = Process::new(machine.running().expect("it has settled"), "find").tree().await;
         world.check(Promise::WholeReads, whole_reads::check_view(machine.id, &shown, &files));
@@ -126,13 +130,9 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     world.check(Promise::NeverDropped, never_dropped::check(&record, &files));
     world.check(Promise::OneOrder, one_order::check(&record, &files));
     if world.faults.is_fair_weather {
-        world.check(Promise::OneOrder, one_order::check_locked(&record, &files));
+        world.check(Promise::OneOrder, one_order::check_locked(&files));
     }
-    world.check(Promise::WholeReads, whole_reads::check_versions(&record, &files));
-    world.check(
-        Promise::ExclusiveReservations,
-        world.hub.borrow().check_late_saves(&record, &files),
-    );
+    world.check(Promise::WholeReads, whole_reads::check_gaps(&record, &world.gaps.borrow()));
 }
 
 /// Every path that a workstation shows, with a file's content.
@@ -140,7 +140,6 @@ pub type Tree = BTreeMap<String, Option<Bytes>>;
 
 /// A file or folder on the hub at the end of a run.
 pub struct HubFile {
-    pub id: FileId,
     pub path: String,
     pub is_live: bool,
     /// `None` for a folder.
@@ -148,14 +147,4 @@ pub struct HubFile {
     pub sides: usize,
     /// With each item's content; `None` for a deletion.
     pub history: Vec<(rushes_ledger::Version, Option<Bytes>)>,
-}
-
-impl HubFile {
-    pub fn is_backup(&self) -> bool {
-        is_backup(&self.path)
-    }
-}
-
-fn is_backup(path: &str) -> bool {
-    path.ends_with(['1', '~'])
 }

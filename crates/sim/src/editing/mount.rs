@@ -1,17 +1,20 @@
 //! One process's system calls, made on the drive as the mount makes them.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use rushes_drive::{
-    Caller, Content, DraftId, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Seen,
-    Stat, Stop,
+    Caller, Content, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Seen, Stat,
+    Stop,
 };
-use rushes_ledger::{Change, DrivePath, LockMode, Name, OpId, Outcome, ReservationId};
+use rushes_ledger::{Change, DrivePath, LockMode, Name, OpId, Outcome};
 
-use super::record::{Bytes, Intention};
+use super::memory::Memory;
+use super::record::{Bytes, Writing};
+use super::witness::{Motive, Occupant, Standing};
 use super::workstation::Run;
-use super::{Tree, World, is_backup};
+use super::{Tree, World};
 use crate::checkers::whole_reads;
 use crate::executor::trace;
 use crate::{Bug, Promise};
@@ -20,67 +23,76 @@ const REQUEST_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A name in a folder that a program has found.
 #[derive(Clone)]
-pub struct Spot {
+pub struct Location {
     pub folder: NodeId,
     pub name: Name,
     pub path: String,
 }
 
-impl Spot {
+impl Location {
     pub fn beside(&self, suffix: &str) -> Self {
         let name = name(&format!("{}{suffix}", self.name));
         Self { folder: self.folder, name, path: format!("{}{suffix}", self.path) }
+    }
+
+    /// Folders that the hub has merged are one folder.
+    pub fn is(&self, drive: &Drive, other: &Self) -> bool {
+        let folder = |at: &Self| drive.file_id(at.folder).ok_or(at.folder);
+        self.name.as_bytes().eq_ignore_ascii_case(other.name.as_bytes())
+            && folder(self) == folder(other)
+    }
+
+    pub fn looks_temporary(&self) -> bool {
+        ["@", ".tmp", ".part", ".temp.wav"].iter().any(|ending| self.path.ends_with(ending))
     }
 }
 
 pub struct File {
     pub opened: Opened,
-    /// What the name held when it was opened.
-    pub present: Option<Bytes>,
-    /// The process's own machine held this over the file when it was opened.
-    pub reservation: Option<ReservationId>,
+    at: Location,
 }
 
-#[derive(Debug)]
+/// What became of a file that was written and closed.
+pub struct Closed {
+    pub bytes: Bytes,
+    pub version: Option<OpId>,
+    pub writing: Writing,
+    pub standing: Standing,
+    /// Another program wrote to it too, so it may not have been sent yet.
+    pub is_shared: bool,
+}
+
+/// A file's last save.
+#[derive(Clone, Debug)]
 pub struct Shown {
     pub version: OpId,
     pub bytes: Bytes,
-}
-
-/// From the open until `close` is called.
-pub struct OpenFile {
-    node: NodeId,
-    draft: DraftId,
-    path: String,
-    /// Another program here has opened, moved, replaced or removed it meanwhile.
-    is_disturbed: bool,
 }
 
 pub fn name(text: &str) -> Name {
     Name::new(text).expect("programs use plain names")
 }
 
+/// A missing file is no error.
+fn optional<T>(result: Result<T, Stop>) -> Result<Option<T>, Stop> {
+    match result {
+        Err(Stop::Refused(refusal)) if refusal.errno == Errno::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
 pub struct Process {
     pub run: Rc<Run>,
     pub world: Rc<World>,
-    caller: Caller,
-    /// What it read or saved at each name, oldest first: the base of its next save there.
-    pub known: Vec<(Spot, Bytes)>,
+    pub caller: Caller,
+    pub memory: RefCell<Memory>,
 }
 
 impl Process {
     pub fn new(run: Rc<Run>, program: &str) -> Self {
         let process = ProcessId { pid: run.world.next_number(), started: 0 };
         let caller = Caller { uid: 1000, process, ancestors: Vec::new(), program: program.into() };
-        Self { world: run.world.clone(), run, caller, known: Vec::new() }
-    }
-
-    /// Returns what it last knew at a name. Folders that the hub has merged are one folder.
-    pub fn forget(&mut self, at: &Spot) -> Option<Bytes> {
-        let drive = self.run.drive.borrow();
-        let folder = |spot: &Spot| drive.file_id(spot.folder).ok_or(spot.folder);
-        let is_same = |spot: &Spot| spot.name.key() == at.name.key() && folder(spot) == folder(at);
-        self.known.extract_if(.., |(spot, _)| is_same(spot)).last().map(|(_, bytes)| bytes)
+        Self { world: run.world.clone(), run, caller, memory: RefCell::default() }
     }
 
     pub fn label(&self) -> String {
@@ -133,18 +145,23 @@ impl Process {
         self.run.tempt_fate();
     }
 
-    pub async fn spot(&self, path: &str) -> Result<Spot, Errno> {
+    pub async fn locate(&self, path: &str) -> Result<Location, Errno> {
         let mut names: Vec<_> = path.split('/').skip(1).map(name).collect();
         let (name, mut folder) = (names.pop().expect("a path has a name"), NodeId::ROOT);
         for step in &names {
             let found = self.call(|drive, now| drive.lookup(now, folder, step)).await?;
             folder = found.is_folder().then_some(found.node).ok_or(Errno::NotFolder)?;
         }
-        Ok(Spot { folder, name, path: path.into() })
+        Ok(Location { folder, name, path: path.into() })
     }
 
-    pub async fn stat(&self, at: &Spot) -> Result<Stat, Errno> {
-        self.call(|drive, now| drive.lookup(now, at.folder, &at.name)).await
+    /// The kernel's, which comes before every call that takes a path.
+    fn lookup(&self, drive: &mut Drive, now: Now, at: &Location) -> Result<Stat, Stop> {
+        drive.lookup(now, at.folder, &at.name)
+    }
+
+    pub async fn stat(&self, at: &Location) -> Result<Stat, Errno> {
+        self.call(|drive, now| self.lookup(drive, now, at)).await
     }
 
     pub async fn list(&self, folder: NodeId) -> Result<Vec<Stat>, Errno> {
@@ -158,7 +175,7 @@ impl Process {
             Content::Folder => None,
             Content::Empty | Content::Symlink(_) => Some(Bytes::new()),
             Content::Blocks(file) => {
-                self.world.contents.borrow().open(&rushes_ledger::Content::Blocks(*file))
+                self.world.store.borrow().open(&rushes_ledger::Content::Blocks(*file))
             }
             Content::Staged { snapshot, .. } => {
                 let bytes = self.run.machine.disk.borrow().snapshots.get(snapshot).cloned();
@@ -171,115 +188,136 @@ impl Process {
         }
     }
 
+    fn shown(&self, stat: &Stat) -> Option<Shown> {
+        let saved = stat.saved.as_ref()?;
+        Some(Shown { version: saved.version, bytes: self.bytes(&saved.content)? })
+    }
+
+    fn occupant(&self, drive: &mut Drive, now: Now, at: &Location) -> Result<Occupant, Stop> {
+        let stat = drive.lookup(now, at.folder, &at.name)?;
+        let disk = self.run.machine.disk.borrow();
+        let draft = stat.draft.and_then(|it| disk.drafts.get(&it).cloned());
+        Ok(Occupant { node: stat.node, saved: self.shown(&stat), draft })
+    }
+
+    /// The checkers' own look at a name, which binds no program.
+    fn peek(&self, drive: &mut Drive, now: Now, at: &Location) -> Option<Shown> {
+        let stat = drive.lookup(now, at.folder, &at.name);
+        let shown = stat.as_ref().ok().and_then(|stat| self.shown(stat));
+        let is_certain = match stat {
+            Ok(stat) => stat.saved.is_some(),
+            Err(Stop::Refused(_)) => drive.list(now, at.folder, None, 0).is_ok(),
+            Err(Stop::Need(_)) => false,
+        };
+        if let Some(folder) = drive.file_id(at.folder).filter(|_| is_certain) {
+            let (record, machine) = (self.world.record.borrow(), self.run.machine.id);
+            let bytes = shown.as_ref().map(|it| &it.bytes);
+            let verdict = whole_reads::check_own_save(&record, machine, folder, &at.name, bytes);
+            self.world.check(Promise::WholeReads, verdict);
+        }
+        shown
+    }
+
+    /// Whether there is anything at a name. If not, the process acts on that.
+    pub async fn exists(&self, at: &Location) -> Result<bool, Errno> {
+        self.call(|drive, now| {
+            let listed = drive.list(now, at.folder, None, usize::MAX)?;
+            let exists = listed.iter().any(|it| it.key == at.name.key());
+            if optional(self.lookup(drive, now, at))?.is_none() && !exists {
+                trace!(self.world, "{} finds no {}", self.label(), at.path);
+                self.world.count("files found missing");
+                self.note_miss(drive, at);
+            }
+            Ok(exists)
+        })
+        .await
+    }
+
     /// Fails with `Busy` for a new file that somebody is still writing.
-    pub async fn read(&mut self, at: &Spot) -> Result<Bytes, Errno> {
+    pub async fn read(&self, at: &Location) -> Result<Bytes, Errno> {
         let found = self
             .call(|drive, now| {
-                let stat = drive.lookup(now, at.folder, &at.name)?;
-                let Some(saved) = &stat.saved else { return Ok(Err(Errno::Busy)) };
-                let Some(bytes) = self.bytes(&saved.content) else {
-                    return Ok(Err(Errno::IsFolder));
-                };
+                let shown = self.peek(drive, now, at);
+                let stat = self.lookup(drive, now, at);
+                trace!(self.world, "{} reads {}: {shown:?}", self.label(), at.path);
+                let (stat, Some(shown)) = (stat?, shown) else { return Ok(Err(Errno::Busy)) };
                 if self.world.bug != Some(Bug::ForgetReads) {
-                    drive.open_read(&self.caller, stat.node, saved.version);
+                    drive.open_read(&self.caller, stat.node, shown.version);
                 }
+                self.note_read(drive, at, &shown);
                 // A save that is sent again after a hub's restore has blocks, and is still queued.
-                let is_committed = matches!(saved.content, Content::Blocks(_))
-                    && drive.queued_saves().iter().all(|it| it.id != saved.version);
-                if is_committed {
-                    let (record, machine) = (self.world.record.borrow(), self.run.machine.id);
-                    let verdict = whole_reads::check_own_save(&record, machine, &at.path, &bytes);
-                    self.world.check(Promise::WholeReads, verdict);
-                }
+                let is_committed = matches!(stat.content(), Some(Content::Blocks(_)))
+                    && drive.queued_saves().iter().all(|it| it.id != shown.version);
                 let read = drive.file_id(stat.node).filter(|_| is_committed).and_then(|file| {
                     let hub = self.world.hub.borrow();
-                    let numbers = hub.order.numbers(file, saved.version)?;
+                    let numbers = hub.order.numbers(file, shown.version)?;
                     Some(self.world.record.borrow().seen.begin(self.run.machine.id, file, numbers))
                 });
-                Ok(Ok((bytes, read)))
+                Ok(Ok((shown.bytes, read)))
             })
-            .await
-            .flatten();
-        trace!(self.world, "{} reads {}: {found:?}", self.label(), at.path);
-        self.forget(at);
-        let (bytes, read) = found?;
+            .await;
+        let (bytes, read) = found.flatten()?;
         self.world.count("reads");
         if let Some(read) = read {
             self.world.check(Promise::WholeReads, self.world.record.borrow_mut().seen.finish(read));
         }
-        self.known.push((at.clone(), bytes.clone()));
         self.run.tempt_fate();
         Ok(bytes)
     }
 
     /// Opens the file to write, creating it if there is none.
-    pub async fn open(&self, at: &Spot, flags: OpenFlags) -> Result<File, Errno> {
+    pub async fn open(&self, at: &Location, flags: OpenFlags) -> Result<File, Errno> {
+        self.open_with(at, flags, |drive, now| match optional(self.lookup(drive, now, at))? {
+            Some(stat) => {
+                Ok((self.shown(&stat), drive.open_write(now, &self.caller, stat.node, flags)?))
+            }
+            None => Ok((None, drive.create(now, &self.caller, at.folder, &at.name, 0o644)?)),
+        })
+        .await
+    }
+
+    /// `O_CREAT | O_EXCL`.
+    pub async fn create(&self, at: &Location) -> Result<File, Errno> {
+        self.note_claim(at);
+        self.open_with(at, OpenFlags { truncate: true, append: false }, |drive, now| {
+            optional(self.lookup(drive, now, at))?;
+            Ok((None, drive.create(now, &self.caller, at.folder, &at.name, 0o644)?))
+        })
+        .await
+    }
+
+    async fn open_with(
+        &self,
+        at: &Location,
+        flags: OpenFlags,
+        open: impl Fn(&mut Drive, Now) -> Result<(Option<Shown>, Opened), Stop>,
+    ) -> Result<File, Errno> {
         self.call(|drive, now| {
-            let mut present = None;
-            let opened = match drive.lookup(now, at.folder, &at.name) {
-                Ok(stat) => {
-                    present = stat.content().and_then(|it| self.bytes(it));
-                    drive.open_write(now, &self.caller, stat.node, flags)
-                }
-                Err(Stop::Refused(refusal)) if refusal.errno == Errno::NotFound => {
-                    drive.create(now, &self.caller, at.folder, &at.name, 0o644)
-                }
-                Err(stop) => Err(stop),
-            };
-            trace!(self.world, "{} opens {} with {flags:?}: {opened:?}", self.label(), at.path);
-            let opened = opened?;
+            let result = open(drive, now);
+            trace!(self.world, "{} opens {} with {flags:?}: {result:?}", self.label(), at.path);
+            let (present, opened) = result?;
             let start = opened.starts_as.as_ref().and_then(|content| self.bytes(content));
-            let is_disturbed = self.disturb(|other| other.draft == opened.draft);
-            let file = OpenFile {
-                node: opened.node,
-                draft: opened.draft,
-                path: at.path.clone(),
-                is_disturbed,
-            };
-            self.run.open_files.borrow_mut().insert(opened.handle, file);
             let mut disk = self.run.machine.disk.borrow_mut();
             let draft = disk.drafts.entry(opened.draft).or_default();
             if let Some(start) = start.or(flags.truncate.then(Bytes::new)) {
                 *draft = start;
             }
-            let is_own = |holder| holder == self.run.machine.id;
-            // A node's number is not its file's id: it passes from file to file as programs save.
-            let scopes = [at.folder, opened.node].map(|node| drive.file_id(node));
-            let held = drive
-                .reservations()
-                .filter(|it| is_own(it.holder.machine) && scopes.contains(&Some(it.scope)));
-            let held = held.max_by_key(|it| it.id);
-            Ok(File { present, reservation: held.map(|it| it.id), opened })
+            drop(disk);
+            self.note_open(drive, at, present.as_ref(), flags, &opened);
+            Ok(File { opened, at: at.clone() })
         })
         .await
     }
 
-    /// Returns all that the draft holds afterwards.
-    pub fn write(&self, file: &File, mark: u32) -> Bytes {
+    pub fn write(&self, file: &File, mark: u32, is_last: bool) {
         let Opened { draft, handle, .. } = file.opened;
         let mut disk = self.run.machine.disk.borrow_mut();
         let bytes = disk.drafts.entry(draft).or_default();
         bytes.push(mark);
-        let bytes = bytes.clone();
-        drop(disk);
-        if self.run.open_files.borrow()[&handle].is_disturbed {
-            self.world.record.borrow_mut().mingled.insert(mark);
-        }
         trace!(self.world, "{} writes {bytes:?}", self.label());
+        drop(disk);
+        self.note_write(handle, is_last);
         self.run.with_drive(|drive, now| drive.wrote(now, handle, Some(self.caller.process)));
-        bytes
-    }
-
-    /// `O_CREAT | O_EXCL`, closed at once.
-    pub async fn create_exclusively(&self, at: &Spot) -> Result<(), Errno> {
-        let create =
-            |drive: &mut Drive, now| drive.create(now, &self.caller, at.folder, &at.name, 0o644);
-        let opened = self.call(create).await;
-        trace!(self.world, "{} claims {}: {:?}", self.label(), at.path, opened.as_ref().map(drop));
-        let opened = opened?;
-        self.run.machine.disk.borrow_mut().drafts.insert(opened.draft, Bytes::new());
-        self.close(File { opened, present: None, reservation: None }, false).await;
-        Ok(())
     }
 
     pub async fn lock(&self, file: &File) -> Result<(), Errno> {
@@ -296,169 +334,107 @@ impl Process {
         self.run.with_drive(|drive, now| drive.unlock(now, file.opened.node));
     }
 
+    /// Follows the snapshot of an `fsync` or a `close`.
+    fn saved(&self, file: &File) -> (usize, Option<OpId>) {
+        self.run.with_drive(|drive, now| {
+            let shown = drive.lookup(now, file.at.folder, &file.at.name).ok();
+            let shown = shown.and_then(|stat| self.shown(&stat));
+            let save = self.note_flush(drive, file.opened.handle, shown.as_ref());
+            self.peek(drive, now, &file.at);
+            (save, shown.map(|it| it.version))
+        })
+    }
+
     pub async fn fsync(&self, file: &File) {
         trace!(self.world, "{} syncs", self.label());
         self.run.snapshot(self.run.with_drive(|drive, now| drive.sync(now, file.opened.handle)));
+        let (save, _) = self.saved(file);
         self.durable().await;
+        self.note_answer(save);
     }
 
-    /// The release follows on its own, as the kernel's does.
-    pub async fn close(&self, file: File, killed: bool) {
+    /// `noted` is called the moment that the save has been made, and before it can be sent.
+    pub async fn close(&self, file: File, noted: impl FnOnce(&Closed)) -> Closed {
+        let Opened { handle, draft, .. } = file.opened;
+        self.flush(&file, false);
+        let (save, version) = self.saved(&file);
+        let writing = self.note_write(handle, true);
+        let standing = self.note_close(&self.run.drive.borrow(), handle, false);
+        let bytes = self.run.machine.disk.borrow().drafts[&draft].clone();
+        let version = version.filter(|_| standing == Standing::InPlace);
+        let is_shared = self.run.drafts.borrow()[&draft].openers > 1;
+        let closed = Closed { bytes, version, writing, standing, is_shared };
+        noted(&closed);
+        self.release(file).await;
+        self.note_answer(save);
+        closed
+    }
+
+    /// Closes a file that the process has not finished with, or has not changed.
+    pub async fn abandon(&self, file: File, killed: bool) {
+        self.flush(&file, killed);
+        self.note_close(&self.run.drive.borrow(), file.opened.handle, killed);
+        self.release(file).await;
+    }
+
+    fn flush(&self, file: &File, killed: bool) {
         trace!(self.world, "{} closes, killed: {killed}", self.label());
-        let (handle, process) = (file.opened.handle, self.caller.process);
-        self.run.open_files.borrow_mut().remove(&handle);
-        self.run.snapshot(
-            self.run.with_drive(|drive, now| drive.flush(now, handle, Flush { process, killed })),
-        );
+        let flush = Flush { process: self.caller.process, killed };
+        let ticket = self.run.with_drive(|drive, now| drive.flush(now, file.opened.handle, flush));
+        self.run.snapshot(ticket);
+    }
+
+    /// It follows the answer to `close` on its own, as the kernel's does.
+    async fn release(&self, file: File) {
         self.durable().await;
         self.run.spawn(|run| async move {
             run.world.pause_ms(0..3).await;
-            run.snapshot(run.with_drive(|drive, now| drive.release(now, handle)));
+            run.snapshot(run.with_drive(|drive, now| drive.release(now, file.opened.handle)));
         });
     }
 
-    /// Marks the open files that pass the test as disturbed, and says whether there were any.
-    fn disturb(&self, test: impl Fn(&OpenFile) -> bool) -> bool {
-        let (mut files, disk) = (self.run.open_files.borrow_mut(), self.run.machine.disk.borrow());
-        let disturbed = files.values_mut().filter(|file| test(file)).map(|file| {
-            file.is_disturbed = true;
-            let marks = disk.drafts.get(&file.draft).and_then(|bytes| bytes.last());
-            self.world.record.borrow_mut().mingled.extend(marks);
-        });
-        disturbed.count() > 0
-    }
-
-    /// A call that takes the name from whatever file has it.
-    fn displacing(
-        &self,
-        drive: &mut Drive,
-        now: Now,
-        at: &Spot,
-        call: impl FnOnce(&mut Drive) -> Result<(), Stop>,
-    ) -> Result<(), Stop> {
-        let there = drive.lookup(now, at.folder, &at.name).ok();
-        let there = there.and_then(|stat| drive.file_id(stat.node));
-        // A node leads nowhere once another program here has saved its deleted file back.
-        let is_there = |file: &&OpenFile| {
-            let is_nowhere = matches!(drive.stat(now, file.node), Err(Stop::Refused(_)));
-            there.is_some()
-                && (drive.file_id(file.node) == there
-                    || is_nowhere && file.path.eq_ignore_ascii_case(&at.path))
-        };
-        let displaced: Vec<_> =
-            self.run.open_files.borrow().values().filter(is_there).map(|it| it.node).collect();
-        call(drive)?;
-        if self.disturb(|file| displaced.contains(&file.node)) {
-            self.world.record.borrow_mut().contested.insert(at.path.clone());
-        }
-        Ok(())
-    }
-
-    fn rename_now(&self, drive: &mut Drive, now: Now, from: &Spot, to: &Spot) -> Result<(), Stop> {
-        let rename = |drive: &mut Drive| {
-            drive.rename(now, &self.caller, (from.folder, &from.name), (to.folder, &to.name), true)
-        };
-        self.displacing(drive, now, from, |drive| self.displacing(drive, now, to, rename))
-    }
-
-    /// `None` for a folder, or a file that has not been saved yet.
-    fn shown_at(&self, drive: &mut Drive, now: Now, at: &Spot) -> Result<Option<Shown>, Stop> {
-        let saved = drive.lookup(now, at.folder, &at.name)?.saved;
-        Ok(saved
-            .and_then(|it| Some(Shown { version: it.version, bytes: self.bytes(&it.content)? })))
-    }
-
-    /// Notes that what is shown at a name may go, and returns it.
-    fn give_up(&self, drive: &mut Drive, now: Now, at: &Spot) -> Result<Option<Shown>, Stop> {
-        let shown = self.shown_at(drive, now, at)?;
-        if let Some(Shown { bytes, .. }) = &shown {
-            let (mut record, own) = (self.world.record.borrow_mut(), self.run.machine.id);
-            record.vacated.insert(at.path.clone(), bytes.clone());
-            record.last_saved.retain(|(machine, _), saved| *machine != own || saved != bytes);
-            drop(record);
-            self.intend(None, Some(bytes.clone()), None);
-        }
-        Ok(shown)
-    }
-
-    pub fn intend(
-        &self,
-        content: Option<Bytes>,
-        base: Option<Bytes>,
-        reservation: Option<ReservationId>,
-    ) {
-        let intention = Intention { machine: self.run.machine.id, content, base, reservation };
-        self.world.record.borrow_mut().intentions.push(intention);
-    }
-
-    /// Returns the version that the name held.
-    pub async fn unlink(&self, at: &Spot) -> Result<Option<Shown>, Errno> {
+    /// Returns the removal's index in the record.
+    pub async fn unlink(&self, at: &Location) -> Result<usize, Errno> {
         self.change(format_args!("unlinks {}", at.path), |drive, now| {
-            let shown = self.give_up(drive, now, at)?;
-            self.displacing(drive, now, at, |drive| drive.unlink(now, at.folder, &at.name))?;
-            // Removing a tree can take the temporary file of another program's save with it.
-            let temporary = shown.as_ref().filter(|_| at.path.ends_with('@'));
-            self.world
-                .record
-                .borrow_mut()
-                .mingled
-                .extend(temporary.iter().flat_map(|it| &it.bytes));
-            Ok(shown)
+            let was = self.occupant(drive, now, at)?;
+            drive.unlink(now, at.folder, &at.name)?;
+            Ok(self.note_unlink(drive, at, &was))
         })
         .await
     }
 
-    /// Returns the version that the old name held. If that is not what this process had `written`
-    /// there, it is another local program's.
+    /// Returns the removal's index in the record.
     pub async fn rename(
         &self,
-        from: &Spot,
-        to: &Spot,
-        written: Option<&Bytes>,
-    ) -> Result<Option<Shown>, Errno> {
-        self.change(format_args!("renames {} to {}", from.path, to.path), |drive, now| {
-            let shown = self.give_up(drive, now, from)?;
-            if let Some(moving) = shown.as_ref().filter(|_| is_backup(&to.path)) {
-                let last = self.shown_at(drive, now, to).ok().flatten().map(|it| it.bytes);
-                let last = last.or(self.world.record.borrow().vacated.get(&to.path).cloned());
-                let replacing = last.map(|last| (moving.bytes.clone(), last));
-                self.world.record.borrow_mut().moved_onto_backups.extend(replacing);
-            }
-            self.rename_now(drive, now, from, to)?;
-            let moved = shown.as_ref().map(|it| &it.bytes);
-            let others = moved.filter(|moved| written.is_some_and(|own| own != *moved));
-            self.world.record.borrow_mut().mingled.extend(others.into_iter().flatten());
-            Ok(shown)
-        })
-        .await
+        from: &Location,
+        to: &Location,
+        motive: Motive,
+    ) -> Result<usize, Errno> {
+        let rename = |drive: &mut Drive, now| {
+            let moved = self.occupant(drive, now, from)?;
+            optional(self.lookup(drive, now, to))?;
+            let replaced = optional(self.occupant(drive, now, to))?;
+            let ends = [from, to].map(|at| (at.folder, &at.name));
+            drive.rename(now, &self.caller, ends[0], ends[1], true)?;
+            let arrived = self.occupant(drive, now, to).ok().and_then(|it| it.saved);
+            let (from, onto) = ((from, &moved), (to, replaced.as_ref()));
+            let noted = self.note_rename(drive, from, onto, arrived.as_ref(), &motive);
+            self.peek(drive, now, to);
+            Ok(noted)
+        };
+        let what = format_args!("renames {} to {}", from.path, to.path);
+        let (removal, save) = self.change(what, rename).await?;
+        save.into_iter().for_each(|save| self.note_answer(save));
+        Ok(removal)
     }
 
-    /// A rename that is no part of this process's own save: whatever moves may replace anything.
-    pub async fn relocate(&mut self, from: &Spot, to: &Spot) -> Result<(), Errno> {
-        self.forget(from);
-        self.forget(to);
-        self.change(format_args!("moves {} to {}", from.path, to.path), |drive, now| {
-            let Some(moving) = self.give_up(drive, now, from)? else {
-                return self.rename_now(drive, now, from, to);
-            };
-            self.intend(Some(moving.bytes.clone()), None, None);
-            self.rename_now(drive, now, from, to)?;
-            let made = self.shown_at(drive, now, to).ok().flatten().map(|it| it.version);
-            let mut record = self.world.record.borrow_mut();
-            record.made_by_moves.extend(made.filter(|it| *it != moving.version));
-            record.relocated.insert(moving.bytes);
-            Ok(())
-        })
-        .await
-    }
-
-    pub async fn make_folder(&self, at: &Spot) -> Result<(), Errno> {
+    pub async fn make_folder(&self, at: &Location) -> Result<(), Errno> {
         let make =
             |drive: &mut Drive, now| drive.make_folder(now, at.folder, &at.name, 0o755).map(drop);
         self.change(format_args!("makes {}", at.path), make).await
     }
 
-    pub async fn remove_folder(&self, at: &Spot) -> Result<(), Errno> {
+    pub async fn remove_folder(&self, at: &Location) -> Result<(), Errno> {
         let remove = |drive: &mut Drive, now| drive.remove_folder(now, at.folder, &at.name);
         self.change(format_args!("removes {}", at.path), remove).await
     }

@@ -7,23 +7,23 @@ use rushes_drive::NodeId;
 use rushes_ledger::Name;
 
 use super::artist::STEADY_FILES;
-use super::mount::{Process, Spot};
+use super::mount::{Location, Process};
 use super::workstation::Run;
 
-const PROGRAM: &str = "tumblerd";
+pub const PROGRAM: &str = "tumblerd";
 
 pub async fn look_at(run: Rc<Run>, folder: NodeId, name: Name) {
     // A conflict's side is no version of its file, so it says nothing about their order.
     if !name.to_string().contains(" (conflict") {
         let path = format!("*/{name}");
-        _ = Process::new(run, PROGRAM).read(&Spot { folder, name, path }).await;
+        _ = Process::new(run, PROGRAM).read(&Location { folder, name, path }).await;
     }
 }
 
 pub async fn look_around(run: Rc<Run>) {
-    let mut process = Process::new(run, PROGRAM);
+    let process = Process::new(run, PROGRAM);
     for path in STEADY_FILES {
-        if let Ok(at) = process.spot(path).await {
+        if let Ok(at) = process.locate(path).await {
             _ = process.read(&at).await;
         }
     }

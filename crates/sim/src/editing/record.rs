@@ -1,23 +1,39 @@
-//! What the programs did and were told. The checkers hold the hub's final state against it.
+//! What the programs did and were told. The checkers hold the hub against it.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use rushes_format::{BlockId, BlockKey, FileRef, MachineId};
-use rushes_ledger::{Content, FileId, OpId, ReservationId};
+use rushes_ledger::{Content, FileId, Name, NameKey, OpId, Reservation, ReservationId, Time};
 
 use crate::checkers::whole_reads::Seen;
 
 /// A file's content. Each save writes a mark of its own twice, so half a save can be recognised.
 pub type Bytes = Vec<u32>;
 
+/// Orders what programs do.
+pub type Tick = u64;
+
+/// One version. Programs that share a draft make one between them, so if another goes on writing
+/// after a save, what they write is added here.
+pub type Contents = Rc<RefCell<Vec<Bytes>>>;
+
+/// A reservation and when it was granted, since a restored hub gives out its numbers again.
+pub type Grant = (ReservationId, Time);
+
+pub fn grant(reservation: &Reservation) -> Grant {
+    (reservation.id, reservation.granted)
+}
+
 /// Stands in for sealing: equal contents get equal references.
 #[derive(Default)]
-pub struct Contents {
+pub struct Store {
     references: BTreeMap<Bytes, FileRef>,
     sealed: BTreeMap<BlockId, Bytes>,
 }
 
-impl Contents {
+impl Store {
     pub fn seal(&mut self, bytes: &Bytes) -> FileRef {
         let mut root = BlockId([0; 32]);
         root.0[..8].copy_from_slice(&(self.references.len() as u64).to_be_bytes());
@@ -37,69 +53,139 @@ impl Contents {
     }
 }
 
-/// A program put `content` at a name, or removed what was there.
-#[derive(Debug)]
-pub struct Intention {
-    pub machine: MachineId,
-    /// `None` for a removal.
-    pub content: Option<Bytes>,
-    /// The only content that this may replace without a conflict, where the rules fix one.
-    pub base: Option<Bytes>,
+/// What a process knows of a name.
+#[derive(Clone, Debug, Default)]
+pub struct Knowledge {
+    /// What it last read or saved there.
+    pub contents: Option<Contents>,
+    /// Set if it read them.
+    pub version: Option<OpId>,
+    /// Set if it has since found the name empty.
+    pub missed: Option<Tick>,
+}
+
+/// What a program knew when it began to change a name.
+#[derive(Clone, Debug)]
+pub struct Grounds {
+    pub own: Knowledge,
+    /// What its user last read or saved there, where that is certain.
+    pub users: Option<Contents>,
+    pub at: Tick,
+}
+
+/// A program put content at a name.
+#[derive(Clone, Debug)]
+pub struct Writing {
+    pub name: NameKey,
+    /// Several, if another program renamed the file while it was open.
+    pub grounds: Vec<Grounds>,
+    /// What its draft had held before.
+    pub extends: Vec<Bytes>,
+    /// It was half way through replacing the file.
+    pub is_partial: bool,
+    /// The version that it may replace with no conflict, where that is certain.
+    pub entitled: Option<OpId>,
     /// The machine's own reservation over the file when the program opened it.
-    pub reservation: Option<ReservationId>,
+    pub reservation: Option<Grant>,
+}
+
+/// A program unlinked a name, or renamed its file away.
+#[derive(Debug)]
+pub struct Removal {
+    pub machine: MachineId,
+    pub name: NameKey,
+    /// The file's last save and its draft.
+    pub shown: Vec<Bytes>,
+    /// Where it was renamed to.
+    pub to: Option<NameKey>,
+    /// Set once the save that it began has been made, if that refilled the name promptly.
+    pub refilled: Option<Tick>,
+}
+
+/// A `close`, an `fsync`, or the rename that ends a save.
+#[derive(Debug)]
+pub struct Save {
+    pub machine: MachineId,
+    pub path: String,
+    pub contents: Contents,
+    /// Set once the call has returned, for as long as the disk that it was made on is in use.
+    pub acknowledged: Option<Tick>,
+    /// The file had been unlinked or replaced while it was open.
+    pub is_nameless: bool,
+    /// It is a temporary file that has been removed or replaced since.
+    pub is_scrapped: bool,
+}
+
+/// The last save at a name on a machine, until a program there moves or removes it.
+#[derive(Debug)]
+pub struct LastSave {
+    /// In [`Record::saves`].
+    pub index: usize,
+    pub name: Name,
+    pub version: OpId,
+    /// What programs that died there have written since, which may be saved for them.
+    pub remains: Vec<Bytes>,
 }
 
 #[derive(Default)]
 pub struct Record {
-    pub intentions: Vec<Intention>,
-    /// Contents whose save has returned, with the machine that owes them to the hub.
-    pub acknowledged: BTreeMap<Bytes, MachineId>,
-    /// The last of those at each path on each machine, until a program there moves or removes it.
-    pub last_saved: BTreeMap<(MachineId, String), Bytes>,
-    /// Contents that the hub has given a verdict on.
-    pub decided: BTreeSet<Bytes>,
-    /// What a program had written when it was half way through replacing a file.
-    pub halves: BTreeSet<Bytes>,
-    /// Marks in a file that another local program wrote to, moved or removed while it was open.
-    /// A local disk would not keep those either.
-    pub mingled: BTreeSet<u32>,
-    /// Paths whose save broke off between removing the old file and making the new one.
-    pub left_empty: BTreeSet<String>,
-    /// Paths that one local program emptied while another was saving there.
-    pub contested: BTreeSet<String>,
+    clock: Tick,
+    pub writings: BTreeMap<(MachineId, Bytes), Vec<Writing>>,
+    pub removals: Vec<Removal>,
+    pub saves: Vec<Save>,
+    pub last_saves: BTreeMap<(MachineId, FileId, NameKey), LastSave>,
+    /// When a program on each machine first read, wrote, opened, moved or removed each content.
+    pub met: BTreeMap<(MachineId, Bytes), Tick>,
+    pub placeholders: BTreeSet<OpId>,
+    /// Contents that a renderer wrote, and no program has moved or saved since.
+    pub renders: BTreeSet<Bytes>,
+    /// For each marker, the saves that its program had closed before it.
+    pub markers: BTreeMap<OpId, Vec<OpId>>,
+    /// Operations that the hub has given a verdict on, before a restore too.
+    pub decided: BTreeSet<OpId>,
     /// Reservations that their holder has asked to give back, which makes open files ordinary.
-    pub released: BTreeSet<ReservationId>,
-    /// What was last removed or renamed away from each path.
-    pub vacated: BTreeMap<String, Bytes>,
-    /// For a save that began by removing something other than what its program had read: that.
-    pub removed_unread: BTreeMap<Bytes, OpId>,
-    /// Those of them whose name another program on their machine opened in the meantime.
-    pub overtaken: BTreeSet<Bytes>,
-    /// The last save to have opened each path on each machine.
-    pub last_opener: BTreeMap<(MachineId, String), u32>,
-    /// The file that each save was sent for, whichever it landed in.
-    pub sent_for: BTreeMap<OpId, FileId>,
-    /// Backups that a slow save has made. Such a move is a save of the backup, with a base.
-    pub slow_backups: BTreeSet<String>,
-    /// Contents that were moved to a backup's name, each with the one that it replaced there.
-    pub moved_onto_backups: BTreeSet<(Bytes, Bytes)>,
-    /// The operations that the hub was told are backups.
-    pub sent_as_backups: BTreeSet<OpId>,
-    /// Saves that found their file under a backup's name. It may get its own name back later.
-    pub saves_of_backups: BTreeSet<OpId>,
-    /// Contents that a program has moved to a name of its choosing, after they were saved.
-    pub relocated: BTreeSet<Bytes>,
-    /// The versions that such moves made of the files that they replaced.
-    pub made_by_moves: BTreeSet<OpId>,
+    pub released: BTreeSet<Grant>,
     /// What each path that only one program touches may hold now. `None` is no file.
     pub private: BTreeMap<String, Vec<Option<Bytes>>>,
-    /// A disk or the hub has been put back, so one machine can truly conflict with itself.
-    pub has_time_warp: bool,
+    /// What was last removed or renamed away from each of those.
+    pub vacated: BTreeMap<String, Bytes>,
     pub seen: Seen,
 }
 
 impl Record {
-    pub fn is_mingled(&self, bytes: &Bytes) -> bool {
-        bytes.iter().any(|mark| self.mingled.contains(mark))
+    pub fn tick(&mut self) -> Tick {
+        self.clock += 1;
+        self.clock
+    }
+
+    pub fn meet(&mut self, machine: MachineId, bytes: &Bytes) {
+        let now = self.tick();
+        self.met.entry((machine, bytes.clone())).or_insert(now);
+    }
+
+    /// The ways in which `machine` may have sent `content` to `name`. If no program put it there, it
+    /// can only have been led there, as by a colleague's rename.
+    pub fn writings(&self, machine: MachineId, content: &Bytes, name: &NameKey) -> Vec<&Writing> {
+        let all = self.writings.get(&(machine, content.clone())).map_or(&[][..], Vec::as_slice);
+        let is_named = all.iter().any(|it| it.name == *name);
+        all.iter().filter(|it| !is_named || it.name == *name).collect()
+    }
+
+    pub fn removals(&self, machine: MachineId, name: &NameKey) -> impl Iterator<Item = &Removal> {
+        self.removals.iter().filter(move |it| it.machine == machine && it.name == *name)
+    }
+
+    /// The machine has the disk that it had at `copied`, so what it did since is owed no longer.
+    pub fn put_back(&mut self, machine: MachineId, copied: Tick) {
+        for save in self.saves.iter_mut().filter(|it| it.machine == machine) {
+            save.acknowledged.take_if(|at| *at > copied);
+        }
+        for removal in self.removals.iter_mut().filter(|it| it.machine == machine) {
+            removal.refilled.take_if(|at| *at > copied);
+        }
+        self.last_saves.retain(|(other, ..), _| *other != machine);
+        self.seen.forget(machine);
+        // The disk that is gone was a second writer of these.
+        self.private.retain(|path, _| !path.starts_with(&format!("/private/{}/", machine.0)));
     }
 }

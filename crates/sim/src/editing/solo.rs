@@ -7,9 +7,10 @@ use std::rc::Rc;
 
 use rushes_drive::Errno;
 
-use super::mount::{Process, Spot};
+use super::mount::{Location, Process};
 use super::record::Bytes;
 use super::saving::{Ending, Style};
+use super::witness::Motive;
 use super::workstation::Run;
 use crate::Promise;
 use crate::checkers::never_dropped;
@@ -17,7 +18,7 @@ use crate::checkers::never_dropped;
 pub async fn work(run: Rc<Run>) {
     let world = run.world.clone();
     while !world.is_calm.get() {
-        let mut process = Process::new(run.clone(), "editor");
+        let process = Process::new(run.clone(), "editor");
         for _ in 0..world.between(1..6) {
             world.pause_ms(if world.chance(0.15) { 0..3_000 } else { 0..100 }).await;
             // Offline, a folder that was never visited cannot be used.
@@ -29,7 +30,7 @@ pub async fn work(run: Rc<Run>) {
 }
 
 impl Process {
-    async fn act_alone(&mut self) -> Result<(), Errno> {
+    async fn act_alone(&self) -> Result<(), Errno> {
         let (at, before) = self.inspect().await?;
         match self.world.between(0..10) {
             0 if before.is_some() => {
@@ -42,7 +43,7 @@ impl Process {
                 if to.path != at.path {
                     self.expect(&at, vec![before.clone(), None]);
                     self.expect(&to, vec![before.clone(), replaced]);
-                    self.relocate(&at, &to).await?;
+                    self.rename(&at, &to, Motive::Move).await?;
                     self.expect(&at, vec![None]);
                     self.expect(&to, vec![before]);
                 }
@@ -52,7 +53,7 @@ impl Process {
         Ok(())
     }
 
-    async fn save_alone(&mut self, at: &Spot, before: Option<Bytes>) -> Result<(), Errno> {
+    async fn save_alone(&self, at: &Location, before: Option<Bytes>) -> Result<(), Errno> {
         let (style, mark) = (*self.world.pick(&Style::ALL), self.world.next_number());
         let kept = before.clone().filter(|_| style == Style::Append).unwrap_or_default();
         let stage = |marks| Some([kept.clone(), vec![mark; marks]].concat());
@@ -75,9 +76,10 @@ impl Process {
     }
 
     /// Reads one of the machine's own files, and holds it against the model.
-    async fn inspect(&mut self) -> Result<(Spot, Option<Bytes>), Errno> {
-        let name = self.world.pick(&["p", "q", "r"]);
-        let at = self.spot(&format!("/private/{}/{name}", self.run.machine.id.0)).await?;
+    async fn inspect(&self) -> Result<(Location, Option<Bytes>), Errno> {
+        // A disk that is put back has had a second writer, so its program starts on new names.
+        let name = self.world.pick(&["p", "q", "r"]).repeat(self.run.machine.disks.get());
+        let at = self.locate(&format!("/private/{}/{name}", self.run.machine.id.0)).await?;
         let found = match self.read(&at).await {
             Err(Errno::NotFound) => None,
             other => Some(other?),
@@ -88,7 +90,7 @@ impl Process {
         Ok((at, found))
     }
 
-    fn expect(&self, at: &Spot, possible: Vec<Option<Bytes>>) {
+    fn expect(&self, at: &Location, possible: Vec<Option<Bytes>>) {
         self.world.record.borrow_mut().private.insert(at.path.clone(), possible);
     }
 }

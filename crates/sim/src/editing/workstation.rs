@@ -17,9 +17,10 @@ use rushes_ledger::{FileId, OpId, Outcome};
 
 use super::hub::EPOCH;
 use super::link::Link;
-use super::mount::OpenFile;
-use super::record::Bytes;
-use super::{World, artist, clerk, previewer, solo};
+use super::memory::Memory;
+use super::record::{Bytes, Tick};
+use super::witness::{Draft, OpenFile};
+use super::{World, artist, clerk, previewer, renderer, solo};
 use crate::executor::{Life, trace};
 
 #[derive(Clone, Default)]
@@ -40,13 +41,15 @@ impl Disk {
     }
 }
 
-/// A copy of a disk, and the saves that had been acknowledged when it was made.
-pub struct Backup(Disk, BTreeSet<Bytes>);
+/// A copy of a disk, and when it was made.
+pub struct Backup(Disk, Tick);
 
 pub struct Machine {
     pub world: Rc<World>,
     pub id: MachineId,
     pub disk: RefCell<Disk>,
+    /// How many it has had.
+    pub disks: Cell<usize>,
     pub is_cut: Cell<bool>,
     pub clock_error_ms: Cell<i64>,
     run: RefCell<Weak<Run>>,
@@ -55,7 +58,15 @@ pub struct Machine {
 impl Machine {
     pub fn new(world: &Rc<World>, id: MachineId) -> Rc<Self> {
         let (disk, is_cut, clock_error_ms, run) = Default::default();
-        Rc::new(Self { world: world.clone(), id, disk, is_cut, clock_error_ms, run })
+        Rc::new(Self {
+            world: world.clone(),
+            id,
+            disk,
+            disks: Cell::new(1),
+            is_cut,
+            clock_error_ms,
+            run,
+        })
     }
 
     pub fn running(&self) -> Option<Rc<Run>> {
@@ -79,7 +90,8 @@ impl Machine {
             link: Link::default(),
             answers: RefCell::default(),
             open_files: RefCell::default(),
-
+            drafts: RefCell::default(),
+            user: RefCell::default(),
             programs: Cell::new(0),
         });
         self.run.replace(Rc::downgrade(&run));
@@ -90,12 +102,16 @@ impl Machine {
         if world.faults.is_fair_weather || world.chance(0.3) {
             run.launch(clerk::work);
         }
+        if world.chance(0.4) {
+            run.launch(renderer::work);
+        }
         (0..world.between(1..3)).for_each(|_| run.launch(artist::work));
     }
 
     pub fn crash(self: &Rc<Self>) {
         let (Some(run), world) = (self.running(), &self.world) else { return };
         run.life.end();
+        run.note_crash();
         let is_power_cut = world.chance(0.5);
         let unsynced = run.journal.take().unsynced;
         let surviving = world.between(0..unsynced.len() as u64 + 1) as usize;
@@ -117,20 +133,16 @@ impl Machine {
 
     pub fn back_up(&self) -> Backup {
         trace!(self.world, "{} is backed up", self.id.0);
-        let acknowledged = self.world.record.borrow().acknowledged.keys().cloned().collect();
-        Backup(self.disk.borrow().clone(), acknowledged)
+        Backup(self.disk.borrow().clone(), self.world.record.borrow_mut().tick())
     }
 
-    /// Saves that were only on the newer disk go with it. Those on the older one are still owed.
-    pub fn put_back(self: &Rc<Self>, Backup(disk, acknowledged): Backup) {
+    pub fn put_back(self: &Rc<Self>, Backup(disk, copied): Backup) {
         self.crash();
         trace!(self.world, "{} gets its old disk", self.id.0);
         self.world.count("disks put back");
         self.disk.replace(disk);
-        let mut record = self.world.record.borrow_mut();
-        record.acknowledged.retain(|bytes, by| *by != self.id || acknowledged.contains(bytes));
-        record.seen.forget(self.id);
-        record.has_time_warp = true;
+        self.disks.set(self.disks.get() + 1);
+        self.world.record.borrow_mut().put_back(self.id, copied);
     }
 
     pub fn is_settled(&self) -> bool {
@@ -169,6 +181,9 @@ pub struct Run {
     pub link: Link,
     pub answers: RefCell<BTreeMap<OpId, Outcome>>,
     pub open_files: RefCell<BTreeMap<HandleId, OpenFile>>,
+    pub drafts: RefCell<BTreeMap<DraftId, Draft>>,
+    /// It starts empty, as a crash may lose the note of a read.
+    pub user: RefCell<Memory>,
     programs: Cell<u32>,
 }
 

@@ -1,0 +1,172 @@
+//! What each operation did to each name, as anyone who follows the hub's feed can tell.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use rushes_format::MachineId;
+use rushes_ledger::{
+    Applied, Change, ConflictReason, Entry, FileId, NameKey, News, OpId, Operation, Time, Update,
+    Verdict,
+};
+
+use crate::editing::record::{Bytes, Store};
+
+/// One operation that the hub has decided.
+pub struct Step {
+    pub machine: MachineId,
+    pub op: OpId,
+    pub time: Time,
+    /// Set if a person asked for a resolve or a restore.
+    pub choice: Option<Choice>,
+    pub conflict: Option<ConflictReason>,
+    pub turns: Vec<Turn>,
+    /// The versions and sides that those names show afterwards.
+    pub shown: Vec<Bytes>,
+}
+
+/// What its author had been shown.
+pub struct Choice {
+    pub current: Option<OpId>,
+    pub seen: Vec<OpId>,
+}
+
+/// One name, before and after a step. `None` is no file.
+pub struct Turn {
+    pub folder: FileId,
+    pub name: NameKey,
+    pub label: String,
+    pub before: Option<Shown>,
+    pub after: Option<Shown>,
+    /// The last version that it had had, and then the later ones of that file, wherever it went.
+    pub last: Vec<Bytes>,
+}
+
+pub struct Shown {
+    pub op: OpId,
+    pub bytes: Bytes,
+    pub author: MachineId,
+    /// An empty creation only claims a name: what was there before is still its last version.
+    pub is_placeholder: bool,
+    pub sides: Vec<Side>,
+}
+
+#[derive(Debug)]
+pub struct Side {
+    pub op: OpId,
+    /// `None` for a deletion.
+    pub bytes: Option<Bytes>,
+}
+
+impl Step {
+    /// Whether this version has left a name.
+    pub fn has_moved(&self, op: OpId) -> bool {
+        self.turns.iter().filter_map(|turn| turn.before.as_ref()).any(|old| old.op == op)
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "by {:?}", self.op)
+    }
+}
+
+type Key = (FileId, NameKey);
+
+#[derive(Clone, Default)]
+pub struct Names {
+    entries: BTreeMap<Key, Entry>,
+    places: BTreeMap<FileId, Key>,
+    /// Every content that each file has had, in order.
+    contents: BTreeMap<FileId, Vec<Bytes>>,
+    /// Each name's last version, by its place in those.
+    lasts: BTreeMap<Key, (FileId, usize)>,
+}
+
+impl Names {
+    /// `applied` is of this operation alone.
+    pub fn follow(
+        &mut self,
+        store: &Store,
+        machine: MachineId,
+        operation: &Operation,
+        verdict: &Verdict,
+        applied: &Applied,
+    ) -> Step {
+        let mut before = BTreeMap::new();
+        for event in &applied.events {
+            let News::File(update) = &event.news else { continue };
+            let is_leaving =
+                |key: &&Key| matches!(update, Update::Present(_)) || key.0 == update.folder();
+            if let Some(key) = self.places.get(&update.file()).filter(is_leaving).cloned() {
+                self.places.remove(&update.file());
+                before.entry(key.clone()).or_insert(self.entries.remove(&key));
+            }
+            if let Update::Present(entry) = update {
+                let key = (entry.parent, entry.name.key());
+                let displaced = self.entries.insert(key.clone(), (**entry).clone());
+                displaced.as_ref().and_then(|it| self.places.remove(&it.id));
+                self.places.insert(entry.id, key.clone());
+                before.entry(key).or_insert(displaced);
+            }
+        }
+        let entries = before.keys().filter_map(|key| self.entries.get(key));
+        let shown = entries.flat_map(|entry| {
+            let sides = entry.sides.iter().filter_map(|side| side.content.as_ref());
+            sides.chain(entry.has_version().then_some(&entry.content))
+        });
+        let shown = shown.filter_map(|content| store.open(content)).collect();
+        let turns: Vec<_> =
+            before.into_iter().map(|(key, old)| self.turn(store, key, old)).collect();
+        turns.iter().for_each(|turn| self.remember(turn));
+        let choice = match &operation.change {
+            Change::Resolve { current, seen, .. } => {
+                Some(Choice { current: Some(*current), seen: seen.clone() })
+            }
+            Change::Restore { base, .. } => Some(Choice { current: *base, seen: Vec::new() }),
+            _ => None,
+        };
+        let conflict = match verdict {
+            Verdict::Conflict { reason, .. } => Some(*reason),
+            _ => None,
+        };
+        Step { machine, op: operation.id, time: applied.time, choice, conflict, turns, shown }
+    }
+
+    fn turn(&self, store: &Store, key: Key, old: Option<Entry>) -> Turn {
+        let open = |entry: &Entry| {
+            let side = |side: &rushes_ledger::Side| Side {
+                op: side.op,
+                bytes: side.content.as_ref().and_then(|it| store.open(it)),
+            };
+            Some(Shown {
+                op: entry.made_by,
+                bytes: store.open(&entry.content).filter(|_| entry.has_version())?,
+                author: entry.author.machine,
+                is_placeholder: false,
+                sides: entry.sides.iter().map(side).collect(),
+            })
+        };
+        let last = self.lasts.get(&key).map(|(file, from)| self.contents[file][*from..].to_vec());
+        Turn {
+            before: old.as_ref().and_then(open),
+            after: self.entries.get(&key).and_then(open),
+            last: last.unwrap_or_default(),
+            label: format!("{:?}/{}", key.0, String::from_utf8_lossy(&key.1.0)),
+            folder: key.0,
+            name: key.1,
+        }
+    }
+
+    fn remember(&mut self, turn: &Turn) {
+        let key = (turn.folder, turn.name.clone());
+        match (self.entries.get(&key), &turn.after) {
+            (Some(entry), Some(new)) if !new.is_placeholder => {
+                let contents = self.contents.entry(entry.id).or_default();
+                contents.push(new.bytes.clone());
+                self.lasts.insert(key, (entry.id, contents.len() - 1));
+            }
+            (Some(entry), None) if entry.is_folder() => _ = self.lasts.remove(&key),
+            _ => {}
+        }
+    }
+}

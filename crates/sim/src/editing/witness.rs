@@ -1,0 +1,371 @@
+//! Notes in the record what each system call showed its program, and what the program meant by it.
+//!
+//! It goes by names, as a program does, and knows nothing of the drive's bases or queue.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use rushes_drive::{DraftId, Drive, HandleId, NodeId, OpenFlags, Opened};
+use rushes_format::MachineId;
+use rushes_ledger::{FileId, NameKey};
+
+use super::mount::{Location, Process, Shown};
+use super::record::{Bytes, Contents, Grounds, Knowledge, LastSave, Removal, Save, Writing, grant};
+use super::workstation::Run;
+use super::{previewer, renderer};
+
+/// From the open until `close` is called.
+pub struct OpenFile {
+    node: NodeId,
+    draft: DraftId,
+    at: Location,
+    standing: Standing,
+    is_appending: bool,
+    writing: Writing,
+}
+
+/// What other programs here have done to an open file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    InPlace,
+    Renamed,
+    /// Unlinked or replaced.
+    Nameless,
+}
+
+#[derive(Default)]
+pub struct Draft {
+    /// All that it has held, in order.
+    stages: Vec<Bytes>,
+    saves: Vec<Contents>,
+    pub openers: u32,
+}
+
+/// Why a program renames a file.
+#[derive(Clone)]
+pub enum Motive {
+    /// To go on working with it there.
+    Move,
+    /// To get it out of the way of a save.
+    Backup,
+    /// It is the temporary file of a save, and was written like this.
+    Save(Writing),
+}
+
+fn only(bytes: &Bytes) -> Contents {
+    Rc::new(RefCell::new(vec![bytes.clone()]))
+}
+
+impl Run {
+    fn key(&self, drive: &Drive, at: &Location) -> Option<(MachineId, FileId, NameKey)> {
+        Some((self.machine.id, drive.file_id(at.folder)?, at.name.key()))
+    }
+
+    /// The file's program has died, or does not know where the file is.
+    fn note_remains(&self, drive: &Drive, file: &OpenFile) {
+        let mut record = self.world.record.borrow_mut();
+        if let Some(last) = self.key(drive, &file.at).and_then(|it| record.last_saves.get_mut(&it))
+        {
+            last.remains.extend(self.drafts.borrow()[&file.draft].stages.iter().cloned());
+        }
+    }
+
+    pub fn note_crash(&self) {
+        let drive = self.drive.borrow();
+        self.open_files.borrow().values().for_each(|file| self.note_remains(&drive, file));
+        let record = &mut *self.world.record.borrow_mut();
+        let is_acknowledged = |last: &LastSave| record.saves[last.index].acknowledged.is_some();
+        record.last_saves.retain(|key, last| key.0 != self.machine.id || is_acknowledged(last));
+    }
+}
+
+impl Process {
+    fn learn(&self, drive: &Drive, at: &Location, known: Knowledge) {
+        // An empty file may be a placeholder, which says no more than a missing one.
+        if known.contents.as_ref().is_some_and(|it| it.borrow()[0].is_empty()) {
+            self.run.user.borrow_mut().set(drive, at, Knowledge::default());
+            return self.note_miss(drive, at);
+        }
+        if self.caller.program != previewer::PROGRAM {
+            self.run.user.borrow_mut().set(drive, at, known.clone());
+        }
+        self.memory.borrow_mut().set(drive, at, known);
+    }
+
+    pub fn note_read(&self, drive: &Drive, at: &Location, Shown { version, bytes, .. }: &Shown) {
+        self.world.record.borrow_mut().meet(self.run.machine.id, bytes);
+        let known =
+            Knowledge { contents: Some(only(bytes)), version: Some(*version), missed: None };
+        self.learn(drive, at, known);
+    }
+
+    pub fn note_miss(&self, drive: &Drive, at: &Location) {
+        let missed = Some(self.world.record.borrow_mut().tick());
+        let known = Knowledge { missed, ..self.memory.borrow().get(drive, at) };
+        self.memory.borrow_mut().set(drive, at, known);
+    }
+
+    /// The process begins to replace `present`, the last save at a name.
+    fn begin(&self, drive: &Drive, at: &Location, present: Option<&Shown>) -> Writing {
+        let mut record = self.world.record.borrow_mut();
+        present.iter().for_each(|it| record.meet(self.run.machine.id, &it.bytes));
+        let own = self.memory.borrow().get(drive, at);
+        let is_rerender = self.caller.program == renderer::PROGRAM
+            && own.contents.is_none()
+            && own.missed.is_none()
+            && present.is_some_and(|it| record.renders.contains(&it.bytes));
+        let entitled = match is_rerender {
+            true => present.map(|it| it.version),
+            false => own.version.filter(|_| own.missed.is_none()),
+        };
+        let users = self.run.user.borrow().get(drive, at).contents.filter(|_| !is_rerender);
+        self.run.user.borrow_mut().set(drive, at, Knowledge::default());
+        Writing {
+            name: at.name.key(),
+            grounds: vec![Grounds { own, users, at: record.tick() }],
+            extends: Vec::new(),
+            is_partial: false,
+            entitled,
+            reservation: None,
+        }
+    }
+
+    /// The hub may be asked for a lock file before the open returns.
+    pub fn note_claim(&self, at: &Location) {
+        let claim = Writing { is_partial: true, ..self.begin(&self.run.drive.borrow(), at, None) };
+        let key = (self.run.machine.id, Bytes::new());
+        self.world.record.borrow_mut().writings.entry(key).or_default().push(claim);
+    }
+
+    pub fn note_open(
+        &self,
+        drive: &Drive,
+        at: &Location,
+        present: Option<&Shown>,
+        flags: OpenFlags,
+        &Opened { node, draft, handle, .. }: &Opened,
+    ) {
+        let mut writing = self.begin(drive, at, present);
+        if !flags.truncate {
+            // It extends what is there, whatever it once read.
+            let contents = present.map(|it| only(&it.bytes));
+            writing.grounds[0].own = Knowledge { contents, ..Knowledge::default() };
+            writing.grounds[0].users = None;
+            writing.entitled = present.map(|it| it.version);
+        }
+        let scopes = [at.folder, node].map(|node| drive.file_id(node));
+        let held = drive.reservations().filter(|it| {
+            it.holder.machine == self.run.machine.id && scopes.contains(&Some(it.scope))
+        });
+        writing.reservation = held.map(grant).max();
+        self.run.drafts.borrow_mut().entry(draft).or_default().openers += 1;
+        let (at, standing, is_appending) = (at.clone(), Standing::InPlace, !flags.truncate);
+        let file = OpenFile { node, draft, at, standing, is_appending, writing };
+        self.run.open_files.borrow_mut().insert(handle, file);
+        self.note_write(handle, false);
+    }
+
+    /// Returns the record of what the draft holds now.
+    pub fn note_write(&self, handle: HandleId, is_complete: bool) -> Writing {
+        self.note_stage(&self.run.open_files.borrow()[&handle], is_complete)
+    }
+
+    fn note_stage(&self, file: &OpenFile, is_complete: bool) -> Writing {
+        let (machine, mut drafts) = (self.run.machine.id, self.run.drafts.borrow_mut());
+        let bytes = self.run.machine.disk.borrow().drafts[&file.draft].clone();
+        let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
+        let writing = Writing {
+            extends: draft.stages.clone(),
+            is_partial: !is_complete && !file.is_appending,
+            entitled: file.writing.entitled.filter(|_| draft.openers == 1),
+            ..file.writing.clone()
+        };
+        if draft.stages.last() != Some(&bytes) {
+            draft.stages.push(bytes.clone());
+            draft.saves.iter().for_each(|save| save.borrow_mut().push(bytes.clone()));
+        }
+        let mut record = self.world.record.borrow_mut();
+        record.meet(machine, &bytes);
+        match self.caller.program == renderer::PROGRAM && draft.openers == 1 {
+            true if is_complete => record.renders.insert(bytes.clone()),
+            _ => record.renders.remove(&bytes),
+        };
+        record.writings.entry((machine, bytes)).or_default().push(writing.clone());
+        writing
+    }
+
+    /// Follows an `fsync` or a `close`. Returns the save's index.
+    pub fn note_flush(&self, drive: &Drive, handle: HandleId, shown: Option<&Shown>) -> usize {
+        self.note_write(handle, true);
+        let (files, mut drafts) = (self.run.open_files.borrow(), self.run.drafts.borrow_mut());
+        let file = &files[&handle];
+        let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
+        let contents = only(draft.stages.last().expect("so was its first stage"));
+        draft.saves.push(contents.clone());
+        drop(drafts);
+        if file.standing != Standing::InPlace {
+            // What it knows of the name that it opened is no longer certain.
+            self.memory.take();
+            self.run.note_remains(drive, file);
+        }
+        let shown = shown.filter(|_| file.standing == Standing::InPlace);
+        self.note_save(drive, &file.at, contents, shown, file.standing)
+    }
+
+    fn note_save(
+        &self,
+        drive: &Drive,
+        at: &Location,
+        contents: Contents,
+        shown: Option<&Shown>,
+        standing: Standing,
+    ) -> usize {
+        if standing == Standing::InPlace {
+            let known = Knowledge { contents: Some(contents.clone()), ..Knowledge::default() };
+            self.learn(drive, at, known);
+        }
+        let mut record = self.world.record.borrow_mut();
+        let (machine, path, index) = (self.run.machine.id, at.path.clone(), record.saves.len());
+        let is_nameless = standing == Standing::Nameless;
+        let (acknowledged, is_scrapped) = (None, false);
+        record.saves.push(Save { machine, path, contents, acknowledged, is_nameless, is_scrapped });
+        let last = shown.map(|it| LastSave {
+            index,
+            name: at.name.clone(),
+            version: it.version,
+            remains: Vec::new(),
+        });
+        record.last_saves.extend(self.run.key(drive, at).zip(last));
+        index
+    }
+
+    pub fn note_answer(&self, save: usize) {
+        let mut record = self.world.record.borrow_mut();
+        record.saves[save].acknowledged = Some(record.tick());
+        self.world.count("saves acknowledged");
+    }
+
+    pub fn note_close(&self, drive: &Drive, handle: HandleId, killed: bool) -> Standing {
+        let file = self.run.open_files.borrow_mut().remove(&handle).expect("it is open");
+        if killed {
+            self.run.note_remains(drive, &file);
+            self.run.user.borrow_mut().set(drive, &file.at, Knowledge::default());
+        }
+        file.standing
+    }
+
+    /// The file at a name, if any, has lost it. Returns the handles that had it open.
+    fn note_loss(&self, drive: &Drive, at: &Location, node: Option<NodeId>) -> Vec<HandleId> {
+        let mut record = self.world.record.borrow_mut();
+        self.run.key(drive, at).and_then(|key| record.last_saves.remove(&key));
+        self.run.user.borrow_mut().set(drive, at, Knowledge::default());
+        if at.looks_temporary() {
+            let is_there = |it: &&mut Save| it.machine == self.run.machine.id && it.path == at.path;
+            record.saves.iter_mut().filter(is_there).for_each(|it| it.is_scrapped = true);
+        }
+        let mut files = self.run.open_files.borrow_mut();
+        let files = files.iter_mut().filter(|(_, file)| {
+            file.standing != Standing::Nameless
+                && (Some(file.node) == node || file.at.is(drive, at))
+        });
+        let orphan = |(handle, file): (&HandleId, &mut OpenFile)| {
+            file.standing = Standing::Nameless;
+            *handle
+        };
+        files.map(orphan).collect()
+    }
+
+    /// Returns the removal's index.
+    fn note_removal(&self, from: &Location, was: &Occupant, to: Option<&Location>) -> usize {
+        let (machine, mut record) = (self.run.machine.id, self.world.record.borrow_mut());
+        let saved = was.saved.iter().map(|it| it.bytes.clone());
+        let shown: Vec<_> = saved.chain(was.draft.clone()).collect();
+        shown.iter().for_each(|bytes| record.meet(machine, bytes));
+        record.vacated.extend(shown.first().map(|bytes| (from.path.clone(), bytes.clone())));
+        let (name, to) = (from.name.key(), to.map(|it| it.name.key()));
+        record.removals.push(Removal { machine, name, shown, to, refilled: None });
+        record.removals.len() - 1
+    }
+
+    pub fn note_unlink(&self, drive: &Drive, at: &Location, was: &Occupant) -> usize {
+        self.note_loss(drive, at, Some(was.node));
+        // Whoever removes the very version that they know has nothing more to learn there.
+        let known = self.memory.borrow().get(drive, at).contents;
+        if known
+            .zip(was.saved.as_ref())
+            .is_some_and(|(known, it)| known.borrow().contains(&it.bytes))
+        {
+            self.note_miss(drive, at);
+        }
+        self.note_removal(at, was, None)
+    }
+
+    /// Returns the removal's index, and the save's if it is one.
+    pub fn note_rename(
+        &self,
+        drive: &Drive,
+        (from, moved): (&Location, &Occupant),
+        (to, replaced): (&Location, Option<&Occupant>),
+        arrived: Option<&Shown>,
+        motive: &Motive,
+    ) -> (usize, Option<usize>) {
+        let removal = self.note_removal(from, moved, Some(to));
+        if from.is(drive, to) {
+            return (removal, None);
+        }
+        let mut writing = self.begin(drive, to, replaced.and_then(|it| it.saved.as_ref()));
+        let known = self.memory.borrow().get(drive, from);
+        match motive {
+            Motive::Save(written) => writing.reservation = written.reservation,
+            // The file that arrives may be newer than the one that was seen.
+            Motive::Move => writing.entitled = None,
+            Motive::Backup => {
+                (writing.grounds[0].own, writing.grounds[0].users) = Default::default();
+                writing.entitled = None;
+            }
+        }
+        self.note_loss(drive, to, replaced.map(|it| it.node));
+        for handle in self.note_loss(drive, from, Some(moved.node)) {
+            let mut files = self.run.open_files.borrow_mut();
+            let file = files.get_mut(&handle).expect("it is open");
+            if file.node == moved.node {
+                (file.at, file.standing) = (to.clone(), Standing::Renamed);
+                (file.writing.name, file.writing.entitled) = (to.name.key(), None);
+                file.writing.reservation = None;
+                file.writing.grounds.extend(writing.grounds.iter().cloned());
+                self.note_stage(file, false);
+            }
+        }
+        let mut record = self.world.record.borrow_mut();
+        for bytes in record.removals[removal].shown.clone() {
+            if self.caller.program != renderer::PROGRAM {
+                record.renders.remove(&bytes);
+            }
+            record.writings.entry((self.run.machine.id, bytes)).or_default().push(writing.clone());
+        }
+        drop(record);
+        let travelling = match motive {
+            Motive::Move => Knowledge { contents: known.contents, ..Knowledge::default() },
+            _ => Knowledge::default(),
+        };
+        self.memory.borrow_mut().set(drive, to, travelling);
+        if let Motive::Save(_) = motive {
+            self.note_miss(drive, from);
+        }
+        let saved = moved
+            .saved
+            .as_ref()
+            .filter(|_| matches!(motive, Motive::Save(_)) && moved.draft.is_none());
+        let save =
+            |it: &Shown| self.note_save(drive, to, only(&it.bytes), arrived, Standing::InPlace);
+        (removal, saved.map(save))
+    }
+}
+
+/// The file at a name.
+#[derive(Debug)]
+pub struct Occupant {
+    pub node: NodeId,
+    pub saved: Option<Shown>,
+    pub draft: Option<Bytes>,
+}
