@@ -13,9 +13,13 @@ pub enum Bug {
     /// A workstation does not note what a program has read.
     ForgetReads,
     /// The hub takes a slowly refilled name for one that was never used.
-    NoPredecessors,
-    /// The hub judges a slow refill only against the file that has taken its name meanwhile.
-    NoPredecessorsAtTakenNames,
+    EmptyNamesForget,
+    /// The hub lets a slow refill replace whatever has taken its name meanwhile.
+    RefillsAlwaysWin,
+    /// A workstation does not note that a program found no file.
+    ForgetMisses,
+    /// The hub takes a placeholder for an edit.
+    NoPlaceholders,
     /// A workstation shows news from the hub before it has recorded it.
     ShowBeforeSync,
     /// The hub ignores the reservation number that a commit carries.
@@ -44,8 +48,10 @@ impl Bug {
         match self {
             Self::AcknowledgeBeforeSync => Promise::NeverDropped,
             Self::LastWriterWins
-            | Self::NoPredecessors
-            | Self::NoPredecessorsAtTakenNames
+            | Self::EmptyNamesForget
+            | Self::RefillsAlwaysWin
+            | Self::ForgetMisses
+            | Self::NoPlaceholders
             | Self::ForgetReads => Promise::OneOrder,
             Self::ShowBeforeSync => Promise::WholeReads,
             Self::VouchBeforeSync

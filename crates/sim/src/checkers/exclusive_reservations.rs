@@ -94,7 +94,7 @@ impl Scopes {
             (Change::Release { reservation }, _) if self.is_held_by(machine, *reservation) => {
                 self.active.remove(reservation);
             }
-            (Change::Save(save), Verdict::Committed { .. }) if save.kind == SaveKind::Ordinary => {
+            (Change::Put(save), Verdict::Committed { .. }) if save.kind == SaveKind::Ordinary => {
                 require!(
                     operation.reservation.is_none_or(|id| self.is_held_by(machine, id)),
                     "{:?} committed after its reservation had ended",

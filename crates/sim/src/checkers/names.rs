@@ -5,7 +5,7 @@ use std::fmt;
 
 use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, ConflictReason, Entry, FileId, NameKey, News, OpId, Operation, Time, Update,
+    Applied, Change, ConflictReason, Entry, FileId, NameKey, News, OpId, Operation, Place, Purpose, Time, Update,
     Verdict,
 };
 
@@ -83,6 +83,10 @@ pub struct Names {
 }
 
 impl Names {
+    pub fn version_at(&self, at: &Place) -> Option<OpId> {
+        self.entries.get(&(at.folder, at.name.key())).map(|entry| entry.made_by)
+    }
+
     /// `applied` is of this operation alone.
     pub fn follow(
         &mut self,
@@ -142,7 +146,7 @@ impl Names {
                 op: entry.made_by,
                 bytes: store.open(&entry.content).filter(|_| entry.has_version())?,
                 author: entry.author.machine,
-                is_placeholder: false,
+                is_placeholder: entry.purpose == Purpose::Placeholder,
                 sides: entry.sides.iter().map(side).collect(),
             })
         };

@@ -7,7 +7,6 @@ use std::time::Duration;
 use rushes_format::{MachineId, Role};
 use rushes_ledger::*;
 
-use super::mount::name;
 use super::record::Store;
 use super::{HubFile, World};
 use crate::checkers::exclusive_reservations::Scopes;
@@ -79,7 +78,7 @@ impl Hub {
                 let attributes = Attributes::default();
                 let change =
                     Change::MakeFolder { folder: FileId::new(1, number), place, attributes };
-                Operation { id: (1, number).into(), reservation: None, change }.into()
+                Operation { id: (1, number).into(), reservation: None, made: EPOCH, change }.into()
             },
         );
 
@@ -174,20 +173,18 @@ impl Hub {
     }
 
     fn plant(&self, bug: Option<Bug>, operation: &mut Operation) {
-        match (bug, &mut operation.change) {
-            (Some(Bug::NoFencing), _) => operation.reservation = None,
-            (Some(Bug::NoPredecessors), Change::Save(save)) => save.predecessor = None,
-            (Some(Bug::NoPredecessorsAtTakenNames), Change::Save(save)) => {
-                let path = DrivePath([name("steady"), save.place.name.clone()].into());
-                if matches!(self.ask(HUB, &Query::Lookup(path)), Ok(Answer::File(it)) if it.deleted.is_none())
-                {
-                    save.predecessor = None;
-                }
+        if bug == Some(Bug::NoFencing) {
+            operation.reservation = None;
+        }
+        let Change::Put(put) = &mut operation.change else { return };
+        match (bug, self.names.version_at(&put.at)) {
+            (Some(Bug::LastWriterWins), Some(current)) => put.base = Base::Edited(current),
+            (Some(Bug::EmptyNamesForget), None) => put.base = Base::Nothing,
+            (Some(Bug::RefillsAlwaysWin), Some(current)) if matches!(put.base, Base::Refilled(_)) => {
+                put.base = Base::Edited(current);
             }
-            (Some(Bug::LastWriterWins), Change::Save(save)) => {
-                if let Ok(Answer::File(found)) = self.ask(HUB, &Query::File(save.file)) {
-                    save.base = Some(found.entry.made_by);
-                }
+            (Some(Bug::NoPlaceholders), _) if put.purpose == Purpose::Placeholder => {
+                put.purpose = Purpose::Edit;
             }
             _ => {}
         }
@@ -253,15 +250,16 @@ fn judge(world: &World, hub: &mut Hub, step: &Step) {
 
 fn describe(
     world: &World,
-    Operation { id, reservation, change }: &Operation,
+    Operation { id, reservation, change, .. }: &Operation,
 ) -> impl std::fmt::Display {
     std::fmt::from_fn(move |f| {
         match change {
-            Change::Save(save) => {
-                let Save { file, base, place: Place { folder, name }, kind, .. } = &**save;
-                let bytes = world.store.borrow().open(&save.content).unwrap_or_default();
-                write!(f, "{id:?} {kind:?} {bytes:?} to {file:?} ({folder:?}/{name}) on {base:?}")?;
-                save.predecessor.iter().try_for_each(|it| write!(f, " after {it:?}"))?;
+            Change::Put(put) => {
+                let Put { base, at: Place { folder, name }, kind, purpose, .. } = &**put;
+                let bytes = world.store.borrow().open(&put.content).unwrap_or_default();
+                write!(f, "{id:?} {kind:?} {purpose:?} {bytes:?} at {folder:?}/{name} on {base:?}")?;
+                put.from.iter().try_for_each(|it| write!(f, " from {it:?}"))?;
+                put.replaced.iter().try_for_each(|it| write!(f, " replacing {it:?}"))?;
             }
             _ => write!(f, "{id:?} {change:?}")?,
         }

@@ -148,8 +148,8 @@ impl Process {
     pub async fn locate(&self, path: &str) -> Result<Location, Errno> {
         let mut names: Vec<_> = path.split('/').skip(1).map(name).collect();
         let (name, mut folder) = (names.pop().expect("a path has a name"), NodeId::ROOT);
-        for step in &names {
-            let found = self.call(|drive, now| drive.lookup(now, folder, step)).await?;
+        for step in names {
+            let found = self.stat(&Location { folder, name: step, path: String::new() }).await?;
             folder = found.is_folder().then_some(found.node).ok_or(Errno::NotFolder)?;
         }
         Ok(Location { folder, name, path: path.into() })
@@ -157,7 +157,13 @@ impl Process {
 
     /// The kernel's, which comes before every call that takes a path.
     fn lookup(&self, drive: &mut Drive, now: Now, at: &Location) -> Result<Stat, Stop> {
-        drive.lookup(now, at.folder, &at.name)
+        let found = drive.lookup(now, at.folder, &at.name);
+        if matches!(&found, Err(Stop::Refused(refusal)) if refusal.errno == Errno::NotFound)
+            && self.world.bug != Some(Bug::ForgetMisses)
+        {
+            drive.note_missing(now, &self.caller, at.folder, &at.name);
+        }
+        found
     }
 
     pub async fn stat(&self, at: &Location) -> Result<Stat, Errno> {
@@ -239,6 +245,9 @@ impl Process {
             .call(|drive, now| {
                 let shown = self.peek(drive, now, at);
                 let stat = self.lookup(drive, now, at);
+                if let Err(need @ Stop::Need(_)) = stat {
+                    return Err(need);
+                }
                 trace!(self.world, "{} reads {}: {shown:?}", self.label(), at.path);
                 let (stat, Some(shown)) = (stat?, shown) else { return Ok(Err(Errno::Busy)) };
                 if self.world.bug != Some(Bug::ForgetReads) {

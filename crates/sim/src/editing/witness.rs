@@ -235,7 +235,12 @@ impl Process {
             version: it.version,
             remains: Vec::new(),
         });
-        record.last_saves.extend(self.run.key(drive, at).zip(last));
+        match (self.run.key(drive, at), last) {
+            (Some(key), Some(last)) => _ = record.last_saves.insert(key, last),
+            // The name cannot be looked up just now, so the version is not known.
+            (Some(key), None) if standing == Standing::InPlace => _ = record.last_saves.remove(&key),
+            _ => {}
+        }
         index
     }
 
