@@ -5,7 +5,7 @@ use std::fmt;
 
 use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, ConflictReason, Entry, FileId, NameKey, News, OpId, Operation, Place, Purpose, Time, Update,
+    Applied, Change, ConflictReason, Entry, FileId, NameKey, News, NoticeKind, OpId, Operation, Place, Purpose, Time, Update,
     Verdict,
 };
 
@@ -19,6 +19,8 @@ pub struct Step {
     /// Set if a person asked for a resolve or a restore.
     pub choice: Option<Choice>,
     pub conflict: Option<ConflictReason>,
+    /// It told someone that their version has been replaced unread.
+    pub has_told: bool,
     pub turns: Vec<Turn>,
     /// The versions and sides that those names show afterwards.
     pub shown: Vec<Bytes>,
@@ -39,6 +41,8 @@ pub struct Turn {
     pub after: Option<Shown>,
     /// The last version that it had had, and then the later ones of that file, wherever it went.
     pub last: Vec<Bytes>,
+    /// Set if that file had been deleted there.
+    pub deleted_by: Option<MachineId>,
 }
 
 pub struct Shown {
@@ -80,6 +84,7 @@ pub struct Names {
     contents: BTreeMap<FileId, Vec<Bytes>>,
     /// Each name's last version, by its place in those.
     lasts: BTreeMap<Key, (FileId, usize)>,
+    deleters: BTreeMap<Key, MachineId>,
 }
 
 impl Names {
@@ -121,7 +126,7 @@ impl Names {
         let shown = shown.filter_map(|content| store.open(content)).collect();
         let turns: Vec<_> =
             before.into_iter().map(|(key, old)| self.turn(store, key, old)).collect();
-        turns.iter().for_each(|turn| self.remember(turn));
+        turns.iter().for_each(|turn| self.remember(machine, turn));
         let choice = match &operation.change {
             Change::Resolve { current, seen, .. } => {
                 Some(Choice { current: Some(*current), seen: seen.clone() })
@@ -133,7 +138,11 @@ impl Names {
             Verdict::Conflict { reason, .. } => Some(*reason),
             _ => None,
         };
-        Step { machine, op: operation.id, time: applied.time, choice, conflict, turns, shown }
+        let has_told = applied.events.iter().any(|event| {
+            matches!(&event.news, News::Notice(it) if matches!(it.kind, NoticeKind::ReplacedUnread { .. }))
+        });
+        let (op, time) = (operation.id, applied.time);
+        Step { machine, op, time, choice, conflict, has_told, turns, shown }
     }
 
     fn turn(&self, store: &Store, key: Key, old: Option<Entry>) -> Turn {
@@ -156,13 +165,19 @@ impl Names {
             after: self.entries.get(&key).and_then(open),
             last: last.unwrap_or_default(),
             label: format!("{:?}/{}", key.0, String::from_utf8_lossy(&key.1.0)),
+            deleted_by: self.deleters.get(&key).copied(),
             folder: key.0,
             name: key.1,
         }
     }
 
-    fn remember(&mut self, turn: &Turn) {
+    fn remember(&mut self, machine: MachineId, turn: &Turn) {
         let key = (turn.folder, turn.name.clone());
+        let has_gone = |(file, _): &(FileId, usize)| !self.places.contains_key(file);
+        match turn.before.is_some() && turn.after.is_none() && self.lasts.get(&key).is_some_and(has_gone) {
+            true => self.deleters.insert(key.clone(), machine),
+            false => self.deleters.remove(&key),
+        };
         match (self.entries.get(&key), &turn.after) {
             (Some(entry), Some(new)) if !new.is_placeholder => {
                 let contents = self.contents.entry(entry.id).or_default();

@@ -89,12 +89,14 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
     let [before, after] =
         [&turn.before, &turn.after].map(|it| it.as_ref().filter(|it| !it.is_placeholder));
     match (before, after) {
-        (Some(old), Some(new)) if old.bytes != new.bytes => require!(
-            writings(new).iter().any(|it| may_replace(record, step.machine, it, old)),
-            "{:?} silently replaced {:?}",
-            new.bytes,
-            old.bytes
-        ),
+        (Some(old), Some(new)) if old.bytes != new.bytes => {
+            let (writings, lost) = (writings(new), &old.bytes);
+            let is_allowed = writings.iter().any(|it| may_replace(record, step.machine, it, old));
+            require!(is_allowed, "{:?} silently replaced {lost:?}", new.bytes);
+            let is_unread = writings.iter().all(|it| it.unread == Some(old.op));
+            let is_news = is_unread && old.author != step.machine && !lost.is_empty();
+            require!(!is_news || step.has_told, "nobody was told that {lost:?} was replaced unread");
+        }
         // A rename carries the newest version, seen or not.
         (Some(old), None) => require!(
             record.removals(step.machine, &turn.name).any(|it| {
@@ -113,7 +115,7 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
                     .iter()
                     .any(|it| it.machine == step.machine && it.to.as_ref() == Some(&turn.name));
             require!(
-                is_shown_again || is_carried || writings(new).iter().any(|it| may_refill(it, turn)),
+                is_shown_again || is_carried || writings(new).iter().any(|it| may_refill(it, step, turn)),
                 "{:?} silently took the place of {:?}",
                 new.bytes,
                 turn.last.first()
@@ -144,11 +146,13 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
 }
 
 /// An empty name keeps its last version, so a save in two slow steps is judged as one.
-fn may_refill(writing: &Writing, turn: &Turn) -> bool {
+fn may_refill(writing: &Writing, step: &Step, turn: &Turn) -> bool {
+    // An edit of what a colleague has deleted is a conflict.
+    let hides_deletion = turn.deleted_by.is_some_and(|it| it != step.machine) && step.conflict.is_none();
     let is_current = |Grounds { own, .. }: &Grounds| {
-        let is_last =
-            |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
-        own.missed.is_some() || own.contents.as_ref().is_none_or(is_last)
+        let is_last = |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
+        own.missed.is_some()
+            || own.contents.as_ref().is_none_or(is_last) && !(own.version.is_some() && hides_deletion)
     };
     writing.name != turn.name
         || turn.last.first().is_none_or(Vec::is_empty)

@@ -85,6 +85,8 @@ pub struct Writing {
     pub is_partial: bool,
     /// The version that it may replace with no conflict, where that is certain.
     pub entitled: Option<OpId>,
+    /// The version that it began to replace, if nobody here had read or written that.
+    pub unread: Option<OpId>,
     /// The machine's own reservation over the file when the program opened it.
     pub reservation: Option<Grant>,
 }
@@ -136,6 +138,8 @@ pub struct Record {
     pub last_saves: BTreeMap<(MachineId, FileId, NameKey), LastSave>,
     /// When a program on each machine first read, wrote, opened, moved or removed each content.
     pub met: BTreeMap<(MachineId, Bytes), Tick>,
+    /// Those that a program other than a previewer has read or saved there.
+    pub familiar: BTreeSet<(MachineId, Bytes)>,
     pub placeholders: BTreeSet<OpId>,
     /// Contents that a renderer wrote, and no program has moved or saved since.
     pub renders: BTreeSet<Bytes>,

@@ -88,6 +88,8 @@ impl Process {
         }
         if self.caller.program != previewer::PROGRAM {
             self.run.user.borrow_mut().set(drive, at, known.clone());
+            let bytes = known.contents.iter().flat_map(|it| it.borrow().clone());
+            self.world.record.borrow_mut().familiar.extend(bytes.map(|it| (self.run.machine.id, it)));
         }
         self.memory.borrow_mut().set(drive, at, known);
     }
@@ -120,7 +122,11 @@ impl Process {
         };
         let users = self.run.user.borrow().get(drive, at).contents.filter(|_| !is_rerender);
         self.run.user.borrow_mut().set(drive, at, Knowledge::default());
+        let is_unread = |it: &&Shown| !record.familiar.contains(&(self.run.machine.id, it.bytes.clone()));
+        // A render is announced once for its folder.
+        let unread = present.filter(is_unread).filter(|_| self.caller.program != renderer::PROGRAM);
         Writing {
+            unread: unread.map(|it| it.version),
             name: at.name.key(),
             grounds: vec![Grounds { own, users, at: record.tick() }],
             extends: Vec::new(),
@@ -151,7 +157,7 @@ impl Process {
             let contents = present.map(|it| only(&it.bytes));
             writing.grounds[0].own = Knowledge { contents, ..Knowledge::default() };
             writing.grounds[0].users = None;
-            writing.entitled = present.map(|it| it.version);
+            (writing.entitled, writing.unread) = (present.map(|it| it.version), None);
         }
         let scopes = [at.folder, node].map(|node| drive.file_id(node));
         let held = drive.reservations().filter(|it| {
@@ -178,6 +184,7 @@ impl Process {
             extends: draft.stages.clone(),
             is_partial: !is_complete && !file.is_appending,
             entitled: file.writing.entitled.filter(|_| draft.openers == 1),
+            unread: file.writing.unread.filter(|_| draft.openers == 1),
             ..file.writing.clone()
         };
         if draft.stages.last() != Some(&bytes) {
@@ -326,7 +333,7 @@ impl Process {
             Motive::Move => writing.entitled = None,
             Motive::Backup => {
                 (writing.grounds[0].own, writing.grounds[0].users) = Default::default();
-                writing.entitled = None;
+                (writing.entitled, writing.unread) = (None, None);
             }
         }
         self.note_loss(drive, to, replaced.map(|it| it.node));
