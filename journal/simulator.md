@@ -185,3 +185,43 @@ the finished save went on to use. The hub answers it as a repeat, and the next s
 finished one with no conflict. It stays in history. A fresh id would instead give a false conflict
 whenever such a disk is put back. The one-order checker allows exactly this case, and its mirror:
 the half reaches a restored hub first, and the whole is then answered as the repeat.
+
+## Judging by names
+
+A review found that the checkers excused too much, so the failure rates above are lower bounds. The check
+for empty or half files ran in 45% of seeds, two others covered two paths, and any run with an old disk or a
+restored hub skipped five. They went by file ids, as the rules did, and so shared the rules' blind spot.
+
+They were rewritten from the promises and the table of cases, before the new rules existed.
+
+- `editing/witness.rs` notes at each system call what the program had been shown at that name.
+- The hub applies each decided operation a second time, alone, on tables of its own. The feed shows only
+  where a batch ends, and a breach can hide inside one. `checkers/names.rs` turns that into what each name
+  held before and after. Reading histories at the end, as before, cannot tell which name a version had.
+- Each step is judged at once, so a breach counts even if a hub restore later erases it.
+
+On the old rules the new checkers fail 389 of the first 2,000 `editing` seeds and 189 of 1,000 `crowded`
+ones, with the render nodes off. With them on, most seeds fail, mostly by a marker that overtakes its frames. The
+six known seeds cannot be replayed, as the programs now throw other dice, but their symptoms are among
+those: a queued save hidden (9), a save replaced unseen (213), and a removal that followed a rename (19).
+Only a few of those were traced, and some will have been faults of the new checkers.
+
+### Each change to a checker
+
+| Was | Is | Stricter, or not |
+|---|---|---|
+| `check_bases`: at the end, by file. Any intention with that content explained a version, and one with no base explained anything | `check_turn`, `may_replace`: at each step, by name. A process with no base is held to its miss, its user's base, or what its workstation had met before it opened the file | Stricter. As before, anything may replace an empty file |
+| It skipped files named `*1`, `*~` and `*@`, `saves_of_backups` and `moved_onto_backups` | No name is skipped. A program that renames a file to a backup's name is taken to have no base there | Stricter |
+| It allowed the half save on an old disk | Gone | Stricter |
+| It allowed any deletion of content that was a side anywhere | The content must be shown by the same step, and a program must have renamed that name away | Stricter |
+| `check_refills`: two paths, no time warp, and not if joined, overtaken or preceded by a local save | `may_refill`: every name keeps its last version. An edit may not hide a colleague's deletion | Stricter. A program that has looked and found the name empty, unlinked the very version that it knew, or moved its own temporary file away, may fill it |
+| `Names`: two paths never go back to an earlier save | Part of `check_turn`, for every path | Wider. A program may move old content back, which the two paths never saw |
+| `mingled` excused any mark in a file that another local program had touched, from five checks | Gone. Programs that share a draft make one version, so a save is kept if that draft's content then or later is. A file that lost its name while open must be in a history, at least as unfinished | Stricter |
+| Only a save's last step was owed | Every `fsync` and `close` is, for temporary files too, until a program there removes or replaces one with a temporary name | Stricter, except that `m.temp.wav` is new, and has that rule |
+| `check_versions`: two paths, unless `left_empty`, `contested` or a time warp | `whole_reads::check_step` and `check_gaps`: every path. Each removal is judged by whether its own save refilled the name within 1.5 s | Stricter |
+| `check_own_save`: two paths, no time warp, and only if the hub's version showed | Every path, also when the name shows nothing or another queued file, and straight after the save | Stricter |
+| A lone writer's checks stopped at any time warp | They go on through hub restores. A disk that is put back has had a second writer, so its program starts on new names, and the old ones keep every other check | Stricter |
+| `check_locked` skipped a conflict over a slow save's backup | It skips nothing | Stricter |
+| `check_late_saves`: not with a time warp, `mingled`, a backup, or moved content | `check_lateness`: the first step that shows the content. Reservations are told apart by when they were granted | Stricter. Content that another rename sent is judged as that rename |
+| None | A resolve or restore takes only what was seen; an unread replacement is announced; no needless conflict; markers follow their frames | New |
+| `Order`, `Seen`, `Scopes::observe`, `check_view` | Unchanged | The same |

@@ -41,6 +41,8 @@ pub struct Turn {
     pub after: Option<Shown>,
     /// The last version that it had had, and then the later ones of that file, wherever it went.
     pub last: Vec<Bytes>,
+    /// The versions that it had had before that one.
+    pub former: Vec<Bytes>,
     /// Set if that file had been deleted there.
     pub deleted_by: Option<MachineId>,
 }
@@ -84,6 +86,7 @@ pub struct Names {
     contents: BTreeMap<FileId, Vec<Bytes>>,
     /// Each name's last version, by its place in those.
     lasts: BTreeMap<Key, (FileId, usize)>,
+    versions: BTreeMap<Key, Vec<Bytes>>,
     deleters: BTreeMap<Key, MachineId>,
 }
 
@@ -160,11 +163,13 @@ impl Names {
             })
         };
         let last = self.lasts.get(&key).map(|(file, from)| self.contents[file][*from..].to_vec());
+        let versions = self.versions.get(&key).map_or(&[][..], Vec::as_slice);
         Turn {
             before: old.as_ref().and_then(open),
             after: self.entries.get(&key).and_then(open),
             last: last.unwrap_or_default(),
             label: format!("{:?}/{}", key.0, String::from_utf8_lossy(&key.1.0)),
+            former: versions.iter().filter(|it| Some(*it) != versions.last()).cloned().collect(),
             deleted_by: self.deleters.get(&key).copied(),
             folder: key.0,
             name: key.1,
@@ -182,6 +187,7 @@ impl Names {
             (Some(entry), Some(new)) if !new.is_placeholder => {
                 let contents = self.contents.entry(entry.id).or_default();
                 contents.push(new.bytes.clone());
+                self.versions.entry(key.clone()).or_default().push(new.bytes.clone());
                 self.lasts.insert(key, (entry.id, contents.len() - 1));
             }
             (Some(entry), None) if entry.is_folder() => _ = self.lasts.remove(&key),

@@ -88,7 +88,14 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
     let writings = |new: &Shown| record.writings(step.machine, &new.bytes, &turn.name);
     let [before, after] =
         [&turn.before, &turn.after].map(|it| it.as_ref().filter(|it| !it.is_placeholder));
+    // A conflict may show either content as the file, but never takes a name back.
+    let shows_both = |new: &Shown| {
+        step.conflict.is_some()
+            && (turn.last.is_empty() || turn.last.iter().any(|last| step.shown.contains(last)))
+            && !turn.former.contains(&new.bytes)
+    };
     match (before, after) {
+        (_, Some(new)) if shows_both(new) => {}
         (Some(old), Some(new)) if old.bytes != new.bytes => {
             let (writings, lost) = (writings(new), &old.bytes);
             let is_allowed = writings.iter().any(|it| may_replace(record, step.machine, it, old));
@@ -106,8 +113,6 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
             old.bytes
         ),
         (None, Some(new)) => {
-            let is_shown_again =
-                step.conflict.is_some() && turn.last.iter().any(|last| step.shown.contains(last));
             let is_carried = step.has_moved(new.op)
                 && writings(new).iter().all(|it| it.name != turn.name)
                 && record
