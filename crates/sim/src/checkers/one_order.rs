@@ -120,7 +120,7 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
                     .iter()
                     .any(|it| it.machine == step.machine && it.to.as_ref() == Some(&turn.name));
             require!(
-                is_shown_again || is_carried || writings(new).iter().any(|it| may_refill(it, step, turn)),
+                is_carried || writings(new).iter().any(|it| may_refill(it, step, turn)),
                 "{:?} silently took the place of {:?}",
                 new.bytes,
                 turn.last.first()

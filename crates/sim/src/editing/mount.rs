@@ -251,7 +251,7 @@ impl Process {
                 trace!(self.world, "{} reads {}: {shown:?}", self.label(), at.path);
                 let (stat, Some(shown)) = (stat?, shown) else { return Ok(Err(Errno::Busy)) };
                 if self.world.bug != Some(Bug::ForgetReads) {
-                    drive.open_read(&self.caller, stat.node, shown.version);
+                    drive.open_read(now, &self.caller, stat.node, shown.version);
                 }
                 self.note_read(drive, at, &shown);
                 // A save that is sent again after a hub's restore has blocks, and is still queued.
@@ -406,7 +406,7 @@ impl Process {
     pub async fn unlink(&self, at: &Location) -> Result<usize, Errno> {
         self.change(format_args!("unlinks {}", at.path), |drive, now| {
             let was = self.occupant(drive, now, at)?;
-            drive.unlink(now, at.folder, &at.name)?;
+            drive.unlink(now, &self.caller, at.folder, &at.name)?;
             Ok(self.note_unlink(drive, at, &was))
         })
         .await
