@@ -5,8 +5,8 @@ use std::fmt;
 
 use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, ConflictReason, Entry, FileId, NameKey, News, NoticeKind, OpId, Operation, Place, Purpose, Time, Update,
-    Verdict,
+    Applied, Change, ConflictReason, Entry, FileId, NameKey, News, NoticeKind, OpId, Operation,
+    Place, Purpose, Time, Update, Verdict,
 };
 
 use crate::editing::record::{Bytes, Store};
@@ -179,7 +179,10 @@ impl Names {
     fn remember(&mut self, machine: MachineId, turn: &Turn) {
         let key = (turn.folder, turn.name.clone());
         let has_gone = |(file, _): &(FileId, usize)| !self.places.contains_key(file);
-        match turn.before.is_some() && turn.after.is_none() && self.lasts.get(&key).is_some_and(has_gone) {
+        match turn.before.is_some()
+            && turn.after.is_none()
+            && self.lasts.get(&key).is_some_and(has_gone)
+        {
             true => self.deleters.insert(key.clone(), machine),
             false => self.deleters.remove(&key),
         };

@@ -102,7 +102,10 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
             require!(is_allowed, "{:?} silently replaced {lost:?}", new.bytes);
             let is_unread = writings.iter().all(|it| it.unread == Some(old.op));
             let is_news = is_unread && old.author != step.machine && !lost.is_empty();
-            require!(!is_news || step.has_told, "nobody was told that {lost:?} was replaced unread");
+            require!(
+                !is_news || step.has_told,
+                "nobody was told that {lost:?} was replaced unread"
+            );
         }
         // A rename carries the newest version, seen or not.
         (Some(old), None) => require!(
@@ -153,11 +156,14 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
 /// An empty name keeps its last version, so a save in two slow steps is judged as one.
 fn may_refill(writing: &Writing, step: &Step, turn: &Turn) -> bool {
     // An edit of what a colleague has deleted is a conflict.
-    let hides_deletion = turn.deleted_by.is_some_and(|it| it != step.machine) && step.conflict.is_none();
+    let hides_deletion =
+        turn.deleted_by.is_some_and(|it| it != step.machine) && step.conflict.is_none();
     let is_current = |Grounds { own, .. }: &Grounds| {
-        let is_last = |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
+        let is_last =
+            |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
         own.missed.is_some()
-            || own.contents.as_ref().is_none_or(is_last) && !(own.version.is_some() && hides_deletion)
+            || own.contents.as_ref().is_none_or(is_last)
+                && !(own.version.is_some() && hides_deletion)
     };
     writing.name != turn.name
         || turn.last.first().is_none_or(Vec::is_empty)

@@ -180,7 +180,9 @@ impl Hub {
         match (bug, self.names.version_at(&put.at)) {
             (Some(Bug::LastWriterWins), Some(current)) => put.base = Base::Edited(current),
             (Some(Bug::EmptyNamesForget), None) => put.base = Base::Nothing,
-            (Some(Bug::RefillsAlwaysWin), Some(current)) if matches!(put.base, Base::Refilled(_)) => {
+            (Some(Bug::RefillsAlwaysWin), Some(current))
+                if matches!(put.base, Base::Refilled(_)) =>
+            {
                 put.base = Base::Edited(current);
             }
             (Some(Bug::NoPlaceholders), _) if put.purpose == Purpose::Placeholder => {
@@ -257,7 +259,10 @@ fn describe(
             Change::Put(put) => {
                 let Put { base, at: Place { folder, name }, kind, purpose, .. } = &**put;
                 let bytes = world.store.borrow().open(&put.content).unwrap_or_default();
-                write!(f, "{id:?} {kind:?} {purpose:?} {bytes:?} at {folder:?}/{name} on {base:?}")?;
+                write!(
+                    f,
+                    "{id:?} {kind:?} {purpose:?} {bytes:?} at {folder:?}/{name} on {base:?}"
+                )?;
                 put.from.iter().try_for_each(|it| write!(f, " from {it:?}"))?;
                 put.replaced.iter().try_for_each(|it| write!(f, " replacing {it:?}"))?;
             }

@@ -89,7 +89,11 @@ impl Process {
         if self.caller.program != previewer::PROGRAM {
             self.run.user.borrow_mut().set(drive, at, known.clone());
             let bytes = known.contents.iter().flat_map(|it| it.borrow().clone());
-            self.world.record.borrow_mut().familiar.extend(bytes.map(|it| (self.run.machine.id, it)));
+            self.world
+                .record
+                .borrow_mut()
+                .familiar
+                .extend(bytes.map(|it| (self.run.machine.id, it)));
         }
         self.memory.borrow_mut().set(drive, at, known);
     }
@@ -122,7 +126,8 @@ impl Process {
         };
         let users = self.run.user.borrow().get(drive, at).contents.filter(|_| !is_rerender);
         self.run.user.borrow_mut().set(drive, at, Knowledge::default());
-        let is_unread = |it: &&Shown| !record.familiar.contains(&(self.run.machine.id, it.bytes.clone()));
+        let is_unread =
+            |it: &&Shown| !record.familiar.contains(&(self.run.machine.id, it.bytes.clone()));
         // A render is announced once for its folder.
         let unread = present.filter(is_unread).filter(|_| self.caller.program != renderer::PROGRAM);
         Writing {
@@ -245,7 +250,9 @@ impl Process {
         match (self.run.key(drive, at), last) {
             (Some(key), Some(last)) => _ = record.last_saves.insert(key, last),
             // The name cannot be looked up just now, so the version is not known.
-            (Some(key), None) if standing == Standing::InPlace => _ = record.last_saves.remove(&key),
+            (Some(key), None) if standing == Standing::InPlace => {
+                _ = record.last_saves.remove(&key)
+            }
             _ => {}
         }
         index
