@@ -7,14 +7,14 @@ use std::process::Command;
 use crate::hub_faults::{assert_has, commit, hub_command, studio_with_three_hubs};
 use crate::support::*;
 
-fn save_recovery_key(studio: &Studio, hub: &str) -> PathBuf {
+pub fn save_recovery_key(studio: &Studio, hub: &str) -> PathBuf {
     let path = studio.scratch().join("recovery-key");
     fs::write(&path, succeed(&mut hub_command(studio, hub, &["recovery-key"]))).unwrap();
     path
 }
 
 /// Restores into hub-1's place.
-fn restore(studio: &Studio, key_file: &Path, more: &[&str]) -> Command {
+pub fn restore(studio: &Studio, key_file: &Path, more: &[&str]) -> Command {
     let [hub, store] =
         ["hub-1", "store-1"].map(|name| studio.node(name).unwrap().address.to_string());
     let mut command =

@@ -234,3 +234,19 @@ fn n5_hard_links_devices_and_exchanges_are_refused() {
     assert_eq!(names_in(&a.mount), ["f", "g"]);
     assert_eq!([a.text("f"), a.text("g")], ["f", "g"]);
 }
+
+#[test]
+fn n1_different_names_that_are_not_utf8_stay_different() {
+    // Shift-JIS and GBK pairs whose second bytes are one ASCII letter in its two cases.
+    const NAMES: [&[u8]; 4] = [b"\x83\x41.wav", b"\x83\x61.wav", b"\x81\x41.exr", b"\x81\x61.exr"];
+    let (_studio, a, b) = Studio::pair();
+    for style in SaveStyle::ALL {
+        let folder = std::path::PathBuf::from(format!("p/{style:?}"));
+        let files = NAMES.map(|name| (folder.join(OsStr::from_bytes(name)), name));
+        fs::create_dir_all(a.path(&folder)).unwrap();
+        files.iter().for_each(|(file, name)| style.save(&a.path(file), name).unwrap());
+        sync(&a, &b);
+        files.iter().for_each(|(file, name)| assert_eq!(b.read(file), *name));
+    }
+    assert_no_conflicts(&[&a, &b]);
+}

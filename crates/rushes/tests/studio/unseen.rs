@@ -1,0 +1,249 @@
+//! A colleague's save that a program never read: it is a conflict if the program had looked at the
+//! name before, whatever has happened since, and its author is told if not.
+
+use std::fs;
+use std::io::ErrorKind;
+
+use crate::backup::{restore, save_recovery_key};
+use crate::hub_faults::hub_command;
+use crate::support::*;
+
+/// A pair that both know the folders of [`by_style`], with no files in them.
+pub fn pair_with_empty_folders() -> (Studio, Workstation, Workstation) {
+    let (studio, a, b) = Studio::pair();
+    by_style("p").for_each(|(_, file)| fs::create_dir_all(a.path(folder_of(&file))).unwrap());
+    sync(&a, &b);
+    by_style("p").for_each(|(_, file)| assert!(names_in(b.path(folder_of(&file))).is_empty()));
+    (studio, a, b)
+}
+
+/// What `workstation` has been told of things that `author` did.
+pub fn notices_of(author: &Workstation, workstation: &Workstation) -> Vec<String> {
+    let notices = workstation.status()["notices"].take();
+    let texts =
+        notices.as_array().unwrap().iter().map(|it| it["text"].as_str().unwrap().to_owned());
+    texts.filter(|text| text.contains(&author.user)).collect()
+}
+
+#[track_caller]
+fn miss(program: &mut Program, on: &Workstation, file: &str) {
+    assert_eq!(program.read(on.path(file)).unwrap_err().kind(), ErrorKind::NotFound);
+}
+
+/// Bob saves every file, Ann hears of it, and then her `editor` saves over each.
+#[track_caller]
+fn assert_saves_conflict(editor: &mut Program, a: &Workstation, b: &Workstation) {
+    by_style("p").for_each(|(_, file)| b.write(file, "bob"));
+    sync(b, a);
+    by_style("p").for_each(|(style, file)| editor.save(a.path(file), "ann", style).unwrap());
+    converge(a, b);
+    by_style("p").for_each(|(_, file)| assert_conflict(&[a, b], &file, "bob", &["ann"]));
+}
+
+/// An editor on A that has read every file of [`by_style`].
+fn loaded_editor(studio: &Studio, a: &Workstation) -> Program {
+    let mut editor = studio.program();
+    by_style("p").for_each(|(_, file)| assert_eq!(editor.read(a.path(file)).unwrap(), b"v1"));
+    editor
+}
+
+#[test]
+fn c8_the_author_of_a_file_that_is_replaced_unread_is_told() {
+    let (studio, a, b) = pair_with_empty_folders();
+    by_style("p").for_each(|(_, file)| b.write(file, "bob"));
+    sync(&b, &a);
+    for (style, file) in by_style("p") {
+        studio.program().save(a.path(&file), "ann", style).unwrap();
+        sync(&a, &b);
+        assert_eq!(story(&b, &file), ["bob", "ann"]);
+        assert_told(&b, &file);
+    }
+    assert_eq!(notices_of(&a, &b).len(), SaveStyle::ALL.len());
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn c8_nobody_is_told_of_an_append_or_of_a_save_that_read_the_file() {
+    let (studio, a, b) = Studio::pair();
+    share_by_style(&b, &a, "p");
+    b.write("p/log", "bob");
+    sync(&b, &a);
+    let mut editor = loaded_editor(&studio, &a);
+    by_style("p").for_each(|(style, file)| editor.save(a.path(file), "ann", style).unwrap());
+    a.shell("echo -n +ann >> p/log");
+    converge(&a, &b);
+    assert_eq!((b.text("p/log"), notices_of(&a, &b)), ("bob+ann".into(), vec![]));
+}
+
+#[test]
+fn c19_a_program_that_found_no_file_conflicts_with_a_colleagues_new_one() {
+    let (studio, a, b) = pair_with_empty_folders();
+    let mut editor = studio.program();
+    by_style("p").for_each(|(_, file)| miss(&mut editor, &a, &file));
+    assert_saves_conflict(&mut editor, &a, &b);
+}
+
+#[test]
+fn c19_a_miss_binds_the_users_other_programs() {
+    let (studio, a, b) = pair_with_empty_folders();
+    by_style("p").for_each(|(_, file)| drop(a.shell(&format!("/usr/bin/test ! -e {file}"))));
+    assert_saves_conflict(&mut studio.program(), &a, &b);
+}
+
+#[test]
+fn c19_a_miss_that_another_process_made_first_binds_too() {
+    let (studio, a, b) = pair_with_empty_folders();
+    let (mut viewer, mut editor) = (studio.program(), studio.program());
+    for (_, file) in by_style("p") {
+        miss(&mut viewer, &a, &file);
+        miss(&mut editor, &a, &file);
+        b.write(&file, "bob");
+        sync(&b, &a);
+        // That moves the user's base on, so only the editor's own miss is left.
+        assert_eq!(viewer.read(a.path(file)).unwrap(), b"bob");
+    }
+    by_style("p").for_each(|(style, file)| editor.save(a.path(file), "ann", style).unwrap());
+    converge(&a, &b);
+    by_style("p").for_each(|(_, file)| assert_conflict(&[&a, &b], &file, "bob", &["ann"]));
+}
+
+#[test]
+fn c19_a_program_that_found_no_folder_conflicts_with_a_file_in_a_colleagues_new_one() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/other"]);
+    let mut editor = studio.program();
+    by_style("p").for_each(|(_, file)| miss(&mut editor, &a, &file));
+    assert_saves_conflict(&mut editor, &a, &b);
+}
+
+#[test]
+fn c19_reading_the_new_file_ends_the_miss() {
+    let (studio, a, b) = pair_with_empty_folders();
+    let mut editor = studio.program();
+    for (style, file) in by_style("p") {
+        miss(&mut editor, &a, &file);
+        b.write(&file, "bob");
+        sync(&b, &a);
+        assert_eq!(editor.read(a.path(&file)).unwrap(), b"bob");
+        editor.save(a.path(&file), "ann", style).unwrap();
+        sync(&a, &b);
+        assert_eq!(story(&b, &file), ["bob", "ann"]);
+    }
+}
+
+#[test]
+fn c19_a_miss_never_turns_a_rename_into_a_save() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    a.write("p/f", "v2");
+    let mut editor = studio.program();
+    miss(&mut editor, &a, "p/g");
+    editor.rename(a.path("p/f"), a.path("p/g")).unwrap();
+    sync(&a, &b);
+    assert_eq!(story(&b, "p/g"), ["v1", "v2"]);
+}
+
+/// Under 8cbe9d0 these scans pushed the editor's bases out of memory.
+#[test]
+fn c22_a_base_outlasts_a_scan_of_many_files() {
+    const FRAMES: usize = 10_000;
+    let (studio, a, b) = Studio::pair();
+    let frames = || by_style("p").map(|(style, file)| (style, file.replace("f.txt", "f.0001.exr")));
+    share(&b, &a, frames().map(|(_, file)| file));
+    let mut editor = studio.program();
+    frames().for_each(|(_, file)| drop(editor.read(a.path(file)).unwrap()));
+    frames().for_each(|(_, file)| b.write(file, "bob"));
+    sync(&b, &a);
+
+    fs::create_dir(a.path("p/scan")).unwrap();
+    (0..FRAMES).for_each(|n| fs::write(a.path(format!("p/scan/s.{n:05}.exr")), "x").unwrap());
+    let found = a.shell("for pass in 1 2 3 4; do grep -rl x p/scan; done | wc -l");
+    assert_eq!(found.trim(), (4 * FRAMES).to_string());
+    frames().for_each(|(style, file)| editor.save(a.path(file), "ann", style).unwrap());
+    converge(&a, &b);
+    frames().for_each(|(_, file)| assert_conflict(&[&a, &b], &file, "bob", &["ann"]));
+}
+
+#[test]
+fn c22_a_base_travels_with_its_programs_rename_to_a_free_name_or_over_a_file() {
+    let (studio, a, b) = Studio::pair();
+    let mut editor = studio.program();
+    for (project, is_taken) in [("free", false), ("taken", true)] {
+        share_by_style(&b, &a, project);
+        for (style, file) in by_style(project) {
+            let renamed = file.replace("f.txt", "g.txt");
+            if is_taken {
+                editor.save(a.path(&renamed), "old", SaveStyle::Truncate).unwrap();
+            }
+            editor.read(a.path(&file)).unwrap();
+            b.write(&file, "bob");
+            converge(&b, &a);
+            editor.rename(a.path(&file), a.path(&renamed)).unwrap();
+            editor.save(a.path(&renamed), "ann", style).unwrap();
+            converge(&a, &b);
+            assert_conflict(&[&a, &b], &renamed, "bob", &["ann"]);
+        }
+    }
+}
+
+#[test]
+fn c22_a_base_is_kept_at_a_name_that_looks_temporary_however_slow_the_save() {
+    let (studio, a, b) = Studio::pair();
+    let begin = |(style, file): (SaveStyle, String)| {
+        let (file, mut editor) = (file.replace("f.txt", "mix.temp.wav"), studio.program());
+        share(&b, &a, [&file]);
+        editor.read(a.path(&file)).unwrap();
+        b.write(&file, "bob");
+        converge(&b, &a);
+        let mut save = SlowSave::new(editor, &a.path(&file), "ann", style);
+        while save.steps_left() > 0
+            && names_in(a.path(folder_of(&file))).contains(&"mix.temp.wav".into())
+        {
+            save.step().unwrap();
+        }
+        (file, save)
+    };
+    let saves: Vec<_> = by_style("p").map(begin).collect();
+    converge(&a, &b);
+    for (file, save) in saves {
+        save.finish().unwrap();
+        converge(&a, &b);
+        assert_conflict(&[&a, &b], &file, "bob", &["ann"]);
+    }
+}
+
+#[test]
+fn c22_a_base_outlasts_a_colleagues_replacement_of_its_folder() {
+    let (studio, a, b) = Studio::pair();
+    share_by_style(&b, &a, "p");
+    let mut editor = loaded_editor(&studio, &a);
+    for (_, file) in by_style("p") {
+        b.shell(&format!("mv {0} {0}-old; mkdir {0}", folder_of(&file)));
+    }
+    assert_saves_conflict(&mut editor, &a, &b);
+}
+
+/// Two folders merge into Bob's, and after the restore they merge again, into Ann's.
+#[test]
+fn c22_a_base_outlasts_a_restore_of_the_hub_that_merges_its_folder_the_other_way() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/other"]);
+    let key_file = save_recovery_key(&studio, "hub-1");
+    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    studio.go_offline(&a);
+    by_style("p").for_each(|(_, file)| a.write(file, "v1"));
+    by_style("p").for_each(|(_, file)| fs::create_dir(b.path(folder_of(&file))).unwrap());
+    b.sync();
+    studio.go_online(&a);
+    converge(&a, &b);
+    let mut editor = loaded_editor(&studio, &a);
+
+    studio.go_offline(&b);
+    studio.wipe(&["hub-1"]).unwrap();
+    succeed(&mut restore(&studio, &key_file, &[]));
+    studio.start(&["hub-1"]).unwrap();
+    a.sync();
+    studio.go_online(&b);
+    converge(&b, &a);
+    assert_saves_conflict(&mut editor, &a, &b);
+}
