@@ -18,6 +18,7 @@ use crate::state::mirror::Mirror;
 use crate::state::nodes::Nodes;
 use crate::state::queue::Queue;
 use crate::state::reservations::Reservations;
+use crate::state::sweeps::Sweeps;
 use crate::state::table::Table;
 use crate::{Need, Now, Settings, SnapshotId, StoredRows, Task, Writes};
 
@@ -52,6 +53,7 @@ pub struct Drive {
 
     pub(crate) nodes: Nodes,
     pub(crate) locks: Locks,
+    pub(crate) sweeps: Sweeps,
     pub(crate) listings: Listings,
     /// When a name in each folder last changed. The hub does not keep that.
     pub(crate) touched_ns: BTreeMap<FileId, i64>,
@@ -104,6 +106,7 @@ impl Drive {
             notices: Notices::default(),
             nodes: Nodes::default(),
             locks: Locks::default(),
+            sweeps: Sweeps::default(),
             listings: Listings::default(),
             touched_ns: BTreeMap::new(),
             kept_folders: BTreeSet::new(),

@@ -7,7 +7,7 @@ use super::joining::is_delayed;
 use super::reading::not_found;
 use super::renaming::{link_basis, put_over};
 use crate::state::bases::Memory;
-use crate::state::queue::{Action, Filling, Op, Turn};
+use crate::state::queue::{Action, Filling, Turn};
 use crate::state::start_of;
 use crate::view::{Shown, same_spelling};
 use crate::{Caller, Content, Drive, Errno, NodeId, Now, Stat, Stop};
@@ -82,16 +82,45 @@ impl Drive {
             return Err(Errno::IsFolder.because("it is a folder"));
         }
         self.check(now, &shown.place, Some(&shown))?;
+        self.note_removal(now, caller, &shown.place);
         self.remove_file(now, caller, &shown);
         Ok(())
     }
 
-    pub fn remove_folder(&mut self, now: Now, folder: NodeId, name: &Name) -> Result<(), Stop> {
+    pub fn remove_folder(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        folder: NodeId,
+        name: &Name,
+    ) -> Result<(), Stop> {
         let shown = self.named(now, folder, name)?;
-        self.delete_folder(now, shown)
+        self.delete_folder(now, caller, shown)
     }
 
-    pub(super) fn delete_folder(&mut self, now: Now, shown: Shown) -> Result<(), Stop> {
+    /// Whether [`Self::note_listing`] could matter, since finding out who is calling takes time.
+    pub fn is_being_emptied(&self, folder: NodeId) -> bool {
+        self.nodes.file(folder).is_some_and(|folder| self.sweeps.has_any_in(folder))
+    }
+
+    /// A program has opened the folder to list it.
+    pub fn note_listing(&mut self, now: Now, caller: &Caller, folder: NodeId) {
+        if let Some(folder) = self.nodes.file(folder) {
+            self.sweeps.note_listing(now, folder, caller.process);
+        }
+    }
+
+    fn note_removal(&mut self, now: Now, caller: &Caller, from: &Place) {
+        let next = self.new_op_id();
+        self.sweeps.note_removal(now, from.folder, caller.process, next);
+    }
+
+    pub(super) fn delete_folder(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        shown: Shown,
+    ) -> Result<(), Stop> {
         let (folder, from) = (self.enter(now, shown.node)?, shown.place);
         if self.next_stat(&mut start_of(folder)).is_some() {
             return Err(Errno::NotEmpty.because("the folder is not empty"));
@@ -101,9 +130,10 @@ impl Drive {
         // No name in it can be refilled now.
         self.queue.hasten_within(folder);
         self.note_folder_left(&from.spot(), folder, Some(now.wall_ns));
-        let since = self.new_op_id();
+        self.note_removal(now, caller, &from);
+        let since = self.sweeps.finish(folder, caller.process).unwrap_or_else(|| self.new_op_id());
         let op = self.new_op(now, folder, Action::DeleteFolder { from, since });
-        self.queue.push(Op { id: since, ..op });
+        self.queue.push(op);
         Ok(())
     }
 

@@ -81,7 +81,7 @@ impl Drive {
         self.check_folder(now, &from, Some(folder))?;
         self.check_folder(now, &to, Some(folder))?;
         if let Some(occupant) = occupant {
-            self.delete_folder(now, occupant)?;
+            self.delete_folder(now, caller, occupant)?;
         }
         self.send_marks_under(now, folder);
         self.queue_successions(now, caller, folder, &to);

@@ -9,6 +9,7 @@ pub(crate) mod nodes;
 pub(crate) mod queue;
 pub(crate) mod read_only;
 pub(crate) mod reservations;
+pub(crate) mod sweeps;
 pub(crate) mod table;
 
 use std::collections::BTreeMap;

@@ -22,7 +22,7 @@ pub(super) type Cursor = Vec<NameKey>;
 
 impl Volume {
     pub async fn open_folder(&self, sender: Sender, number: INodeNo) -> Result<FileHandle> {
-        self.ask(|locked| {
+        let emptied = self.ask(|locked| {
             let node = locked.inodes.node(number)?;
             check_permission(
                 sender,
@@ -30,9 +30,17 @@ impl Volume {
                 libc::R_OK,
             )?;
             // Some programs take a failed listing for an empty folder; none a failed open.
-            Ok(locked.drive.list(locked.now, node, None, 1)?)
-        })
-        .await?;
+            locked.drive.list(locked.now, node, None, 1)?;
+            Ok(locked.drive.is_being_emptied(node).then_some(node))
+        });
+        if let Some(node) = emptied.await? {
+            let caller = self.callers.identify(sender).await;
+            self.ask(|locked| {
+                locked.drive.note_listing(locked.now, &caller, node);
+                Ok(())
+            })
+            .await?;
+        }
         let handle = self.new_handle_number();
         self.cursors.lock().insert(handle, Cursor::new());
         Ok(handle)

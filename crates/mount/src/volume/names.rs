@@ -168,9 +168,10 @@ impl Volume {
     }
 
     pub async fn remove_folder(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {
+        let caller = self.callers.identify(sender).await;
         self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
-            locked.drive.remove_folder(locked.now, folder, &name)?;
+            locked.drive.remove_folder(locked.now, &caller, folder, &name)?;
             locked.inodes.uncache_name(folder, &name);
             Ok(())
         })

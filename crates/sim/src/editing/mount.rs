@@ -444,7 +444,8 @@ impl Process {
     }
 
     pub async fn remove_folder(&self, at: &Location) -> Result<(), Errno> {
-        let remove = |drive: &mut Drive, now| drive.remove_folder(now, at.folder, &at.name);
+        let remove =
+            |drive: &mut Drive, now| drive.remove_folder(now, &self.caller, at.folder, &at.name);
         self.change(format_args!("removes {}", at.path), remove).await
     }
 

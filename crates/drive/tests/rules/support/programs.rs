@@ -216,7 +216,7 @@ impl Station {
 
     pub fn rmdir(&mut self, text: &str) -> Result<(), Errno> {
         let (folder, name) = self.split(text)?;
-        self.call(|drive, now| drive.remove_folder(now, folder, &name))
+        self.call(|drive, now| drive.remove_folder(now, &Caller::default(), folder, &name))
     }
 
     pub fn symlink(&mut self, text: &str, target: &str) -> Result<Stat, Errno> {
