@@ -65,3 +65,29 @@ programs see no file there, which is what was there before. A resolve that choos
 with its last content, so that everything in the trash has something to restore.
 
 Log entries from before this rule name the first edition of the rules, and replay as they were applied.
+
+## Placeholders
+
+A farm's machines each create an empty frame to claim it. The first rule was that a placeholder yields to any content. The model
+check broke it in four calls: an editor renames a file away, creates it empty, closes it and writes on an outdated base, and the
+colleague's version goes with the backup. So a placeholder is transparent. Content that arrives over one is judged as at an empty
+name, against the last real version.
+
+## One notice for a render
+
+A notice for each frame would bury the user, and one for each folder for ever would hide the next render. The hub keeps when it
+last told each user about each folder. That notice covers the frames that they had there by then, whichever machine of the farm
+replaces them, for a day.
+
+## What a restored folder brings back
+
+`rm -r` reaches the hub as one deletion for each name, just as yesterday's `rm` did.
+
+| Guess | Fails when |
+|---|---|
+| Everything ever deleted there | Always: it was the fault |
+| Deletions within some seconds of the folder's | A script deletes a file and then the folder; a large folder takes minutes |
+| Deletions by the process that removed the folder | A file manager runs for weeks |
+| **That process's, since it last came back to list the folder** | Chosen. It errs only if a program deletes a file and the folder within a second |
+
+The workstation names the first operation of that run in the folder's deletion. Whatever is left out stays in the trash.
