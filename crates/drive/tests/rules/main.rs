@@ -1,11 +1,13 @@
 //! The drive's rules, against the real ledger in memory.
 
 mod backups;
+mod bases;
 mod conflicts;
 mod locks;
 mod names;
 mod offline;
 mod refilling;
+mod rendering;
 mod reservations;
 mod restarting;
 mod reviving;

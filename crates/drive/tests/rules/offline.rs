@@ -133,7 +133,7 @@ fn removing_an_old_disks_temporary_file_spares_the_file_that_it_became() {
     a.unlink("p/new.tmp").unwrap();
     sync(&mut a, &mut b);
     assert_eq!(b.peek("p/new"), "v2");
-    assert_eq!(hub.conflicts().len(), 1);
+    assert_eq!(hub.conflicts(), [""; 0]);
 }
 
 #[test]

@@ -93,7 +93,9 @@ fn c13_a_slow_save_by_renaming_conflicts_with_an_edit_that_it_had_not_heard_of()
 
 #[test]
 fn c5_a_users_base_outlives_a_removed_file_by_a_minute() {
-    for (seconds, expected) in [(50, &["bob", "side:ann"][..]), (70, &["ann"])] {
+    for (seconds, expected) in
+        [(50, &["v1", "bob", "deleted", "bob", "side:ann"][..]), (70, &["ann"])]
+    {
         let (hub, mut a, mut b) = pair_with_file();
         b.write(&process(), "p/f", "bob");
         a.run();
@@ -270,14 +272,13 @@ fn r3_a_conflict_at_an_empty_name_brings_back_the_last_file_that_had_it() {
         sync(&mut a, &mut b);
         a.save(&editor, "p/f", "ann", style).unwrap();
         sync(&mut a, &mut b);
-        let sides = if ann_removes { &["ann", "old"][..] } else { &["ann"] };
         assert_eq!(b.peek("p/f"), "new", "{style:?} {ann_removes} {renames}");
-        assert_eq!(b.sides("p"), sides, "{style:?} {ann_removes} {renames}");
+        assert_eq!(b.sides("p"), ["ann"], "{style:?} {ann_removes} {renames}");
     }
 }
 
 #[test]
-fn c2_an_unseen_save_joins_the_conflict_when_a_third_workstation_takes_the_name_first() {
+fn c2_a_slow_save_conflicts_with_a_third_workstation_that_takes_the_name_first() {
     for (style, renames) in REFILLS.map(|it| [(it, false), (it, true)]).concat() {
         let (hub, mut a, mut b) = pair_with_file();
         let editor = process();
@@ -291,13 +292,13 @@ fn c2_an_unseen_save_joins_the_conflict_when_a_third_workstation_takes_the_name_
         a.is_lagging = false;
         sync(&mut a, &mut b);
         assert_eq!(b.peek("p/f"), "cy", "{style:?} {renames}");
-        assert_eq!(b.sides("p"), ["ann", "bob"], "{style:?} {renames}");
-        assert!(b.was_told("conflict"), "{style:?} {renames}");
+        assert_eq!(b.sides("p"), ["ann"], "{style:?} {renames}");
+        assert!(a.was_told("conflict"), "{style:?} {renames}");
     }
 }
 
 #[test]
-fn c2_an_unseen_save_joins_the_conflict_when_a_refill_replaces_a_third_workstations_file() {
+fn c2_a_slow_save_conflicts_with_a_third_workstations_file_that_it_replaces() {
     for style in Style::ALL {
         let (hub, mut a, mut b) = pair_with_file();
         let editor = process();
@@ -310,7 +311,8 @@ fn c2_an_unseen_save_joins_the_conflict_when_a_refill_replaces_a_third_workstati
         a.save(&editor, "p/f", "ann", style).unwrap();
         sync(&mut a, &mut b);
         assert_eq!(b.peek("p/f"), "cy", "{style:?}");
-        assert_eq!(b.sides("p"), ["ann", "bob"], "{style:?}");
+        assert_eq!(b.sides("p"), ["ann"], "{style:?}");
+        assert_eq!(b.peek("p/f.bak"), "bob", "{style:?}");
     }
 }
 
@@ -463,13 +465,10 @@ fn c13_a_late_save_conflicts_with_a_slow_one_that_has_since_been_deleted_or_rena
         a.is_lagging = false;
         sync(&mut a, &mut b);
         let case = format!("{keeps_backup} {renames} {has_heard}");
-        let file = if keeps_backup && renames { "/p/g" } else { "/p/f" };
+        // Only a save that found the name filled follows a rename.
+        let file = if renames && !has_heard { "/p/g" } else { "/p/f" };
         assert_eq!(hub.conflicts(), [file], "{case}");
-        // With Bob's save safe under another name, it is only an edit of a deleted file.
-        let (current, sides) =
-            if renames && !keeps_backup { ("ann", vec![]) } else { ("bob", vec!["ann"]) };
-        assert_eq!(a.peek(file), current, "{case}");
-        assert_eq!(a.sides("p"), sides, "{case}");
+        assert_eq!((a.peek(file), a.sides("p")), ("bob".into(), vec!["ann".into()]), "{case}");
     }
 }
 
@@ -518,7 +517,7 @@ fn c13_a_save_that_was_open_comes_back_where_it_was_opened_and_not_at_the_backup
 }
 
 #[test]
-fn c9_removing_a_backup_that_has_come_back_as_the_file_leaves_the_file_alone() {
+fn c11_removals_do_not_follow_a_rename_and_do_not_bury_the_edit_that_did() {
     let (hub, mut a, mut b) = pair_with_file();
     let mut c = third(&hub);
     c.names("p");
@@ -535,7 +534,8 @@ fn c9_removing_a_backup_that_has_come_back_as_the_file_leaves_the_file_alone() {
     b.unlink("p/f.bak").unwrap();
     b.connect();
     sync(&mut b, &mut a);
-    assert_eq!(hub.history("p/f"), ["v1", "deleted", "ann", "side:bob"]);
+    assert_eq!(hub.history("p/f"), ["ann", "side:bob"]);
+    assert_eq!(hub.history("p/f.bak"), ["v1", "ann", "side:deleted"]);
     assert_eq!(b.peek("p/f"), "ann");
 }
 
@@ -574,7 +574,7 @@ fn c2_choosing_a_version_of_the_names_new_file_does_not_hide_a_save_that_a_progr
     a.request(Change::Restore { file: entry.id, version: 1, base: Some(entry.made_by) });
     a.write(&editor, "p/f", "ann");
     sync(&mut a, &mut b);
-    assert_eq!(b.sides("p"), ["ann", "bob"]);
+    assert_eq!(b.sides("p"), ["ann"]);
 }
 
 #[test]
@@ -645,7 +645,7 @@ fn c10_a_file_that_comes_back_is_no_longer_taken_for_the_one_that_succeeded_it()
 }
 
 #[test]
-fn c13_a_late_save_follows_its_content_into_the_conflict_that_has_brought_that_back() {
+fn c13_late_saves_follow_a_rename_and_are_judged_there() {
     let (hub, mut a, mut b, editor) = replaced();
     let mut c = third(&hub);
     c.read(&process(), "p/f");
@@ -655,8 +655,8 @@ fn c13_a_late_save_follows_its_content_into_the_conflict_that_has_brought_that_b
     a.write(&editor, "p/f", "ann");
     c.connect();
     sync(&mut c, &mut b);
-    assert_eq!(hub.history("p/f.bak"), ["bob"]);
-    assert_eq!((b.peek("p/f"), b.sides("p")), ("bob".into(), vec!["ann".into(), "cy".into()]));
+    assert_eq!(hub.history("p/f.bak"), ["bob", "side:ann", "side:cy"]);
+    assert_eq!(b.stat("p/f"), Err(Errno::NotFound));
 }
 
 #[test]
@@ -689,56 +689,41 @@ fn c2_a_refill_is_judged_against_the_file_that_its_queued_rename_really_moved() 
 }
 
 #[test]
-fn r3_the_kernel_hears_when_a_queued_save_returns_to_its_name_from_a_deleted_backup() {
+fn r3_a_queued_save_stays_at_its_name_while_its_file_is_renamed_and_deleted() {
     let (_hub, mut a, mut b) = pair_with_file();
     a.stall_uploads_from = 0;
     a.write(&process(), "p/f", "queued");
+    let queued = a.stat("p/f").unwrap();
     empty(&mut b, &process(), true);
     a.run();
-    a.invalidations.clear();
+    assert_eq!([a.peek("p/f"), a.peek("p/f.bak")], ["queued", "v1"]);
+    assert_ne!(a.stat("p/f.bak").unwrap().node, queued.node);
     b.unlink("p/f.bak").unwrap();
     sync(&mut b, &mut a);
-    assert_eq!(a.peek("p/f"), "queued");
-    let (folder, name) = (a.stat("p").unwrap().node, Name::new("f").unwrap());
-    assert!(a.invalidations.contains(&Invalidation::Name { folder, name }));
+    assert_eq!(a.stat("p/f"), Ok(queued));
 }
 
 #[test]
-fn a_queued_new_file_keeps_its_name_when_a_file_that_was_moved_from_there_is_saved() {
-    let (hub, mut a, mut b) = pair_with_file();
-    let (anns, others) = (process(), process());
-    let opened = a.open_empty(&anns, "p/f").unwrap();
-    a.put(&opened, "moved");
-    b.rename(&process(), "p/f", "p/g").unwrap();
-    sync(&mut b, &mut a);
-    a.disconnect();
-    a.write(&others, "p/f", "new");
-    a.close(&anns, &opened);
-    assert_eq!(a.names("p"), ["f", "g"]);
-    assert_eq!([a.peek("p/f"), a.peek("p/g")], ["new", "moved"]);
-    a.connect();
-    sync(&mut a, &mut b);
-    assert_eq!([b.peek("p/f"), b.peek("p/g")], ["new", "moved"]);
-    assert_eq!(hub.conflicts(), [""; 0]);
-}
-
-#[test]
-fn a_committed_new_file_keeps_its_name_when_a_file_that_was_moved_from_there_is_saved() {
-    let (hub, mut a, mut b) = pair_with_file();
-    let (anns, others) = (process(), process());
-    let opened = a.open_empty(&anns, "p/f").unwrap();
-    a.put(&opened, "moved");
-    b.rename(&process(), "p/f", "p/g").unwrap();
-    sync(&mut b, &mut a);
-    a.write(&others, "p/f", "new");
-    sync(&mut a, &mut b);
-    a.disconnect();
-    a.close(&anns, &opened);
-    assert_eq!((a.names("p"), a.peek("p/f")), (vec!["f".to_owned(), "g".into()], "new".into()));
-    a.connect();
-    sync(&mut a, &mut b);
-    assert_eq!([b.peek("p/f"), b.peek("p/g")], ["new", "moved"]);
-    assert_eq!(hub.conflicts(), [""; 0]);
+fn c13_an_open_file_that_a_colleague_has_moved_conflicts_with_a_new_one_at_its_name() {
+    for is_committed in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let anns = process();
+        let opened = a.open_empty(&anns, "p/f").unwrap();
+        a.put(&opened, "late");
+        b.rename(&process(), "p/f", "p/g").unwrap();
+        sync(&mut b, &mut a);
+        a.write(&process(), "p/f", "new");
+        if is_committed {
+            sync(&mut a, &mut b);
+        }
+        a.disconnect();
+        a.close(&anns, &opened);
+        assert_eq!([a.peek("p/f"), a.peek("p/g")], ["late", "v1"]);
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/f"), ["new", "side:late"]);
+        assert_eq!(hub.history("p/g"), ["v1"]);
+    }
 }
 
 #[test]
@@ -768,6 +753,8 @@ fn r3_a_conflict_brings_back_a_save_that_was_made_at_the_name_and_followed_its_f
     c.connect();
     c.sync();
     assert_eq!(hub.history("p/f.bak"), ["bob", "cy"]);
+    a.is_lagging = false;
+    a.run();
     a.write(&editor, "p/f", "ann");
     sync(&mut a, &mut c);
     assert_eq!((c.peek("p/f"), c.sides("p")), ("cy".into(), vec!["ann".into()]));

@@ -262,13 +262,32 @@ fn writes_to_an_unlinked_file_go_to_history_and_bring_nothing_back() {
     let writer = process();
     for file in ["p/f", "p/anonymous"] {
         let opened = a.open(&writer, file, OpenFlags::default()).unwrap();
-        a.unlink(file).unwrap();
+        a.unlink_as(&writer, file).unwrap();
         a.put(&opened, "late");
         a.close(&writer, &opened);
     }
     a.sync();
     assert!(a.names("p").is_empty() && hub.find("p/anonymous").is_none());
     assert_eq!(hub.history("p/f"), ["v1", "deleted", "unfinished:late"]);
+}
+
+#[test]
+fn an_open_new_file_that_another_program_replaces_is_kept() {
+    for style in [Style::Rsync, Style::Vim, Style::Blender, Style::Tar] {
+        let (hub, mut a, _b) = pair();
+        let writer = process();
+        let opened = a.open_empty(&writer, "p/f").unwrap();
+        a.put(&opened, "first");
+        a.save(&process(), "p/f", "second", style).unwrap();
+        a.close(&writer, &opened);
+        a.sync();
+        assert_eq!(a.peek("p/f"), "second", "{style:?}");
+        match style {
+            Style::Vim => assert_eq!(hub.history("p/f~"), ["unfinished:first", "deleted"]),
+            Style::Blender => assert_eq!(hub.history("p/f1"), ["first"]),
+            _ => assert_eq!(hub.history("p/f"), ["second", "unfinished:first"], "{style:?}"),
+        }
+    }
 }
 
 #[test]

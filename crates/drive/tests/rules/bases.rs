@@ -1,0 +1,178 @@
+//! What counts as a base: nothing read, a miss, and reads that must not be forgotten.
+
+use std::time::Duration;
+
+use crate::support::*;
+
+fn assert_ann_lost(hub: &Hub, station: &mut Station, file: &str, case: impl std::fmt::Debug) {
+    station.sync();
+    assert_eq!(hub.conflicts(), [format!("/{file}")], "{case:?}");
+    assert_eq!(station.peek(file), "bob", "{case:?}");
+    assert_eq!(hub.history(file).last().unwrap(), "side:ann", "{case:?}");
+}
+
+/// Takes a file from its name, and lets the hub hear of that.
+fn empty(station: &mut Station, caller: &Caller, file: &str, renames: bool) {
+    match renames {
+        true => station.rename(caller, file, &format!("{file}~")).unwrap(),
+        false => station.unlink_as(caller, file).unwrap(),
+    }
+    station.sync();
+}
+
+#[test]
+fn c8_the_author_of_a_file_that_is_replaced_unread_is_told() {
+    for (style, reads) in Style::ALL.map(|it| [(it, false), (it, true)]).concat() {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        if reads {
+            b.read(&editor, "p/f");
+        }
+        b.save(&editor, "p/f", "bob", style).unwrap();
+        sync(&mut b, &mut a);
+        assert_eq!(hub.history("p/f"), ["v1", "bob"]);
+        assert_eq!(a.status().notices.len(), usize::from(!reads), "{style:?} {reads}");
+    }
+}
+
+/// Ann's program has found `p/f` missing, and Bob has created it since.
+fn missed(looker: &Caller) -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair();
+    assert_eq!(a.look(looker, "p/f"), Err(Errno::NotFound));
+    b.write(&process(), "p/f", "bob");
+    a.run();
+    (hub, a, b)
+}
+
+#[test]
+fn c19_a_miss_binds_its_process_for_good() {
+    for style in Style::ALL {
+        let editor = process();
+        let (hub, mut a, _b) = missed(&editor);
+        hub.pass(Duration::from_secs(3600));
+        a.restart();
+        a.read(&process(), "p/f");
+        a.save(&editor, "p/f", "ann", style).unwrap();
+        assert_ann_lost(&hub, &mut a, "p/f", style);
+    }
+}
+
+#[test]
+fn c19_a_miss_binds_a_slow_save() {
+    for (looker, renames) in
+        [process(), shell()].map(|it| [(it.clone(), false), (it, true)]).concat()
+    {
+        let (hub, mut a, _b) = missed(&looker);
+        empty(&mut a, &looker, "p/f", renames);
+        a.write(&looker, "p/f", "ann");
+        assert_ann_lost(&hub, &mut a, "p/f", (&looker.program, renames));
+    }
+}
+
+#[test]
+fn c19_a_miss_binds_its_users_other_programs_for_ten_minutes() {
+    for (seconds, last) in [(590, "side:ann"), (610, "ann")] {
+        let (hub, mut a, _b) = missed(&process());
+        hub.pass(Duration::from_secs(seconds));
+        a.write(&process(), "p/f", "ann");
+        assert_eq!(hub.history("p/f"), ["bob", last]);
+    }
+}
+
+#[test]
+fn c19_a_miss_ends_with_a_read_or_a_save_made_here_and_leaves_a_rename_a_move() {
+    let editor = process();
+    let (hub, mut a, _b) = missed(&editor);
+    a.read(&editor, "p/f");
+    a.write(&editor, "p/f", "ann");
+    assert!(a.look(&editor, "p/g").is_err() && a.look(&editor, "p/h").is_err());
+    a.write(&process(), "p/g", "other");
+    a.write(&editor, "p/g", "ann");
+    a.rename(&editor, "p/f", "p/h").unwrap();
+    a.sync();
+    assert_eq!([hub.history("p/h"), hub.history("p/g")], [["bob", "ann"], ["other", "ann"]]);
+}
+
+#[test]
+fn c19_a_missing_folder_is_a_miss_of_everything_in_it() {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    assert!(a.look(&editor, "p/out").is_err());
+    b.mkdir("p/out").unwrap();
+    b.write(&process(), "p/out/f", "bob");
+    a.run();
+    a.write(&editor, "p/out/f", "ann");
+    assert_ann_lost(&hub, &mut a, "p/out/f", ());
+}
+
+/// Ann's editor has read a file that Bob has saved since, and another of her programs has read again.
+fn outdated(file: &str) -> (Hub, Station, Station, Caller) {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    b.write(&process(), file, "v1");
+    sync(&mut b, &mut a);
+    a.read(&editor, file);
+    b.write(&process(), file, "bob");
+    a.run();
+    a.read(&process(), file);
+    (hub, a, b, editor)
+}
+
+#[test]
+fn c22_a_base_travels_with_a_rename() {
+    for (style, replaces) in Style::ALL.map(|it| [(it, false), (it, true)]).concat() {
+        let (hub, mut a, _b, editor) = outdated("p/f");
+        if replaces {
+            a.write(&editor, "p/g", "other");
+        }
+        a.rename(&editor, "p/f", "p/g").unwrap();
+        a.save(&editor, "p/g", "ann", style).unwrap();
+        assert_ann_lost(&hub, &mut a, "p/g", (style, replaces));
+    }
+}
+
+#[test]
+fn c22_a_name_that_looks_temporary_keeps_its_base_in_a_slow_save() {
+    for renames in [false, true] {
+        let (hub, mut a, _b, editor) = outdated("p/mix.temp.wav");
+        empty(&mut a, &editor, "p/mix.temp.wav", renames);
+        a.write(&editor, "p/mix.temp.wav", "ann");
+        assert_ann_lost(&hub, &mut a, "p/mix.temp.wav", renames);
+    }
+}
+
+#[test]
+fn c22_a_base_goes_with_its_path_when_a_colleague_replaces_the_folder() {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    b.mkdir("p/cut").unwrap();
+    b.write(&process(), "p/cut/f", "v1");
+    sync(&mut b, &mut a);
+    a.read(&editor, "p/cut/f");
+    b.rename(&process(), "p/cut", "p/old").unwrap();
+    b.mkdir("p/cut").unwrap();
+    b.write(&process(), "p/cut/f", "bob");
+    sync(&mut b, &mut a);
+    a.write(&editor, "p/cut/f", "ann");
+    assert_ann_lost(&hub, &mut a, "p/cut/f", ());
+}
+
+#[test]
+fn c6_taking_turns_at_one_scratch_name_makes_no_conflict_however_slow_the_steps() {
+    let (hub, a, b) = pair_with_file();
+    let mut turns = [(a, process()), (b, process())];
+    for turn in 0..6 {
+        let (station, editor) = &mut turns[turn % 2];
+        station.run();
+        station.read(editor, "p/f");
+        station.write(editor, "p/f@", &turn.to_string());
+        station.sync();
+        _ = station.unlink_as(editor, "p/f1");
+        for (from, to) in [("p/f", "p/f1"), ("p/f@", "p/f")] {
+            station.sync();
+            station.rename(editor, from, to).unwrap();
+        }
+        station.sync();
+        assert_eq!(hub.conflicts(), [""; 0], "{turn}");
+    }
+}

@@ -1,0 +1,75 @@
+//! Renders replace each other, and placeholders yield to frames.
+
+use crate::support::*;
+
+const FRAME: &str = "p/shot.1001.exr";
+
+fn renderer() -> Caller {
+    Caller { program: "blender".into(), ..process() }
+}
+
+#[test]
+fn c20_a_render_replaces_a_render_whatever_its_user_has_played() {
+    for style in Style::ALL {
+        let (hub, mut a, mut b) = pair();
+        let (anns, bobs) = (renderer(), renderer());
+        a.save(&anns, FRAME, "1", style).unwrap();
+        a.read(&process(), FRAME);
+        sync(&mut a, &mut b);
+        b.save(&bobs, FRAME, "2", style).unwrap();
+        sync(&mut b, &mut a);
+        a.save(&anns, FRAME, "3", style).unwrap();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history(FRAME), ["1", "2", "3"], "{style:?}");
+        assert_eq!(b.status().notices.len(), 1, "{style:?}");
+    }
+}
+
+#[test]
+fn c20_anything_else_conflicts() {
+    for case in ["painted", "moved there", "read first", "copied over", "no media"] {
+        let (hub, mut a, mut b) = pair();
+        let file = if case == "no media" { "p/shot.blend" } else { FRAME };
+        let anns = if case == "copied over" { process() } else { renderer() };
+        a.write(&renderer(), file, "1");
+        if case == "read first" {
+            a.read(&anns, file);
+        }
+        sync(&mut a, &mut b);
+        if case == "moved there" {
+            b.write(&renderer(), "p/other.exr", "2");
+            b.rename(&process(), "p/other.exr", file).unwrap();
+        } else {
+            b.write(&if case == "painted" { process() } else { renderer() }, file, "2");
+        }
+        sync(&mut b, &mut a);
+        a.write(&anns, file, "3");
+        assert_eq!(hub.history(file), ["1", "2", "side:3"], "{case}");
+    }
+}
+
+#[test]
+fn c21_placeholders_yield_to_a_frame_and_fills_that_race_conflict() {
+    for both_fill in [false, true] {
+        let (hub, mut a, mut b) = pair();
+        let (anns, bobs) = (renderer(), renderer());
+        for (station, renderer) in [(&mut a, &anns), (&mut b, &bobs)] {
+            station.names("p");
+            station.disconnect();
+            let opened = station.open_empty(renderer, FRAME).unwrap();
+            station.close(renderer, &opened);
+        }
+        a.connect();
+        b.connect();
+        sync(&mut a, &mut b);
+        b.write(&bobs, FRAME, "bob");
+        a.run();
+        if both_fill {
+            a.write(&anns, FRAME, "ann");
+        }
+        sync(&mut a, &mut b);
+        assert_eq!(a.peek(FRAME), "bob");
+        assert_eq!(a.sides("p"), if both_fill { vec!["ann"] } else { vec![] });
+        assert_eq!(hub.conflicts().len(), usize::from(both_fill));
+    }
+}
