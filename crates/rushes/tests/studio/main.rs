@@ -37,4 +37,5 @@ mod reservations;
 mod s3;
 mod saving;
 mod smb;
+mod stores;
 mod warming;

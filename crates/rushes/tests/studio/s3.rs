@@ -1,54 +1,131 @@
-//! The store over a real S3 service: MinIO, on loopback.
+//! R10: the store over a real S3 service, with the moods of one.
 
-use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
+use crate::support::s3::{AT_ONCE, Minio, S3, Treatment, free_address, spec_over};
 use crate::support::*;
 
-const ACCESS_KEY: &str = "rushes-test";
-const SECRET_KEY: &str = "rushes-test-secret";
+const PAIR: [(&str, usize); 2] = [("soho", 1), ("leith", 1)];
+const REEL: &str = "show/reel.mov";
 
-struct Minio(Child);
-
-impl Minio {
-    fn start(folder: &Path, address: SocketAddr) -> Self {
-        std::fs::create_dir_all(folder.join("footage")).unwrap();
-        let mut command = Command::new("minio");
-        command.arg("server").arg(folder).args(["--quiet", "--address", &address.to_string()]);
-        command.envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)]);
-        command.envs(
-            ["MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"].map(|name| (name, "off")),
-        );
-        let minio =
-            Self(command.stdout(Stdio::null()).spawn().expect("scripts/test installs minio"));
-        wait_until("MinIO listens", || TcpStream::connect(address).is_ok());
-        minio
+/// Stalls the tenth request that starts with `verb` for good, and throttles all for two seconds
+/// from the thirtieth.
+fn moody(verb: &'static str) -> impl FnMut(&str) -> Treatment + Send {
+    let (mut count, mut throttled_until) = (0, Instant::now());
+    move |request| {
+        let is_counted = request.starts_with(verb) && request.contains("/blocks/");
+        count += u32::from(is_counted);
+        match count {
+            10 if is_counted => return Treatment::Delay(10 * PATIENCE),
+            30 if is_counted => throttled_until = Instant::now() + Duration::from_secs(2),
+            _ => {}
+        }
+        if Instant::now() < throttled_until { Treatment::Throttle } else { AT_ONCE }
     }
 }
 
-impl Drop for Minio {
-    fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
-    }
+#[test]
+fn r10_a_stall_and_throttling_neither_restart_a_save_nor_fail_a_read() {
+    let s3 = S3::start();
+    let studio = Studio::up(&spec_over(s3.proxy.address, &PAIR));
+    let (author, reader) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let reel = random_bytes(1, 64 * MIB);
+    s3.proxy.set(moody("PUT"));
+    author.write(REEL, &reel);
+    author.rushes(&["sync", ".", "--archived"]);
+    let log = std::fs::read_to_string(studio.node("soho-1").unwrap().log).unwrap();
+    assert!(!log.contains("cannot upload"), "the save was started again:\n{log}");
+
+    reader.sync();
+    s3.proxy.set(moody("GET"));
+    assert!(reader.read(REEL) == reel);
 }
 
-fn studio_over(address: SocketAddr) -> Studio {
-    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
-    let arguments = ["--s3-bucket", "footage", "--s3-endpoint", &format!("http://{address}")];
-    spec.store_arguments = arguments.map(str::to_owned).into();
-    let keys = [("AWS_ACCESS_KEY_ID", ACCESS_KEY), ("AWS_SECRET_ACCESS_KEY", SECRET_KEY)];
-    spec.environment = keys.map(|(name, key)| (name.to_owned(), key.to_owned())).into();
-    Studio::up(&spec)
+#[test]
+fn a_render_that_is_read_while_it_is_archived_is_neither_polled_for_nor_read_back() {
+    const BLOCKS: usize = 48;
+    let s3 = S3::start();
+    let mut spec = spec_over(s3.proxy.address, &[("soho", 4), ("leith", 1)]);
+    spec.mount_arguments.push("--upload-limit=20mbit".into());
+    let studio = Studio::up(&spec);
+    let (author, reader) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let reel = random_bytes(2, BLOCKS as u64 * MIB);
+    author.write(REEL, &reel);
+    sync(&author, &reader);
+    assert_eq!(author.status()["unarchived"], 1);
+    assert!(reader.read(REEL) == reel);
+    author.rushes(&["sync", ".", "--archived"]);
+
+    let answered = s3.proxy.take_answered();
+    let absent = answered.iter().filter(|answer| answer.is_absent).count();
+    assert!(absent <= 4 * BLOCKS, "{absent} requests for what was not there");
+    // The reader's own copy has to come out of the bucket.
+    let bytes: usize = answered.iter().map(|answer| answer.bytes).sum();
+    assert!(bytes < reel.len() * 3 / 2, "{bytes} bytes were read from the bucket");
+}
+
+#[test]
+fn a_huge_files_receipt_is_walked_in_parallel_and_one_changed_byte_costs_few_requests() {
+    const FILE_GIB: u64 = 8;
+    let s3 = S3::start();
+    let studio = Studio::up(&spec_over(s3.proxy.address, &[("soho", 1)]));
+    let author = studio.workstation("soho-1");
+    author.write(REEL, "");
+    let marked_at = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let marks = marked_at.clone();
+    let latency = Duration::from_millis(200);
+    s3.proxy.set(move |request| {
+        if !request.starts_with("PUT") || !request.contains("/whole/") {
+            return AT_ONCE;
+        }
+        marks.lock().unwrap().push(Instant::now());
+        Treatment::Delay(latency)
+    });
+    let open = || File::options().write(true).open(author.path(REEL)).unwrap();
+    let file = open();
+    // Sparse, with enough blocks under each index block for it to be marked, and no two alike.
+    for mib in (0..FILE_GIB * KIB).step_by(4) {
+        let text = if mib % 256 == 4 { mib.to_string() } else { "x".into() };
+        file.write_all_at(text.as_bytes(), mib * MIB + 100_000).unwrap();
+    }
+    drop(file);
+    author.sync();
+    let marked_at = marked_at.lock().unwrap().clone();
+    let (count, span) = (marked_at.len() as u32, *marked_at.last().unwrap() - marked_at[0]);
+    assert!(count >= 8 && span < latency * count / 2, "{count} marks took {span:?}");
+
+    s3.proxy.take_answered();
+    open().write_all_at(b"y", 10).unwrap();
+    author.sync();
+    let requests = s3.proxy.take_answered().into_iter().map(|answer| answer.request);
+    let requests: Vec<_> = requests.filter(|request| !request.contains("/v1/id")).collect();
+    assert!(requests.len() <= 12, "{requests:#?}");
+}
+
+/// Some services ignore `If-None-Match`, and the write would give the bucket another id.
+#[test]
+fn a_store_that_restarts_never_writes_the_buckets_id() {
+    let s3 = S3::start();
+    let studio = Studio::up(&spec_over(s3.proxy.address, &[("soho", 1)]));
+    let writes = Arc::new(AtomicUsize::new(0));
+    let counted = writes.clone();
+    s3.proxy.set(move |request| {
+        counted.fetch_add(request.starts_with("PUT /footage/v1/id").into(), Relaxed);
+        AT_ONCE
+    });
+    studio.crash_and_restart("store-1");
+    assert_eq!(writes.load(Relaxed), 0);
 }
 
 #[test]
 fn saves_reach_the_bucket_and_outlive_the_author_the_store_and_an_s3_outage() {
-    let folder = tempfile::tempdir().unwrap();
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let (folder, address) = (tempfile::tempdir().unwrap(), free_address());
     let minio = Minio::start(folder.path(), address);
-    let studio = studio_over(address);
+    let studio = Studio::up(&spec_over(address, &PAIR));
     let (author, reader) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
     let (reel, notes) = (random_bytes(1, 40 * MIB), random_bytes(2, 30 * KIB));
     author.write("show/reel.mov", &reel);

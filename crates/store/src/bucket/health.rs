@@ -41,7 +41,7 @@ impl Latency {
 
     /// Few requests take longer. `None` until one has been answered.
     pub fn late(&self) -> Option<Duration> {
-        self.0.lock().map(|it| it.mean + (3 * it.deviation).max(it.mean / 2).max(MIN_LATE_MARGIN))
+        self.0.lock().map(|it| it.mean + (4 * it.deviation).max(it.mean / 2).max(MIN_LATE_MARGIN))
     }
 
     pub fn unloaded(&self) -> Duration {

@@ -4,6 +4,7 @@ mod files;
 mod mapping;
 mod pairs;
 mod power;
+pub mod s3;
 mod steps;
 mod studio;
 

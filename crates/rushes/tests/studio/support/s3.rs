@@ -1,0 +1,161 @@
+//! A real S3 service, MinIO on loopback, and a proxy before it that delays, throttles and counts.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use super::{Spec, Studio, wait_until};
+
+const ACCESS_KEY: &str = "rushes-test";
+const SECRET_KEY: &str = "rushes-test-secret";
+
+pub struct Minio(Child);
+
+impl Minio {
+    pub fn start(folder: &Path, address: SocketAddr) -> Self {
+        std::fs::create_dir_all(folder.join("footage")).unwrap();
+        let mut command = Command::new("minio");
+        command.arg("server").arg(folder).args(["--quiet", "--address", &address.to_string()]);
+        command.envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)]);
+        command.envs(
+            ["MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"].map(|name| (name, "off")),
+        );
+        let minio =
+            Self(command.stdout(Stdio::null()).spawn().expect("scripts/test installs minio"));
+        wait_until("MinIO listens", || TcpStream::connect(address).is_ok());
+        minio
+    }
+}
+
+impl Drop for Minio {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+pub fn free_address() -> SocketAddr {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+}
+
+pub fn store_arguments(endpoint: SocketAddr) -> [String; 2] {
+    ["--s3-bucket=footage".into(), format!("--s3-endpoint=http://{endpoint}")]
+}
+
+/// A studio whose stores use the S3 service at `endpoint`.
+pub fn spec_over(endpoint: SocketAddr, offices: &[(&str, usize)]) -> Spec {
+    let keys = [("AWS_ACCESS_KEY_ID", ACCESS_KEY), ("AWS_SECRET_ACCESS_KEY", SECRET_KEY)];
+    Spec {
+        store_arguments: store_arguments(endpoint).into(),
+        environment: keys.map(|(name, key)| (name.to_owned(), key.to_owned())).into(),
+        node_metrics: true,
+        ..Studio::spec(offices)
+    }
+}
+
+pub enum Treatment {
+    Delay(Duration),
+    Throttle,
+}
+
+pub const AT_ONCE: Treatment = Treatment::Delay(Duration::ZERO);
+
+type Rule = Box<dyn FnMut(&str) -> Treatment + Send>;
+
+/// Requests are named by their first line, such as `GET /footage/v1/id HTTP/1.1`.
+#[derive(Clone)]
+pub struct Proxy {
+    pub address: SocketAddr,
+    rule: Arc<Mutex<Rule>>,
+    answered: Arc<Mutex<Vec<Answered>>>,
+}
+
+pub struct Answered {
+    pub request: String,
+    pub is_absent: bool,
+    pub bytes: usize,
+}
+
+impl Proxy {
+    pub fn before(service: SocketAddr) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let rule: Rule = Box::new(|_| AT_ONCE);
+        let (address, rule) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(rule)));
+        let proxy = Self { address, rule, answered: Arc::default() };
+        let serving = proxy.clone();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let proxy = serving.clone();
+                thread::spawn(move || proxy.relay(client, service));
+            }
+        });
+        proxy
+    }
+
+    pub fn set(&self, rule: impl FnMut(&str) -> Treatment + Send + 'static) {
+        *self.rule.lock().unwrap() = Box::new(rule);
+    }
+
+    /// What the service has answered since this was last asked.
+    pub fn take_answered(&self) -> Vec<Answered> {
+        std::mem::take(&mut self.answered.lock().unwrap())
+    }
+
+    fn relay(&self, client: TcpStream, service: SocketAddr) -> io::Result<()> {
+        let service = TcpStream::connect(service)?;
+        client.set_nodelay(true).and(service.set_nodelay(true))?;
+        let (mut client, mut service) = (BufReader::new(client), BufReader::new(service));
+        loop {
+            let (head, body) = read_message(&mut client, true)?;
+            let request = head.lines().next().unwrap_or_default().to_owned();
+            let treatment = self.rule.lock().unwrap()(&request);
+            let Treatment::Delay(delay) = treatment else {
+                client
+                    .get_mut()
+                    .write_all(b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\n\r\n")?;
+                continue;
+            };
+            thread::sleep(delay);
+            service.get_mut().write_all(&[head.as_bytes(), &body].concat())?;
+            let (head, body) = read_message(&mut service, !head.starts_with("HEAD"))?;
+            let is_absent = head.starts_with("HTTP/1.1 404");
+            let answer = Answered { request, is_absent, bytes: body.len() };
+            self.answered.lock().unwrap().push(answer);
+            client.get_mut().write_all(&[head.as_bytes(), &body].concat())?;
+        }
+    }
+}
+
+fn read_message(from: &mut impl BufRead, has_body: bool) -> io::Result<(String, Vec<u8>)> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        if from.read_line(&mut head)? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    let length = |line: &str| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok();
+    let mut body = Vec::new();
+    let length = head.lines().find_map(length).filter(|_| has_body).unwrap_or(0);
+    from.take(length).read_to_end(&mut body)?;
+    Ok((head, body))
+}
+
+/// MinIO behind a proxy, gone when dropped.
+pub struct S3 {
+    pub proxy: Proxy,
+    pub service: SocketAddr,
+    _minio: Minio,
+    _folder: tempfile::TempDir,
+}
+
+impl S3 {
+    pub fn start() -> Self {
+        let (folder, service) = (tempfile::tempdir().unwrap(), free_address());
+        let minio = Minio::start(folder.path(), service);
+        Self { proxy: Proxy::before(service), service, _minio: minio, _folder: folder }
+    }
+}
