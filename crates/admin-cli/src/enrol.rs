@@ -226,7 +226,7 @@ impl Join {
 
 /// Changes the addresses in a workstation's or a store's folder. The node tells the hub when it
 /// next starts.
-pub fn readdress(mut enrolment: Enrolment, addresses: &Addresses) -> Result<()> {
+pub async fn readdress(mut enrolment: Enrolment, addresses: &Addresses) -> Result<()> {
     let Member { name, role, .. } = &enrolment.member;
     ensure!(
         *role != Role::Hub,
@@ -237,7 +237,7 @@ pub fn readdress(mut enrolment: Enrolment, addresses: &Addresses) -> Result<()> 
     (enrolment.listen, enrolment.advertise) =
         Addresses { listen, advertise: addresses.advertise.clone() }.resolve(*role)?;
     enrolment.save()?;
-    let (listen, address) = (enrolment.listen, enrolment.advertised_address()?);
+    let (listen, address) = (enrolment.listen, enrolment.advertised_address().await?);
     println!("Restart {name}. It will listen on {listen}, and be dialled at {address}.");
     Ok(())
 }

@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{env, fmt};
 
 use rushes_format::{ReceiptKey, Role, StudioSecret, codec};
@@ -17,6 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Roster;
 
+/// How often a running machine looks whether its network has given it another address.
+pub const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A hub's old address is as good as its new one for finding which way it lies.
+const ROUTE_NAME_AGE: Duration = Duration::from_secs(30);
 const ENROLMENT_FILE: &str = "enrolment";
 const ROSTER_FILE: &str = "roster";
 const OWNER_ONLY: u32 = 0o700;
@@ -159,9 +164,10 @@ impl Enrolment {
     }
 
     /// Where others should dial this machine, as `host:port`. With no route to the hub, as when a
-    /// laptop starts offline, it is the address that the machine joined with. May resolve names.
-    pub fn advertised_address(&self) -> Result<String> {
+    /// laptop starts offline, it is the address that the machine last told the hub. May wait for DNS.
+    pub async fn advertised_address(&self) -> Result<String> {
         advertised_address(self.advertise.as_deref(), self.listen, &self.hubs)
+            .await
             .or_else(|error| self.member.address.clone().ok_or(error))
     }
 
@@ -179,7 +185,7 @@ impl Enrolment {
 }
 
 /// The address given; else the one listened on; else, for a wildcard, the one that faces the hub.
-pub(crate) fn advertised_address(
+pub(crate) async fn advertised_address(
     given: Option<&str>,
     listen: SocketAddr,
     hubs: &[String],
@@ -191,12 +197,20 @@ pub(crate) fn advertised_address(
         return Ok(listen.to_string());
     }
     // Connecting a UDP socket picks a route and sends nothing.
-    let facing = |hub: &String| {
+    let facing = |hub: SocketAddr| {
         let socket = UdpSocket::bind((listen.ip(), 0))?;
         socket.connect(hub)?;
         socket.local_addr()
     };
-    let (hub, local) = (hubs.iter().find_map(|hub| Some((hub, facing(hub).ok()?))))
+    let mut route = None;
+    for hub in hubs {
+        let addresses = rushes_wire::resolve(hub, ROUTE_NAME_AGE).await.unwrap_or_default();
+        if let Some(local) = addresses.into_iter().find_map(|address| facing(address).ok()) {
+            route = Some((hub, local));
+            break;
+        }
+    }
+    let (hub, local) = route
         .ok_or_else(|| EnrolmentError::NoAddress(format!("no route to {}", hubs.join(", "))))?;
     Ok(match hub.rsplit_once(':') {
         // Debian resolves a machine's own name to loopback. This machine is that hub's, and
@@ -237,10 +251,10 @@ impl fmt::Debug for GossipKey {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_node_on_a_hubs_machine_goes_by_that_hubs_name() {
+    #[tokio::test]
+    async fn a_node_on_a_hubs_machine_goes_by_that_hubs_name() {
         let everywhere = "0.0.0.0:7701".parse().unwrap();
-        let address = advertised_address(None, everywhere, &["localhost:7700".into()]);
+        let address = advertised_address(None, everywhere, &["localhost:7700".into()]).await;
         assert_eq!(address.unwrap(), "localhost:7701");
     }
 }

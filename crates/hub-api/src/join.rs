@@ -96,7 +96,7 @@ pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinEr
     let Settings { folder, name, listen, advertise } = settings;
     Enrolment::prepare_folder(&folder)?;
     let key = MachineKey::generate()?;
-    let address = advertised_address(advertise.as_deref(), listen, &token.hubs)?;
+    let address = advertised_address(advertise.as_deref(), listen, &token.hubs).await?;
     let application = Application::new(token.secret, name, address, &key)?;
 
     let Admission { member, authority, certificate, secrets, roster } =

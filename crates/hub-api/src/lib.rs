@@ -15,7 +15,8 @@ mod token;
 
 pub use client::{Answered, Feed, FeedItem, HubClient, Paged, Watcher};
 pub use enrolment::{
-    Enrolment, EnrolmentError, GossipKey, Secrets, default_data_folder, default_port,
+    ADDRESS_CHECK_INTERVAL, Enrolment, EnrolmentError, GossipKey, Secrets, default_data_folder,
+    default_port,
 };
 pub use error::HubError;
 pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};

@@ -109,6 +109,7 @@ impl Gossip {
                 command = commands.recv() => match command {
                     Some(Command::Suspect(id)) => self.membership.handle_suspicion(id, self.started.elapsed()),
                     Some(Command::CallRoll) => self.membership.call_roll(),
+                    Some(Command::Move(address)) => self.membership.handle_move(address, self.started.elapsed()),
                     Some(Command::Leave) => {
                         self.membership.handle_leave();
                         self.transmit().await;

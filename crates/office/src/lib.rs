@@ -27,7 +27,7 @@ pub struct OfficeConfig {
     pub office: String,
     /// The UDP address to bind: the same as the peer server's TCP one.
     pub listen: SocketAddr,
-    /// Where other machines reach both.
+    /// Where other machines reach both, until [`Office::set_address`].
     pub advertise: SocketAddr,
     pub weight: u32,
     pub disk: DiskId,
@@ -53,6 +53,7 @@ struct Enrolled {
 enum Command {
     Suspect(MachineId),
     CallRoll,
+    Move(SocketAddr),
     Leave,
 }
 
@@ -98,6 +99,13 @@ impl Office {
     ) {
         let enrolled = Enrolled { addresses, revoked };
         self.enrolled.send_if_modified(|old| std::mem::replace(old, enrolled) != *old);
+    }
+
+    /// Says where other machines reach this one now. If that is news, it rejoins from there.
+    pub async fn set_address(&self, address: SocketAddr) {
+        if self.roster().member(self.id).is_some_and(|me| me.address != address) {
+            let _ = self.commands.send(Command::Move(address)).await;
+        }
     }
 
     /// Reports a reset connection or a silence. The machine is checked at once. Only if it does not

@@ -174,6 +174,14 @@ impl Membership {
         self.settle();
     }
 
+    /// This machine has another address.
+    pub fn handle_move(&mut self, address: SocketAddr, now: Duration) {
+        tracing::info!(%address, "this machine has a new address; rejoining the office");
+        self.agenda.now = now;
+        self.be_reborn_at(address, self.me().generation);
+        self.settle();
+    }
+
     pub fn handle_leave(&mut self) {
         let _ = self.foca.leave_cluster(&mut self.agenda);
         // Nobody is left to repeat the news if these are lost, so say it more widely.
@@ -334,7 +342,11 @@ impl Membership {
 
     fn be_reborn(&mut self, after_generation: u64) {
         tracing::info!("the office had given this machine up for dead; rejoining");
-        let me = Member { generation: after_generation.saturating_add(1), ..self.me() };
+        self.be_reborn_at(self.me().address, after_generation);
+    }
+
+    fn be_reborn_at(&mut self, address: SocketAddr, after_generation: u64) {
+        let me = Member { address, generation: after_generation.saturating_add(1), ..self.me() };
         let alive = |r: &Record| Record::new(*r.id(), r.incarnation(), State::Alive);
         let members: Vec<Record> = self.foca.iter_members().map(alive).collect();
         let (contacts, outbox) =

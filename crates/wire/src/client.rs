@@ -6,14 +6,13 @@ use std::marker::PhantomData;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio::net::ToSocketAddrs;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -25,12 +24,14 @@ use crate::protocol::Limits;
 use crate::socket::Socket;
 use crate::{
     Error, Fingerprint, Identity, Message, Peer, Priority, Protocol, Result, RoundTrip,
-    certificates, tls,
+    certificates, resolve, tls,
 };
 
 /// Calls beyond this many on one connection fail with [`Error::Busy`].
 pub const MAX_OPEN_CALLS: usize = 8192;
 const MAX_UNSENT_NOTIFICATIONS: usize = 8192;
+/// Whoever dials again this much later finds a machine whose name has moved.
+const NAME_REFRESH_AGE: Duration = Duration::from_secs(1);
 
 /// Who must be at the other end.
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +63,7 @@ impl<P: Protocol> Connection<P> {
     /// Returns once the other machine has proved who it is. To save a round trip it does not wait
     /// for that machine's verdict on this one: a refusal fails the first call.
     pub async fn connect(
-        address: impl ToSocketAddrs + Display,
+        address: impl Display,
         identity: &Identity,
         expect: Expect,
     ) -> Result<Self> {
@@ -81,7 +82,7 @@ impl<P: Protocol> Connection<P> {
 
     /// Connects to a hub of the studio whose authority has this fingerprint, without a certificate.
     pub async fn connect_as_applicant(
-        address: impl ToSocketAddrs + Display,
+        address: impl Display,
         authority: Fingerprint,
     ) -> Result<Self> {
         let settings = tls::applicant(authority);
@@ -187,7 +188,7 @@ impl Drop for Shared {
 }
 
 async fn dial<P: Protocol>(
-    address: impl ToSocketAddrs + Display,
+    address: impl Display,
     settings: Arc<ClientConfig>,
     source_ip: Option<IpAddr>,
     expect: Expect,
@@ -195,7 +196,7 @@ async fn dial<P: Protocol>(
     let shown = address.to_string();
     let unreachable = |cause| Error::Unreachable { address: shown.clone(), cause };
     let handshake = async {
-        let socket = open_socket(address, source_ip).await?;
+        let socket = open_socket(&shown, source_ip).await?;
         let name = ServerName::try_from(certificates::SERVER_NAME).expect("a valid host name");
         let connector = TlsConnector::from(settings);
         let connector = connector.with_alpn(vec![P::NAME.into()]);
@@ -222,12 +223,9 @@ async fn dial<P: Protocol>(
 }
 
 /// Tries each address that the name resolves to.
-async fn open_socket(
-    address: impl ToSocketAddrs,
-    source_ip: Option<IpAddr>,
-) -> std::io::Result<Socket> {
+async fn open_socket(address: &str, source_ip: Option<IpAddr>) -> std::io::Result<Socket> {
     let mut result = Err(std::io::Error::other("the name has no address"));
-    for candidate in tokio::net::lookup_host(address).await?.collect::<Vec<_>>() {
+    for candidate in resolve(address, NAME_REFRESH_AGE).await? {
         result = Socket::connect(candidate, source_ip).await;
         if result.is_ok() {
             break;

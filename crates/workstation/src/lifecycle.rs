@@ -52,7 +52,7 @@ impl Workstation {
         let identity = enrolment.identity()?;
         let hub = HubClient::for_node(enrolment, &identity);
         let feed = hub.follow(local.peek(|drive| drive.position()));
-        let (swarm, stores) = network::join_swarm(&config, identity).await?;
+        let (swarm, stores) = network::join_swarm(&config, identity)?;
         let control_socket = data.join(control::SOCKET_NAME);
         let listener = control::server::bind(&control_socket)
             .with_context(|| format!("cannot listen on {}", control_socket.display()))?;
@@ -84,6 +84,7 @@ impl Workstation {
         parts.spawn(publish::early::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));
+        parts.spawn(network::follow_address(parts.clone(), enrolment.clone()));
         parts.spawn(report::run(parts.clone()));
         parts.spawn(space::run(parts.clone()));
         parts.spawn(desktop::run(notice_receiver));

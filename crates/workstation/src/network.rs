@@ -1,27 +1,34 @@
-//! Joining the office's swarm, and keeping it told of the hub's roster.
+//! Joining the office's swarm, and keeping it told of the hub's roster and this machine's address.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::join_all;
 use rushes_cache::Cache;
-use rushes_hub_api::{Enrolment, Roster};
+use rushes_hub_api::{ADDRESS_CHECK_INTERVAL, Contact, Enrolment, Roster};
 use rushes_office::{Office, OfficeConfig, weight_for_cache};
 use rushes_store::StoreClient;
 use rushes_swarm::Swarm;
 use rushes_wire::Identity;
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use crate::{Config, Parts};
 
+/// A name that takes longer is left for the next round, so that it holds up no revocation.
+const NAME_PATIENCE: Duration = Duration::from_millis(500);
+const NAME_REFRESH_AGE: Duration = Duration::from_secs(10);
+
 /// Returns the swarm, and the way to tell it of the stores' addresses.
-pub(crate) async fn join_swarm(
+pub(crate) fn join_swarm(
     config: &Config,
     identity: Identity,
 ) -> anyhow::Result<(Swarm, watch::Sender<Vec<String>>)> {
     let Enrolment { folder, member, secrets, listen, .. } = &config.enrolment;
     let cache = Cache::open(&config.cache_folder, config.cache_bytes)?;
-    let advertised = config.enrolment.advertised_address()?;
+    let last_address = member.address.as_ref().and_then(|address| address.parse().ok());
     let office = Office::start(OfficeConfig {
         id: member.id,
         office: member
@@ -29,8 +36,8 @@ pub(crate) async fn join_swarm(
             .clone()
             .context("this machine has no office; join again with --office")?,
         listen: *listen,
-        // Offline, a name may not resolve, and the drive must start all the same.
-        advertise: resolve(&advertised).await.unwrap_or(*listen),
+        // The drive must not wait for DNS, or for a network. `follow_address` puts this right.
+        advertise: last_address.unwrap_or(*listen),
         weight: config.weight.unwrap_or_else(|| weight_for_cache(config.cache_bytes)),
         disk: cache.disk_id(),
         gossip_key: secrets.gossip.0,
@@ -55,14 +62,30 @@ pub(crate) async fn follow_roster(parts: Arc<Parts>, stores: watch::Sender<Vec<S
     loop {
         let roster = rosters.borrow_and_update().clone();
         stores.send_replace(store_addresses(&roster));
-        let mut peers = Vec::new();
-        for peer in &roster.peers {
-            peers.extend(resolve(&peer.address).await.map(|address| (peer.id, address)));
-        }
+        let find = async |peer: &Contact| {
+            Some((peer.id, timeout(NAME_PATIENCE, resolve(&peer.address)).await.ok()??))
+        };
+        let peers =
+            Vec::from_iter(join_all(roster.peers.iter().map(find)).await.into_iter().flatten());
+        let is_short = peers.len() < roster.peers.len();
         parts.swarm.office().set_enrolled(peers, roster.revoked.iter().copied().collect());
-        if rosters.changed().await.is_err() {
-            return;
+        tokio::select! {
+            changed = rosters.changed() => if changed.is_err() { return },
+            () = sleep(ADDRESS_CHECK_INTERVAL), if is_short => {}
         }
+    }
+}
+
+/// DHCP may move a running machine, or give it its first address long after it has started.
+pub(crate) async fn follow_address(parts: Arc<Parts>, mut enrolment: Enrolment) {
+    loop {
+        if let Ok(advertised) = enrolment.advertised_address().await
+            && let Some(address) = resolve(&advertised).await
+        {
+            parts.swarm.office().set_address(address).await;
+            enrolment.member.address = Some(advertised);
+        }
+        sleep(ADDRESS_CHECK_INTERVAL).await;
     }
 }
 
@@ -71,6 +94,10 @@ fn store_addresses(roster: &Roster) -> Vec<String> {
 }
 
 async fn resolve(address: &str) -> Option<SocketAddr> {
-    let found = tokio::net::lookup_host(address).await;
-    found.inspect_err(|error| tracing::warn!(%error, "cannot resolve {address}")).ok()?.next()
+    let found = rushes_wire::resolve(address, NAME_REFRESH_AGE).await;
+    found
+        .inspect_err(|error| tracing::debug!(%error, "cannot resolve {address}"))
+        .ok()?
+        .first()
+        .copied()
 }

@@ -83,7 +83,7 @@ impl Admin {
             Task::Status => status::show(folder, output).await,
             Task::Machines => machines::list(&session.await?, output).await,
             Task::Revoke { machine } => machines::revoke(&session.await?, &machine).await,
-            Task::Readdress(addresses) => readdress(load_enrolment(folder)?, &addresses),
+            Task::Readdress(addresses) => readdress(load_enrolment(folder)?, &addresses).await,
             Task::Invitations => machines::list_invitations(&session.await?, output).await,
             Task::Uninvite { invitation } => machines::uninvite(&session.await?, &invitation).await,
             Task::Users => access::list(&session.await?, output).await,

@@ -7,11 +7,11 @@ use rushes_format::Role;
 use rushes_ledger::Action;
 use rushes_wire::{Authority, Identity, Priority};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::HubClient;
 use crate::protocol::{Request, Response};
-use crate::{Enrolment, HubError, Roster};
+use crate::{ADDRESS_CHECK_INTERVAL, Enrolment, HubError, Roster};
 
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(6 * 60 * 60);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -59,14 +59,19 @@ fn differ_beyond_peers(a: &Roster, b: &Roster) -> bool {
 }
 
 async fn keep_current(hub: &HubClient, mut enrolment: Enrolment, identity: &Identity) {
+    let mut renewal_check = Instant::now();
     loop {
         hub.online().await;
         let chores = async {
             announce_address(hub, &mut enrolment).await?;
-            renew_if_due(hub, &mut enrolment, identity).await
+            if renewal_check <= Instant::now() {
+                renew_if_due(hub, &mut enrolment, identity).await?;
+                renewal_check = Instant::now() + RENEWAL_CHECK_INTERVAL;
+            }
+            Outcome::Ok(())
         };
         let delay = match chores.await {
-            Ok(()) => RENEWAL_CHECK_INTERVAL,
+            Ok(()) => ADDRESS_CHECK_INTERVAL,
             Err(error) => {
                 tracing::warn!(%error, "cannot bring this machine's enrolment up to date");
                 RETRY_DELAY
@@ -78,8 +83,7 @@ async fn keep_current(hub: &HubClient, mut enrolment: Enrolment, identity: &Iden
 
 /// A hub replica's address is part of the Raft membership, so it is never changed this way.
 async fn announce_address(hub: &HubClient, enrolment: &mut Enrolment) -> Outcome {
-    let copy = enrolment.clone();
-    let address = spawn_blocking(move || copy.advertised_address()).await??;
+    let address = enrolment.advertised_address().await?;
     if enrolment.member.role == Role::Hub || enrolment.member.address.as_ref() == Some(&address) {
         return Ok(());
     }

@@ -182,7 +182,7 @@ impl Backups {
 
 /// Has the running replica of this enrolment back up everything that is committed.
 pub async fn back_up_now(enrolment: &Enrolment) -> Result<Manifest> {
-    let (address, identity) = (enrolment.advertised_address()?, enrolment.identity()?);
+    let (address, identity) = (enrolment.advertised_address().await?, enrolment.identity()?);
     let replica =
         Connection::<BackupProtocol>::connect(&*address, &identity, Expect::Machine(identity.id()))
             .await

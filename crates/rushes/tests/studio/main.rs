@@ -23,6 +23,7 @@ mod locks;
 mod monitoring;
 mod mounting;
 mod names;
+mod networks;
 mod offline;
 mod old_kernels;
 mod outages;
