@@ -157,7 +157,12 @@ impl Hub {
     fn put_and_clear(&mut self, turn: Turn, put: Put) -> Option<Spot> {
         let at = self.site(put.at);
         if !turn.has(Bug::NewFolderStartsAfresh) {
-            self.inherit(turn, at, self.after_merges(put.former.unwrap_or(put.at.folder)));
+            self.inherit(
+                turn,
+                at,
+                put.base,
+                self.after_merges(put.former.unwrap_or(put.at.folder)),
+            );
         }
         let landed = match put.new.has_content() {
             true => self.put(turn, at, put.base, put.new),
@@ -169,11 +174,14 @@ impl Hub {
         landed
     }
 
-    /// A spot that was never filled takes over from the one that had its path.
-    fn inherit(&mut self, turn: Turn, at: Spot, former: Folder) {
+    /// At an empty spot where a save has missed nothing, it answers to the spot that had the path.
+    fn inherit(&mut self, turn: Turn, at: Spot, base: Option<Id>, former: Folder) {
         let Record { last, emptied_by, .. } = self.spots[at.moved_to(former)];
         let record = &mut self.spots[at];
-        if record.last.is_none() && last.is_some() {
+        let has_missed_nothing = record.last.is_none()
+            || record.is_last(base)
+            || turn.has(Bug::FormerFolderAloneIsChecked);
+        if record.content().is_none() && has_missed_nothing && last.is_some() {
             (record.last, record.emptied_by) = (last, emptied_by.or(Some(turn.by)));
         }
     }

@@ -83,6 +83,7 @@ fn every_planted_bug_is_caught() {
         (Bug::MovedRenderIsStillARender, in_turn(FARM, 2, 4), OutdatedSaveCommitted),
         (Bug::BasesIgnoreReplacedFolders, in_turn(FOLDERS, 1, 4), OutdatedSaveCommitted),
         (Bug::NewFolderStartsAfresh, in_turn(FOLDERS, 1, 4), OutdatedSaveCommitted),
+        (Bug::FormerFolderAloneIsChecked, in_turn(FOLDERS, 1, 5), OutdatedSaveCommitted),
         (Bug::SaveOvertakesItsFormerSpot, ALONE.sized(1, 1, 4), NeedlessConflict),
     ] {
         let found = search::exhaust(Scenario { bug: Some(bug), ..scenario });

@@ -270,5 +270,6 @@ pub enum Bug {
     MovedRenderIsStillARender,
     BasesIgnoreReplacedFolders,
     NewFolderStartsAfresh,
+    FormerFolderAloneIsChecked,
     SaveOvertakesItsFormerSpot,
 }

@@ -48,14 +48,16 @@ pub struct Bases {
 }
 
 impl Bases {
-    /// The base for `path`, which is `spot` now, and the folder that it comes from if that is another.
+    /// The base for `path`, which is `spot` now, and the folder that it comes from if that is
+    /// another. A miss ranks below any version.
     pub fn at(&self, path: Path, spot: Spot, bug: Option<Bug>) -> Option<(Base, Option<Folder>)> {
         let inherited = (self.in_former_folder(path, spot))
             .filter(|_| bug != Some(Bug::BasesIgnoreReplacedFolders))
             .map(|(base, former)| (base, Some(former)));
         let below_a_miss =
             self.missed_labels[usize::from(path.label)].then_some((Base::Missed, None));
-        self.by_spot[spot].map(|base| (base, None)).or(inherited).or(below_a_miss)
+        let known = [self.by_spot[spot].map(|base| (base, None)), inherited, below_a_miss];
+        known.into_iter().flatten().min_by_key(|(base, _)| *base == Base::Missed)
     }
 
     pub fn in_former_folder(&self, path: Path, spot: Spot) -> Option<(Base, Folder)> {
@@ -79,10 +81,12 @@ impl Bases {
     /// A miss asks only for an empty spot, which a removal would hand it.
     pub fn note_removal(&mut self, path: Path, spot: Spot, seen: Version, bug: Option<Bug>) {
         self.removed[spot] = Some(seen);
-        if let Some((Base::Missed, _)) = self.at(path, spot, bug)
-            && bug != Some(Bug::MissSurvivesARemoval)
-        {
-            self.set(path, spot, Base::Version(NO_VERSION));
+        match self.at(path, spot, bug) {
+            Some((Base::Missed, _)) if bug != Some(Bug::MissSurvivesARemoval) => {
+                self.set(path, spot, Base::Version(NO_VERSION));
+            }
+            Some((base, None)) => self.set(path, spot, base),
+            _ => {}
         }
     }
 
