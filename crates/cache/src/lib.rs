@@ -96,9 +96,14 @@ impl Cache {
             pinning: Mutex::new(()),
             watcher: OnceLock::new(),
         }));
-        // Pinned and protected copies may pass a lowered capacity; they stay.
-        let _ = cache.make_room(BlockId([0; 32]), 0, Standing::from(Class::Last));
+        cache.shrink_to_fit();
         Ok(cache)
+    }
+
+    /// Evicts down to the capacity, and further if the disk is nearly full. Pinned and protected
+    /// copies stay.
+    pub fn shrink_to_fit(&self) {
+        let _ = self.make_room(BlockId([0; 32]), 0, Standing::from(Class::Last));
     }
 
     pub fn disk_id(&self) -> DiskId {

@@ -424,8 +424,7 @@ impl Filesystem for Requests {
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         self.run(async move |volume| {
-            volume.workstation.durable().await;
-            reply.ok();
+            answer!(reply, volume.durable().await);
         });
     }
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 use rushes_hub_api::{Feed, FeedItem, HubError, Step, Watcher};
 use rushes_ledger::{Answer, FileId, News, Position, Query};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::{Parts, ask, scopes};
+use crate::{Parts, ask, scopes, space};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -86,11 +86,11 @@ pub(crate) async fn run(parts: Arc<Parts>, mut feed: Feed) {
         Follower { parts: &parts, position: None, has_followed: false, has_gap: false };
     loop {
         if !follower.has_gap || follower.position.is_none() {
-            follower.handle(feed.next().await);
+            follower.receive(feed.next().await).await;
         } else if let Err(error) = fill_gap(&parts).await {
             tracing::debug!(%error, "cannot ask the hub for what the feed missed");
             if let Ok(item) = timeout(RETRY_DELAY, feed.next()).await {
-                follower.handle(item);
+                follower.receive(item).await;
             }
         } else {
             follower.has_gap = false;
@@ -112,6 +112,22 @@ struct Follower<'a> {
 }
 
 impl Follower<'_> {
+    /// With no room to record it, a listing fails, and changes wait with the drive offline.
+    async fn receive(&mut self, mut item: FeedItem) {
+        let no_room = || HubError::Offline(space::NO_ROOM_FOR_NEWS.into());
+        if !space::can_record(self.parts, &item).await {
+            if let FeedItem::Listing { folder, .. } = item {
+                item = FeedItem::NotListed { folder, error: no_room() };
+            } else {
+                self.handle(FeedItem::Offline(no_room()));
+                while !space::can_record(self.parts, &item).await {
+                    sleep(space::CHECK_INTERVAL).await;
+                }
+            }
+        }
+        self.handle(item);
+    }
+
     fn handle(&mut self, item: FeedItem) {
         let Parts { local, following, .. } = &**self.parts;
         let listed =

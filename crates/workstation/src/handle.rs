@@ -9,6 +9,7 @@ use rushes_drive::{Content, DraftId, Drive, Need, NodeId, Now, Opened, SnapshotT
 use rushes_reader::Readers;
 use rushes_staging::{Draft, Snapshot, Spooling};
 
+use crate::journal::Claim;
 use crate::{Invalidations, Parts};
 
 /// A running workstation. Cheap to clone, and usable from any thread.
@@ -33,20 +34,26 @@ impl Workstation {
         self.0.local.satisfy(need).await;
     }
 
-    /// Returns once everything that the drive has been told is on disk.
-    pub async fn durable(&self) {
+    /// Returns once everything that the drive has been told is on disk. ENOSPC if even the
+    /// headroom has run out; it is then written when there is room.
+    pub async fn durable(&self) -> io::Result<()> {
         let journal = &self.0.local.journal;
-        journal.durable(journal.mark()).await;
+        journal.durable_unless_full(journal.mark()).await
     }
 
     /// Returns once the hub's news is on disk, and so may be shown. Usually it already is.
-    pub async fn showable(&self) {
-        self.0.local.journal.durable(self.0.local.view_mark()).await;
+    pub async fn showable(&self) -> io::Result<()> {
+        self.0.local.journal.durable_unless_full(self.0.local.view_mark()).await
     }
 
     /// ENOSPC if a new save could not be finished. Ask before opening a file to write.
     pub fn check_room(&self) -> io::Result<()> {
-        self.0.local.journal.headroom().ensure()
+        no_space_unless(!self.0.local.journal.headroom().is_spent())
+    }
+
+    /// The same, before changing a name or attributes. That goes on for longer, as it may end a save.
+    pub fn check_room_to_change(&self) -> io::Result<()> {
+        no_space_unless(self.0.local.journal.headroom().allows(Claim::Change))
     }
 
     /// The draft of an open, made if it is new. Call it in the [`Self::with_drive`] that opened it.
@@ -130,4 +137,8 @@ impl Workstation {
     pub fn control_socket(&self) -> &Path {
         &self.0.control_socket
     }
+}
+
+fn no_space_unless(has_room: bool) -> io::Result<()> {
+    if has_room { Ok(()) } else { Err(rustix::io::Errno::NOSPC.into()) }
 }

@@ -3,36 +3,68 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rushes_format::codec;
+use rushes_hub_api::FeedItem;
+use serde::Serialize;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::Parts;
+use crate::journal::Claim;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) const NO_ROOM_FOR_NEWS: &str = "this machine's disk is too full to record its news";
 
 /// Fewer saves than this leave too little in the journal to be worth holding commits up for.
 const LONG_QUEUE_SAVES: usize = 64;
 
+/// What a row of the view takes beyond its entry: its key and framing.
+const ROW_OVERHEAD_BYTES: usize = 128;
+
 pub(crate) async fn run(parts: Arc<Parts>) {
-    let journal = &parts.local.journal;
     // A queue that was recovered may be sent before the first check.
     let mut was_long = parts.local.staged.snapshot_count() >= LONG_QUEUE_SAVES;
     loop {
         sleep(CHECK_INTERVAL).await;
         let saves = parts.local.staged.snapshot_count();
-        let (has_emptied, is_full) = (was_long && saves == 0, journal.headroom().is_spent());
+        let has_emptied = was_long && saves == 0;
         was_long = saves >= LONG_QUEUE_SAVES || (was_long && saves > 0);
-        if has_emptied || is_full {
-            journal.durable(journal.mark()).await;
-            let journal = journal.clone();
-            // A program whose writes were refused may have no further open to notice the room.
-            let work =
-                spawn_blocking(move || (journal.reclaim(), journal.headroom().ensure().is_ok()));
-            let (has_reclaimed, has_room) = work.await.unwrap_or_default();
-            was_long |= has_emptied && !has_reclaimed;
-            if has_room && is_full {
-                tracing::info!("the disk has room again");
-            }
+        if has_emptied || parts.local.journal.headroom().is_spent() {
+            was_long |= !reclaim(&parts).await && has_emptied;
         }
     }
+}
+
+/// Whether the journal can take what the feed has brought. Nothing is shown before it is on disk,
+/// so news that did not fit would stop every read.
+pub(crate) async fn can_record(parts: &Arc<Parts>, item: &FeedItem) -> bool {
+    let bytes = match item {
+        FeedItem::Changes { steps, .. } => steps.iter().map(|step| row_bytes(&step.news)).sum(),
+        FeedItem::Listing { entries, .. } => row_bytes(entries),
+        FeedItem::Reset { .. } => 0,
+        FeedItem::NotListed { .. } | FeedItem::Offline(_) => return true,
+    };
+    let claim = Claim::News { bytes };
+    let fits = || parts.local.journal.headroom().allows(claim);
+    if !fits() {
+        reclaim(parts).await;
+    }
+    fits()
+}
+
+fn row_bytes(items: &[impl Serialize]) -> u64 {
+    items.iter().map(|item| (codec::encode(item).len() + ROW_OVERHEAD_BYTES) as u64).sum()
+}
+
+/// Returns false if a commit was in the way.
+async fn reclaim(parts: &Arc<Parts>) -> bool {
+    let journal = parts.local.journal.clone();
+    let _ = journal.durable_unless_full(journal.mark()).await;
+    let cache = parts.swarm.cache().clone();
+    let work = spawn_blocking(move || {
+        cache.shrink_to_fit();
+        journal.reclaim()
+    });
+    work.await.unwrap_or_default()
 }

@@ -232,6 +232,7 @@ impl Volume {
         let (node, draft) = self
             .ask(|locked| {
                 check(&current_attributes(locked, number)?)?;
+                self.workstation.check_room_to_change()?;
                 let inode = locked.inodes.get(number)?;
                 let draft = match inode.shows {
                     Shows::Draft(id) => Some(id),
@@ -250,7 +251,7 @@ impl Volume {
         // The coming `close` syncs a draft that has unsaved bytes.
         let draft = draft.and_then(|id| self.drafts.lock().get(&id).cloned());
         if draft.is_none_or(|draft| draft.version().is_some()) {
-            self.workstation.durable().await;
+            self.durable().await?;
         }
         Ok(())
     }

@@ -30,7 +30,7 @@ pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
 pub(crate) use self::names::Entry;
 use crate::body::{BodyReader, OpenDraft};
-use crate::failure::{Failure, Result};
+use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Inodes;
 use crate::invalidation::KernelCache;
 use crate::process::Callers;
@@ -138,6 +138,8 @@ impl Volume {
         mut call: impl FnMut(&mut Locked) -> Result<T, Failure>,
     ) -> Result<T> {
         let mut given_up = std::pin::pin!(given_up);
+        // Before the call too, since a failure after it would strand what the call has opened.
+        self.workstation.showable().await.map_err(disk_errno)?;
         let result = loop {
             match self.locked(&mut call) {
                 Ok(value) => break Ok(value),
@@ -149,15 +151,19 @@ impl Volume {
                 },
             }
         };
-        self.workstation.showable().await;
+        self.workstation.showable().await.map_err(disk_errno)?;
         result
     }
 
     /// As [`ask`](Self::ask), and returns once the change is on disk.
     async fn change<T>(&self, call: impl FnMut(&mut Locked) -> Result<T, Failure>) -> Result<T> {
+        self.workstation.check_room_to_change().map_err(disk_errno)?;
         let value = self.ask(call).await?;
-        self.workstation.durable().await;
-        Ok(value)
+        self.durable().await.map(|()| value)
+    }
+
+    pub async fn durable(&self) -> Result<()> {
+        self.workstation.durable().await.map_err(disk_errno)
     }
 
     fn new_handle_number(&self) -> FileHandle {

@@ -237,7 +237,8 @@ impl Volume {
             .await;
         // The unlink or rename that this took back is on the disk, and a crash would send it.
         if is_refill {
-            self.workstation.durable().await;
+            // The handle is open, and its `close` will report a lack of room.
+            self.durable().await.ok();
         }
         created
     }

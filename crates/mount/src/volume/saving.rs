@@ -32,7 +32,7 @@ impl Volume {
             let flush = writer.flush_by(sender.thread);
             killed = flush.killed;
             saved = self.save(&handle, |drive, now| drive.flush(now, writer.id, flush)).await;
-            self.workstation.durable().await;
+            saved = saved.and(self.durable().await);
         }
         match owner {
             Some(owner) => saved.and(self.unlock_on_close(&handle, owner, killed).await),
@@ -50,8 +50,7 @@ impl Volume {
         for writer in writers {
             self.publish(&writer).await?;
         }
-        self.workstation.durable().await;
-        Ok(())
+        self.durable().await
     }
 
     fn writers_of(&self, node: NodeId) -> Vec<Arc<Handle>> {

@@ -325,7 +325,8 @@ fn s8_small_saves_that_fill_the_disk_fail_at_write_and_give_the_space_back_once_
         (0..saved).all(|number| b.read(format!("p/{number}")) == random_bytes(number, 100_000))
     );
     let queue = data_of(&studio, "soho-1").join("queue.db");
-    wait_until("the queue has shrunk", || fs::metadata(&queue).unwrap().len() < 2 * MIB);
+    let headroom = 12 * MIB;
+    wait_until("the queue has shrunk", || fs::metadata(&queue).unwrap().len() < headroom + 2 * MIB);
     wait_until("saves work again", || save(saved).is_ok());
 }
 

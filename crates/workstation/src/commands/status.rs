@@ -9,8 +9,9 @@ use rushes_ledger::FileId;
 use tokio::time::timeout;
 
 use super::{Context, conflicts, keeping};
+use crate::Parts;
 use crate::control::reports::{Change, Notice, Scope, Status, count};
-use crate::journal::set_aside;
+use crate::journal::{Claim, set_aside};
 use crate::scopes::{Owner, Standing};
 
 /// Status must be quick most of all when the hub is not, so it then counts from the local view.
@@ -86,8 +87,18 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
                 text: n.text,
             })
             .chain(set_aside_notice(&parts.data))
+            .chain(full_disk_notice(parts))
             .collect(),
     }
+}
+
+fn full_disk_notice(parts: &Parts) -> Option<Notice> {
+    let headroom = parts.local.journal.headroom();
+    (headroom.is_spent() || !headroom.allows(Claim::Change)).then(|| Notice {
+        time: jiff::Timestamp::now(),
+        path: parts.data.to_string_lossy().into_owned(),
+        text: "is on a full disk, so saves are refused, and this machine may go offline. Free some space".into(),
+    })
 }
 
 fn set_aside_notice(data: &Path) -> Option<Notice> {

@@ -10,9 +10,6 @@ use serde::{Deserialize, Serialize};
 /// Kept in SQLite's `user_version`. Version 1 differs only in that its log has no end marks.
 const FORMAT_VERSION: u32 = 2;
 
-const MIN_FREE_PAGES: i64 = 512;
-const MAX_COPIED_PAGES: i64 = 8192;
-
 const SCHEMA: &str = "
     CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER NOT NULL)
         WITHOUT ROWID;
@@ -58,6 +55,17 @@ pub(crate) enum Write {
 }
 
 impl Write {
+    /// Near enough, in the log or in the database.
+    pub(super) fn bytes(&self) -> u64 {
+        const FRAMING_BYTES: usize = 40;
+        let content = match self {
+            Self::Row { key, value, .. } => key.len() + value.as_ref().map_or(0, Vec::len),
+            Self::PutSnapshot { record, .. } => record.len(),
+            Self::DeleteSnapshot(_) => 0,
+        };
+        (FRAMING_BYTES + content) as u64
+    }
+
     /// A later write on the same subject makes this one needless.
     fn subject(&self) -> (Option<u8>, &[u8], u64) {
         match self {
@@ -67,7 +75,7 @@ impl Write {
     }
 }
 
-pub(super) struct Database(Connection);
+pub(super) struct Database(pub(super) Connection);
 
 impl Database {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
@@ -75,6 +83,9 @@ impl Database {
         // file, which a full disk could refuse.
         let connection =
             Connection::open_with_flags_and_vfs(path, OpenFlags::default(), "unix-excl")?;
+        if connection.pragma_query_value(None, "page_count", |row| row.get::<_, i64>(0))? == 0 {
+            connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
+        }
         // Under WAL, anything less than FULL can lose the last commits in a power cut.
         connection.execute_batch(
             "PRAGMA temp_store = MEMORY;
@@ -111,51 +122,6 @@ impl Database {
         let state =
             |row: &rusqlite::Row| Ok((row.get::<_, i64>(0)? as u64, row.get::<_, i64>(1)? as u64));
         self.0.query_row("SELECT salt, folded FROM log", [], state)
-    }
-
-    /// Takes in the log up to the end of `generation`.
-    pub fn fold(&mut self, writes: &[Write], generation: u64) -> rusqlite::Result<()> {
-        let last_of_each: BTreeMap<_, _> =
-            writes.iter().map(|write| (write.subject(), write)).collect();
-        let transaction = self.0.transaction()?;
-        transaction.execute("UPDATE log SET folded = ?", [generation as i64])?;
-        for write in last_of_each.into_values() {
-            let run = |sql, values: &[&dyn rusqlite::ToSql]| {
-                transaction.prepare_cached(sql)?.execute(values)
-            };
-            match write {
-                Write::Row { table, key, value } => {
-                    let key = table.stored_key(key);
-                    match value {
-                        Some(value) => run(
-                            "INSERT OR REPLACE INTO rows VALUES (?, ?, ?)",
-                            params![key, value, checksum(&key, value)],
-                        ),
-                        None => run("DELETE FROM rows WHERE key = ?", params![key]),
-                    }
-                }
-                Write::PutSnapshot { id, spooled, record } => run(
-                    "INSERT OR REPLACE INTO snapshots VALUES (?, ?, ?, ?)",
-                    params![*id as i64, spooled, checksum(&id.to_be_bytes(), record), record],
-                ),
-                Write::DeleteSnapshot(id) => {
-                    run("DELETE FROM snapshots WHERE id = ?", params![*id as i64])
-                }
-            }?;
-        }
-        transaction.commit()
-    }
-
-    /// Empties SQLite's own log, and shrinks the file after a long queue. Shrinking copies the pages still in
-    /// use through memory and SQLite's own log, so it waits until they are few.
-    pub fn give_back_space(&self) -> rusqlite::Result<()> {
-        let pages = |name| self.0.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
-        let free = pages("freelist_count")?;
-        let used = pages("page_count")? - free;
-        if free > MIN_FREE_PAGES.max(4 * used) && used < MAX_COPIED_PAGES {
-            self.0.execute_batch("VACUUM")?;
-        }
-        self.0.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))
     }
 
     /// In key order.
@@ -209,6 +175,50 @@ impl Database {
     }
 }
 
+/// The last write on each subject. Deletions come first, to make room for the rest.
+pub(super) fn net_effect(writes: &[Write]) -> Vec<&Write> {
+    let last_of_each: BTreeMap<_, _> = writes.iter().map(|it| (it.subject(), it)).collect();
+    let mut writes: Vec<_> = last_of_each.into_values().collect();
+    writes
+        .sort_by_key(|it| !matches!(it, Write::DeleteSnapshot(_) | Write::Row { value: None, .. }));
+    writes
+}
+
+pub(super) fn apply<'a>(
+    transaction: &Connection,
+    writes: impl IntoIterator<Item = &'a Write>,
+) -> rusqlite::Result<()> {
+    for write in writes {
+        let run =
+            |sql, values: &[&dyn rusqlite::ToSql]| transaction.prepare_cached(sql)?.execute(values);
+        match write {
+            Write::Row { table, key, value } => {
+                let key = table.stored_key(key);
+                match value {
+                    Some(value) => run(
+                        "INSERT OR REPLACE INTO rows VALUES (?, ?, ?)",
+                        params![key, value, checksum(&key, value)],
+                    ),
+                    None => run("DELETE FROM rows WHERE key = ?", params![key]),
+                }
+            }
+            Write::PutSnapshot { id, spooled, record } => run(
+                "INSERT OR REPLACE INTO snapshots VALUES (?, ?, ?, ?)",
+                params![*id as i64, spooled, checksum(&id.to_be_bytes(), record), record],
+            ),
+            Write::DeleteSnapshot(id) => {
+                run("DELETE FROM snapshots WHERE id = ?", params![*id as i64])
+            }
+        }?;
+    }
+    Ok(())
+}
+
+/// The database holds the log up to the end of `generation`.
+pub(super) fn mark_folded(transaction: &Connection, generation: u64) -> rusqlite::Result<()> {
+    transaction.execute("UPDATE log SET folded = ?", [generation as i64]).map(drop)
+}
+
 /// A stored row's key, without its table, and its value.
 fn checked<'a>(row: &'a rusqlite::Row) -> anyhow::Result<(&'a [u8], &'a [u8])> {
     let (key, value) = (row.get_ref(0)?.as_blob()?, row.get_ref(1)?.as_blob()?);
@@ -232,10 +242,10 @@ mod tests {
 
     fn with_one_of_each() -> (tempfile::TempDir, Database) {
         let folder = tempfile::tempdir().unwrap();
-        let mut database = Database::open(&folder.path().join("queue.db")).unwrap();
+        let database = Database::open(&folder.path().join("queue.db")).unwrap();
         let row = Write::Row { table: Table::Pins, key: b"k".into(), value: Some(b"v".into()) };
         let snapshot = Write::PutSnapshot { id: 7, spooled: false, record: b"r".into() };
-        database.fold(&[row, snapshot], 1).unwrap();
+        apply(&database.0, &[row, snapshot]).unwrap();
         (folder, database)
     }
 
@@ -249,24 +259,6 @@ mod tests {
         let damage = "UPDATE rows SET value = x'00'; UPDATE snapshots SET record = x'00'";
         database.0.execute_batch(damage).unwrap();
         assert!(database.rows(Table::Pins).is_err() && database.snapshot(7).is_err());
-    }
-
-    #[test]
-    fn sending_a_long_queue_needs_little_space_and_then_gives_it_back() {
-        let (folder, mut database) = with_one_of_each();
-        let bytes = |name| std::fs::metadata(folder.path().join(name)).unwrap().len();
-        for id in 0..400 {
-            let write = Write::PutSnapshot { id, spooled: false, record: vec![1; 100_000] };
-            database.fold(&[write], id).unwrap();
-            database.give_back_space().unwrap();
-        }
-        for sent in [0..200, 200..390] {
-            database.fold(&sent.map(Write::DeleteSnapshot).collect::<Vec<_>>(), 400).unwrap();
-            assert!(bytes("queue.db-wal") < 1 << 20);
-            database.give_back_space().unwrap();
-        }
-        assert!(bytes("queue.db") < 2 << 20);
-        assert_eq!(database.snapshot(399).unwrap().unwrap().len(), 100_000);
     }
 
     #[test]

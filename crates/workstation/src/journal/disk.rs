@@ -2,20 +2,21 @@
 
 use std::fmt::Display;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_WRITE};
+use rustix::io::Errno;
 
-use super::database::Database;
+use super::database::{self, Database};
 use super::headroom::Headroom;
 use super::log::{Log, LogFiles};
+use super::pages::Pages;
 use super::reading::DriveRows;
 use super::{Write, set_aside};
 
@@ -26,12 +27,16 @@ const FOLD_AT_BYTES: u64 = 2 << 20;
 /// generations could fill the disk with no room left to fold them.
 const MAX_LOG_BYTES: u64 = FOLD_AT_BYTES + (256 << 10);
 
-const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
+/// Rows split pages. Too little only makes a fold go in parts.
+const GROWTH_PER_BYTE: u64 = 4;
+
+/// Earlier releases kept their headroom in this file.
+const OLD_HEADROOM_FILE: &str = "headroom";
 
 pub(super) struct Disk {
     folder: PathBuf,
     logs: LogFiles,
-    database: Mutex<Database>,
+    pages: Mutex<Pages>,
     /// The last generation of the log that the database holds.
     folded: AtomicU64,
     pub drive_rows: Arc<DriveRows>,
@@ -46,7 +51,9 @@ impl Disk {
             let has_bytes = |name| fs::metadata(folder.join(name)).is_ok_and(|file| file.len() > 0);
             let was_used = has_bytes("queue.log0") || has_bytes("queue.log1");
             ensure!(has_bytes("queue.db") || !was_used, "queue.db is missing or empty");
-            let database = Database::open(&folder.join("queue.db"))?;
+            let _ = fs::remove_file(folder.join(OLD_HEADROOM_FILE));
+            let pages = Pages::open(&folder.join("queue.db"))?;
+            let database = &pages.database;
             let (salt, folded) = database.log_state()?;
             let has_logs =
                 ["queue.log0", "queue.log1"].iter().all(|name| folder.join(name).exists());
@@ -67,39 +74,36 @@ impl Disk {
             let disk = Self {
                 folder: folder.into(),
                 logs,
-                database: database.into(),
+                pages: pages.into(),
                 folded: folded.into(),
                 drive_rows: DriveRows::new(Database::open(&folder.join("queue.db"))?).into(),
                 headroom,
                 set_aside_folder,
             };
             // Both files may be in use, and a torn frame must never be written after.
-            let take_over = || {
-                disk.try_fold_through(folded + 2)?;
-                anyhow::Ok(disk.database.lock().finish_upgrade()?)
-            };
-            while let Err(error) = take_over() {
-                if !is_full(&error) {
-                    return Err(error);
-                }
-                ensure!(
-                    disk.headroom.spend(),
-                    "the disk is full: free some space, and start again"
-                );
-            }
+            disk.pages.lock().checkpoint()?;
+            disk.try_fold_through(folded + 2)?;
+            disk.pages.lock().database.finish_upgrade()?;
+            disk.restore_room();
             let log = disk.logs.start(folded + 3)?;
             anyhow::Ok((disk, log))
         };
-        open().with_context(|| unreadable(folder))
+        open().map_err(|error| match is_full(&error) {
+            true => error.context(format!(
+                "the disk of {} is full; free some space, and start again",
+                folder.display()
+            )),
+            false => error.context(unreadable(folder)),
+        })
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&Database) -> anyhow::Result<T>) -> anyhow::Result<T> {
-        read(&self.database.lock()).with_context(|| unreadable(&self.folder))
+        read(&self.pages.lock().database).with_context(|| unreadable(&self.folder))
     }
 
     /// An id is reused only after a restart, so whichever copy is found has the right bytes.
     pub fn snapshot(&self, id: u64, log: &Mutex<Log>) -> anyhow::Result<Vec<u8>> {
-        if let Some(record) = self.database.lock().snapshot(id)? {
+        if let Some(record) = self.pages.lock().database.snapshot(id)? {
             return Ok(record);
         }
         // While this is held, neither file is written or reused.
@@ -113,59 +117,135 @@ impl Disk {
                 }
             }
         }
-        self.database.lock().snapshot(id)?.context("its record is missing")
+        self.pages.lock().database.snapshot(id)?.context("its record is missing")
     }
 
-    pub fn commit(self: &Arc<Self>, log: &mut Log, writes: &[Write]) {
+    /// Returns false, having written nothing, if there is no room.
+    pub fn commit(self: &Arc<Self>, log: &mut Log, writes: &[Write]) -> bool {
         if log.len > MAX_LOG_BYTES {
-            self.persist(|| self.try_fold_through(log.generation - 1));
+            self.unless_short(self.try_fold_through(log.generation - 1));
         }
         if log.len > FOLD_AT_BYTES && self.folded.load(SeqCst) + 1 == log.generation {
             let (disk, full) = (self.clone(), log.generation);
-            *log = self.persist(|| Ok(self.logs.start(full + 1)?));
-            thread::spawn(move || disk.persist(|| disk.try_fold_through(full)));
+            if let Some(next) = self.unless_short(self.logs.start(full + 1)) {
+                *log = next;
+                thread::spawn(move || disk.fold_in_background(full));
+            }
         }
-        self.persist(|| Ok(log.write(writes)?));
-        log.sync().unwrap_or_else(|error| self.stop(error));
+        let is_written = self.unless_short(log.write(writes)).is_some() || {
+            self.empty_log(log);
+            self.unless_short(log.write(writes)).is_some()
+        };
+        if is_written {
+            log.sync().unwrap_or_else(|error| self.stop(error));
+        }
+        is_written
     }
 
     /// Folds the log that is in use too, so that the saves which it says were sent give up their space.
-    pub fn reclaim(&self, log: &mut Log) {
-        match self.try_fold_through(log.generation) {
-            Ok(()) => *log = self.persist(|| Ok(self.logs.start(log.generation + 1)?)),
-            Err(error) if is_full(&error) => _ = self.headroom.spend(),
-            Err(error) => self.stop(error),
+    pub fn empty_log(&self, log: &mut Log) {
+        // Folding it ends a generation, so the next must be ready first.
+        let is_needed = log.len > 0 || self.folded.load(SeqCst) + 1 < log.generation;
+        if is_needed
+            && let Some(next) = self.unless_short(self.logs.start(log.generation + 1))
+            && self.unless_short(self.try_fold_through(log.generation)).is_some()
+        {
+            *log = next;
         }
     }
 
+    /// Makes the headroom whole if it can, and then gives the disk whatever else is free.
+    pub fn restore_room(&self) {
+        let is_whole = self.restore_headroom();
+        let mut pages = self.pages.lock();
+        while is_whole && self.unless_short(pages.shrink()) == Some(true) {
+            MutexGuard::bump(&mut pages);
+        }
+        self.note_owned(&pages);
+    }
+
+    fn restore_headroom(&self) -> bool {
+        let mut pages = self.pages.lock();
+        let is_whole = self.unless_short(self.logs.reserve_room()).is_some()
+            && self.unless_short(pages.restore_headroom()) == Some(true);
+        self.headroom.set_spent(!is_whole);
+        self.note_owned(&pages);
+        is_whole
+    }
+
+    fn fold_in_background(&self, last: u64) {
+        self.unless_short(self.try_fold_through(last));
+        let is_mostly_free = self.unless_short(self.pages.lock().is_mostly_free());
+        match is_mostly_free {
+            Some(true) => self.restore_room(),
+            _ => drop(self.restore_headroom()),
+        }
+    }
+
+    /// A fold that stops part way is repeated from its start, to the same effect.
     fn try_fold_through(&self, last: u64) -> anyhow::Result<()> {
-        let mut database = self.database.lock();
+        let mut pages = self.pages.lock();
         let mut writes = Vec::new();
         let generations = self.folded.load(SeqCst) + 1..=last;
         for generation in generations.clone() {
             writes.append(&mut self.logs.read(generation)?);
         }
         if !generations.is_empty() {
-            database.fold(&writes, last)?;
+            self.fold_in_parts(&mut pages, &database::net_effect(&writes), last)?;
             self.folded.store(last, SeqCst);
+            self.unless_short(pages.forget_last_change());
             self.drive_rows.note_folded(&writes);
+            self.note_owned(&pages);
+            self.headroom.note_folded(&writes);
         }
-        match database.give_back_space().map_err(anyhow::Error::from) {
-            Err(error) if is_full(&error) => Ok(()),
-            shrunk => shrunk,
+        Ok(())
+    }
+
+    /// In one transaction, unless the disk has room only for smaller ones.
+    fn fold_in_parts(
+        &self,
+        pages: &mut Pages,
+        mut writes: &[&Write],
+        last: u64,
+    ) -> anyhow::Result<()> {
+        let mut part_len = writes.len();
+        loop {
+            let (part, rest) = writes.split_at(part_len.min(writes.len()));
+            let bytes: u64 = part.iter().map(|write| write.bytes()).sum();
+            let folded = pages.change(GROWTH_PER_BYTE * bytes, |sql| {
+                database::apply(sql, part.iter().copied())?;
+                if rest.is_empty() { database::mark_folded(sql, last) } else { Ok(()) }
+            });
+            match folded {
+                Ok(()) if rest.is_empty() => return Ok(()),
+                Ok(()) => (writes, part_len) = (rest, 2 * part.len()),
+                Err(error) if !is_full(&error) => return Err(error),
+                Err(_) if part.len() > 1 => part_len = part.len() / 2,
+                Err(error) => {
+                    self.headroom.set_spent(true);
+                    if !pages.spend_headroom()? {
+                        return Err(error);
+                    }
+                }
+            }
         }
     }
 
-    /// Waits out a full disk.
-    fn persist<T>(&self, mut attempt: impl FnMut() -> anyhow::Result<T>) -> T {
-        loop {
-            match attempt() {
-                Ok(done) => return done,
-                Err(error) if !is_full(&error) => self.stop(error),
-                Err(_) if self.headroom.spend() => {}
-                Err(_) => thread::sleep(FULL_DISK_RETRY),
+    fn note_owned(&self, pages: &Pages) {
+        self.headroom.note_owned(self.unless_short(pages.owned_bytes()).unwrap_or(0));
+    }
+
+    /// `None` for a shortage of room or of descriptors, which may pass.
+    fn unless_short<T>(&self, result: Result<T, impl Into<anyhow::Error>>) -> Option<T> {
+        match result.map_err(Into::into) {
+            Ok(done) => return Some(done),
+            Err(error) if is_full(&error) => self.headroom.set_spent(true),
+            Err(error) if lacks_descriptors(&error) => {
+                tracing::debug!(%error, "the queue must wait")
             }
+            Err(error) => self.stop(error),
         }
+        None
     }
 
     /// After a failed sync the kernel may call lost pages clean, so a retry proves nothing. Only a
@@ -180,11 +260,16 @@ impl Disk {
 }
 
 /// SQLite reports a spent quota as any other failed write. Unlike a failed sync, that is safe to retry.
-fn is_full(error: &anyhow::Error) -> bool {
+pub(super) fn is_full(error: &anyhow::Error) -> bool {
     let in_database = error.downcast_ref().and_then(rusqlite::Error::sqlite_error);
-    let in_log = error.downcast_ref().map(std::io::Error::kind);
+    let in_log = error.downcast_ref().map(io::Error::kind);
     in_database.is_some_and(|it| matches!(it.extended_code.get(), SQLITE_FULL | SQLITE_IOERR_WRITE))
         || matches!(in_log, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}
+
+fn lacks_descriptors(error: &anyhow::Error) -> bool {
+    let errno = error.downcast_ref().and_then(Errno::from_io_error);
+    matches!(errno, Some(Errno::MFILE | Errno::NFILE))
 }
 
 fn unreadable(folder: &Path) -> String {

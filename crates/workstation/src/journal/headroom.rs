@@ -1,65 +1,111 @@
-//! Space set aside so that a full disk fails `write`, and never the `close` after it.
+//! Room that the journal owns, so that a full disk fails `write`, and never a read, the `close`
+//! after a write, a restart, or the sending that empties the queue.
 //!
-//! When the journal meets a full disk it deletes this file and uses the room. New writes are then
-//! refused until the file can be made again.
+//! Room that went back to the file system would be taken by whatever filled it. So the logs keep
+//! their blocks, and the database keeps rows of zeros, which it deletes when it cannot grow. New
+//! writes are then refused until those rows are back.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use parking_lot::Mutex;
 use rushes_staging::Staging;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
-/// When the disk fills, three generations of the log may not have reached the database's main file:
-/// one in SQLite's own log, one being folded, and one being written. This is room for all three,
-/// for one more in SQLite's log, and for the saves that are being closed.
-const HEADROOM_BYTES: u64 = 10 << 20;
+use super::Write;
+
+/// Room in the database for both logs, and then for the margins below.
+const MIN_HEADROOM_BYTES: u64 = 12 << 20;
+
+/// Sending a queue rewrites its rows, and leaves their pages part empty.
+const HEADROOM_DIVISOR: u64 = 8;
+const MAX_HEADROOM_BYTES: u64 = 256 << 20;
+
+/// More in one commit might not fit in a log's own room.
+const MAX_OWNED_COMMIT_BYTES: u64 = 2 << 20;
+
+/// What wants room. As it runs out, they are refused in this order, after new drafts.
+#[derive(Clone, Copy)]
+pub(crate) enum Claim {
+    /// A program's change to a name or to attributes, such as the rename that ends a save.
+    Change,
+    /// The hub's listings and changes. What they leave is for `close`, outcomes and bases.
+    News { bytes: u64 },
+}
 
 pub(crate) struct Headroom {
-    path: PathBuf,
+    folder: PathBuf,
     staging: Arc<Staging>,
-    is_set_aside: Mutex<bool>,
+    /// What the database could take in without growing, as of its last change.
+    owned_bytes: AtomicU64,
+    unfolded_bytes: AtomicU64,
 }
 
 impl Headroom {
-    pub(super) fn new(path: PathBuf, staging: Arc<Staging>) -> Self {
-        Self { path, staging, is_set_aside: false.into() }
+    pub(super) fn new(folder: &Path, staging: Arc<Staging>) -> Self {
+        Self { folder: folder.into(), staging, owned_bytes: 0.into(), unfolded_bytes: 0.into() }
     }
 
-    /// Call this before accepting a new draft.
-    pub fn ensure(&self) -> io::Result<()> {
-        let mut is_set_aside = self.is_set_aside.lock();
-        if !*is_set_aside {
-            let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
-            if let Err(error) = fallocate(&file, FallocateFlags::empty(), 0, HEADROOM_BYTES) {
-                // A part of it would only take room from the journal.
-                fs::remove_file(&self.path)?;
-                return Err(error.into());
-            }
-            *is_set_aside = true;
-            self.staging.set_full(false);
-        }
-        Ok(())
-    }
-
-    /// Whether the journal has had to use it, and it has not been replaced.
+    /// Whether some has been used and not replaced. No new draft is accepted meanwhile.
     pub fn is_spent(&self) -> bool {
         self.staging.is_full()
     }
 
-    /// Returns whether that freed anything.
-    pub(super) fn spend(&self) -> bool {
-        let mut is_set_aside = self.is_set_aside.lock();
-        if !self.is_spent() {
-            tracing::error!(
-                "the disk of {} is full; free some space",
-                self.path.with_file_name("").display()
-            );
-        }
-        self.staging.set_full(true);
-        *is_set_aside = false;
-        fs::remove_file(&self.path).is_ok()
+    pub fn allows(&self, claim: Claim) -> bool {
+        let (bytes, margin_bytes) = match claim {
+            Claim::Change => (0, 4 << 20),
+            Claim::News { bytes } => (bytes, 2 << 20),
+        };
+        // Pages are about two thirds full.
+        let needed = (self.unfolded_bytes.load(SeqCst) + bytes) * 3 / 2 + margin_bytes;
+        let free_bytes = || statvfs(&self.folder).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+        (bytes <= MAX_OWNED_COMMIT_BYTES && needed <= self.owned_bytes.load(SeqCst))
+            // A write is in the log and in the database at once.
+            || 2 * needed <= free_bytes()
     }
+
+    pub(super) fn note_appended(&self, writes: &[Write]) {
+        self.unfolded_bytes.fetch_add(writes.iter().map(Write::bytes).sum(), SeqCst);
+    }
+
+    pub(super) fn note_folded(&self, writes: &[Write]) {
+        // The last run's writes were never counted.
+        let bytes = writes.iter().map(Write::bytes).sum();
+        self.unfolded_bytes.update(SeqCst, SeqCst, |unfolded| unfolded.saturating_sub(bytes));
+    }
+
+    pub(super) fn note_owned(&self, bytes: u64) {
+        self.owned_bytes.store(bytes, SeqCst);
+    }
+
+    pub(super) fn set_spent(&self, is_spent: bool) {
+        match (self.is_spent(), is_spent) {
+            (false, true) => {
+                tracing::error!("the disk of {} is full; free some space", self.folder.display())
+            }
+            (true, false) => tracing::info!("the disk has room again"),
+            _ => {}
+        }
+        self.staging.set_full(is_spent);
+    }
+}
+
+/// For a database whose rows take `used_bytes`.
+pub(super) fn wanted_bytes(used_bytes: u64) -> u64 {
+    (MIN_HEADROOM_BYTES + used_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES)
+}
+
+/// Gives the file blocks up to `end` without changing its length. Truncating gives them back.
+pub(super) fn reserve(file: &File, end: u64) -> io::Result<()> {
+    let len = file.metadata()?.len();
+    if end > len
+        && let Err(error) = fallocate(file, FallocateFlags::KEEP_SIZE, len, end - len)
+    {
+        // ext4 keeps the part that it found, which is all that the disk had left.
+        file.set_len(len)?;
+        return Err(error.into());
+    }
+    Ok(())
 }

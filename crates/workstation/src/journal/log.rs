@@ -21,6 +21,7 @@ use rushes_format::codec;
 
 use super::Write;
 use super::database::checksum;
+use super::headroom::reserve;
 
 const HEADER_BYTES: usize = 24;
 
@@ -30,6 +31,9 @@ const GROWTH_BYTES: u64 = 256 << 10;
 /// The kernel caches a file in pieces as large as the writes that made it, and a small commit
 /// makes it scan the whole piece.
 static ZEROS: [u8; 16 << 10] = [0; 16 << 10];
+
+/// Each file keeps this many blocks, so that commits go on when the disk is full.
+const ROOM_BYTES: u64 = 4 << 20;
 
 /// A file that one huge commit has stretched past this is cut back before its next use.
 const MAX_KEPT_BYTES: u64 = 16 << 20;
@@ -58,10 +62,16 @@ impl LogFiles {
         Ok(files)
     }
 
+    pub fn reserve_room(&self) -> io::Result<()> {
+        (0..2).try_for_each(|file| {
+            reserve(&File::options().write(true).open(self.path(file))?, ROOM_BYTES)
+        })
+    }
+
     pub fn start(&self, generation: u64) -> io::Result<Log> {
         let file = File::options().write(true).open(self.path(generation))?;
         if file.metadata()?.len() > MAX_KEPT_BYTES {
-            file.set_len(0)?;
+            file.set_len(ROOM_BYTES)?;
         }
         Ok(Log { generation, len: 0, file_len: file.metadata()?.len(), file, salt: self.salt })
     }

@@ -8,11 +8,13 @@ mod database;
 mod disk;
 mod headroom;
 mod log;
+mod pages;
 mod reading;
 pub(crate) mod set_aside;
 #[cfg(test)]
 mod tests;
 
+use std::io;
 use std::mem::take;
 use std::path::Path;
 use std::pin::pin;
@@ -27,11 +29,14 @@ use tokio::time::timeout;
 
 pub(crate) use database::{Row, Table, Write};
 use disk::Disk;
+pub(crate) use headroom::Claim;
 use headroom::Headroom;
 use log::Log;
 
 /// Writes that nobody waits for stay in memory this long, in the hope of sharing a sync.
 const MAX_LAZY_DELAY: Duration = Duration::from_millis(10);
+
+const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Journal {
     disk: Arc<Disk>,
@@ -41,6 +46,8 @@ pub(crate) struct Journal {
     wake_committer: Condvar,
     /// The last durable mark.
     committed: watch::Sender<u64>,
+    /// The last commit found no room, even in the headroom. Its writes are still pending.
+    is_stalled: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -59,13 +66,14 @@ struct Pending {
 
 impl Journal {
     pub fn open(folder: &Path, staging: Arc<Staging>) -> anyhow::Result<Arc<Self>> {
-        let (disk, log) = Disk::open(folder, Headroom::new(folder.join("headroom"), staging))?;
+        let (disk, log) = Disk::open(folder, Headroom::new(folder, staging))?;
         let journal = Arc::new(Self {
             disk: disk.into(),
             log: log.into(),
             pending: Mutex::default(),
             wake_committer: Condvar::new(),
             committed: watch::Sender::new(0),
+            is_stalled: watch::Sender::new(false),
         });
         let committer = journal.clone();
         std::thread::Builder::new().name("journal".into()).spawn(move || committer.run())?;
@@ -104,7 +112,9 @@ impl Journal {
     /// The writes of one call are committed together. Returns a mark that covers them.
     pub fn append(&self, writes: impl IntoIterator<Item = Write>) -> u64 {
         let mut pending = self.pending.lock();
+        let earlier = pending.writes.len();
         pending.writes.extend(writes);
+        self.headroom().note_appended(&pending.writes[earlier..]);
         pending.appended += 1;
         self.commit_within(&mut pending, MAX_LAZY_DELAY);
         pending.appended
@@ -142,6 +152,19 @@ impl Journal {
         }
     }
 
+    /// As [`Self::durable`], for a program: it gets ENOSPC rather than wait for room.
+    pub async fn durable_unless_full(&self, mark: u64) -> io::Result<()> {
+        if self.is_durable(mark) {
+            return Ok(());
+        }
+        let mut is_stalled = self.is_stalled.subscribe();
+        tokio::select! {
+            biased;
+            () = self.durable(mark) => Ok(()),
+            _ = is_stalled.wait_for(|&it| it) => Err(rustix::io::Errno::NOSPC.into()),
+        }
+    }
+
     /// As [`Self::durable`], but for `patience` it hopes to share the sync of another commit.
     pub async fn durable_within(&self, mark: u64, patience: Duration) {
         let mut committed = self.committed.subscribe();
@@ -158,8 +181,11 @@ impl Journal {
         }
     }
 
+    /// Gives up only if the disk is full and the journal is closed.
     pub fn durable_blocking(&self, mark: u64) {
-        self.commit_through(mark, self.log.lock());
+        while !self.commit_through(mark, self.log.lock()) && !self.pending.lock().is_closed {
+            std::thread::sleep(FULL_DISK_RETRY);
+        }
     }
 
     /// Starts the commit now, without waiting for it.
@@ -170,13 +196,13 @@ impl Journal {
         }
     }
 
-    /// Frees the disk space of what has been deleted. It blocks, and holds commits up meanwhile.
+    /// Frees the disk space of what has been deleted. It blocks, and holds commits up for one fold.
     /// Returns false if a commit was in the way.
     pub fn reclaim(&self) -> bool {
         let Some(mut log) = self.log.try_lock_for(MAX_LAZY_DELAY) else { return false };
-        if log.len > 0 {
-            self.disk.reclaim(&mut log);
-        }
+        self.disk.empty_log(&mut log);
+        drop(log);
+        self.disk.restore_room();
         true
     }
 
@@ -211,16 +237,21 @@ impl Journal {
                     let (mark, afterwards) = (pending.appended, take(&mut pending.afterwards));
                     MutexGuard::unlocked(&mut pending, || {
                         self.durable_blocking(mark);
-                        afterwards.into_iter().for_each(|run| run());
+                        match self.is_durable(mark) {
+                            true => afterwards.into_iter().for_each(|run| run()),
+                            // Even dropping them could delete files that the next start needs.
+                            false => std::mem::forget(afterwards),
+                        }
                     });
                 }
             }
         }
     }
 
-    fn commit_through(&self, mark: u64, mut log: MutexGuard<Log>) {
+    /// Returns false if there is no room.
+    fn commit_through(&self, mark: u64, mut log: MutexGuard<Log>) -> bool {
         if self.is_durable(mark) {
-            return;
+            return true;
         }
         let (beforehand, writes, appended) = {
             let pending = &mut *self.pending.lock();
@@ -228,7 +259,16 @@ impl Journal {
             (take(&mut pending.beforehand), take(&mut pending.writes), pending.appended)
         };
         beforehand.into_iter().for_each(|run| run());
-        self.disk.commit(&mut log, &writes);
-        self.committed.send_replace(appended);
+        let is_committed = self.disk.commit(&mut log, &writes);
+        if is_committed {
+            self.committed.send_replace(appended);
+        } else {
+            let pending = &mut *self.pending.lock();
+            pending.writes.splice(..0, writes);
+            self.commit_within(pending, FULL_DISK_RETRY);
+        }
+        self.is_stalled
+            .send_if_modified(|was| std::mem::replace(was, !is_committed) == is_committed);
+        is_committed
     }
 }
