@@ -10,7 +10,7 @@ use rushes_reader::Readers;
 use rushes_staging::{Draft, Snapshot, Spooling};
 
 use crate::journal::Claim;
-use crate::{Invalidations, Parts};
+use crate::{Invalidations, Parts, space};
 
 /// A running workstation. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -48,7 +48,7 @@ impl Workstation {
 
     /// ENOSPC if a new save could not be finished. Ask before opening a file to write.
     pub fn check_room(&self) -> io::Result<()> {
-        no_space_unless(!self.0.local.journal.headroom().is_spent())
+        no_space_unless(space::can_queue_more(&self.0))
     }
 
     /// The same, before changing a name or attributes. That goes on for longer, as it may end a save.

@@ -22,6 +22,17 @@ const LONG_QUEUE_SAVES: usize = 64;
 /// What a row of the view takes beyond its entry: its key and framing.
 const ROW_OVERHEAD_BYTES: usize = 128;
 
+/// A tiny save takes more room once it has committed, as an entry of the view, than in the queue.
+const COMMITTED_SAVE_BYTES: u64 = 1536;
+
+/// Whether the disk will have room left once the whole queue has been sent.
+pub(crate) fn can_queue_more(parts: &Parts) -> bool {
+    let (saves, headroom) = (parts.local.staged.snapshot_count(), parts.local.journal.headroom());
+    !headroom.is_spent()
+        && (saves < LONG_QUEUE_SAVES
+            || headroom.free_bytes() >= saves as u64 * COMMITTED_SAVE_BYTES)
+}
+
 pub(crate) async fn run(parts: Arc<Parts>) {
     // A queue that was recovered may be sent before the first check.
     let mut was_long = parts.local.staged.snapshot_count() >= LONG_QUEUE_SAVES;

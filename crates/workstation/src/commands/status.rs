@@ -9,10 +9,10 @@ use rushes_ledger::FileId;
 use tokio::time::timeout;
 
 use super::{Context, conflicts, keeping};
-use crate::Parts;
 use crate::control::reports::{Change, Notice, Scope, Status, count};
 use crate::journal::{Claim, set_aside};
 use crate::scopes::{Owner, Standing};
+use crate::{Parts, space};
 
 /// Status must be quick most of all when the hub is not, so it then counts from the local view.
 const HUB_PATIENCE: Duration = Duration::from_secs(1);
@@ -94,7 +94,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
 
 fn full_disk_notice(parts: &Parts) -> Option<Notice> {
     let headroom = parts.local.journal.headroom();
-    (headroom.is_spent() || !headroom.allows(Claim::Change)).then(|| Notice {
+    (!space::can_queue_more(parts) || !headroom.allows(Claim::Change)).then(|| Notice {
         time: jiff::Timestamp::now(),
         path: parts.data.to_string_lossy().into_owned(),
         text: "is on a full disk, so saves are refused, and this machine may go offline. Free some space".into(),

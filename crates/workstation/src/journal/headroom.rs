@@ -60,10 +60,14 @@ impl Headroom {
         };
         // Pages are about two thirds full.
         let needed = (self.unfolded_bytes.load(SeqCst) + bytes) * 3 / 2 + margin_bytes;
-        let free_bytes = || statvfs(&self.folder).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
         (bytes <= MAX_OWNED_COMMIT_BYTES && needed <= self.owned_bytes.load(SeqCst))
             // A write is in the log and in the database at once.
-            || 2 * needed <= free_bytes()
+            || 2 * needed <= self.free_bytes()
+    }
+
+    /// On the disk, for anyone to take.
+    pub fn free_bytes(&self) -> u64 {
+        statvfs(&self.folder).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
     }
 
     pub(super) fn note_appended(&self, writes: &[Write]) {

@@ -24,9 +24,9 @@ const START_GAP: Duration = Duration::from_millis(50);
 /// A few round trips, in which a desk lists an ordinary shot.
 const LISTING_ALLOWANCE: Duration = Duration::from_millis(500);
 
-/// A whole office then asks the hub for about 50,000 entries a second.
+/// A whole office then asks the hub for about 50,000 entries a second, for each folder at once.
 const REST_PER_ENTRY_AND_DESK: Duration = Duration::from_micros(20);
-const FOLDERS_AT_ONCE: usize = 4;
+const FOLDERS_AT_ONCE: usize = 2;
 
 fn other_desks(parts: &Parts) -> u32 {
     parts.swarm.office().roster().members().len().saturating_sub(1) as u32
