@@ -59,6 +59,8 @@ generation's every frame and its mark. Both leave exactly what a crash just befo
 
 ## A full disk
 
+This was the first design. [A full disk](full-disk.md) says how it failed, and what replaced it.
+
 Programs ignore errors from `close`, so it must not be the first to meet a full disk. Checking free
 space at each write leaves a gap for anything else to fill. Instead a 10 MiB file is set aside. When
 the journal meets a full disk it deletes that file, finishes its saves, and has new writes refused
