@@ -25,11 +25,14 @@ const ROW_OVERHEAD_BYTES: usize = 128;
 /// A tiny save takes more room once it has committed, as an entry of the view, than in the queue.
 const COMMITTED_SAVE_BYTES: u64 = 1536;
 
+/// The headroom absorbs what this many add.
+const SAVES_IN_HEADROOM: usize = 1024;
+
 /// Whether the disk will have room left once the whole queue has been sent.
 pub(crate) fn can_queue_more(parts: &Parts) -> bool {
     let (saves, headroom) = (parts.local.staged.snapshot_count(), parts.local.journal.headroom());
     !headroom.is_spent()
-        && (saves < LONG_QUEUE_SAVES
+        && (saves < SAVES_IN_HEADROOM
             || headroom.free_bytes() >= saves as u64 * COMMITTED_SAVE_BYTES)
 }
 
