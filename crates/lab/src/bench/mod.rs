@@ -1,6 +1,7 @@
 //! `rushes lab bench`: each benchmark starts its own lab, measures through real mounts, and
 //! returns a [`Report`].
 
+mod bucket;
 mod churn;
 mod crowd;
 pub mod disks;
@@ -46,6 +47,8 @@ enum Benchmark {
     Churn(churn::Arguments),
     /// How soon a colleague can read a fresh render
     Handoff(handoff::Arguments),
+    /// Reads, saves and receipts over an S3 bucket that is slow (needs `minio`)
+    Bucket(bucket::Arguments),
     /// Many workstations replay their queues when the hub returns
     Reconnect(reconnect::Arguments),
 }
@@ -93,6 +96,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Hub(arguments) => hub::run(arguments, seed),
         Benchmark::Churn(arguments) => churn::run(arguments, seed),
         Benchmark::Handoff(arguments) => handoff::run(arguments, seed),
+        Benchmark::Bucket(arguments) => bucket::run(arguments, seed),
         Benchmark::Reconnect(arguments) => reconnect::run(arguments, seed),
     }?;
     report.print(seed, json)

@@ -9,6 +9,7 @@ mod faults;
 mod mounts;
 mod network;
 mod process;
+pub mod s3;
 mod spec;
 mod start;
 mod state;

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use clap::builder::RangedU64ValueParser;
 use serde::{Deserialize, Serialize};
 
 use super::addresses::{MAX_MACHINES_PER_SITE, MAX_OFFICES};
@@ -29,7 +30,7 @@ pub struct Spec {
     #[arg(long, default_value_t = 3)]
     pub hubs: usize,
     /// Store processes, all over one bucket
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     #[serde(default)]
     pub stores: usize,
     /// Each workstation's block cache
@@ -143,7 +144,7 @@ impl Spec {
 
     pub(super) fn check(&self) -> Result<()> {
         ensure!((1..=MAX_HUBS).contains(&self.hubs), "--hubs must be from 1 to {MAX_HUBS}");
-        ensure!((1..=MAX_STORES).contains(&self.stores), "--stores must be from 1 to {MAX_STORES}");
+        ensure!(self.stores <= MAX_STORES, "--stores must be {MAX_STORES} or fewer");
         ensure!(self.offices.len() <= MAX_OFFICES, "a lab has at most {MAX_OFFICES} offices");
         ensure!(self.links.rtt <= Some(MAX_RTT), "--rtt must be {MAX_RTT:?} or less");
         ensure!(self.tmpfs_bytes != Some(0), "--tmpfs 0 would have no limit: give a size");

@@ -222,6 +222,13 @@ fn a_render_is_read_in_its_office_and_begun_in_another_before_it_has_gone_up_onc
 }
 
 #[test]
+fn the_bucket_benchmark_finds_nothing_read_back() {
+    let report = bench(&["bucket", "--size=24MiB", "--huge=2GiB", "--rounds=1"]);
+    assert_eq!(report["save_read_back_bytes"], 0, "{report}");
+    assert!(report["read_share_of_link"].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
 fn a_short_chaos_run_keeps_every_promise() {
     let report: Value =
         serde_json::from_str(&succeed(&mut rushes(&["lab", "chaos", "--for=45s", "--json"])))

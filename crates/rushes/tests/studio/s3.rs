@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crate::support::s3::{AT_ONCE, Minio, S3, Treatment, free_address, spec_over};
+use rushes_lab::studio::s3::{AT_ONCE, Minio, S3, Treatment, free_address};
+
 use crate::support::*;
 
 const PAIR: [(&str, usize); 2] = [("soho", 1), ("leith", 1)];
@@ -30,8 +31,8 @@ fn moody(verb: &'static str) -> impl FnMut(&str) -> Treatment + Send {
 
 #[test]
 fn r10_a_stall_and_throttling_neither_restart_a_save_nor_fail_a_read() {
-    let s3 = S3::start();
-    let studio = Studio::up(&spec_over(s3.proxy.address, &PAIR));
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&PAIR).over_s3(s3.proxy.address));
     let (author, reader) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
     let reel = random_bytes(1, 64 * MIB);
     s3.proxy.set(moody("PUT"));
@@ -48,8 +49,8 @@ fn r10_a_stall_and_throttling_neither_restart_a_save_nor_fail_a_read() {
 #[test]
 fn a_render_that_is_read_while_it_is_archived_is_neither_polled_for_nor_read_back() {
     const BLOCKS: usize = 48;
-    let s3 = S3::start();
-    let mut spec = spec_over(s3.proxy.address, &[("soho", 4), ("leith", 1)]);
+    let s3 = S3::start().unwrap();
+    let mut spec = Studio::spec(&[("soho", 4), ("leith", 1)]).over_s3(s3.proxy.address);
     spec.mount_arguments.push("--upload-limit=20mbit".into());
     let studio = Studio::up(&spec);
     let (author, reader) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
@@ -71,8 +72,8 @@ fn a_render_that_is_read_while_it_is_archived_is_neither_polled_for_nor_read_bac
 #[test]
 fn a_huge_files_receipt_is_walked_in_parallel_and_one_changed_byte_costs_few_requests() {
     const FILE_GIB: u64 = 8;
-    let s3 = S3::start();
-    let studio = Studio::up(&spec_over(s3.proxy.address, &[("soho", 1)]));
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3.proxy.address));
     let author = studio.workstation("soho-1");
     author.write(REEL, "");
     let marked_at = Arc::new(std::sync::Mutex::new(Vec::new()));
@@ -109,8 +110,8 @@ fn a_huge_files_receipt_is_walked_in_parallel_and_one_changed_byte_costs_few_req
 /// Some services ignore `If-None-Match`, and the write would give the bucket another id.
 #[test]
 fn a_store_that_restarts_never_writes_the_buckets_id() {
-    let s3 = S3::start();
-    let studio = Studio::up(&spec_over(s3.proxy.address, &[("soho", 1)]));
+    let s3 = S3::start().unwrap();
+    let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3.proxy.address));
     let writes = Arc::new(AtomicUsize::new(0));
     let counted = writes.clone();
     s3.proxy.set(move |request| {
@@ -123,9 +124,9 @@ fn a_store_that_restarts_never_writes_the_buckets_id() {
 
 #[test]
 fn saves_reach_the_bucket_and_outlive_the_author_the_store_and_an_s3_outage() {
-    let (folder, address) = (tempfile::tempdir().unwrap(), free_address());
-    let minio = Minio::start(folder.path(), address);
-    let studio = Studio::up(&spec_over(address, &PAIR));
+    let (folder, address) = (tempfile::tempdir().unwrap(), free_address().unwrap());
+    let minio = Minio::start(folder.path(), address).unwrap();
+    let studio = Studio::up(&Studio::spec(&PAIR).over_s3(address));
     let (author, reader) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
     let (reel, notes) = (random_bytes(1, 40 * MIB), random_bytes(2, 30 * KIB));
     author.write("show/reel.mov", &reel);
@@ -134,7 +135,7 @@ fn saves_reach_the_bucket_and_outlive_the_author_the_store_and_an_s3_outage() {
     drop(minio);
     author.write("show/notes.txt", &notes);
     author.rushes_fails(&["sync", ".", "--timeout", "2s"]);
-    let _minio = Minio::start(folder.path(), address);
+    let _minio = Minio::start(folder.path(), address).unwrap();
     author.rushes(&["sync", ".", "--archived"]);
 
     studio.wipe(&["soho-1", "store-1"]).unwrap();

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # setup_guide.sh GUIDE SCRATCH
-# Types each `host$ command` line of the guide on a machine of its own: its own network, host name,
-# home folder and /srv. Run it in new process, network and mount namespaces, which end with it.
+# Types each `host$ command` line of the guide on a machine of its own: its own network, host name
+# and home folder. They share /srv. Run it in new process, network and mount namespaces, which end with it.
 set -euo pipefail
 guide=$1 scratch=$2
 declare -A machines
@@ -13,6 +13,7 @@ for n in "${!hosts[@]}"; do
     echo "10.0.0.$((n + 1)) ${hosts[n]}.example.com"
 done >"$scratch/hosts"
 mount --bind "$scratch/hosts" /etc/hosts
+mkdir "$scratch/srv"
 
 on() {
     nsenter --target "${machines[$1]}" --net --uts --mount \
@@ -26,7 +27,7 @@ for n in "${!hosts[@]}"; do
     machines[$host]=$!
     until [ "$(cat "/proc/$!/comm")" = sleep ]; do sleep 0.01; done
     ip link add "port$n" up master switch type veth peer eth0 netns $!
-    on "$host" "hostname $host && mount -t tmpfs srv /srv && ip link set lo up &&
+    on "$host" "hostname $host && mount --bind $scratch/srv /srv && ip link set lo up &&
         ip address add 10.0.0.$((n + 1))/24 dev eth0 && ip link set eth0 up"
 done
 

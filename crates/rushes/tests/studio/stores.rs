@@ -5,7 +5,8 @@ use std::io::Read;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crate::support::s3::{Proxy, S3, Treatment, spec_over, store_arguments};
+use rushes_lab::studio::s3::{Proxy, S3, Treatment, store_arguments};
+
 use crate::support::*;
 
 const ROOM: [&str; 3] = ["soho-1", "soho-2", "soho-3"];
@@ -60,7 +61,7 @@ fn store_in_use(studio: &Studio, seeds: &mut impl Iterator<Item = u64>) -> &'sta
 fn r10_an_office_leaves_a_frozen_or_lost_store_together_and_comes_back() {
     let studio = Studio::up(&two_stores(Studio::spec(&[("soho", 3), ("leith", 1)])));
     let mut seeds = 10..;
-    // Stores are listed as they enrolled, which the lab does all at once.
+    // The stores start at once, so the office may not have settled on the first in the list.
     std::thread::sleep(MAX_GAP);
     let first = store_in_use(&studio, &mut seeds);
     play_through(&studio, 1, 96 * MIB, || studio.pause(&[first]).unwrap());
@@ -74,9 +75,9 @@ fn r10_an_office_leaves_a_frozen_or_lost_store_together_and_comes_back() {
 
 #[test]
 fn r10_a_store_whose_bucket_is_away_is_left() {
-    let s3 = S3::start();
-    let second = Proxy::before(s3.service);
-    let spec = two_stores(spec_over(s3.proxy.address, &[("soho", 3), ("leith", 1)]));
+    let s3 = S3::start().unwrap();
+    let second = Proxy::before(s3.service).unwrap();
+    let spec = two_stores(Studio::spec(&[("soho", 3), ("leith", 1)]).over_s3(s3.proxy.address));
     let arguments = store_arguments(second.address);
     let studio = Studio::up_after(&spec, |lab| {
         lab.set_arguments("store-2", &arguments.each_ref().map(String::as_str))

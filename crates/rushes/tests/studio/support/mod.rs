@@ -4,7 +4,6 @@ mod files;
 mod mapping;
 mod pairs;
 mod power;
-pub mod s3;
 mod steps;
 mod studio;
 

@@ -4,56 +4,69 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use super::{Spec, Studio, wait_until};
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+
+use super::Spec;
+use crate::parallel::retry;
 
 const ACCESS_KEY: &str = "rushes-test";
 const SECRET_KEY: &str = "rushes-test-secret";
+/// A store opens hundreds of connections at once.
+const BACKLOG: i32 = 4096;
+const START_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Minio(Child);
 
 impl Minio {
-    pub fn start(folder: &Path, address: SocketAddr) -> Self {
-        std::fs::create_dir_all(folder.join("footage")).unwrap();
+    pub fn start(folder: &Path, address: SocketAddr) -> Result<Self> {
+        std::fs::create_dir_all(folder.join("footage"))?;
         let mut command = Command::new("minio");
         command.arg("server").arg(folder).args(["--quiet", "--address", &address.to_string()]);
         command.envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)]);
         command.envs(
             ["MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"].map(|name| (name, "off")),
         );
-        let minio =
-            Self(command.stdout(Stdio::null()).spawn().expect("scripts/test installs minio"));
-        wait_until("MinIO listens", || TcpStream::connect(address).is_ok());
-        minio
+        let spawned = command.stdout(Stdio::null()).spawn();
+        let minio = Self(spawned.context("cannot run `minio`, which scripts/test installs")?);
+        retry(START_PATIENCE, || Ok(TcpStream::connect(address)?))
+            .context("MinIO did not start")?;
+        Ok(minio)
     }
 }
 
 impl Drop for Minio {
     fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
+        let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 
-pub fn free_address() -> SocketAddr {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+pub fn free_address() -> Result<SocketAddr> {
+    Ok(TcpListener::bind("127.0.0.1:0")?.local_addr()?)
 }
 
 pub fn store_arguments(endpoint: SocketAddr) -> [String; 2] {
     ["--s3-bucket=footage".into(), format!("--s3-endpoint=http://{endpoint}")]
 }
 
-/// A studio whose stores use the S3 service at `endpoint`.
-pub fn spec_over(endpoint: SocketAddr, offices: &[(&str, usize)]) -> Spec {
+/// The keys that a store needs, for [`Spec::environment`].
+pub fn environment() -> Vec<(String, String)> {
     let keys = [("AWS_ACCESS_KEY_ID", ACCESS_KEY), ("AWS_SECRET_ACCESS_KEY", SECRET_KEY)];
-    Spec {
-        store_arguments: store_arguments(endpoint).into(),
-        environment: keys.map(|(name, key)| (name.to_owned(), key.to_owned())).into(),
-        node_metrics: true,
-        ..Studio::spec(offices)
+    keys.map(|(name, key)| (name.to_owned(), key.to_owned())).into()
+}
+
+impl Spec {
+    /// The same lab, with its stores using the S3 service at `endpoint`.
+    pub fn over_s3(self, endpoint: SocketAddr) -> Spec {
+        Spec {
+            store_arguments: store_arguments(endpoint).into(),
+            environment: environment(),
+            ..self
+        }
     }
 }
 
@@ -78,13 +91,15 @@ pub struct Answered {
     pub request: String,
     pub is_absent: bool,
     pub bytes: usize,
+    pub at: Instant,
 }
 
 impl Proxy {
-    pub fn before(service: SocketAddr) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    pub fn before(service: SocketAddr) -> Result<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        rustix::net::listen(&listener, BACKLOG)?;
         let rule: Rule = Box::new(|_| AT_ONCE);
-        let (address, rule) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(rule)));
+        let (address, rule) = (listener.local_addr()?, Arc::new(Mutex::new(rule)));
         let proxy = Self { address, rule, answered: Arc::default() };
         let serving = proxy.clone();
         thread::spawn(move || {
@@ -93,16 +108,16 @@ impl Proxy {
                 thread::spawn(move || proxy.relay(client, service));
             }
         });
-        proxy
+        Ok(proxy)
     }
 
     pub fn set(&self, rule: impl FnMut(&str) -> Treatment + Send + 'static) {
-        *self.rule.lock().unwrap() = Box::new(rule);
+        *self.rule.lock() = Box::new(rule);
     }
 
     /// What the service has answered since this was last asked.
     pub fn take_answered(&self) -> Vec<Answered> {
-        std::mem::take(&mut self.answered.lock().unwrap())
+        std::mem::take(&mut self.answered.lock())
     }
 
     fn relay(&self, client: TcpStream, service: SocketAddr) -> io::Result<()> {
@@ -112,7 +127,7 @@ impl Proxy {
         loop {
             let (head, body) = read_message(&mut client, true)?;
             let request = head.lines().next().unwrap_or_default().to_owned();
-            let treatment = self.rule.lock().unwrap()(&request);
+            let treatment = self.rule.lock()(&request);
             let Treatment::Delay(delay) = treatment else {
                 client
                     .get_mut()
@@ -123,8 +138,8 @@ impl Proxy {
             service.get_mut().write_all(&[head.as_bytes(), &body].concat())?;
             let (head, body) = read_message(&mut service, !head.starts_with("HEAD"))?;
             let is_absent = head.starts_with("HTTP/1.1 404");
-            let answer = Answered { request, is_absent, bytes: body.len() };
-            self.answered.lock().unwrap().push(answer);
+            let answer = Answered { request, is_absent, bytes: body.len(), at: Instant::now() };
+            self.answered.lock().push(answer);
             client.get_mut().write_all(&[head.as_bytes(), &body].concat())?;
         }
     }
@@ -153,9 +168,9 @@ pub struct S3 {
 }
 
 impl S3 {
-    pub fn start() -> Self {
-        let (folder, service) = (tempfile::tempdir().unwrap(), free_address());
-        let minio = Minio::start(folder.path(), service);
-        Self { proxy: Proxy::before(service), service, _minio: minio, _folder: folder }
+    pub fn start() -> Result<Self> {
+        let (folder, service) = (tempfile::tempdir()?, free_address()?);
+        let minio = Minio::start(folder.path(), service)?;
+        Ok(Self { proxy: Proxy::before(service)?, service, _minio: minio, _folder: folder })
     }
 }
