@@ -4,7 +4,7 @@ A replica flushes its state about once a second, and applies the rest of its log
 If that restart is an upgrade, one replica may have flushed an entry under the old rules while another
 applies it under the new. They must end with the same rows, or the hub has two truths.
 
-Until 8cbe9d0 each rule asked which edition it was under. Three editions had put about 30 such tests in the live
+Until 8cbe9d0 each rule asked which edition it was under. Three editions had put 24 such tests in the live
 rules, and a fourth that changes what a save *is* could not be written that way.
 
 ## Options
