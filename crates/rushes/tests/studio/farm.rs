@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 
 use crate::support::*;
-use crate::unseen::{notices_of, pair_with_empty_folders};
+use crate::unseen::{assert_told_of, pair_with_empty_folders};
 
 fn frames() -> impl Iterator<Item = (SaveStyle, String)> {
     by_style("p").map(|(style, file)| (style, file.replace("f.txt", "f.0001.exr")))
@@ -39,8 +39,7 @@ fn c20_ffmpeg_renders_in_turn_on_two_machines_and_each_is_told_once() {
         assert!(b.read(format!("p/out/{name}")) == fs::read(studio.scratch().join(name)).unwrap());
     }
     assert_eq!(b.history("p/out/f.0001.png").len(), 3);
-    assert_told(&b, "p/out");
-    assert_eq!((notices_of(&a, &b).len(), notices_of(&b, &a).len()), (1, 1));
+    [&a, &b].iter().for_each(|it| assert_told_of(it, ["p/out"]));
 }
 
 #[test]

@@ -17,12 +17,17 @@ pub fn pair_with_empty_folders() -> (Studio, Workstation, Workstation) {
     (studio, a, b)
 }
 
-/// What `workstation` has been told of things that `author` did.
-pub fn notices_of(author: &Workstation, workstation: &Workstation) -> Vec<String> {
+/// Checks which paths `workstation` has notices about, in order.
+#[track_caller]
+pub fn assert_told_of<S: AsRef<str>>(
+    workstation: &Workstation,
+    paths: impl IntoIterator<Item = S>,
+) {
+    let expected: Vec<_> =
+        paths.into_iter().map(|it| json!(workstation.path(it.as_ref()))).collect();
     let notices = workstation.status()["notices"].take();
-    let texts =
-        notices.as_array().unwrap().iter().map(|it| it["text"].as_str().unwrap().to_owned());
-    texts.filter(|text| text.contains(&author.user)).collect()
+    let told: Vec<_> = notices.as_array().unwrap().iter().map(|it| it["path"].clone()).collect();
+    assert_eq!(told, expected, "{notices:#}");
 }
 
 #[track_caller]
@@ -56,10 +61,26 @@ fn c8_the_author_of_a_file_that_is_replaced_unread_is_told() {
         studio.program().save(a.path(&file), "ann", style).unwrap();
         sync(&a, &b);
         assert_eq!(story(&b, &file), ["bob", "ann"]);
-        assert_told(&b, &file);
     }
-    assert_eq!(notices_of(&a, &b).len(), SaveStyle::ALL.len());
+    assert_told_of(&b, by_style("p").map(|(_, file)| file));
     assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn c8_the_author_is_told_however_slow_the_save() {
+    let (studio, a, b) = pair_with_empty_folders();
+    for (style, file) in by_style("p") {
+        b.write(&file, "bob");
+        sync(&b, &a);
+        let mut save = SlowSave::new(studio.program(), &a.path(&file), "ann", style);
+        while save.steps_left() > 0 {
+            save.step().unwrap();
+            a.sync();
+        }
+    }
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    assert_told_of(&b, by_style("p").map(|(_, file)| file));
 }
 
 #[test]
@@ -72,7 +93,7 @@ fn c8_nobody_is_told_of_an_append_or_of_a_save_that_read_the_file() {
     by_style("p").for_each(|(style, file)| editor.save(a.path(file), "ann", style).unwrap());
     a.shell("echo -n +ann >> p/log");
     converge(&a, &b);
-    assert_eq!((b.text("p/log"), notices_of(&a, &b)), ("bob+ann".into(), vec![]));
+    assert_eq!((b.text("p/log"), b.status()["notices"].take()), ("bob+ann".into(), json!([])));
 }
 
 #[test]
@@ -212,15 +233,49 @@ fn c22_a_base_is_kept_at_a_name_that_looks_temporary_however_slow_the_save() {
     }
 }
 
-#[test]
-fn c22_a_base_outlasts_a_colleagues_replacement_of_its_folder() {
+/// Ann's editor has every file loaded while `replace` puts new folders in the place of theirs.
+fn assert_bases_outlast(replace: impl Fn(&Studio, &Workstation, &Workstation)) {
     let (studio, a, b) = Studio::pair();
     share_by_style(&b, &a, "p");
     let mut editor = loaded_editor(&studio, &a);
-    for (_, file) in by_style("p") {
-        b.shell(&format!("mv {0} {0}-old; mkdir {0}", folder_of(&file)));
-    }
+    replace(&studio, &a, &b);
     assert_saves_conflict(&mut editor, &a, &b);
+}
+
+fn archive_folders(on: &Workstation, ending: &str) {
+    on.shell(&format!(
+        "for folder in p/*[a-z]; do mv $folder $folder-{ending}; mkdir $folder; done"
+    ));
+}
+
+#[test]
+fn c22_a_base_outlasts_a_colleagues_replacement_of_its_folder() {
+    assert_bases_outlast(|_, _, b| archive_folders(b, "1"));
+}
+
+#[test]
+fn c22_a_base_outlasts_two_replacements_of_its_folder() {
+    assert_bases_outlast(|_, a, b| {
+        for ending in ["1", "2"] {
+            archive_folders(b, ending);
+            sync(b, a);
+        }
+    });
+}
+
+#[test]
+fn c22_a_base_outlasts_the_deletion_of_its_folder_while_the_workstation_is_away() {
+    assert_bases_outlast(|studio, a, b| {
+        studio.go_offline(a);
+        b.shell("for folder in p/*; do rm -r $folder; mkdir $folder; done");
+        b.sync();
+        studio.go_online(a);
+    });
+}
+
+#[test]
+fn c22_a_base_outlasts_the_replacement_of_a_folder_further_up() {
+    assert_bases_outlast(|_, _, b| drop(b.shell("mv p old; mkdir p")));
 }
 
 /// Two folders merge into Bob's, and after the restore they merge again, into Ann's.

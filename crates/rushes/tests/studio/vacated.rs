@@ -3,6 +3,7 @@
 use std::fs;
 
 use crate::support::*;
+use crate::unseen::assert_told_of;
 
 fn renamed(file: &str) -> String {
     file.replace("f.txt", "archived.txt")
@@ -45,7 +46,7 @@ fn a_deletion_does_not_follow_a_colleagues_rename_and_its_author_is_told() {
     studio.go_online(&b);
     converge(&b, &a);
     assert_eq!([a.text("p/archived.txt"), b.text("p/archived.txt")], ["v1", "v1"]);
-    assert_told(&b, "archived.txt");
+    assert_told_of(&b, ["p/archived.txt"]);
 }
 
 #[test]
