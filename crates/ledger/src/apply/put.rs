@@ -201,8 +201,11 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(reason) = objection(op, old, outdated) {
             return self.add_side(op, old, base.version(), item, reason);
         }
-        if matches!(base, Base::Unread(_)) {
-            self.tell_of_replacement(op, entry, &item);
+        if matches!(base, Base::Unread(_))
+            && let Some(replaced) = self.tables.version(entry.id, entry.version)
+        {
+            let replaced = Version { purpose: entry.purpose, ..replaced };
+            self.tell_of_replacement(op, entry, &replaced, &item);
         }
         self.add_version(&mut node, item);
         self.store(Some(old), &node);
@@ -223,6 +226,9 @@ impl<T: TablesMut> Step<'_, T> {
         if op.is_late {
             self.settle(op, old.as_ref(), &mut node, folder);
             return self.add_side(op, &node, None, item, ConflictReason::ReservationEnded);
+        }
+        if let (Base::Unread(_), Some(last)) = (put.base, &last) {
+            self.tell_of_replacement(op, &last.file.entry, &last.version, &item);
         }
         self.add_version(&mut node, item);
         self.settle(op, old.as_ref(), &mut node, folder);

@@ -69,20 +69,26 @@ impl<T: TablesMut> Step<'_, T> {
         Ok(self.add_side(op, &node, None, own, reason))
     }
 
-    /// `new` is about to replace `old`, which its program never read.
-    pub(super) fn tell_of_replacement(&mut self, op: &Op, old: &Entry, new: &Version) {
+    /// `new` is about to take the place of `old`, a version of `file` that its program never read.
+    pub(super) fn tell_of_replacement(
+        &mut self,
+        op: &Op,
+        file: &Entry,
+        old: &Version,
+        new: &Version,
+    ) {
         let (by, user) = (&op.caller.author, &old.author.user);
         if old.author.machine == by.machine
-            || old.content == Content::Empty
-            || new.content.as_ref() == Some(&old.content)
+            || old.content == Some(Content::Empty)
+            || new.content == old.content
         {
             return;
         }
-        let folder = self.tables.node(old.parent);
+        let folder = self.tables.node(file.parent);
         let is_rerender = [old.purpose, new.purpose] == [Purpose::Render; 2];
         let Some(folder) = folder.filter(|_| is_rerender) else {
-            let kind = NoticeKind::ReplacedUnread { version: old.version };
-            return self.notify(by, &[user], old, kind);
+            let kind = NoticeKind::ReplacedUnread { version: old.number };
+            return self.notify(by, &[user], file, kind);
         };
         // One notice covers all the frames that its user had in the folder by then.
         let key = keys::rerendered(folder.entry.id, user);

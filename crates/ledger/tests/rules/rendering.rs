@@ -27,6 +27,15 @@ fn c8_whoever_made_a_version_that_is_replaced_unread_is_told() {
 }
 
 #[test]
+fn c8_the_author_is_told_also_if_the_name_was_emptied_first() {
+    let (mut studio, v1) = with_file();
+    studio.commit(B, rename_of(&v1, studio.project, "f~"));
+    studio.commit(B, Put { base: Base::Unread(v1.made_by), ..save_of(&v1, 2) });
+    assert_eq!(studio.names(A, studio.project), ["f", "f~"]);
+    assert_eq!(studio.notices(A), [NoticeKind::ReplacedUnread { version: 1 }]);
+}
+
+#[test]
 fn c20_each_render_of_a_folder_is_one_notice() {
     let mut studio = Studio::new();
     let mut frames = ["1.exr", "2.exr", "3.exr"].map(|name| {
