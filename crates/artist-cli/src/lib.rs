@@ -19,7 +19,7 @@ pub enum Command {
     /// Mount the drive, and run this workstation until it is stopped
     Mount(node::MountCommand),
     /// Run a machine that only holds and serves blocks for its office
-    Peer(node::Node),
+    Peer(node::NodeFlags),
     #[command(flatten)]
     Everyday(everyday::Command),
     /// Copy an existing tree into the drive, verifying every file. Run it again to resume

@@ -30,11 +30,11 @@ pub struct MountCommand {
     #[arg(long)]
     allow_other: bool,
     #[command(flatten)]
-    node: Node,
+    node: NodeFlags,
 }
 
 #[derive(clap::Args)]
-pub struct Node {
+pub struct NodeFlags {
     #[command(flatten)]
     data: DataFolder,
     #[command(flatten)]
@@ -47,7 +47,7 @@ impl MountCommand {
     }
 }
 
-impl Node {
+impl NodeFlags {
     pub fn run(self, mount: Option<(&Path, bool)>) -> Result<()> {
         let enrolment = self.data.load(Role::Workstation)?;
         let settings = self.settings.or_file_in(&enrolment.folder)?;

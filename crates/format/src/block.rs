@@ -89,7 +89,7 @@ impl VerifiedBlock {
         Ok(self.parts()?.children)
     }
 
-    /// The content of a data block. Readers of a file use [`crate::Entry::open_data`], which also
+    /// The content of a data block. Readers of a file use [`crate::IndexEntry::open_data`], which also
     /// checks the length.
     pub fn open_data(&self, key: &BlockKey) -> Result<Bytes, BlockError> {
         Ok(self.open(BlockKind::Data, key)?.0)

@@ -32,12 +32,12 @@ const INDEX_TAG: u8 = 2;
 pub struct Index {
     /// The first bytes of the file. Only a root has any.
     pub head: Bytes,
-    pub entries: Vec<Entry>,
+    pub entries: Vec<IndexEntry>,
 }
 
 /// A run of a file's bytes, never empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct IndexEntry {
     pub length: u64,
     pub target: Target,
 }
@@ -70,7 +70,7 @@ impl FileRef {
     }
 }
 
-impl Entry {
+impl IndexEntry {
     pub fn hole(length: u64) -> Self {
         Self { length, target: Target::Hole }
     }
@@ -118,7 +118,7 @@ impl Entry {
 
 impl VerifiedBlock {
     /// The content of an index block. Readers of a file use [`FileRef::open_root`] and
-    /// [`Entry::open_index`], which also check it against its parent.
+    /// [`IndexEntry::open_index`], which also check it against its parent.
     pub fn open_index(&self, key: &BlockKey) -> Result<Index, BlockError> {
         let (plain, children) = self.open(BlockKind::Index, key)?;
         Index::parse(plain, children).map_err(|problem| self.malformed(problem))
@@ -133,7 +133,7 @@ impl Index {
     }
 
     /// Each entry with its offset from the start of what this index covers.
-    pub fn located(&self) -> impl Iterator<Item = (u64, &Entry)> {
+    pub fn located(&self) -> impl Iterator<Item = (u64, &IndexEntry)> {
         self.entries.iter().scan(self.head.len() as u64, |next, entry| {
             let offset = *next;
             *next += entry.length;
@@ -143,13 +143,17 @@ impl Index {
 
     /// The entries that overlap `range` of a file in which this index starts at `base`, each with
     /// its offset in that file.
-    pub fn overlapping(&self, base: u64, range: &Range<u64>) -> impl Iterator<Item = (u64, Entry)> {
+    pub fn overlapping(
+        &self,
+        base: u64,
+        range: &Range<u64>,
+    ) -> impl Iterator<Item = (u64, IndexEntry)> {
         let located = self.located().map(move |(offset, entry)| (base + offset, *entry));
         located.filter(|(at, entry)| *at < range.end && range.start < at + entry.length)
     }
 
     pub(crate) fn height(&self) -> u8 {
-        self.entries.iter().map(Entry::height).max().unwrap_or(0).saturating_add(1)
+        self.entries.iter().map(IndexEntry::height).max().unwrap_or(0).saturating_add(1)
     }
 
     pub(crate) fn is_within_limits(&self) -> bool {
@@ -170,7 +174,7 @@ impl Index {
             plain.put_u64_le(entry.length);
             plain.extend(key.iter().flat_map(|key| key.0).chain(height));
         }
-        let children: Vec<Child> = self.entries.iter().filter_map(Entry::child).collect();
+        let children: Vec<Child> = self.entries.iter().filter_map(IndexEntry::child).collect();
         VerifiedBlock::seal(secret, BlockKind::Index, &children, &plain)
     }
 
@@ -202,14 +206,14 @@ const CHILDREN_DIFFER: &str = "its entries and its clear children differ";
 fn parse_entry(
     plain: &mut Bytes,
     children: &mut impl Iterator<Item = Child>,
-) -> Result<Entry, &'static str> {
+) -> Result<IndexEntry, &'static str> {
     let tag = plain.try_get_u8().map_err(cut_short)?;
     let length = plain.try_get_u64_le().map_err(cut_short)?;
     if length == 0 {
         return Err("it has an empty entry");
     }
     if tag == HOLE_TAG {
-        return Ok(Entry::hole(length));
+        return Ok(IndexEntry::hole(length));
     }
     let mut key = BlockKey([0; 32]);
     plain.try_copy_to_slice(&mut key.0).map_err(cut_short)?;
@@ -223,7 +227,7 @@ fn parse_entry(
         }
         _ => return Err(CHILDREN_DIFFER),
     };
-    Ok(Entry { length, target })
+    Ok(IndexEntry { length, target })
 }
 
 fn cut_short(_: bytes::TryGetError) -> &'static str {

@@ -19,7 +19,7 @@ pub use block::{
 };
 pub use error::{BlockError, TreeTooLarge};
 pub use ids::{BlockId, BlockKey, FileRef, StudioSecret};
-pub use index::{Entry, Index, MAX_FILE_BYTES, MAX_HEIGHT, Target};
+pub use index::{Index, IndexEntry, MAX_FILE_BYTES, MAX_HEIGHT, Target};
 pub use machine::{DiskId, MachineId, Role};
 pub use receipt::{Holder, Receipt, ReceiptKey};
 pub use tree::{FAN_OUT, Sealer, TreeBuilder};

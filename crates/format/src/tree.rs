@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::{
-    BlockKind, Entry, FileRef, Index, StudioSecret, Target, TreeTooLarge, VerifiedBlock, cut,
+    BlockKind, FileRef, Index, IndexEntry, StudioSecret, Target, TreeTooLarge, VerifiedBlock, cut,
 };
 
 /// The most entries that a writer puts in one index block: about 19 KB, covering 256 MiB of data.
@@ -21,18 +21,18 @@ impl Sealer {
     }
 
     /// Seals up to [`crate::MAX_PLAIN_BYTES`] as a data block, whatever they are.
-    pub fn seal_data(&self, data: &[u8]) -> (VerifiedBlock, Entry) {
+    pub fn seal_data(&self, data: &[u8]) -> (VerifiedBlock, IndexEntry) {
         let (block, key) = VerifiedBlock::seal(&self.secret, BlockKind::Data, &[], data);
         let target = Target::Data { id: block.id(), key };
-        (block, Entry { length: data.len() as u64, target })
+        (block, IndexEntry { length: data.len() as u64, target })
     }
 
     /// As [`Self::seal_data`], but zeros become a hole, which needs no block.
-    pub fn seal_sparse(&self, data: &[u8]) -> (Option<VerifiedBlock>, Entry) {
+    pub fn seal_sparse(&self, data: &[u8]) -> (Option<VerifiedBlock>, IndexEntry) {
         // Comparing slices is a `memcmp`, which stops at the first byte of real data.
         static ZEROS: [u8; 4096] = [0; 4096];
         if data.chunks(ZEROS.len()).all(|chunk| chunk == &ZEROS[..chunk.len()]) {
-            return (None, Entry::hole(data.len() as u64));
+            return (None, IndexEntry::hole(data.len() as u64));
         }
         let (block, entry) = self.seal_data(data);
         (Some(block), entry)
@@ -64,7 +64,7 @@ pub struct TreeBuilder {
     sealer: Sealer,
     /// Entries with no parent yet. `levels[h]` holds heights up to `h`, and comes before
     /// `levels[h - 1]` in the file.
-    levels: Vec<Vec<Entry>>,
+    levels: Vec<Vec<IndexEntry>>,
     sealed: Vec<VerifiedBlock>,
 }
 
@@ -74,7 +74,7 @@ impl TreeBuilder {
     }
 
     /// Appends an entry. Neighbouring holes merge, and an empty entry is dropped.
-    pub fn push(&mut self, entry: Entry) {
+    pub fn push(&mut self, entry: IndexEntry) {
         if entry.length == 0 {
             return;
         }
@@ -109,7 +109,7 @@ impl TreeBuilder {
         Ok((file, self.sealed))
     }
 
-    fn append(&mut self, level: usize, entry: Entry) {
+    fn append(&mut self, level: usize, entry: IndexEntry) {
         if self.levels.len() <= level {
             self.levels.resize_with(level + 1, Vec::new);
         }
@@ -136,7 +136,7 @@ impl TreeBuilder {
         self.raise(level, rest);
     }
 
-    fn raise(&mut self, level: usize, entries: Vec<Entry>) {
+    fn raise(&mut self, level: usize, entries: Vec<IndexEntry>) {
         let parent = match entries[..] {
             [] => return,
             [only] => only,
@@ -145,7 +145,7 @@ impl TreeBuilder {
                 let (block, key) = node.seal(&self.sealer.secret);
                 let target = Target::Index { id: block.id(), key, height: node.height() };
                 self.sealed.push(block);
-                Entry { length: node.length(), target }
+                IndexEntry { length: node.length(), target }
             }
         };
         self.append(level + 1, parent);

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rushes_format::{Entry, FileRef, Target};
+use rushes_format::{FileRef, IndexEntry, Target};
 use rushes_wire::Priority;
 
 use crate::activity::Tally;
@@ -72,7 +72,7 @@ impl FileReader {
     ) -> Result<Vec<Bytes>, ReadError> {
         let parts = self.blocks.parts(self.file, range, priority).await?;
         let last_block = match parts.last() {
-            Some((_, Part::Entry(Entry { target: Target::Data { id, .. }, .. }))) => *id,
+            Some((_, Part::Entry(IndexEntry { target: Target::Data { id, .. }, .. }))) => *id,
             _ => self.file.root,
         };
         let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, range, priority));
@@ -105,8 +105,11 @@ impl FileReader {
             return;
         }
         let range = offset..(offset + OPENED_AHEAD_BYTES).min(self.file.size);
-        for (_, part) in tree::parts(self.file, &range, |node| self.blocks.cached_index(node)) {
-            if let Part::Entry(entry @ Entry { target: Target::Data { id, key }, length }) = part
+        for (_, part) in
+            tree::parts(self.file, &range, |reference| self.blocks.cached_index(reference))
+        {
+            if let Part::Entry(entry @ IndexEntry { target: Target::Data { id, key }, length }) =
+                part
                 && self.blocks.opened.lock().get(&(key, length)).is_none()
                 && self.blocks.swarm.has_arrived(id)
             {
@@ -129,10 +132,10 @@ impl FileReader {
         };
         Ok(match part {
             Part::Head(head) => vec![head.slice(within(head.len() as u64))],
-            Part::Entry(entry @ Entry { target: Target::Data { id, key }, length }) => {
+            Part::Entry(entry @ IndexEntry { target: Target::Data { id, key }, length }) => {
                 vec![self.blocks.data(entry, id, key, priority).await?.slice(within(length))]
             }
-            Part::Entry(Entry { target: Target::Hole, length }) => {
+            Part::Entry(IndexEntry { target: Target::Hole, length }) => {
                 let hole = within(length);
                 let zeros = |start: usize| &ZEROS[..ZEROS.len().min(hole.end - start)];
                 hole.clone().step_by(ZEROS.len()).map(zeros).map(Bytes::from_static).collect()

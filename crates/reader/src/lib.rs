@@ -21,7 +21,7 @@ use std::sync::atomic::AtomicUsize;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use rushes_format::{BlockError, BlockId, BlockKey, Entry, FileRef, Index, Target};
+use rushes_format::{BlockError, BlockId, BlockKey, FileRef, Index, IndexEntry, Target};
 use rushes_swarm::{FetchError, Recent, Swarm};
 use rushes_wire::Priority;
 use tokio::sync::OnceCell;
@@ -33,7 +33,7 @@ pub use outage::HubAnswers;
 use outage::Streams;
 use sequence::Sequences;
 pub use sequence::{Place, Siblings};
-use tree::{Node, Part};
+use tree::{IndexRef, Part};
 
 const INDEX_CACHE_BYTES: usize = 4 << 20;
 /// Holds a block while the reads that it is cut into arrive.
@@ -62,7 +62,7 @@ type Opening = Arc<OnceCell<Bytes>>;
 struct Blocks {
     swarm: Swarm,
     hub_answers: HubAnswers,
-    indexes: Mutex<Recent<Node, Arc<Index>>>,
+    indexes: Mutex<Recent<IndexRef, Arc<Index>>>,
     opened: Mutex<Recent<(BlockKey, u64), Opening>>,
     /// How many lookaheads share the machine's read-ahead budget.
     streams: AtomicUsize,
@@ -87,7 +87,7 @@ impl Readers {
     pub async fn open(&self, file: FileRef, place: Option<Place>) -> Result<FileReader, ReadError> {
         let stream = self.streams.join(&self.blocks, file.root, place.as_ref());
         if file.size > 0 && !self.blocks.swarm.store().is_reachable() {
-            let root = || self.blocks.index(Node::Root(file), Priority::Waiting);
+            let root = || self.blocks.index(IndexRef::Root(file), Priority::Waiting);
             stream.ride_out(&self.blocks, root).await?;
         }
         let tally = place.as_ref().map(Tally::new);
@@ -108,20 +108,20 @@ impl Readers {
         priority: Priority,
     ) -> Result<Vec<BlockId>, ReadError> {
         let (mut indexes, mut data) = (Vec::new(), Vec::new());
-        let mut level = vec![Node::Root(file)];
+        let mut level = vec![IndexRef::Root(file)];
         while !level.is_empty() {
-            indexes.extend(level.iter().map(Node::id));
+            indexes.extend(level.iter().map(IndexRef::id));
             let opened = self.blocks.indexes(std::mem::take(&mut level), priority).await?;
             for entry in opened.iter().flat_map(|(_, index)| &index.entries) {
                 match entry.target {
                     Target::Hole => {}
                     Target::Data { id, .. } => data.push(id),
-                    Target::Index { .. } => level.extend(Node::subtree(entry)),
+                    Target::Index { .. } => level.extend(IndexRef::subtree(entry)),
                 }
             }
             // A file may repeat one subtree any number of times.
             let mut seen = std::collections::HashSet::new();
-            level.retain(|node| seen.insert(node.id()));
+            level.retain(|reference| seen.insert(reference.id()));
         }
         indexes.append(&mut data);
         let mut seen = std::collections::HashSet::new();
@@ -131,27 +131,40 @@ impl Readers {
 }
 
 impl Blocks {
-    fn cached_index(&self, node: &Node) -> Option<Arc<Index>> {
-        self.indexes.lock().get(node).cloned()
+    fn cached_index(&self, reference: &IndexRef) -> Option<Arc<Index>> {
+        self.indexes.lock().get(reference).cloned()
     }
 
-    async fn index(&self, node: Node, priority: Priority) -> Result<Arc<Index>, ReadError> {
-        if let Some(index) = self.cached_index(&node) {
+    async fn index(
+        &self,
+        reference: IndexRef,
+        priority: Priority,
+    ) -> Result<Arc<Index>, ReadError> {
+        if let Some(index) = self.cached_index(&reference) {
             return Ok(index);
         }
-        let block = self.swarm.fetch(node.id(), priority).await?;
-        let index = Arc::new(node.open(&block)?);
-        self.indexes.lock().insert(node, index.clone(), 2 * block.bytes().len() + index.head.len());
+        let block = self.swarm.fetch(reference.id(), priority).await?;
+        let index = Arc::new(reference.open(&block)?);
+        self.indexes.lock().insert(
+            reference,
+            index.clone(),
+            2 * block.bytes().len() + index.head.len(),
+        );
         Ok(index)
     }
 
     async fn indexes(
         &self,
-        nodes: Vec<Node>,
+        references: Vec<IndexRef>,
         priority: Priority,
-    ) -> Result<Vec<(Node, Arc<Index>)>, ReadError> {
-        let open = |node| async move { Ok((node, self.index(node, priority).await?)) };
-        futures::stream::iter(nodes).map(open).buffered(INDEXES_FETCHED_AT_ONCE).try_collect().await
+    ) -> Result<Vec<(IndexRef, Arc<Index>)>, ReadError> {
+        let open =
+            |reference| async move { Ok((reference, self.index(reference, priority).await?)) };
+        futures::stream::iter(references)
+            .map(open)
+            .buffered(INDEXES_FETCHED_AT_ONCE)
+            .try_collect()
+            .await
     }
 
     /// What makes up `range`. Nothing is left unread.
@@ -164,10 +177,12 @@ impl Blocks {
     ) -> Result<Vec<(u64, Part)>, ReadError> {
         let mut fetched = HashMap::new();
         loop {
-            let lookup =
-                |node: &Node| fetched.get(node).cloned().or_else(|| self.cached_index(node));
+            let lookup = |reference: &IndexRef| {
+                fetched.get(reference).cloned().or_else(|| self.cached_index(reference))
+            };
             let parts = tree::parts(file, range, lookup);
-            let unread: Vec<Node> = parts.iter().filter_map(|(_, part)| part.unread()).collect();
+            let unread: Vec<IndexRef> =
+                parts.iter().filter_map(|(_, part)| part.unread()).collect();
             if unread.is_empty() {
                 return Ok(parts);
             }
@@ -178,7 +193,7 @@ impl Blocks {
     /// The content of a data block, decrypted once however many reads want it together.
     fn data(
         self: &Arc<Self>,
-        entry: Entry,
+        entry: IndexEntry,
         id: BlockId,
         key: BlockKey,
         priority: Priority,

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use rushes_format::{BlockId, Entry, FileRef, Index, Target};
+use rushes_format::{BlockId, FileRef, Index, IndexEntry, Target};
 use rushes_swarm::Fetch;
 use rushes_wire::Priority;
 use tokio::sync::watch;
@@ -22,7 +22,7 @@ use crate::Blocks;
 use crate::batch::Batch;
 use crate::outage::RETRY_INTERVAL;
 use crate::pattern::{Budget, REORDER_BYTES};
-use crate::tree::{self, Node, Part};
+use crate::tree::{self, IndexRef, Part};
 
 /// What a machine reads ahead into memory, over all its streams: enough to ride out a dead peer.
 const MEMORY_BUDGET_BYTES: u64 = 32 << 20;
@@ -111,7 +111,7 @@ struct Held {
     blocks: Arc<Blocks>,
     /// With each block's length.
     data: HashMap<BlockId, (HeldData, u64)>,
-    indexes: HashMap<Node, HeldIndex>,
+    indexes: HashMap<IndexRef, HeldIndex>,
 }
 
 enum HeldData {
@@ -204,13 +204,13 @@ impl Held {
     }
 
     async fn open_arrived_indexes(&mut self) {
-        for (node, held) in &mut self.indexes {
+        for (reference, held) in &mut self.indexes {
             let HeldIndex::Fetching { fetch, .. } = held else { continue };
             *held = match fetch.outcome() {
                 None => continue,
                 Some(Err(_)) => HeldIndex::Failed,
                 Some(Ok(_)) => {
-                    let index = self.blocks.index(*node, Priority::ReadAhead).await;
+                    let index = self.blocks.index(*reference, Priority::ReadAhead).await;
                     index.map_or(HeldIndex::Failed, HeldIndex::Open)
                 }
             };
@@ -228,23 +228,24 @@ impl Held {
         for Span { file, range } in spans {
             let lead = (range.end - range.start).saturating_mul(INDEX_LEAD);
             let reach = range.start.saturating_sub(REORDER_BYTES)..range.end.saturating_add(lead);
-            let lookup = |node: &Node| {
-                let held = indexes.entry(*node).or_insert_with(|| {
-                    let cached = || blocks.cached_index(node).map(HeldIndex::Open);
-                    let fetch = || blocks.swarm.fetch(node.id(), Priority::ReadAhead);
-                    old_indexes.remove(node).or_else(cached).unwrap_or_else(|| {
+            let lookup = |reference: &IndexRef| {
+                let held = indexes.entry(*reference).or_insert_with(|| {
+                    let cached = || blocks.cached_index(reference).map(HeldIndex::Open);
+                    let fetch = || blocks.swarm.fetch(reference.id(), Priority::ReadAhead);
+                    old_indexes.remove(reference).or_else(cached).unwrap_or_else(|| {
                         HeldIndex::Fetching { fetch: fetch(), since: Instant::now() }
                     })
                 });
                 if let HeldIndex::Open(index) = held { Some(index.clone()) } else { None }
             };
             for (offset, part) in tree::parts(*file, &reach, lookup) {
-                if let Some(node) = part.unread().filter(|_| offset < range.end)
-                    && let Some(HeldIndex::Fetching { since, .. }) = indexes.get(&node)
+                if let Some(reference) = part.unread().filter(|_| offset < range.end)
+                    && let Some(HeldIndex::Fetching { since, .. }) = indexes.get(&reference)
                 {
                     batch.handle_unread_index(*since + patience);
                 }
-                let Part::Entry(Entry { length, target: Target::Data { id, .. } }) = part else {
+                let Part::Entry(IndexEntry { length, target: Target::Data { id, .. } }) = part
+                else {
                     continue;
                 };
                 if offset >= range.end || data.contains_key(&id) {

@@ -4,17 +4,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rushes_format::{BlockError, BlockId, BlockKey, Entry, FileRef, Index, Target, VerifiedBlock};
+use rushes_format::{
+    BlockError, BlockId, BlockKey, FileRef, Index, IndexEntry, Target, VerifiedBlock,
+};
 
 /// An index block, with all that its parent says of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Node {
+pub enum IndexRef {
     Root(FileRef),
     Subtree { id: BlockId, key: BlockKey, height: u8, length: u64 },
 }
 
-impl Node {
-    pub fn subtree(entry: &Entry) -> Option<Self> {
+impl IndexRef {
+    pub fn subtree(entry: &IndexEntry) -> Option<Self> {
         let Target::Index { id, key, height } = entry.target else { return None };
         Some(Self::Subtree { id, key, height, length: entry.length })
     }
@@ -30,7 +32,7 @@ impl Node {
         match *self {
             Self::Root(file) => file.open_root(block),
             Self::Subtree { id, key, height, length } => {
-                Entry { length, target: Target::Index { id, key, height } }.open_index(block)
+                IndexEntry { length, target: Target::Index { id, key, height } }.open_index(block)
             }
         }
     }
@@ -39,14 +41,14 @@ impl Node {
 pub enum Part {
     Head(Bytes),
     /// A hole or a data block.
-    Entry(Entry),
+    Entry(IndexEntry),
     /// An index block that must be fetched before more can be said.
-    Unread(Node),
+    Unread(IndexRef),
 }
 
 impl Part {
-    pub fn unread(&self) -> Option<Node> {
-        if let Self::Unread(node) = self { Some(*node) } else { None }
+    pub fn unread(&self) -> Option<IndexRef> {
+        if let Self::Unread(reference) = self { Some(*reference) } else { None }
     }
 }
 
@@ -54,12 +56,12 @@ impl Part {
 pub fn parts(
     file: FileRef,
     range: &Range<u64>,
-    mut lookup: impl FnMut(&Node) -> Option<Arc<Index>>,
+    mut lookup: impl FnMut(&IndexRef) -> Option<Arc<Index>>,
 ) -> Vec<(u64, Part)> {
     let mut found = Vec::new();
-    let mut pending = vec![(0, Part::Unread(Node::Root(file)))];
+    let mut pending = vec![(0, Part::Unread(IndexRef::Root(file)))];
     while let Some((base, part)) = pending.pop() {
-        let Some(index) = part.unread().and_then(|node| lookup(&node)) else {
+        let Some(index) = part.unread().and_then(|reference| lookup(&reference)) else {
             found.push((base, part));
             continue;
         };
@@ -68,7 +70,8 @@ pub fn parts(
         }
         let first_child = pending.len();
         for (offset, entry) in index.overlapping(base, range) {
-            pending.push((offset, Node::subtree(&entry).map_or(Part::Entry(entry), Part::Unread)));
+            pending
+                .push((offset, IndexRef::subtree(&entry).map_or(Part::Entry(entry), Part::Unread)));
         }
         pending[first_child..].reverse();
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use rushes_format::Entry;
+use rushes_format::IndexEntry;
 use rushes_format::cut::DATA_BLOCK_BYTES;
 
 #[derive(Default)]
@@ -24,7 +24,7 @@ struct Block {
     /// The block has had the same bytes in every revision from this one on.
     changed_at: u64,
     /// With its offset in the file.
-    sealed: Option<(u64, Entry)>,
+    sealed: Option<(u64, IndexEntry)>,
     was_sealed: bool,
 }
 
@@ -51,7 +51,7 @@ impl Memo {
         self.0.lock().by_number.values_mut().for_each(|block| block.sealed = None);
     }
 
-    pub fn sealed(&self, range: &Range<u64>, revision: u64) -> Option<Entry> {
+    pub fn sealed(&self, range: &Range<u64>, revision: u64) -> Option<IndexEntry> {
         let blocks = self.0.lock();
         let block = blocks.by_number.get(&(range.start / DATA_BLOCK_BYTES))?;
         let (start, entry) = block.sealed.filter(|_| block.changed_at <= revision)?;
@@ -59,7 +59,7 @@ impl Memo {
     }
 
     /// Returns false, remembering nothing, if the block has changed since `revision`.
-    pub fn remember(&self, start: u64, entry: Entry, revision: u64) -> bool {
+    pub fn remember(&self, start: u64, entry: IndexEntry, revision: u64) -> bool {
         let (blocks, number) = (&mut *self.0.lock(), start / DATA_BLOCK_BYTES);
         let Some(block) = blocks.by_number.get_mut(&number).filter(|b| b.changed_at <= revision)
         else {

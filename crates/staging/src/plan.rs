@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use rushes_format::cut::{self, DATA_BLOCK_BYTES};
-use rushes_format::{Entry, Target};
+use rushes_format::{IndexEntry, Target};
 
 use crate::extents::{Extents, Source};
 use crate::stored::{BlockSource, StoredFiles};
@@ -13,7 +13,7 @@ use crate::stored::{BlockSource, StoredFiles};
 const MIN_REUSED_BYTES: u64 = DATA_BLOCK_BYTES / 2;
 
 pub(crate) enum Part {
-    Known(Entry),
+    Known(IndexEntry),
     /// At most one block.
     Fresh(Range<u64>),
 }
@@ -53,7 +53,7 @@ pub(crate) async fn parts<S: BlockSource>(
 struct Plan {
     size: u64,
     /// With their offsets, in order.
-    known: Vec<(u64, Entry)>,
+    known: Vec<(u64, IndexEntry)>,
 }
 
 impl Plan {
@@ -66,7 +66,7 @@ impl Plan {
             range.end - range.end % DATA_BLOCK_BYTES
         };
         if start < end {
-            self.known.push((start, Entry::hole(end - start)));
+            self.known.push((start, IndexEntry::hole(end - start)));
         }
     }
 

@@ -6,7 +6,7 @@ use std::pin::pin;
 
 use futures::{StreamExt, stream};
 use rushes_format::cut::{self, DATA_BLOCK_BYTES, HEAD_BYTES};
-use rushes_format::{Entry, FileRef, Sealer, TreeBuilder, VerifiedBlock};
+use rushes_format::{FileRef, IndexEntry, Sealer, TreeBuilder, VerifiedBlock};
 
 use crate::extents::{Extents, Source};
 use crate::plan::{self, Part};
@@ -24,7 +24,7 @@ pub trait BlockSink: Send {
     fn add(&mut self, block: VerifiedBlock) -> impl Future<Output = io::Result<()>> + Send;
 }
 
-type Sealed = (Option<VerifiedBlock>, Entry);
+type Sealed = (Option<VerifiedBlock>, IndexEntry);
 
 impl Snapshot {
     /// Gives `sink` every block of this content, the root last, apart from those reused from

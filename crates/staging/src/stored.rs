@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rushes_format::{BlockId, Entry, FileRef, Index, Target, VerifiedBlock};
+use rushes_format::{BlockId, FileRef, Index, IndexEntry, Target, VerifiedBlock};
 
 const MAX_CACHED_INDEXES: usize = 64;
 
@@ -20,7 +20,7 @@ pub(crate) struct StoredFiles<'a, S> {
     source: &'a S,
     indexes: Mutex<HashMap<BlockId, Arc<Index>>>,
     /// Scattered writes leave many extents of one block.
-    last_data: Mutex<Option<(Entry, Bytes)>>,
+    last_data: Mutex<Option<(IndexEntry, Bytes)>>,
 }
 
 impl<'a, S: BlockSource> StoredFiles<'a, S> {
@@ -35,7 +35,7 @@ impl<'a, S: BlockSource> StoredFiles<'a, S> {
         file: FileRef,
         range: &Range<u64>,
         keep_whole: impl Fn(Range<u64>) -> bool,
-    ) -> io::Result<Vec<(u64, Entry)>> {
+    ) -> io::Result<Vec<(u64, IndexEntry)>> {
         let (mut found, mut stack) = (Vec::new(), Vec::new());
         push_overlapping(&mut stack, 0, &*self.root(file).await?, range);
         while let Some((offset, entry)) = stack.pop() {
@@ -83,7 +83,7 @@ impl<'a, S: BlockSource> StoredFiles<'a, S> {
         Ok(index)
     }
 
-    async fn data(&self, id: BlockId, entry: Entry) -> io::Result<Bytes> {
+    async fn data(&self, id: BlockId, entry: IndexEntry) -> io::Result<Bytes> {
         if let Some((_, data)) = self.last_data.lock().as_ref().filter(|(last, _)| *last == entry) {
             return Ok(data.clone());
         }
@@ -94,7 +94,12 @@ impl<'a, S: BlockSource> StoredFiles<'a, S> {
 }
 
 /// Last first, so that popping gives them in order.
-fn push_overlapping(stack: &mut Vec<(u64, Entry)>, base: u64, index: &Index, range: &Range<u64>) {
+fn push_overlapping(
+    stack: &mut Vec<(u64, IndexEntry)>,
+    base: u64,
+    index: &Index,
+    range: &Range<u64>,
+) {
     let bottom = stack.len();
     stack.extend(index.overlapping(base, range));
     stack[bottom..].reverse();

@@ -53,14 +53,14 @@ fn decompression_stops_at_the_stated_length() {
 #[test]
 fn a_block_must_be_what_its_parent_states() {
     let (block, entry) = sealer().seal_data(b"take 1");
-    assert!(problem(Entry { length: 5, ..entry }.open_data(&block)).contains("length"));
+    assert!(problem(IndexEntry { length: 5, ..entry }.open_data(&block)).contains("length"));
     assert_eq!(block.open_data(&BlockKey([0; 32])), Err(BlockError::WrongKey(block.id())));
 
     let (file, blocks) = sealer().seal_file(b"take 1");
     assert!(problem(FileRef { size: 7, ..file }.open_root(&blocks[0])).contains("length"));
     assert!(problem(blocks[0].open_data(&file.key)).contains("kind"));
     let target = Target::Index { id: file.root, key: file.key, height: 1 };
-    assert!(problem(Entry { length: 6, target }.open_index(&blocks[0])).contains("subtree"));
+    assert!(problem(IndexEntry { length: 6, target }.open_index(&blocks[0])).contains("subtree"));
 }
 
 #[test]

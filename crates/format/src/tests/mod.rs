@@ -37,13 +37,14 @@ impl Shelf {
         file.open_root(&self.0[&file.root]).unwrap()
     }
 
-    fn subtree(&self, entry: &Entry) -> Option<Index> {
+    fn subtree(&self, entry: &IndexEntry) -> Option<Index> {
         let Target::Index { id, .. } = entry.target else { return None };
         Some(entry.open_index(&self.0[&id]).unwrap())
     }
 
-    fn leaves(&self, index: &Index) -> Vec<Entry> {
-        let below = |entry: &Entry| self.subtree(entry).map_or(vec![*entry], |i| self.leaves(&i));
+    fn leaves(&self, index: &Index) -> Vec<IndexEntry> {
+        let below =
+            |entry: &IndexEntry| self.subtree(entry).map_or(vec![*entry], |i| self.leaves(&i));
         index.entries.iter().flat_map(below).collect()
     }
 

@@ -4,12 +4,12 @@ use proptest::prelude::*;
 use super::*;
 
 /// An entry for a block that need not exist, since building a tree never reads data.
-fn leaf(number: u64) -> Entry {
+fn leaf(number: u64) -> IndexEntry {
     let id = BlockId::of(&number.to_le_bytes());
-    Entry { length: 1, target: Target::Data { id, key: BlockKey(id.0) } }
+    IndexEntry { length: 1, target: Target::Data { id, key: BlockKey(id.0) } }
 }
 
-fn build(shelf: &mut Shelf, entries: impl IntoIterator<Item = Entry>) -> (FileRef, usize) {
+fn build(shelf: &mut Shelf, entries: impl IntoIterator<Item = IndexEntry>) -> (FileRef, usize) {
     let mut tree = TreeBuilder::new(sealer());
     entries.into_iter().for_each(|entry| tree.push(entry));
     let (file, blocks) = tree.finish(Bytes::new()).unwrap();
@@ -19,7 +19,7 @@ fn build(shelf: &mut Shelf, entries: impl IntoIterator<Item = Entry>) -> (FileRe
 }
 
 /// The entries of `index` with `new` put in before offset `at`, opening only the path to it.
-fn with_insert(shelf: &Shelf, index: &Index, at: u64, new: &[Entry]) -> Vec<Entry> {
+fn with_insert(shelf: &Shelf, index: &Index, at: u64, new: &[IndexEntry]) -> Vec<IndexEntry> {
     let mut entries = Vec::new();
     for (offset, entry) in index.located() {
         if !(offset..offset + entry.length).contains(&at) {
@@ -50,7 +50,7 @@ fn files_read_back_on_both_sides_of_every_boundary() {
 fn a_sparse_200_gb_file_is_one_tiny_block() {
     let size = 200_000_000_000;
     let mut tree = TreeBuilder::new(sealer());
-    cut::block_ranges(size).for_each(|range| tree.push(Entry::hole(range.end - range.start)));
+    cut::block_ranges(size).for_each(|range| tree.push(IndexEntry::hole(range.end - range.start)));
     let (file, blocks) = tree.finish(vec![0; cut::HEAD_BYTES as usize].into()).unwrap();
     assert_eq!((file.size, blocks.len()), (size, 1));
     assert!(blocks[0].bytes().len() < 100);
@@ -88,7 +88,7 @@ fn thousands_of_edits_at_either_end_leave_the_tree_shallow() {
     let (mut file, _) = build(&mut shelf, (0..70_000).map(leaf));
     for edit in 0..1500 {
         let mut entries = with_insert(&shelf, &shelf.root(file), 0, &[leaf(edit), leaf(edit)]);
-        entries.extend([leaf(edit), Entry::hole(1)]);
+        entries.extend([leaf(edit), IndexEntry::hole(1)]);
         file = build(&mut shelf, entries).0;
     }
     assert_eq!((file.size, shelf.root(file).height()), (76_000, 3));
@@ -97,7 +97,7 @@ fn thousands_of_edits_at_either_end_leave_the_tree_shallow() {
 #[test]
 fn a_tree_that_no_reader_would_accept_is_refused() {
     let mut tree = TreeBuilder::new(sealer());
-    [Entry::hole(MAX_FILE_BYTES), leaf(1)].into_iter().for_each(|entry| tree.push(entry));
+    [IndexEntry::hole(MAX_FILE_BYTES), leaf(1)].into_iter().for_each(|entry| tree.push(entry));
     assert_eq!(tree.finish(Bytes::new()), Err(TreeTooLarge));
 }
 
@@ -127,11 +127,11 @@ proptest! {
         edits in prop::collection::vec((any::<u64>(), 0..700u64), 1..8),
     ) {
         let mut shelf = Shelf::default();
-        let mut model: Vec<Entry> = (0..first).map(leaf).collect();
+        let mut model: Vec<IndexEntry> = (0..first).map(leaf).collect();
         let (mut file, _) = build(&mut shelf, model.clone());
         for (seed, count) in edits {
             let at = seed % file.size;
-            let new: Vec<Entry> = (0..count).map(|n| leaf(seed ^ n)).collect();
+            let new: Vec<IndexEntry> = (0..count).map(|n| leaf(seed ^ n)).collect();
             let entries = with_insert(&shelf, &shelf.root(file), at, &new);
             file = build(&mut shelf, entries).0;
             model.splice(at as usize..at as usize, new);

@@ -23,14 +23,14 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// TCP's own backing off would keep it dead for much longer than the partition lasted.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
 
-type Slot = Arc<tokio::sync::Mutex<Option<Connection<ReplicaProtocol>>>>;
+type SharedConnection = Arc<tokio::sync::Mutex<Option<Connection<ReplicaProtocol>>>>;
 
 pub struct Links {
     identity: Identity,
     own_address: String,
     log: LogStore,
     runtime: Handle,
-    slots: Mutex<BTreeMap<String, Slot>>,
+    connections: Mutex<BTreeMap<String, SharedConnection>>,
     pub clocks: Clocks,
 }
 
@@ -48,7 +48,7 @@ impl Links {
             own_address,
             log,
             runtime,
-            slots: Mutex::default(),
+            connections: Mutex::default(),
             clocks: Clocks::default(),
         }
     }
@@ -90,9 +90,9 @@ impl Links {
     }
 
     async fn connection(&self, address: &str) -> Result<Connection<ReplicaProtocol>> {
-        let slot = self.slots.lock().entry(address.to_owned()).or_default().clone();
-        let mut slot = slot.lock().await;
-        if let Some(open) = slot.as_ref().filter(|connection| !connection.is_closed()) {
+        let shared = self.connections.lock().entry(address.to_owned()).or_default().clone();
+        let mut shared = shared.lock().await;
+        if let Some(open) = shared.as_ref().filter(|connection| !connection.is_closed()) {
             return Ok(open.clone());
         }
         let (address, identity) = (address.to_owned(), self.identity.clone());
@@ -100,6 +100,6 @@ impl Links {
             async move { Connection::connect(&*address, &identity, Expect::Role(Role::Hub)).await };
         // A connection's task stays on the runtime that made it, and the caller may be on another.
         let connection = AbortOnDropHandle::new(self.runtime.spawn(connecting)).await??;
-        Ok(slot.insert(connection).clone())
+        Ok(shared.insert(connection).clone())
     }
 }
