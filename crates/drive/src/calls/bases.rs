@@ -57,22 +57,20 @@ impl Drive {
                 None if self.has_missed(now, caller, place, &memory) => (Base::Nothing, None),
                 None => (Base::Unread(version), None),
             },
-            (None, Some(Departure::File { was_render: true, .. })) if is_render => {
-                (Base::Nothing, None)
-            }
             // Whoever creates a lock file claims to have found none.
             (None, _) if self.settings.is_lock(&place.name) => (Base::Nothing, None),
-            (None, departure) => {
-                let (version, replaced) = match (recalled(), departure) {
-                    (Some((base, replaced)), _) => (base.version(), replaced),
-                    // Its save began when it moved the file away.
-                    (None, Some(Departure::File { wall_ns, moved, .. })) => {
-                        (moved.filter(|_| now.wall_ns < after(wall_ns, USERS_BASE_LIFE)), None)
-                    }
-                    (None, _) => (None, None),
-                };
-                version.map_or((Base::Nothing, None), |it| (Base::Refilled(it), replaced))
+            (None, Some(left @ Departure::File { was_render: true, .. })) if is_render => {
+                (left.base(now), None)
             }
+            (None, departure) => match (recalled(), departure) {
+                (Some((base @ Base::Unread(_), None)), Some(Departure::File { .. })) => {
+                    (base, None)
+                }
+                (Some((base, replaced)), _) => {
+                    base.version().map_or((base, None), |it| (Base::Refilled(it), replaced))
+                }
+                (None, _) => (departure.map_or(Base::Nothing, |left| left.base(now)), None),
+            },
         };
         Basis { base, replaced, purpose: if is_render { Purpose::Render } else { Purpose::Edit } }
     }
@@ -86,13 +84,13 @@ impl Drive {
         memory: &Memory,
         is_empty: bool,
     ) -> Option<(Base, Option<FileId>)> {
-        let former = self.former_folder(place.folder);
-        let former = former.map(|it| (self.former_memory(caller, &it, &place.name), it.folder));
-        self.owners(caller).find_map(|owner| {
-            memory.base(owner, now, is_empty).map(|base| (base, None)).or_else(|| {
-                let (memory, folder) = former.as_ref()?;
-                Some((memory.base(owner, now, is_empty)?, Some(*folder)))
-            })
+        let formers = self.former_folders(place.folder);
+        self.owners(caller).find_map(|owner| match memory.base(owner, now, is_empty) {
+            Some(base) => Some((base, None)),
+            None => {
+                let base = self.former_base(now, owner, &formers, &place.name, is_empty)?;
+                Some((base, formers.first().map(|it| it.folder)))
+            }
         })
     }
 
@@ -242,17 +240,19 @@ impl Drive {
         let Some(version) = left.version().filter(|_| left.purpose != Purpose::Placeholder) else {
             return;
         };
+        let entry = self.mirror.entry(left.file).filter(|it| it.made_by == version);
+        let is_colleagues = entry.is_some_and(|it| it.author.machine != self.machine);
         self.bases.update(&left.place.spot(), &[], |memory| {
             memory.outlast_file(now.wall_ns);
             // Whoever had that very version has missed nothing, and may simply start a new file.
             for record in memory.records.iter_mut().filter(|_| is_checked) {
-                record.outlasts_file = record.base.version() != Some(version);
+                record.outlasts_file = record.base != Base::Edited(version);
             }
-            let (moved, was_render) =
-                ((!is_checked).then_some(version), left.purpose == Purpose::Render);
-            let is_needed = moved.is_some() || !memory.records.is_empty();
+            let version = (is_colleagues || !is_checked).then_some(version);
+            let (wall_ns, was_render) = (now.wall_ns, left.purpose == Purpose::Render);
+            let is_needed = version.is_some() || !memory.records.is_empty();
             memory.departure =
-                is_needed.then_some(Departure::File { wall_ns: now.wall_ns, moved, was_render });
+                is_needed.then_some(Departure::File { wall_ns, version, was_render });
         });
     }
 
@@ -342,6 +342,20 @@ impl Memory {
             if let Owner::User(_) = record.owner {
                 record.until_ns = Some(after(wall_ns, USERS_BASE_LIFE));
             }
+        }
+    }
+}
+
+impl Departure {
+    /// For a program that knows nothing of the name: its save began when the file was taken away.
+    fn base(self, now: Now) -> Base {
+        match self {
+            Self::File { version: Some(version), wall_ns, .. }
+                if now.wall_ns < after(wall_ns, USERS_BASE_LIFE) =>
+            {
+                Base::Unread(version)
+            }
+            _ => Base::Nothing,
         }
     }
 }

@@ -164,7 +164,7 @@ impl Drive {
         let (place, is_shown) = (draft.place.clone(), self.shown_as(draft.node).is_some());
         let is_placeholder = content == Content::Empty
             && draft.is_new()
-            && draft.basis.base == Base::Nothing
+            && draft.basis.knows_no_file()
             && !self.settings.is_lock(&place.name);
         let purpose = if is_placeholder { Purpose::Placeholder } else { draft.basis.purpose };
         let modified_ns = draft.attributes.modified_ns;
@@ -175,7 +175,10 @@ impl Drive {
             false => draft.live.authors.clone(),
         };
         let saved = Seen { at: place.clone(), version };
-        if !draft.is_local {
+        if draft.is_new() && draft.live.killed.is_some() {
+            // Nobody will go on from half a file, such as the scratch file of a save.
+            authors.iter().for_each(|author| self.note_placed(author, &place.spot()));
+        } else if !draft.is_local {
             authors.iter().for_each(|author| self.note_save(now, author, &saved, purpose));
         }
         for other in self.drafts.ids_at(&place.spot()).into_iter().filter(|it| *it != id) {
@@ -278,11 +281,14 @@ impl Drive {
         if let Some(turn) = last.filter(|it| op.is_local() && self.queue.ops[it].is_local()) {
             self.queue.remove(turn);
         }
-        if op.is_kind(SaveKind::Ordinary)
-            && self.settings.is_temporary(&at.name)
-            && !self.mirror.entries.contains_key(&op.file)
-        {
-            delay(&mut op, now);
+        if op.is_kind(SaveKind::Ordinary) && self.settings.is_temporary(&at.name) {
+            // A scratch file that a colleague has moved on is now their work.
+            if let Action::Put(put) = &mut op.action {
+                put.stay_at_name();
+            }
+            if !self.mirror.entries.contains_key(&op.file) {
+                delay(&mut op, now);
+            }
         }
         self.queue.push_save(op);
     }

@@ -188,7 +188,7 @@ impl Drive {
         let blank = self
             .drafts
             .of(node)
-            .find(|(_, it)| it.is_new() && it.basis.base == Base::Nothing && !it.live.written);
+            .find(|(_, it)| it.is_new() && it.basis.knows_no_file() && !it.live.written);
         let Some((id, draft)) = blank else { return };
         let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
         let Some(version) = self.take_save_id(id, changes) else { return };

@@ -5,7 +5,7 @@ use rushes_ledger::{Attributes, Name, Place, Purpose, SaveKind};
 
 use super::joining::is_delayed;
 use super::reading::not_found;
-use super::renaming::{link_basis, put_over};
+use super::renaming::{put_over, unread_basis};
 use crate::state::bases::Memory;
 use crate::state::queue::{Action, Filling, Turn};
 use crate::state::start_of;
@@ -64,7 +64,7 @@ impl Drive {
         let attributes = new_attributes(now, 0o777);
         let filling = Filling { node: new.into(), content, attributes, purpose: Purpose::Edit };
         let is_local = replaced.is_none() && self.settings.is_local(name);
-        let put = put_over(&place, filling, link_basis(replaced), replaced, is_local);
+        let put = put_over(&place, filling, unread_basis(replaced), replaced, is_local);
         let op = self.new_op(now, replaced.map_or(new, |it| it.file), Action::Put(put));
         self.queue_put(now, op);
         self.stat_at(&place.spot()).ok_or_else(not_found)

@@ -8,6 +8,7 @@ use super::bases::Target;
 use super::locks::Claim;
 use super::names::{exists, new_attributes};
 use super::reading::not_found;
+use super::renaming::unread_basis;
 use crate::state::bases::Departure;
 use crate::state::drafts::{Attachment, Basis, Draft, Handle, Live, Unread};
 use crate::state::queue::{Action, Filling, Put};
@@ -58,10 +59,8 @@ impl Drive {
         let unread =
             Target::of(&shown).filter(|_| !is_appending && !shown.is_local).map(|target| {
                 let basis = self.basis(now, caller, &shown.place, Some(target));
-                let is_current = match basis.base.version() {
-                    Some(version) => version == target.version,
-                    None => target.purpose == Purpose::Placeholder,
-                };
+                let is_current = basis.base.version() == Some(target.version)
+                    || (target.purpose == Purpose::Placeholder && basis.knows_no_file());
                 Unread { basis, current: is_current.then_some(target.version) }
             });
         let handle = self.add_handle(caller, draft, unread);
@@ -103,7 +102,10 @@ impl Drive {
         if target.is_none() && self.settings.is_lock(name) && is_contested {
             return Err(self.claim(now, caller, file, place, attributes));
         }
-        let basis = self.basis(now, caller, &place, target);
+        let basis = match self.settings.is_lock(name) {
+            true => unread_basis(target),
+            false => self.basis(now, caller, &place, target),
+        };
         let is_emptied_here =
             matches!(self.bases.get(&place.spot(), &[]).departure, Some(Departure::File { .. }));
         let has_lost_file =
@@ -312,6 +314,7 @@ impl Drive {
                 Errno::Busy.because("the hub is holding changes there; see `rushes status`")
             );
         }
+        self.note_placed(caller, &spot);
         let draft = self.new_draft(now, caller, &shown);
         let draft = self.add_draft(draft);
         let handle = self.add_handle(caller, draft, None);

@@ -61,7 +61,7 @@ impl Drive {
             None => self.rejoin(now, &to),
         };
         // Taking a step back can give the source another version.
-        let source = self.shown_as(source.node).unwrap_or(source);
+        let source = self.shown_at(&source.place.spot()).unwrap_or(source);
         self.rename_file(now, caller, source, to, target);
         Ok(())
     }
@@ -115,15 +115,14 @@ impl Drive {
         let is_respelt = source.place.spot() == to.spot();
         let basis = match source.saved.as_ref().map(|it| &it.content) {
             _ if is_respelt => Basis { purpose: source.purpose, ..Base::Nothing.into() },
-            Some(Content::Symlink(_)) => link_basis(target),
+            Some(Content::Symlink(_)) => unread_basis(target),
             _ => self.basis(now, caller, &to, target),
         };
         let (Some(left), Some(mut filling)) = (source.seen(), source.filling()) else {
             return self.rename_draft(&source, &to, target, (!is_respelt).then_some(basis));
         };
-        let is_placeholder = source.purpose == Purpose::Placeholder
-            && target.is_none()
-            && basis.base == Base::Nothing;
+        let is_placeholder =
+            source.purpose == Purpose::Placeholder && target.is_none() && basis.knows_no_file();
         filling.purpose = if is_placeholder { source.purpose } else { basis.purpose };
         let purpose = filling.purpose;
 
@@ -150,7 +149,7 @@ impl Drive {
             op.reservation = self.written_under(&left.at, &to).or(op.reservation);
         } else if let (Action::Put(put), true) = (&mut op.action, is_backup) {
             // The name may lead to the file that this is a backup of, if a move there was refused.
-            put.base = put.base.version().map_or(Base::Nothing, Base::Refilled);
+            put.stay_at_name();
             let replaced = target.map(|it| Base::Refilled(it.version));
             op.progress.base_as_backup = Some(replaced.unwrap_or(Base::Nothing));
         }
@@ -256,8 +255,8 @@ impl Drive {
     }
 }
 
-/// Following a link is not reading it, so there is nothing better to base one on.
-pub(super) fn link_basis(target: Option<Target>) -> Basis {
+/// For links and lock files, which nobody reads in order to replace them.
+pub(super) fn unread_basis(target: Option<Target>) -> Basis {
     target.map_or(Base::Nothing, |it| Base::Unread(it.version)).into()
 }
 

@@ -2,13 +2,17 @@
 
 use rushes_ledger::{Base, FileId, Name, Place, Spot};
 
-use crate::state::bases::{Departure, Memory};
+use crate::state::bases::{Departure, Owner};
 use crate::state::drafts::Basis;
 use crate::state::queue::Action;
 use crate::state::{spot_of, start_of};
 use crate::{Caller, Drive, Now};
 
-/// The folder that had a path before.
+/// How many replacements of a folder a base outlasts. After that its save is one of a file that was
+/// never read, whose author is told.
+const MAX_FORMERS: usize = 256;
+
+/// A folder that had a path before.
 #[derive(Clone, Copy)]
 pub(super) struct Former {
     pub folder: FileId,
@@ -18,47 +22,65 @@ pub(super) struct Former {
 
 impl Drive {
     pub(crate) fn note_folder_left(&mut self, spot: &Spot, folder: FileId, wall_ns: Option<i64>) {
-        // The hub's news of a change made here must not pass for a colleague's.
-        if self.departed_folder(spot).is_none_or(|it| it.folder != folder || wall_ns.is_some()) {
-            let departure = Some(Departure::Folder { folder, wall_ns });
-            self.bases.update(spot, &[], |memory| memory.departure = departure);
-        }
+        self.bases.update(spot, &[], |memory| {
+            let is_same = |it: &Departure| former(*it).is_some_and(|it| it.folder == folder);
+            // The hub's news of a change made here must not pass for a colleague's.
+            if wall_ns.is_some() || !memory.departure.as_ref().is_some_and(is_same) {
+                let last = memory.departure.replace(Departure::Folder { folder, wall_ns });
+                memory.earlier.splice(..0, last.filter(|it| former(*it).is_some()));
+                memory.earlier.retain(|it| !is_same(it));
+                memory.earlier.truncate(MAX_FORMERS);
+            }
+        });
     }
 
-    pub(super) fn former_folder(&self, folder: FileId) -> Option<Former> {
-        self.lineage(folder).into_iter().rev().fold(None, |above, folder| {
-            self.former_at(above, &self.place_of(folder)?).filter(|it| it.folder != folder)
+    /// Latest first.
+    pub(super) fn former_folders(&self, folder: FileId) -> Vec<Former> {
+        self.lineage(folder).into_iter().rev().fold(Vec::new(), |above, folder| {
+            self.place_of(folder).map_or(Vec::new(), |at| self.formers_at(&above, &at, folder))
         })
     }
 
-    /// What left `place` itself, or else had that name in `above`, the former folder of its own.
-    fn former_at(&self, above: Option<Former>, place: &Place) -> Option<Former> {
-        self.departed_folder(&place.spot()).or_else(|| self.former_within(above?, &place.name))
+    /// The folders other than `own` that left `place`, or had that name in a former folder `above`.
+    fn formers_at(&self, above: &[Former], place: &Place, own: FileId) -> Vec<Former> {
+        let all = self.departed(&place.spot()).chain(self.formers_within(above, &place.name));
+        all.filter(|it| it.folder != own).take(MAX_FORMERS).collect()
     }
 
-    fn former_within(&self, above: Former, name: &Name) -> Option<Former> {
-        let spot = spot_of(above.folder, name);
-        match self.shown_at(&spot) {
-            Some(shown) => shown.is_folder().then_some(Former { folder: shown.file, ..above }),
-            None => self.departed_folder(&spot),
-        }
+    fn formers_within(&self, above: &[Former], name: &Name) -> impl Iterator<Item = Former> {
+        above.iter().flat_map(|above| {
+            let spot = spot_of(above.folder, name);
+            let there = self.shown_at(&spot).filter(|it| it.is_folder());
+            let there = there.map(|it| Former { folder: it.file, ..*above });
+            there.into_iter().chain(self.departed(&spot))
+        })
     }
 
-    fn departed_folder(&self, spot: &Spot) -> Option<Former> {
-        match self.bases.get(spot, &[]).departure? {
-            Departure::Folder { folder, wall_ns } => Some(Former { folder, wall_ns }),
-            Departure::File { .. } => None,
-        }
+    fn departed(&self, spot: &Spot) -> impl Iterator<Item = Former> + use<> {
+        let memory = self.bases.get(spot, &[]);
+        memory.departure.into_iter().chain(memory.earlier).filter_map(former)
     }
 
-    /// A file that went with a folder that was moved here has left its path like any other.
-    pub(super) fn former_memory(&self, caller: &Caller, former: &Former, name: &Name) -> Memory {
-        let spot = spot_of(former.folder, name);
-        let mut memory = self.bases.get(&spot, &[caller.process]);
-        if let Some(wall_ns) = former.wall_ns.filter(|_| self.shown_at(&spot).is_some()) {
-            memory.outlast_file(wall_ns);
-        }
-        memory
+    pub(super) fn former_base(
+        &self,
+        now: Now,
+        owner: Owner,
+        formers: &[Former],
+        name: &Name,
+        is_empty: bool,
+    ) -> Option<Base> {
+        formers.iter().find_map(|former| {
+            let spot = spot_of(former.folder, name);
+            let mut memory = match owner {
+                Owner::Process(process) => self.bases.get(&spot, &[process]),
+                Owner::User(_) => self.bases.get(&spot, &[]),
+            };
+            // A file that went with a folder that was moved here has left its path like any other.
+            if let Some(wall_ns) = former.wall_ns.filter(|_| self.shown_at(&spot).is_some()) {
+                memory.outlast_file(wall_ns);
+            }
+            memory.base(owner, now, is_empty)
+        })
     }
 
     /// Has the hub judge each file in `folder`, which is about to move to `to`, against the one
@@ -70,22 +92,22 @@ impl Drive {
         folder: FileId,
         to: &Place,
     ) {
-        let former = self.former_at(self.former_folder(to.folder), to);
-        let mut pairs = Vec::from_iter(former.map(|former| (folder, former)));
-        while let Some((folder, former)) = pairs.pop() {
+        let mut pairs =
+            vec![(folder, self.formers_at(&self.former_folders(to.folder), to, folder))];
+        while let Some((folder, formers)) = pairs.pop() {
+            let Some(replaced) = formers.first().map(|it| it.folder) else { continue };
             let mut spot = start_of(folder);
-            while folder != former.folder && self.next_stat(&mut spot).is_some() {
+            while self.next_stat(&mut spot).is_some() {
                 let Some(shown) = self.shown_at(&spot).filter(|it| !it.is_local) else { continue };
                 let name = &shown.place.name;
                 if shown.is_folder() {
-                    let within = self.former_within(former, name);
-                    pairs.extend(within.map(|former| (shown.file, former)));
+                    pairs.push((shown.file, self.formers_within(&formers, name).collect()));
                     continue;
                 }
-                let memory = self.former_memory(caller, &former, name);
-                let base = self.owners(caller).find_map(|owner| memory.base(owner, now, true));
+                let mut owners = self.owners(caller);
+                let base = owners.find_map(|it| self.former_base(now, it, &formers, name, true));
                 let base = base.and_then(Base::version).filter(|_| !self.settings.is_lock(name));
-                let (Some(base), replaced) = (base, former.folder) else { continue };
+                let Some(base) = base else { continue };
                 if shown.saved.is_some() {
                     let action = Action::Succeed { at: shown.place, replaced, base };
                     let op = self.new_op(now, shown.file, action);
@@ -98,5 +120,12 @@ impl Drive {
                 }
             }
         }
+    }
+}
+
+fn former(departure: Departure) -> Option<Former> {
+    match departure {
+        Departure::Folder { folder, wall_ns } => Some(Former { folder, wall_ns }),
+        Departure::File { .. } => None,
     }
 }

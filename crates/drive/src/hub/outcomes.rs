@@ -5,7 +5,7 @@ use std::time::Duration;
 use rushes_format::{FileRef, Receipt};
 use rushes_ledger::{
     Attributes, Change, FileId, Hold, Name, OpId, Outcome, Place, Position, Refusal, SaveKind,
-    Submission, Update, Verdict,
+    Spot, Submission, Update, Verdict,
 };
 
 use crate::state::queue::{Action, Op, Put, Turn};
@@ -131,7 +131,9 @@ impl Drive {
                 }
             }
             let named: Vec<_> = updates.iter().map(Update::file).collect();
+            let emptied = emptied_spots(&op, &updates);
             drive.apply_updates(now, at.index, updates);
+            emptied.into_iter().for_each(|spot| drive.mirror.empty(spot, at.index));
             if let Verdict::Refused(refusal) = verdict {
                 return drive.refused(now, *op, &refusal);
             }
@@ -277,4 +279,15 @@ impl Drive {
         let op = Op { goes_first: true, ..op };
         self.observing(now.wall_ns, vec![place], |drive| drive.queue.push(op));
     }
+}
+
+/// A reply names only the last file to leave each name, and an earlier one must not show there.
+fn emptied_spots(op: &Op, updates: &[Update]) -> Vec<Spot> {
+    let is_filled = |spot: &Spot| {
+        updates
+            .iter()
+            .any(|it| matches!(it, Update::Present(entry) if entry.place().spot() == *spot))
+    };
+    let spots = op.places().filter(|_| op.filling().is_some() || op.taken().is_some());
+    spots.map(Place::spot).filter(|spot| !is_filled(spot)).collect()
 }

@@ -72,6 +72,9 @@ pub(crate) struct Memory {
     pub has_spilled: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub departure: Option<Departure>,
+    /// The folders that left the name before that, latest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<Departure>,
 }
 
 /// What last left a name.
@@ -80,8 +83,8 @@ pub(crate) enum Departure {
     /// A file, by a change made here. It is forgotten when this workstation fills the name.
     File {
         wall_ns: i64,
-        /// The version that was seen, if it left by a move, which does not check that.
-        moved: Option<OpId>,
+        /// What was seen, if it is a colleague's or left by a move, which does not check that.
+        version: Option<OpId>,
         was_render: bool,
     },
     /// `wall_ns` is `None` if a colleague moved or deleted it.
@@ -171,6 +174,7 @@ impl Bases {
                 copied.records.into_iter().for_each(|record| memory.set(record));
                 memory.misses.extend(copied.misses);
                 memory.has_spilled |= copied.has_spilled;
+                memory.earlier.extend(copied.earlier);
                 memory.departure = copied.departure.or(memory.departure);
             });
         }

@@ -47,6 +47,12 @@ pub(crate) struct Basis {
     pub purpose: Purpose,
 }
 
+impl Basis {
+    pub fn knows_no_file(&self) -> bool {
+        matches!(self.base, Base::Nothing | Base::Unread(_))
+    }
+}
+
 impl From<Base> for Basis {
     fn from(base: Base) -> Self {
         Self { base, replaced: None, purpose: Purpose::Edit }

@@ -15,7 +15,7 @@ use super::read_only::ReadOnlyFiles;
 use super::table::Table;
 
 /// Far more removals than can overtake one reply on its way here.
-const MAX_REMOVALS_REMEMBERED: usize = 65_536;
+const MAX_ABSENCES_REMEMBERED: usize = 65_536;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Mirrored {
@@ -51,15 +51,21 @@ pub(crate) struct Listing {
     names: BTreeMap<NameKey, FileId>,
 }
 
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Absence {
+    FromFolder { folder: FileId, file: FileId },
+    OfAnything(Spot),
+}
+
 #[derive(Default)]
 pub(crate) struct Mirror {
     pub entries: Table<b'e', FileId, Box<Mirrored>>,
     pub listings: Table<b'f', FileId, Listing>,
     pub read_only: ReadOnlyFiles,
     pub conflicted: BTreeSet<FileId>,
-    /// When each file was known to be absent from a folder.
-    removals: BTreeMap<(FileId, FileId), u64>,
-    removal_order: VecDeque<(FileId, FileId)>,
+    /// The latest log index at which each was known to hold.
+    absences: BTreeMap<Absence, u64>,
+    absence_order: VecDeque<Absence>,
 }
 
 impl Mirror {
@@ -112,7 +118,11 @@ impl Mirror {
             return self.remove(entry.id, index);
         };
         let occupant = listing.names.get(&key).copied().filter(|other| *other != entry.id);
-        let is_outdated = self.removals.get(&(entry.parent, entry.id)) > Some(&index)
+        let absences = [
+            Absence::FromFolder { folder: entry.parent, file: entry.id },
+            Absence::OfAnything(Spot { folder: entry.parent, key: key.clone() }),
+        ];
+        let is_outdated = absences.iter().any(|it| self.absences.get(it) > Some(&index))
             || occupant.is_some_and(|other| self.entries[&other].as_of > index)
             || (!is_known && listing.listed_at > index);
         if is_outdated {
@@ -144,8 +154,17 @@ impl Mirror {
             self.forget(file);
         }
         if self.listings.contains_key(&folder) {
-            self.note_removal(folder, file, index);
+            self.note_absence(Absence::FromFolder { folder, file }, index);
         }
+    }
+
+    /// Records that nothing had the name at log index `index`.
+    pub fn empty(&mut self, spot: Spot, index: u64) {
+        // Its file may have another name here, which a slower answer will bring.
+        if let Some(file) = self.at(&spot).filter(|file| !self.is_known_since(*file, index)) {
+            self.remove(file, self.entries[&file].as_of);
+        }
+        self.note_absence(Absence::OfAnything(spot), index);
     }
 
     /// The entries that a whole listing begun at `index` did not mention.
@@ -171,13 +190,13 @@ impl Mirror {
     pub fn forget_indexes(&mut self) {
         self.entries.values_volatile().for_each(|mirrored| mirrored.as_of = 0);
         self.listings.values_volatile().for_each(|listing| listing.listed_at = 0);
-        self.removals.clear();
-        self.removal_order.clear();
+        self.absences.clear();
+        self.absence_order.clear();
     }
 
     fn remove(&mut self, file: FileId, index: u64) {
         if let Some(entry) = self.forget(file) {
-            self.note_removal(entry.parent, file, index);
+            self.note_absence(Absence::FromFolder { folder: entry.parent, file }, index);
         }
     }
 
@@ -191,16 +210,16 @@ impl Mirror {
         Some(entry)
     }
 
-    fn note_removal(&mut self, folder: FileId, file: FileId, index: u64) {
-        let latest = self.removals.entry((folder, file)).or_insert_with(|| {
-            self.removal_order.push_back((folder, file));
+    fn note_absence(&mut self, absence: Absence, index: u64) {
+        let latest = self.absences.entry(absence.clone()).or_insert_with(|| {
+            self.absence_order.push_back(absence);
             index
         });
         *latest = index.max(*latest);
-        if self.removal_order.len() > MAX_REMOVALS_REMEMBERED
-            && let Some(oldest) = self.removal_order.pop_front()
+        if self.absence_order.len() > MAX_ABSENCES_REMEMBERED
+            && let Some(oldest) = self.absence_order.pop_front()
         {
-            self.removals.remove(&oldest);
+            self.absences.remove(&oldest);
         }
     }
 }

@@ -106,6 +106,13 @@ impl Put {
         let base = Base::Nothing;
         Self { at, base, filling, kind, is_creation: true, from: None, replaced: None }
     }
+
+    /// Keeps an edit from following a rename.
+    pub fn stay_at_name(&mut self) {
+        if let Base::Edited(version) = self.base {
+            self.base = Base::Refilled(version);
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
