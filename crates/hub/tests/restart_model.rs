@@ -29,7 +29,7 @@ fn members(set: Set) -> impl Iterator<Item = usize> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Entry {
+struct LogEntry {
     leader: Vote,
     /// The old and new voters. They differ while a change is under way.
     voters: Option<[Set; 2]>,
@@ -49,7 +49,7 @@ enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Replica {
     vote: Vote,
-    log: Vec<Entry>,
+    log: Vec<LogEntry>,
     /// Followers track it only as far as memberships, which is all that the rule reads.
     committed: u8,
     floor: Floor<Vote, LogId>,
@@ -98,7 +98,7 @@ impl Replica {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Hub {
     replicas: Vec<Replica>,
-    committed: Vec<Entry>,
+    committed: Vec<LogEntry>,
     elected: BTreeSet<Vote>,
     is_broken: bool,
     elections_left: u8,
@@ -176,7 +176,7 @@ impl Hub {
 
     fn append(&mut self, leader: usize, voters: Option<[Set; 2]>) {
         let replica = &mut self.replicas[leader];
-        replica.log.push(Entry { leader: replica.vote, voters });
+        replica.log.push(LogEntry { leader: replica.vote, voters });
         self.acknowledge(leader, leader);
     }
 
@@ -310,7 +310,7 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<Hub> {
         let vote = (1, 0);
-        let log = vec![Entry { leader: vote, voters: Some([self.voters; 2]) }];
+        let log = vec![LogEntry { leader: vote, voters: Some([self.voters; 2]) }];
         let floor = Floor { vote: None, last_log_id: None };
         let follower =
             Replica { vote, log: log.clone(), committed: 1, floor, role: Role::Follower };

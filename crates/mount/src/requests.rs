@@ -19,7 +19,7 @@ use crate::capabilities;
 use crate::failure::{Result, disk_errno};
 use crate::lock_table::{self, Family};
 use crate::process::{Sender, unless_doomed};
-use crate::volume::{CACHE_TIME, Entry, LockRequest, Volume};
+use crate::volume::{CACHE_TIME, KernelName, LockRequest, Volume};
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 
@@ -72,8 +72,8 @@ fn sender(request: &Request) -> Sender {
     Sender { thread: request.pid(), uid: request.uid().unwrap_or(u32::MAX) }
 }
 
-fn send_entry(reply: ReplyEntry, result: Result<Entry>) {
-    answer!(reply, result, Entry { attributes, name_time, attributes_time } => {
+fn send_entry(reply: ReplyEntry, result: Result<KernelName>) {
+    answer!(reply, result, KernelName { attributes, name_time, attributes_time } => {
         reply.entry_with_ttls(&attributes_time, &name_time, &attributes, Generation(0));
     });
 }
@@ -265,7 +265,7 @@ impl Filesystem for Requests {
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
         self.run(async move |volume| {
             answer!(reply, volume.create(sender, folder, &name, mode, flags.0).await, (entry, handle, flags) => {
-                let Entry { attributes, name_time, attributes_time } = &entry;
+                let KernelName { attributes, name_time, attributes_time } = &entry;
                 reply.created_with_ttls(attributes_time, name_time, attributes, Generation(0), handle, flags);
             });
         });

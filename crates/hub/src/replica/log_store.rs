@@ -22,7 +22,7 @@ use rushes_format::codec;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::{self, REMEDY};
-use super::types::{Entry, LogId, ReplicaId, Types, Vote, entry_bytes, io_error, on_disk};
+use super::types::{LogEntry, LogId, ReplicaId, Types, Vote, entry_bytes, io_error, on_disk};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
@@ -54,13 +54,13 @@ pub struct Header {
 struct Tail {
     header: Header,
     last: Option<LogId>,
-    recent: BTreeMap<u64, Entry>,
+    recent: BTreeMap<u64, LogEntry>,
     recent_bytes: usize,
     appended_bytes: u64,
 }
 
 enum Write {
-    Append(Vec<Entry>),
+    Append(Vec<LogEntry>),
     TruncateFrom(u64),
     Header(Header),
 }
@@ -159,7 +159,7 @@ impl LogStore {
             .map_err(|_| io::Error::other("the log failed an earlier write"))
     }
 
-    async fn read(&self, wanted: Range<u64>, max_bytes: usize) -> io::Result<Vec<Entry>> {
+    async fn read(&self, wanted: Range<u64>, max_bytes: usize) -> io::Result<Vec<LogEntry>> {
         let (older, recent) = {
             let tail = self.shared.tail.lock();
             let start = wanted.start.max(tail.header.purged.next_index());
@@ -185,14 +185,14 @@ impl LogStore {
     }
 }
 
-fn encode_row(entry: &Entry) -> Vec<u8> {
+fn encode_row(entry: &LogEntry) -> Vec<u8> {
     let mut row = codec::encode(entry);
     checksum::append(&entry.log_id.index.to_be_bytes(), &mut row);
     row.insert(0, ROW_VERSION);
     row
 }
 
-fn decode_row(index: u64, row: &[u8]) -> Result<Entry> {
+fn decode_row(index: u64, row: &[u8]) -> Result<LogEntry> {
     let record = match row {
         [ROW_VERSION, rest @ ..] => checksum::verify(&index.to_be_bytes(), rest)
             .with_context(|| format!("entry {index} of the hub's log is damaged; {REMEDY}"))?,
@@ -202,9 +202,9 @@ fn decode_row(index: u64, row: &[u8]) -> Result<Entry> {
 }
 
 fn take_bytes(
-    entries: impl Iterator<Item = Result<Entry>>,
+    entries: impl Iterator<Item = Result<LogEntry>>,
     max_bytes: usize,
-) -> Result<Vec<Entry>> {
+) -> Result<Vec<LogEntry>> {
     let (mut taken, mut bytes) = (Vec::new(), 0);
     for entry in entries {
         let entry = entry?;
@@ -305,7 +305,7 @@ impl Tail {
 }
 
 impl RaftLogReader<Types> for LogStore {
-    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<LogEntry>>
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
@@ -322,7 +322,7 @@ impl RaftLogReader<Types> for LogStore {
         self.read(start..end, usize::MAX).await
     }
 
-    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {
         self.read(start..end, APPEND_BYTES).await
     }
 
@@ -349,9 +349,9 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
     where
-        I: IntoIterator<Item = Entry> + Send,
+        I: IntoIterator<Item = LogEntry> + Send,
     {
-        let entries: Vec<Entry> = entries.into_iter().collect();
+        let entries: Vec<LogEntry> = entries.into_iter().collect();
         let mut tail = self.shared.tail.lock();
         for entry in &entries {
             let bytes = entry_bytes(entry);

@@ -20,7 +20,7 @@ use super::clock::wall_clock_ms;
 use super::log_store::LogStore;
 use super::protocol::{Call, ReplicaProtocol, Request};
 use super::state::{self, State};
-use super::types::{Batch, Entry, LogId, Membership, Seat, Vote};
+use super::types::{Batch, LogEntry, LogId, Membership, Seat, Vote};
 use super::{Replica, View, files};
 
 impl Replica {
@@ -187,7 +187,7 @@ fn begin_generation(
     ];
     let log_ids = (applied.next_index()..).map(|index| LogId::new(vote.leader_id, index));
     for (log_id, payload) in log_ids.zip(payloads) {
-        for reply in state.apply(Entry { log_id, payload })?.1 {
+        for reply in state.apply(LogEntry { log_id, payload })?.1 {
             if let Reply::Refused(refusal) = reply {
                 return Err(refusal.into());
             }

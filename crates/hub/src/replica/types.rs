@@ -21,7 +21,7 @@ pub type Decided = (Position, Vec<Reply>);
 
 /// A replica's id in Raft is its [`MachineId`], so no id is ever used for two enrolments.
 pub type ReplicaId = u64;
-pub type Entry = alias::EntryOf<Types>;
+pub type LogEntry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type Membership = alias::MembershipOf<Types>;
@@ -67,7 +67,7 @@ impl fmt::Display for Batch {
 }
 
 /// Roughly what an entry takes in memory, on disk and on the wire.
-pub fn entry_bytes(entry: &Entry) -> usize {
+pub fn entry_bytes(entry: &LogEntry) -> usize {
     const OVERHEAD_BYTES: usize = 128;
     match &entry.payload {
         openraft::EntryPayload::Normal(batch) => {

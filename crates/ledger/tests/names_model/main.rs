@@ -56,6 +56,11 @@ fn long_walks() {
 #[ignore = "minutes"]
 fn large_walks() {
     search::walk(EVERYTHING.sized(3, 2, 12), 300_000).unwrap();
+}
+
+#[test]
+#[ignore = "minutes"]
+fn large_walks_alone() {
     search::walk(ALONE.sized(1, 2, 12), 100_000).unwrap();
 }
 

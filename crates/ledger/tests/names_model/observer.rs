@@ -113,10 +113,16 @@ impl Observer {
             (Op::Move { .. }, None) => self.lost.insert(version.id),
             _ => {
                 self.arrived.insert(version.bytes);
-                if let Some(landed) = landed {
+                if landed.is_some() {
                     self.newest[at] = Some(version.bytes);
-                    let rendered_at = &mut self.origins[usize::from(version.id)].rendered_at;
-                    rendered_at.extend(rendered_at.contains(at.name).then_some(landed.name));
+                }
+                // A render that has followed a rename is still one.
+                let rendered_at = &mut self.origins[usize::from(version.id)].rendered_at;
+                if rendered_at.contains(at.name) {
+                    let is_side = |spot: &Spot| {
+                        after.spots[*spot].sides.iter().any(|it| it.version == Some(version))
+                    };
+                    rendered_at.extend(Spot::all().filter(is_side).chain(landed).map(|it| it.name));
                 }
             }
         }

@@ -93,7 +93,8 @@ impl Bases {
     fn merge_folder(&mut self, from: Folder, into: Folder) {
         for spot in Spot::within(from) {
             let merged = spot.moved_to(into);
-            self.by_spot[merged] = self.by_spot[spot].or(self.by_spot[merged]);
+            let known = [self.by_spot[spot], self.by_spot[merged]].into_iter().flatten();
+            self.by_spot[merged] = known.min_by_key(|base| *base == Base::Missed);
         }
     }
 }

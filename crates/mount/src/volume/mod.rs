@@ -28,7 +28,7 @@ pub(crate) use self::attributes::Owner;
 use self::listing::Cursor;
 pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
-pub(crate) use self::names::Entry;
+pub(crate) use self::names::KernelName;
 use crate::body::{BodyReader, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Inodes;

@@ -17,14 +17,14 @@ use crate::process::Sender;
 
 /// What the kernel is told of a name, and for how long it may rely on it.
 #[derive(Clone, Copy)]
-pub(crate) struct Entry {
+pub(crate) struct KernelName {
     /// `ino` is the inode's number here. Zero says that the name does not exist.
     pub attributes: FileAttr,
     pub name_time: Duration,
     pub attributes_time: Duration,
 }
 
-impl Entry {
+impl KernelName {
     /// fuser sends one number as both the inode's and `st_ino`. Where they differ the attributes
     /// are not cached, so `stat` asks again and gets the right one.
     pub(super) fn new(number: INodeNo, attributes: FileAttr, caches_name: bool) -> Self {
@@ -43,7 +43,7 @@ impl Volume {
         sender: Sender,
         folder: INodeNo,
         name: &OsStr,
-    ) -> Result<Entry> {
+    ) -> Result<KernelName> {
         // Identifying the caller is slow, and matters only for a file that is missing or being rewritten.
         let mut caller: Option<Arc<Caller>> = None;
         loop {
@@ -54,7 +54,11 @@ impl Volume {
                     locked.drive.note_missing(locked.now, caller, folder, &name);
                     locked.inodes.note_missing(sender.thread, folder, &name);
                     // Each program's miss is its base, so the kernel must not answer the next one.
-                    return Ok(Some(Entry::new(INodeNo(0), self.owner.root_attributes(), false)));
+                    return Ok(Some(KernelName::new(
+                        INodeNo(0),
+                        self.owner.root_attributes(),
+                        false,
+                    )));
                 };
                 let is_file =
                     !matches!(stat.content(), Some(Content::Folder | Content::Symlink(_)));
@@ -98,12 +102,12 @@ impl Volume {
         name: &Name,
         stat: &Stat,
         shows: Shows,
-    ) -> Entry {
+    ) -> KernelName {
         let attributes = self.describe(locked, stat, shows);
         let number = locked.inodes.look_up(stat.node, shows, attributes);
         let caches_name =
             stat.draft.is_none() && locked.inodes.cache_name(folder, name, stat.is_folder());
-        Entry::new(number, attributes, caches_name)
+        KernelName::new(number, attributes, caches_name)
     }
 
     pub fn forget(&self, number: INodeNo, lookups: u64) {
@@ -127,7 +131,7 @@ impl Volume {
         folder: INodeNo,
         name: &OsStr,
         mode: u32,
-    ) -> Result<Entry> {
+    ) -> Result<KernelName> {
         self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             let stat = locked.drive.make_folder(locked.now, folder, &name, mode)?;
@@ -142,7 +146,7 @@ impl Volume {
         folder: INodeNo,
         name: &OsStr,
         target: &[u8],
-    ) -> Result<Entry> {
+    ) -> Result<KernelName> {
         let caller = self.callers.identify(sender).await;
         self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;

@@ -10,7 +10,7 @@ use rushes_reader::Place;
 
 use super::appending::only_appends;
 use super::attributes::check_permission;
-use super::{Entry, Handle, Locked, Volume, Writer};
+use super::{Handle, KernelName, Locked, Volume, Writer};
 use crate::body::{Body, BodyReader, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno, found};
 use crate::inodes::{Attempt, Intent, Shows};
@@ -183,7 +183,7 @@ impl Volume {
         name: &OsStr,
         mode: u32,
         flags: i32,
-    ) -> Result<(Entry, FileHandle, FopenFlags)> {
+    ) -> Result<(KernelName, FileHandle, FopenFlags)> {
         let caller = self.callers.identify(sender).await;
         // Once the hub has been asked for a lock file's name, only its answer counts.
         let mut was_free = false;
@@ -229,7 +229,7 @@ impl Volume {
                 let body = Body::Draft(writer.draft.clone());
                 let handle = self.add_handle(locked, number, stat.node, body, Some(writer));
                 Ok((
-                    Entry::new(number, attributes, false),
+                    KernelName::new(number, attributes, false),
                     handle,
                     self.writer_flags(handle, &caller, flags),
                 ))

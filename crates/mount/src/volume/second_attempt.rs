@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use super::attributes::check_permission;
 use super::opening::wanted_access;
-use super::{Entry, Locked, Volume};
+use super::{KernelName, Locked, Volume};
 use crate::body::Body;
 use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::{BegunOpen, MAX_RETRY_WAIT, Shows};
@@ -26,7 +26,7 @@ impl Volume {
         caller: &Caller,
         stat: &Stat,
         flags: i32,
-    ) -> Result<Entry, Failure> {
+    ) -> Result<KernelName, Failure> {
         check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
         // What will be truncated extends no version.
         let deferred = if flags & libc::O_TRUNC == 0 { 0 } else { libc::O_TRUNC | libc::O_APPEND };
@@ -39,7 +39,7 @@ impl Volume {
         locked.inodes.direct(sender.thread, number, None);
         locked.inodes.begin_open(sender.thread, BegunOpen { handle, claim });
         tokio::spawn(self.clone().release_unless_claimed(handle, claimed));
-        Ok(Entry::new(number, attributes, false))
+        Ok(KernelName::new(number, attributes, false))
     }
 
     pub(super) fn finish_open(&self, number: FileHandle, flags: i32) -> Result<()> {

@@ -34,7 +34,7 @@ pub use view::Progress;
 use view::{Draft, PROGRESS_KEY};
 pub use view::{History, View};
 
-use super::types::{Batch, Decided, Entry, StoredMembership, on_disk};
+use super::types::{Batch, Decided, LogEntry, StoredMembership, on_disk};
 
 /// A flush rewrites every page that it touches, so larger ones cost less for each change.
 const FLUSH_BYTES: usize = 64 << 20;
@@ -103,7 +103,7 @@ impl State {
     }
 
     /// Returns the entry's replies, once readers can see its changes.
-    pub fn apply(&self, entry: Entry) -> Result<Decided> {
+    pub fn apply(&self, entry: LogEntry) -> Result<Decided> {
         // The next flush may take the lock first. It makes room as it begins, so look again.
         while self.view().recent.bytes() > MAX_UNFLUSHED_BYTES
             && self.flushing.try_lock_for(ROOM_CHECK_INTERVAL).is_none()
@@ -131,7 +131,7 @@ impl State {
 
     /// Applies an entry that this replica proposed, and then pauses if flushes are falling behind.
     /// No other entry is slowed: a follower's backlog would only lengthen a failover.
-    pub fn apply_throttled(&self, entry: Entry, answer: impl FnOnce(Decided)) -> Result<()> {
+    pub fn apply_throttled(&self, entry: LogEntry, answer: impl FnOnce(Decided)) -> Result<()> {
         let (started, before) = (Instant::now(), self.view().recent.bytes());
         answer(self.apply(entry)?);
         let after = self.view().recent.bytes();
@@ -207,7 +207,7 @@ impl State {
     }
 }
 
-fn apply_entry(draft: &mut Draft, entry: Entry) -> Result<(Decided, Applied)> {
+fn apply_entry(draft: &mut Draft, entry: LogEntry) -> Result<(Decided, Applied)> {
     let (after, index) = (draft.0.position, entry.log_id.index);
     let applied = match entry.payload {
         EntryPayload::Blank => rushes_ledger::apply(draft, index, Time::ZERO, &[]),
@@ -251,7 +251,7 @@ mod tests {
         let _one_flush_after_another = state.flushing.lock();
         let (sender, applied) = std::sync::mpsc::channel();
         let log_id = LogId::new(Vote::new(1, 1).leader_id, 1);
-        let (applier, entry) = (state.clone(), Entry { log_id, payload: EntryPayload::Blank });
+        let (applier, entry) = (state.clone(), LogEntry { log_id, payload: EntryPayload::Blank });
         std::thread::spawn(move || sender.send(applier.apply(entry).is_ok()));
         assert!(applied.recv_timeout(Duration::from_millis(200)).is_err());
         state.current.lock().recent = Arc::default();

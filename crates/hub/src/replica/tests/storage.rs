@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use super::fixture::make_folder;
 use crate::replica::log_store::Header;
 use crate::replica::state::{Progress, StateFile, StateMachine};
-use crate::replica::types::{Batch, Entry, LogId, Membership, StoredMembership, Types, Vote};
+use crate::replica::types::{Batch, LogEntry, LogId, Membership, StoredMembership, Types, Vote};
 use crate::replica::*;
 
 struct Files;
@@ -114,7 +114,7 @@ async fn a_log_entry_that_is_damaged_while_the_replica_runs_is_not_passed_on() {
         let command = [format!("command {index}.").into_bytes(), vec![0; 1 << 20]].concat();
         let batch = Batch { commands: vec![command.into()], ..Batch::default() };
         let log_id = LogId::new(Vote::new(1, 1).leader_id, index);
-        log.blocking_append([Entry { log_id, payload: EntryPayload::Normal(batch) }])
+        log.blocking_append([LogEntry { log_id, payload: EntryPayload::Normal(batch) }])
             .await
             .unwrap();
     }
@@ -174,6 +174,6 @@ fn records_of_the_first_release_still_read() {
         applied: Some(log_id),
         membership: StoredMembership::new(Some(log_id), membership).into(),
     };
-    let entries = payloads.map(|payload| Entry { log_id, payload });
+    let entries = payloads.map(|payload| LogEntry { log_id, payload });
     assert_reads(include_str!("first_release.hex").trim(), &(header, entries, progress));
 }
