@@ -19,6 +19,8 @@ pub struct Step {
     /// Set if a person asked for a resolve or a restore.
     pub choice: Option<Choice>,
     pub conflict: Option<ConflictReason>,
+    /// The version that it says a program unlinked or renamed.
+    pub taken: Option<OpId>,
     /// It told someone that their version has been replaced unread.
     pub has_told: bool,
     pub turns: Vec<Turn>,
@@ -43,8 +45,13 @@ pub struct Turn {
     pub last: Vec<Bytes>,
     /// The versions that it had had before that one.
     pub former: Vec<Bytes>,
-    /// Set if that file had been deleted there.
-    pub deleted_by: Option<MachineId>,
+    pub emptied: Option<Emptying>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Emptying {
+    pub by: MachineId,
+    pub is_deletion: bool,
 }
 
 pub struct Shown {
@@ -87,7 +94,7 @@ pub struct Names {
     /// Each name's last version, by its place in those.
     lasts: BTreeMap<Key, (FileId, usize)>,
     versions: BTreeMap<Key, Vec<Bytes>>,
-    deleters: BTreeMap<Key, MachineId>,
+    emptyings: BTreeMap<Key, Emptying>,
 }
 
 impl Names {
@@ -137,6 +144,11 @@ impl Names {
             Change::Restore { base, .. } => Some(Choice { current: *base, seen: Vec::new() }),
             _ => None,
         };
+        let taken = match &operation.change {
+            Change::Clear(from) | Change::Move { from, .. } => Some(from.version),
+            Change::Put(put) => put.from.as_ref().map(|from| from.version),
+            _ => None,
+        };
         let conflict = match verdict {
             Verdict::Conflict { reason, .. } => Some(*reason),
             _ => None,
@@ -145,7 +157,7 @@ impl Names {
             matches!(&event.news, News::Notice(it) if matches!(it.kind, NoticeKind::ReplacedUnread { .. }))
         });
         let (op, time) = (operation.id, applied.time);
-        Step { machine, op, time, choice, conflict, has_told, turns, shown }
+        Step { machine, op, time, choice, conflict, taken, has_told, turns, shown }
     }
 
     fn turn(&self, store: &Store, key: Key, old: Option<Entry>) -> Turn {
@@ -170,7 +182,7 @@ impl Names {
             last: last.unwrap_or_default(),
             label: format!("{:?}/{}", key.0, String::from_utf8_lossy(&key.1.0)),
             former: versions.iter().filter(|it| Some(*it) != versions.last()).cloned().collect(),
-            deleted_by: self.deleters.get(&key).copied(),
+            emptied: self.emptyings.get(&key).copied(),
             folder: key.0,
             name: key.1,
         }
@@ -178,14 +190,10 @@ impl Names {
 
     fn remember(&mut self, machine: MachineId, turn: &Turn) {
         let key = (turn.folder, turn.name.clone());
-        let has_gone = |(file, _): &(FileId, usize)| !self.places.contains_key(file);
-        match turn.before.is_some()
-            && turn.after.is_none()
-            && self.lasts.get(&key).is_some_and(has_gone)
-        {
-            true => self.deleters.insert(key.clone(), machine),
-            false => self.deleters.remove(&key),
-        };
+        if turn.before.as_ref().is_some_and(|old| !old.is_placeholder) && turn.after.is_none() {
+            let is_deletion = !self.places.contains_key(&self.lasts[&key].0);
+            self.emptyings.insert(key.clone(), Emptying { by: machine, is_deletion });
+        }
         match (self.entries.get(&key), &turn.after) {
             (Some(entry), Some(new)) if !new.is_placeholder => {
                 let contents = self.contents.entry(entry.id).or_default();

@@ -16,14 +16,14 @@ pub fn check(record: &Record, files: &[HubFile]) -> Result<(), String> {
     };
     let (finished, all) = (kept(false), kept(true));
     for save in record.saves.iter().filter(|it| it.acknowledged.is_some() && !it.is_scrapped) {
-        // What is written to a file with no name can be no version of it.
+        // What can be no version of its file is kept as unfinished.
         let (kept, contents) =
-            (if save.is_nameless { &all } else { &finished }, save.contents.borrow());
+            (if save.is_spoilt { &all } else { &finished }, save.contents.borrow());
         require!(
             contents.iter().any(|it| kept.contains(it)),
             "workstation {} saved {contents:?} at {}, and no file's history has it",
             save.machine.0,
-            save.path
+            save.at.path
         );
     }
     record.private.keys().try_for_each(|path| {

@@ -155,15 +155,18 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
 
 /// An empty name keeps its last version, so a save in two slow steps is judged as one.
 fn may_refill(writing: &Writing, step: &Step, turn: &Turn) -> bool {
-    // An edit of what a colleague has deleted is a conflict.
-    let hides_deletion =
-        turn.deleted_by.is_some_and(|it| it != step.machine) && step.conflict.is_none();
+    let by_colleague = turn.emptied.filter(|it| it.by != step.machine);
     let is_current = |Grounds { own, .. }: &Grounds| {
         let is_last =
             |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
-        own.missed.is_some()
-            || own.contents.as_ref().is_none_or(is_last)
-                && !(own.version.is_some() && hides_deletion)
+        match by_colleague {
+            _ if own.missed.is_some() => true,
+            // It has no version of theirs loaded, and buries none.
+            Some(_) if own.version.is_none() => true,
+            // An edit of what they have deleted is a conflict.
+            Some(emptying) if emptying.is_deletion && step.conflict.is_none() => false,
+            _ => own.contents.as_ref().is_none_or(is_last),
+        }
     };
     writing.name != turn.name
         || turn.last.first().is_none_or(Vec::is_empty)

@@ -90,6 +90,7 @@ pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
         let writings = record.writings(step.machine, &new.bytes, &turn.name);
         require!(
             old.bytes.is_empty()
+                || writings.is_empty()
                 || old.bytes == new.bytes
                 || !writings.iter().all(|it| it.is_partial),
             "{step}, at {}: {:?} became {:?} in the middle of a save",
@@ -113,7 +114,8 @@ pub fn check_marker(record: &Record, step: &Step, decided: &BTreeSet<OpId>) -> R
 pub struct Gap {
     machine: MachineId,
     name: NameKey,
-    bytes: Bytes,
+    /// The version that its program removed.
+    seen: Option<OpId>,
     story: String,
 }
 
@@ -123,24 +125,19 @@ pub fn gaps(steps: &[Step]) -> impl Iterator<Item = Gap> {
     let last: BTreeMap<_, _> = turns.map(|it| ((it.1.folder, &it.1.name), it)).collect();
     last.into_values().filter_map(|(step, turn)| {
         let old = turn.before.as_ref().filter(|_| turn.after.is_none() && step.choice.is_none())?;
-        let story = format!("{step}, at {}", turn.label);
-        Some(Gap {
-            machine: step.machine,
-            name: turn.name.clone(),
-            bytes: old.bytes.clone(),
-            story,
-        })
+        let story = format!("{step}, at {}: {:?}", turn.label, old.bytes);
+        Some(Gap { machine: step.machine, name: turn.name.clone(), seen: step.taken, story })
     })
 }
 
 /// A save that refills its name promptly never shows its file to others as missing.
 pub fn check_gaps(record: &Record, gaps: &[Gap]) -> Result<(), String> {
-    for Gap { machine, name, bytes, story } in gaps {
-        let causes = record.removals(*machine, name).filter(|it| it.shown.contains(bytes));
+    for Gap { machine, name, seen, story } in gaps {
+        let causes = record.removals(*machine, name).filter(|it| it.version == *seen);
         let causes: Vec<_> = causes.collect();
         require!(
             causes.is_empty() || causes.iter().any(|it| it.refilled.is_none()),
-            "{story}: {bytes:?} went missing in the middle of a save"
+            "{story} went missing in the middle of a save"
         );
     }
     Ok(())

@@ -3,10 +3,12 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use rushes_format::{BlockId, BlockKey, FileRef, MachineId};
 use rushes_ledger::{Content, FileId, Name, NameKey, OpId, Reservation, ReservationId, Time};
 
+use super::mount::Location;
 use crate::checkers::whole_reads::Seen;
 
 /// A file's content. Each save writes a mark of its own twice, so half a save can be recognised.
@@ -98,6 +100,8 @@ pub struct Removal {
     pub name: NameKey,
     /// The file's last save and its draft.
     pub shown: Vec<Bytes>,
+    pub version: Option<OpId>,
+    pub time: Duration,
     /// Where it was renamed to.
     pub to: Option<NameKey>,
     /// Set once the save that it began has been made, if that refilled the name promptly.
@@ -105,15 +109,14 @@ pub struct Removal {
 }
 
 /// A `close`, an `fsync`, or the rename that ends a save.
-#[derive(Debug)]
 pub struct Save {
     pub machine: MachineId,
-    pub path: String,
+    pub at: Location,
     pub contents: Contents,
     /// Set once the call has returned, for as long as the disk that it was made on is in use.
     pub acknowledged: Option<Tick>,
-    /// The file had been unlinked or replaced while it was open.
-    pub is_nameless: bool,
+    /// Another program had unlinked or replaced the open file, or died while writing to it.
+    pub is_spoilt: bool,
     /// It is a temporary file that has been removed or replaced since.
     pub is_scrapped: bool,
 }
@@ -141,8 +144,9 @@ pub struct Record {
     /// Those that a program other than a previewer has read or saved there.
     pub familiar: BTreeSet<(MachineId, Bytes)>,
     pub placeholders: BTreeSet<OpId>,
-    /// Contents that a renderer wrote, and no program has moved or saved since.
-    pub renders: BTreeSet<Bytes>,
+    /// Versions that are a renderer's alone, and contents that one was the last to write to.
+    pub renders: BTreeSet<OpId>,
+    pub rendered: BTreeSet<Bytes>,
     /// For each marker, the saves that its program had closed before it.
     pub markers: BTreeMap<OpId, Vec<OpId>>,
     /// Operations that the hub has given a verdict on, before a restore too.

@@ -44,7 +44,10 @@ impl Process {
             }
             world.pause_ms(0..300).await;
             let Ok(file) = self.open(&at, REPLACE).await else { continue };
-            let Some(closed) = self.fill(file, world.next_number(), |_| ()).await else {
+            let note = |it: &Closed| {
+                world.record.borrow_mut().renders.extend(it.version.filter(|_| !it.is_shared));
+            };
+            let Some(closed) = self.fill(file, world.next_number(), note).await else {
                 return Ok(());
             };
             world.count("frames rendered");

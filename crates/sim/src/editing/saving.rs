@@ -9,7 +9,7 @@ use super::record::Bytes;
 use super::witness::{Motive, Standing};
 
 /// A name that is refilled within this time was never missing for anyone else.
-const PROMPT_REFILL: Duration = Duration::from_millis(1_500);
+pub const PROMPT_REFILL: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Style {

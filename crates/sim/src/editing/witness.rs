@@ -11,6 +11,7 @@ use rushes_ledger::{FileId, NameKey};
 
 use super::mount::{Location, Process, Shown};
 use super::record::{Bytes, Contents, Grounds, Knowledge, LastSave, Removal, Save, Writing, grant};
+use super::saving::PROMPT_REFILL;
 use super::workstation::Run;
 use super::{previewer, renderer};
 
@@ -20,7 +21,8 @@ pub struct OpenFile {
     draft: DraftId,
     at: Location,
     standing: Standing,
-    is_appending: bool,
+    /// It was opened to replace content, which half a save must leave alone.
+    is_replacing: bool,
     writing: Writing,
 }
 
@@ -39,6 +41,8 @@ pub struct Draft {
     stages: Vec<Bytes>,
     saves: Vec<Contents>,
     pub openers: u32,
+    /// The last program to write to it was killed.
+    is_cut_short: bool,
 }
 
 /// Why a program renames a file.
@@ -119,9 +123,9 @@ impl Process {
         let is_rerender = self.caller.program == renderer::PROGRAM
             && own.contents.is_none()
             && own.missed.is_none()
-            && present.is_some_and(|it| record.renders.contains(&it.bytes));
+            && present.is_some_and(|it| record.rendered.contains(&it.bytes));
         let entitled = match is_rerender {
-            true => present.map(|it| it.version),
+            true => present.map(|it| it.version).filter(|it| record.renders.contains(it)),
             false => own.version.filter(|_| own.missed.is_none()),
         };
         let users = self.run.user.borrow().get(drive, at).contents.filter(|_| !is_rerender);
@@ -170,8 +174,21 @@ impl Process {
         });
         writing.reservation = held.map(grant).max();
         self.run.drafts.borrow_mut().entry(draft).or_default().openers += 1;
-        let (at, standing, is_appending) = (at.clone(), Standing::InPlace, !flags.truncate);
-        let file = OpenFile { node, draft, at, standing, is_appending, writing };
+        let record = self.world.record.borrow();
+        let is_just_emptied = record
+            .removals(self.run.machine.id, &at.name.key())
+            .last()
+            .is_some_and(|it| it.version.is_some() && self.world.now() - it.time < PROMPT_REFILL);
+        drop(record);
+        let is_replacing = flags.truncate && (present.is_some() || is_just_emptied);
+        let file = OpenFile {
+            node,
+            draft,
+            at: at.clone(),
+            standing: Standing::InPlace,
+            is_replacing,
+            writing,
+        };
         self.run.open_files.borrow_mut().insert(handle, file);
         self.note_write(handle, false);
     }
@@ -187,21 +204,21 @@ impl Process {
         let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
         let writing = Writing {
             extends: draft.stages.clone(),
-            is_partial: !is_complete && !file.is_appending,
+            is_partial: !is_complete && file.is_replacing,
             entitled: file.writing.entitled.filter(|_| draft.openers == 1),
             unread: file.writing.unread.filter(|_| draft.openers == 1),
             ..file.writing.clone()
         };
         if draft.stages.last() != Some(&bytes) {
             draft.stages.push(bytes.clone());
+            draft.is_cut_short = false;
             draft.saves.iter().for_each(|save| save.borrow_mut().push(bytes.clone()));
         }
         let mut record = self.world.record.borrow_mut();
         record.meet(machine, &bytes);
-        match self.caller.program == renderer::PROGRAM && draft.openers == 1 {
-            true if is_complete => record.renders.insert(bytes.clone()),
-            _ => record.renders.remove(&bytes),
-        };
+        if self.caller.program == renderer::PROGRAM {
+            record.rendered.insert(bytes.clone());
+        }
         record.writings.entry((machine, bytes)).or_default().push(writing.clone());
         writing
     }
@@ -214,14 +231,15 @@ impl Process {
         let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
         let contents = only(draft.stages.last().expect("so was its first stage"));
         draft.saves.push(contents.clone());
+        let standing = if draft.is_cut_short { Standing::Nameless } else { file.standing };
         drop(drafts);
-        if file.standing != Standing::InPlace {
+        if standing != Standing::InPlace {
             // What it knows of the name that it opened is no longer certain.
             self.memory.take();
             self.run.note_remains(drive, file);
         }
-        let shown = shown.filter(|_| file.standing == Standing::InPlace);
-        self.note_save(drive, &file.at, contents, shown, file.standing)
+        let shown = shown.filter(|_| standing == Standing::InPlace);
+        self.note_save(drive, &file.at, contents, shown, standing)
     }
 
     fn note_save(
@@ -237,10 +255,17 @@ impl Process {
             self.learn(drive, at, known);
         }
         let mut record = self.world.record.borrow_mut();
-        let (machine, path, index) = (self.run.machine.id, at.path.clone(), record.saves.len());
-        let is_nameless = standing == Standing::Nameless;
+        let (machine, index) = (self.run.machine.id, record.saves.len());
+        let is_spoilt = standing == Standing::Nameless;
         let (acknowledged, is_scrapped) = (None, false);
-        record.saves.push(Save { machine, path, contents, acknowledged, is_nameless, is_scrapped });
+        record.saves.push(Save {
+            machine,
+            at: at.clone(),
+            contents,
+            acknowledged,
+            is_spoilt,
+            is_scrapped,
+        });
         let last = shown.map(|it| LastSave {
             index,
             name: at.name.clone(),
@@ -267,6 +292,7 @@ impl Process {
     pub fn note_close(&self, drive: &Drive, handle: HandleId, killed: bool) -> Standing {
         let file = self.run.open_files.borrow_mut().remove(&handle).expect("it is open");
         if killed {
+            self.run.drafts.borrow_mut().entry(file.draft).or_default().is_cut_short = true;
             self.run.note_remains(drive, &file);
             self.run.user.borrow_mut().set(drive, &file.at, Knowledge::default());
         }
@@ -279,7 +305,8 @@ impl Process {
         self.run.key(drive, at).and_then(|key| record.last_saves.remove(&key));
         self.run.user.borrow_mut().set(drive, at, Knowledge::default());
         if at.looks_temporary() {
-            let is_there = |it: &&mut Save| it.machine == self.run.machine.id && it.path == at.path;
+            let is_there =
+                |it: &&mut Save| it.machine == self.run.machine.id && it.at.is(drive, at);
             record.saves.iter_mut().filter(is_there).for_each(|it| it.is_scrapped = true);
         }
         let mut files = self.run.open_files.borrow_mut();
@@ -301,8 +328,9 @@ impl Process {
         let shown: Vec<_> = saved.chain(was.draft.clone()).collect();
         shown.iter().for_each(|bytes| record.meet(machine, bytes));
         record.vacated.extend(shown.first().map(|bytes| (from.path.clone(), bytes.clone())));
+        let (version, time) = (was.saved.as_ref().map(|it| it.version), self.world.now());
         let (name, to) = (from.name.key(), to.map(|it| it.name.key()));
-        record.removals.push(Removal { machine, name, shown, to, refilled: None });
+        record.removals.push(Removal { machine, name, shown, version, time, to, refilled: None });
         record.removals.len() - 1
     }
 
@@ -330,6 +358,9 @@ impl Process {
     ) -> (usize, Option<usize>) {
         let removal = self.note_removal(from, moved, Some(to));
         if from.is(drive, to) {
+            let mut record = self.world.record.borrow_mut();
+            let last = self.run.key(drive, to).and_then(|key| record.last_saves.get_mut(&key));
+            last.into_iter().for_each(|it| it.name = to.name.clone());
             return (removal, None);
         }
         let mut writing = self.begin(drive, to, replaced.and_then(|it| it.saved.as_ref()));
@@ -357,9 +388,6 @@ impl Process {
         }
         let mut record = self.world.record.borrow_mut();
         for bytes in record.removals[removal].shown.clone() {
-            if self.caller.program != renderer::PROGRAM {
-                record.renders.remove(&bytes);
-            }
             record.writings.entry((self.run.machine.id, bytes)).or_default().push(writing.clone());
         }
         drop(record);

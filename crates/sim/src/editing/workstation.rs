@@ -279,7 +279,9 @@ impl Run {
                 run.machine.disk.borrow_mut().drafts.remove(&id);
             }),
             Task::Answer { request, outcome } => {
-                _ = self.answers.borrow_mut().insert(request, outcome)
+                // A person who has chosen a version is no longer bound by what they had read.
+                self.user.take();
+                self.answers.borrow_mut().insert(request, outcome);
             }
             Task::Invalidate(Invalidation::Name { folder, name }) if self.world.fault(0.3) => {
                 self.spawn(|run| previewer::look_at(run, folder, name));
