@@ -165,7 +165,7 @@ fn may_refill(writing: &Writing, step: &Step, turn: &Turn) -> bool {
             Some(_) if own.version.is_none() => true,
             // An edit of what they have deleted is a conflict.
             Some(emptying) if emptying.is_deletion && step.conflict.is_none() => false,
-            _ => own.contents.as_ref().is_none_or(is_last),
+            _ => own.contents.as_ref().is_none_or(is_last) || own.follows.contains(&turn.last[0]),
         }
     };
     writing.name != turn.name

@@ -62,6 +62,8 @@ pub struct Knowledge {
     pub contents: Option<Contents>,
     /// Set if it read them.
     pub version: Option<OpId>,
+    /// What programs here had removed from the name by then, which it thus comes after.
+    pub follows: Vec<Bytes>,
     /// Set if it has since found the name empty.
     pub missed: Option<Tick>,
 }

@@ -90,6 +90,11 @@ impl Process {
             self.run.user.borrow_mut().set(drive, at, Knowledge::default());
             return self.note_miss(drive, at);
         }
+        let record = self.world.record.borrow();
+        let earlier = record.removals(self.run.machine.id, &at.name.key());
+        let follows = earlier.flat_map(|it| it.shown.iter().cloned()).collect();
+        drop(record);
+        let known = Knowledge { follows, ..known };
         if self.caller.program != previewer::PROGRAM {
             self.run.user.borrow_mut().set(drive, at, known.clone());
             let bytes = known.contents.iter().flat_map(|it| it.borrow().clone());
@@ -104,8 +109,11 @@ impl Process {
 
     pub fn note_read(&self, drive: &Drive, at: &Location, Shown { version, bytes, .. }: &Shown) {
         self.world.record.borrow_mut().meet(self.run.machine.id, bytes);
-        let known =
-            Knowledge { contents: Some(only(bytes)), version: Some(*version), missed: None };
+        let known = Knowledge {
+            contents: Some(only(bytes)),
+            version: Some(*version),
+            ..Knowledge::default()
+        };
         self.learn(drive, at, known);
     }
 
