@@ -43,7 +43,7 @@ impl Location {
     }
 
     pub fn looks_temporary(&self) -> bool {
-        ["@", ".tmp", ".part", ".temp.wav"].iter().any(|ending| self.path.ends_with(ending))
+        ["@", "~", ".tmp", ".part", ".temp.wav"].iter().any(|ending| self.path.ends_with(ending))
     }
 }
 

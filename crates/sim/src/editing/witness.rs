@@ -91,7 +91,8 @@ impl Process {
             return self.note_miss(drive, at);
         }
         let record = self.world.record.borrow();
-        let earlier = record.removals(self.run.machine.id, &at.name.key());
+        let name = at.name.key();
+        let earlier = record.removals(self.run.machine.id, &name);
         let follows = earlier.flat_map(|it| it.shown.iter().cloned()).collect();
         drop(record);
         let known = Knowledge { follows, ..known };
