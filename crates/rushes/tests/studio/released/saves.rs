@@ -12,7 +12,7 @@ use crate::support::*;
 /// Each workstation, and the folder that it worked in.
 const AUTHORS: [(&str, &str); 3] =
     [("soho-2", "unsent"), ("soho-3", "sent"), ("soho-4", "answered")];
-const STYLES: [&str; 11] = [
+const STYLES: [&str; 12] = [
     "in-place",
     "renamed-over",
     "vim",
@@ -22,6 +22,7 @@ const STYLES: [&str; 11] = [
     "slow-blender",
     "slow-unlinked",
     "moved-onto",
+    "slow-moved",
     "swapped",
     "marked",
 ];
