@@ -20,7 +20,7 @@ use crate::state::queue::Queue;
 use crate::state::reservations::Reservations;
 use crate::state::sweeps::Sweeps;
 use crate::state::table::Table;
-use crate::{Need, Now, Settings, SnapshotId, StoredRows, Task, Writes};
+use crate::{Need, Now, Row, Settings, SnapshotId, StoredRows, Task, Writes};
 
 /// A workstation's state and rules.
 ///
@@ -61,6 +61,8 @@ pub struct Drive {
     pub(crate) next_warning_check: Option<Duration>,
     pub(crate) tasks: VecDeque<Task>,
     pub(crate) view_changed: bool,
+    /// The deletions of an earlier release's rows, until the first writes take them.
+    converted: Vec<Row>,
 }
 
 /// Where this workstation stands with the hub.
@@ -113,6 +115,7 @@ impl Drive {
             next_warning_check: None,
             tasks: VecDeque::new(),
             view_changed: false,
+            converted: Vec::new(),
         };
         drive.recorded.load(&*disk)?;
         drive.mirror.entries.load(&*disk)?;
@@ -122,6 +125,7 @@ impl Drive {
         drive.drafts.all.load(&*disk)?;
         drive.reservations.active.load(&*disk)?;
         drive.notices.recent.load(&*disk)?;
+        drive.converted = drive.convert_released_rows(&*disk)?;
         drive.standing = drive.recorded.get(&()).cloned().unwrap_or_default();
         drive.listings.floor = drive.standing.position.index;
         drive.mirror.rebuild();
@@ -151,7 +155,7 @@ impl Drive {
     }
 
     pub fn take_writes(&mut self) -> Writes {
-        let mut rows = Vec::new();
+        let mut rows = std::mem::take(&mut self.converted);
         self.mirror.entries.take_rows(&mut rows);
         self.mirror.listings.take_rows(&mut rows);
         self.queue.ops.take_rows(&mut rows);

@@ -11,6 +11,8 @@
 //! | `calls` | What programs do, and how their steps are joined into saves |
 //! | `hub` | What the hub says: listings, the feed and outcomes |
 //! | `commands`, `notices` | What people ask, and what they are told |
+//! | `pruning` | Clearing the bases of ended processes |
+//! | `released` | Converting what earlier releases stored |
 
 mod api;
 mod calls;
@@ -18,11 +20,14 @@ mod commands;
 mod drive;
 mod hub;
 mod notices;
+mod pruning;
+mod released;
 mod settings;
 mod state;
 mod view;
 
 pub use api::*;
 pub use drive::Drive;
+pub use pruning::Pruning;
 pub use settings::Settings;
 pub use state::read_only::side_name;

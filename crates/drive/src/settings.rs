@@ -13,6 +13,8 @@ pub struct Settings {
     pub cache_names: Vec<String>,
     /// Files whose creation the hub decides.
     pub lock_names: Vec<String>,
+    /// Files that show elsewhere only after the saves made before them, in their folder and one below.
+    pub marker_names: Vec<String>,
     /// Files that are not sent at once, and not at all if they are deleted or renamed first.
     pub temporary_names: Vec<String>,
     /// Programs that save on a person's behalf, so what they read themselves is no base.
@@ -39,6 +41,7 @@ impl Default for Settings {
             ),
             cache_names: list(".DS_Store Thumbs.db desktop.ini *-shm FETCH_HEAD ORIG_HEAD"),
             lock_names: list("*.lck *.prlock *.lock"),
+            marker_names: list("DONE *.done *.mhl"),
             temporary_names: list(
                 "*~ *@ *.tmp *.tmp.* *.temp *.temp.* *.part *-journal .#* .tmp* .goutputstream-* \
                  .*.?????? sed?????? tmp_obj_* tmp???????? 4913",
@@ -76,13 +79,20 @@ impl Settings {
         any_matches(&self.lock_names, name.as_bytes())
     }
 
+    pub(crate) fn is_marker(&self, name: &Name) -> bool {
+        any_matches(&self.marker_names, name.as_bytes())
+    }
+
+    pub(crate) fn is_media(&self, name: &Name) -> bool {
+        any_matches(&self.media_names, name.as_bytes())
+    }
+
     pub(crate) fn is_temporary(&self, name: &Name) -> bool {
         any_matches(&self.temporary_names, name.as_bytes())
     }
 
     pub(crate) fn is_render(&self, program: &str, name: &Name) -> bool {
-        any_matches(&self.renderers, program.as_bytes())
-            && any_matches(&self.media_names, name.as_bytes())
+        any_matches(&self.renderers, program.as_bytes()) && self.is_media(name)
     }
 
     pub(crate) fn is_shell(&self, program: &str) -> bool {

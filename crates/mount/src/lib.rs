@@ -15,6 +15,7 @@ mod invalidation;
 mod lock_table;
 mod mount_point;
 mod process;
+mod pruning;
 mod read_mode;
 mod requests;
 mod volume;
@@ -78,7 +79,7 @@ impl Mount {
         config.n_threads = Some(options.threads.clamp(MIN_THREADS, MAX_THREADS));
         config.clone_fd = true;
 
-        let volume = Arc::new(Volume::new(workstation));
+        let volume = Arc::new(Volume::new(workstation.clone()));
         let mut session = Session::new(Requests::new(volume.clone()), folder, &config)
             .with_context(|| {
                 format!(
@@ -90,6 +91,7 @@ impl Mount {
         invalidation::start(volume, session.notifier())?;
 
         let mount = Self { unmounter: session.unmount_callable(), ended: CancellationToken::new() };
+        tokio::spawn(mount.ended.clone().run_until_cancelled_owned(pruning::run(workstation)));
         let ended = mount.ended.clone().drop_guard();
         thread::Builder::new().name("fuse".into()).spawn(move || {
             if let Err(error) = session.run() {

@@ -11,6 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rushes_drive::{Caller, ProcessId};
 
@@ -72,6 +74,14 @@ impl Callers {
 pub(crate) fn process_of(thread: u32) -> Option<ProcessId> {
     let pid = pid_of(thread)?;
     Some(ProcessId { pid, started: Stat::of_process(pid)?.started })
+}
+
+/// False if in doubt: `/proc` can hide a process, or fail for want of descriptors.
+pub(crate) fn has_ended(process: ProcessId) -> bool {
+    // Zero stands for every caller that could not be identified.
+    let Ok(pid @ 1..) = i32::try_from(process.pid) else { return false };
+    kill(Pid::from_raw(pid), None) == Err(nix::Error::ESRCH)
+        || Stat::of_process(process.pid).is_some_and(|stat| stat.started != process.started)
 }
 
 /// Completes once a thread that is waiting for an answer has a fatal signal, which Linux records as
@@ -199,6 +209,17 @@ mod tests {
         let stat = Stat::parse(&format!("7 (a) R 9 (b) S {}\n", fields.join(" ")));
         let name = "a) R 9 (b".into();
         assert_eq!(stat, Some(Stat { name, parent: 4, started: 22, wait_status: 52 }));
+    }
+
+    #[test]
+    fn a_process_has_ended_once_its_number_is_free_or_reused() {
+        let mut child = std::process::Command::new("sleep").arg("60").spawn().unwrap();
+        let process = process_of(child.id()).unwrap();
+        assert!(!has_ended(process) && !has_ended(ProcessId::default()));
+        assert!(has_ended(ProcessId { started: process.started - 1, ..process }));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert!(has_ended(process));
     }
 
     #[tokio::test]

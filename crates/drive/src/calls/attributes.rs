@@ -4,7 +4,7 @@ use rushes_ledger::{AttributePatch, Attributes, FileId, Spot};
 
 use super::reading::not_found;
 use crate::state::drafts::Attachment;
-use crate::state::queue::{Action, Turn};
+use crate::state::queue::{Action, Marker, Turn};
 use crate::{DraftId, Drive, Errno, NodeId, Now, Stop};
 
 impl Drive {
@@ -85,7 +85,9 @@ impl Drive {
     /// Adds the patch to an operation that has attributes to send, if it has not left.
     fn fold_attributes(&mut self, now: Now, turn: Turn, patch: &AttributePatch) -> bool {
         let op = &self.queue.ops[&turn];
-        let is_unsent = op.is_local() || (op.progress.never_sent && !op.is_request());
+        // A marker's new time must also follow the work that has been queued behind it.
+        let can_change = !op.is_request() && op.marker != Some(Marker::Listed);
+        let is_unsent = op.is_local() || (op.progress.never_sent && can_change);
         let Some(op) = is_unsent.then(|| self.queue.ops.edit(&turn)).flatten() else {
             return false;
         };

@@ -335,7 +335,7 @@ impl Memory {
     }
 
     /// This workstation has taken the file from its path, which may be the first half of a save.
-    pub(super) fn outlast_file(&mut self, wall_ns: i64) {
+    pub(crate) fn outlast_file(&mut self, wall_ns: i64) {
         self.bind_misses(wall_ns);
         for record in &mut self.records {
             record.outlasts_file = true;
@@ -343,6 +343,13 @@ impl Memory {
                 record.until_ns = Some(after(wall_ns, USERS_BASE_LIFE));
             }
         }
+    }
+}
+
+impl Departure {
+    /// Whether it can no longer be the first half of a save by someone who has no record there.
+    pub(crate) fn has_expired(&self, now: Now) -> bool {
+        matches!(*self, Self::File { wall_ns, .. } if after(wall_ns, USERS_BASE_LIFE) <= now.wall_ns)
     }
 }
 

@@ -156,6 +156,7 @@ impl Drive {
         self.announce_if_blank(now, node);
         let Some(version) = self.shown_as(node).and_then(|it| it.version()) else { return Ok(()) };
         self.queue.hurry(|op| op.file == file);
+        self.queue.unmark(&spot);
         // Locks go by id, and only the hub can say which one a new file gets.
         if let Some(turn) = self.queue.last_at(&spot).filter(|_| self.mirror.entry(file).is_none())
         {

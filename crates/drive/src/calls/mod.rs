@@ -8,6 +8,7 @@ mod closing;
 mod cut_short;
 mod joining;
 pub(crate) mod locks;
+mod markers;
 mod names;
 mod opening;
 mod reading;
@@ -28,9 +29,11 @@ impl Drive {
             action,
             reservation: None,
             ancestors: Vec::new(),
+            one_above: Vec::new(),
             backup_of: None,
             awaits_refill: false,
             drains: None,
+            marker: None,
             goes_first: false,
             queued_ns: now.wall_ns,
             decided: Time::ZERO,
@@ -51,6 +54,8 @@ impl Drive {
             ancestors.dedup();
             op.reservation = self.own_reservation_over(&[&ancestors[..], &[file]].concat());
             op.ancestors = ancestors;
+            op.one_above = op.places().filter_map(|it| self.parent_of(it.folder)).collect();
+            self.note_if_marker(now, &mut op);
         }
         op
     }

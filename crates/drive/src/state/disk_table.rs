@@ -59,11 +59,6 @@ where
         Some(value)
     }
 
-    pub fn edit(&mut self, key: &(G, K)) -> Option<&mut V> {
-        let value = self.get(key)?;
-        Some(self.changed.entry(row_key(TAG, key)).or_default().insert(value))
-    }
-
     /// In no useful order.
     pub fn group(&self, group: &G) -> Vec<(K, V)> {
         // A pair is encoded as one part after the other, and `()` as one byte.
@@ -126,9 +121,6 @@ mod tests {
             match rng.random_range(0..5) {
                 0 => table.take_rows(&mut Vec::new()),
                 1 => assert_eq!(table.remove(&key), model.remove(&key)),
-                2 => {
-                    table.edit(&key).into_iter().chain(model.get_mut(&key)).for_each(|it| *it ^= 1)
-                }
                 _ => {
                     table.insert(key, value);
                     model.insert(key, value);

@@ -6,6 +6,7 @@ mod conflicts;
 mod locks;
 mod names;
 mod offline;
+mod pruning;
 mod refilling;
 mod rendering;
 mod reservations;

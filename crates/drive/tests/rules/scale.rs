@@ -27,6 +27,23 @@ fn a_hundred_thousand_operations_queue_offline_and_drain() {
 }
 
 #[test]
+fn thousands_of_markers_follow_a_slow_save_in_a_few_batches() {
+    const MARKERS: usize = 20_000;
+    let (hub, mut a, mut b) = pair_with_file();
+    a.stall_uploads_from = 1;
+    a.write(&process(), "p/f", "a long render");
+    (0..MARKERS).for_each(|number| a.write(&process(), &format!("p/{number}.done"), ""));
+    a.run();
+    b.run();
+    assert_eq!(b.names("p"), ["f"]);
+    let before = hub.position().index;
+    a.stall_uploads_from = u64::MAX;
+    sync(&mut a, &mut b);
+    assert_eq!(b.names("p").len(), MARKERS + 1);
+    assert!(hub.position().index - before < MARKERS as u64 / 100);
+}
+
+#[test]
 fn the_view_forgets_the_folders_used_longest_ago() {
     let (hub, mut a, mut b) = pair();
     for folder in 0..20 {

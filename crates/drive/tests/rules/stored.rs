@@ -1,7 +1,10 @@
 //! Journals written by earlier releases must still load.
 
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use rushes_format::MachineId;
 use rushes_ledger::AttributePatch;
 
 use crate::support::*;
@@ -28,12 +31,16 @@ fn busy_workstation() -> (Hub, Station) {
     (hub, a)
 }
 
+fn version_1_rows() -> BTreeMap<Vec<u8>, Vec<u8>> {
+    let rows = include_str!("journal-v1.txt").lines().filter_map(|line| line.split_once(' '));
+
+    rows.map(|(key, value)| (hex::decode(key).unwrap(), hex::decode(value).unwrap())).collect()
+}
+
 #[test]
 fn a_version_1_journal_loads_and_its_queue_commits() {
     let (hub, mut a) = busy_workstation();
-    let rows = include_str!("journal-v1.txt").lines().filter_map(|line| line.split_once(' '));
-    a.disk.rows =
-        rows.map(|(key, value)| (hex::decode(key).unwrap(), hex::decode(value).unwrap())).collect();
+    a.disk.rows = version_1_rows();
     a.start();
     assert_eq!(a.sides("p"), ["ann"]);
     assert!(a.was_told("conflict") && a.drive.reservations().count() == 1);
@@ -46,11 +53,35 @@ fn a_version_1_journal_loads_and_its_queue_commits() {
 }
 
 #[test]
+fn a_version_1_journal_is_converted_once_and_in_one_transaction() {
+    let is_old = |key: &Vec<u8>| b"qcdb".contains(&key[0]);
+    let start = |rows: &BTreeMap<_, _>| {
+        let disk = RowsInMemory::holding(rows.clone());
+        Drive::recover(Settings::default(), MachineId(1), 1, disk).unwrap().take_writes().rows
+    };
+    let mut rows = version_1_rows();
+    assert!(rows.keys().any(is_old));
+    for (key, value) in start(&rows) {
+        match value {
+            Some(value) => rows.insert(key, value),
+            None => rows.remove(&key),
+        };
+    }
+    assert!(!rows.keys().any(is_old));
+    assert_eq!(start(&rows), []);
+}
+
+#[test]
 fn a_damaged_row_is_an_error() {
     let (_hub, a) = busy_workstation();
     for (key, value) in a.disk.rows {
-        let rows = [(key, value[..value.len() - 1].to_vec())];
-        let rows = rushes_drive::RowsInMemory::holding(rows);
-        assert!(Drive::recover(Settings::default(), rushes_format::MachineId(1), 1, rows).is_err());
+        let rows = RowsInMemory::holding([(key, value[..value.len() - 1].to_vec())]);
+        let Ok(mut drive) = Drive::recover(Settings::default(), MachineId(1), 1, rows) else {
+            continue;
+        };
+        // A base is read only when it is needed, and then the drive must not carry on without it.
+        let read_all =
+            AssertUnwindSafe(|| drive.prune_bases(Now::default(), &mut Pruning::default()));
+        assert!(catch_unwind(read_all).is_err());
     }
 }

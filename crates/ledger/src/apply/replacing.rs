@@ -51,7 +51,11 @@ impl<T: TablesMut> Step<'_, T> {
         let site = self.site(at.folder)?;
         let old = self.file_at(&site, &at.name).ok_or(Refusal::NotFound)?;
         op.caller.require(Access::Editor, self.project(&old.entry))?;
-        let missed = self.missed_in(op, replaced, &at.name, base, &old.entry.content);
+        let content = &old.entry.content;
+        let missed = match replaced == at.folder {
+            true => self.last_at(&site, at).filter(|last| last.is_missed_by(base, content)),
+            false => self.missed_in(op, replaced, &at.name, base, content),
+        };
         let missed = missed.filter(|it| self.tables.version_made_by(&old, it.version.op).is_none());
         let Some(missed) = missed.map(|last| shown_again(last.version)) else {
             return Ok(Verdict::Committed { file: old.entry.id });

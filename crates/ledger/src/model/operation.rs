@@ -86,7 +86,8 @@ pub enum Change {
         patch: AttributePatch,
     },
     /// The folder of the file at `at` is about to take the path of the folder `replaced`. The file
-    /// becomes a conflict if `base` is not the last version of its name there.
+    /// becomes a conflict if `base` is not the last version of its name there. If `replaced` is its
+    /// own folder, it is judged against the version that last left its name.
     Succeed {
         at: Place,
         replaced: FileId,

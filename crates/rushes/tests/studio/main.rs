@@ -21,6 +21,7 @@ mod import;
 mod lab;
 mod lan_first;
 mod locks;
+mod markers;
 mod monitoring;
 mod mounting;
 mod names;

@@ -64,6 +64,8 @@ pub(crate) struct Indexes {
     pub names: Index<Spot>,
     /// Changes bound for the hub that are directly in a folder.
     pub within: Index<FileId>,
+    /// Those that are directly in one of its subfolders.
+    pub one_below: Index<FileId>,
     /// Changes bound for the hub that are to a file or folder, or anywhere below it.
     pub under: Index<FileId>,
     /// The backups of a name.
@@ -94,6 +96,7 @@ impl Indexes {
             }
         }
         if is_shared {
+            op.one_above.iter().for_each(|folder| self.one_below.set(*folder, turn, present));
             for scope in op.ancestors.iter().chain([&op.file]) {
                 self.under.set(*scope, turn, present);
             }

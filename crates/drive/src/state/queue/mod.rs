@@ -6,6 +6,7 @@
 
 mod backups;
 mod index;
+mod markers;
 mod op;
 mod sending;
 mod uploads;
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use index::{Index, Indexes};
+pub(crate) use markers::Marker;
 pub(crate) use op::{Action, Filling, Op, Progress, Put};
 use rushes_ledger::{FileId, OpId, Spot, Time};
 use uploads::Uploads;
@@ -42,6 +44,7 @@ pub(crate) struct Queue {
     candidates: BTreeSet<Turn>,
     /// For each operation, those found to be waiting for it.
     waiters: Index<Turn>,
+    waiting_markers: BTreeSet<Turn>,
     timers: BTreeSet<(Duration, Turn)>,
     pub held: BTreeSet<Turn>,
     pub requests: BTreeSet<Turn>,
@@ -56,6 +59,9 @@ impl Queue {
     }
 
     pub fn push(&mut self, op: Op) {
+        if let Some(put) = op.put().filter(|put| put.filling.content.size() > 0) {
+            self.unmark(&put.at.spot());
+        }
         let turn = self.next_turn;
         self.next_turn += 1;
         self.insert(turn, Box::new(op));
@@ -66,6 +72,7 @@ impl Queue {
         self.index.set(turn, &op, false);
         self.turns.remove(&op.id);
         self.candidates.remove(&turn);
+        self.waiting_markers.remove(&turn);
         self.held.remove(&turn);
         self.requests.remove(&turn);
         for time in op.progress.not_before.into_iter().chain(op.progress.backups_due) {

@@ -9,6 +9,7 @@ use rushes_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::Marker;
 use crate::{Content, NodeId, Now};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +22,8 @@ pub(crate) struct Op {
     pub reservation: Option<ReservationId>,
     /// The folders that it was under when it was queued, at both ends of a move.
     pub ancestors: Vec<FileId>,
+    /// Those of them that are directly above the folders of its names.
+    pub one_above: Vec<FileId>,
     /// The name whose old content this put keeps. It goes out with the next save there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup_of: Option<Spot>,
@@ -30,6 +33,8 @@ pub(crate) struct Op {
     pub awaits_refill: bool,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub marker: Option<Marker>,
     /// It remakes a folder that the hub has lost. Earlier operations wait for it, so it waits for none.
     pub goes_first: bool,
     /// When a program made the change, which is also its file's ctime.
@@ -222,7 +227,7 @@ impl Op {
     /// The hub has said that the folder `from` is `into`.
     pub fn follow_alias(&mut self, from: FileId, into: FileId) {
         let mut ids = vec![&mut self.file];
-        ids.extend(self.ancestors.iter_mut().chain(&mut self.drains));
+        ids.extend(self.ancestors.iter_mut().chain(&mut self.one_above).chain(&mut self.drains));
         ids.extend(self.backup_of.as_mut().map(|spot| &mut spot.folder));
         let places = match &mut self.action {
             Action::Put(put) => [put.from.as_mut().map(|from| &mut from.at), Some(&mut put.at)],

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rushes_ledger::{Change, FileId, Hold, Place, Submission, limits::MAX_SUBMISSIONS};
 
+use super::markers::Stuck;
 use super::{Action, Op, Progress, Queue, Turn};
 
 /// Leaves room under the hub's message limit for one more operation of the largest size.
@@ -25,11 +26,12 @@ impl Queue {
     /// A chain of operations goes in one batch, each naming those before it.
     pub fn take_batch(&mut self, now: Duration) -> Vec<Submission> {
         let (mut batch, mut taken, mut bytes) = (Vec::new(), BTreeSet::new(), 0);
+        let stuck = Stuck::new();
         while batch.len() < MAX_SUBMISSIONS
             && bytes < MAX_BATCH_BYTES
             && let Some(turn) = self.candidates.pop_first()
         {
-            let Some(submission) = self.submission(turn, &taken, now) else { continue };
+            let Some(submission) = self.submission(turn, &taken, &stuck, now) else { continue };
             bytes += OPERATION_BYTES + variable_bytes(&self.ops[&turn]);
             batch.push(submission);
             taken.insert(turn);
@@ -49,6 +51,7 @@ impl Queue {
         &mut self,
         turn: Turn,
         batch: &BTreeSet<Turn>,
+        stuck: &Stuck,
         now: Duration,
     ) -> Option<Submission> {
         let op = self.ops.get(&turn)?;
@@ -56,7 +59,7 @@ impl Queue {
         if *in_flight || not_before.is_some() || hold.is_some() {
             return None;
         }
-        let predecessors = self.predecessors(turn, op);
+        let mut predecessors = self.predecessors(turn, op);
         let outside = predecessors.iter().copied().find(|earlier| !batch.contains(earlier));
         if let Some(blocker) = outside.or_else(|| self.barrier(turn, op)) {
             self.waiters.set(blocker, turn, true);
@@ -66,6 +69,7 @@ impl Queue {
             Some(put) => self.uploads.evidence(&put.filling.content, turn, now)?,
             None => None,
         };
+        predecessors.extend(self.follow_marked_work(turn, batch, stuck)?);
         if self.awaits_backups(turn, now) {
             return None;
         }
@@ -133,7 +137,10 @@ impl Queue {
 
     /// It was sent and not decided. With a `hold` and no time, it waits for [`Self::hasten`].
     pub fn put_back(&mut self, turn: Turn, hold: Option<Hold>, not_before: Option<Duration>) {
-        self.held.extend(hold.is_some().then_some(turn));
+        if hold.is_some() {
+            self.held.insert(turn);
+            self.wake_markers();
+        }
         self.timers.extend(not_before.map(|time| (time, turn)));
         self.candidates.insert(turn);
         self.update_progress(turn, |progress| {

@@ -101,7 +101,9 @@ fn assert_has_decided_everything(on: &Workstation, folder: &str) {
     for renamed in ["followed", "heard"] {
         assert_eq!(story(on, &format!("{folder}/{renamed}-renamed")), ["v1", "mine"]);
     }
-    assert_eq!(story(on, &format!("{folder}/open")), ["v1", "unfinished:half"]);
+    // The disk of `sent` is a copy from before its drafts were first recovered.
+    let halves = vec!["unfinished:half"; if folder == "sent" { 2 } else { 1 }];
+    assert_eq!(story(on, &format!("{folder}/open")), [vec!["v1"], halves].concat());
     assert_eq!(on.text(format!("{folder}/held/f")), "mine");
     assert!(!on.path(format!("{folder}/.DS_Store")).exists());
 }

@@ -1,0 +1,48 @@
+//! Which changes are markers, such as a `DONE` file beside a render.
+
+use rushes_ledger::{FileId, SaveKind};
+
+use crate::state::queue::{Action, Marker, Op, Turn};
+use crate::{Content, Drive, Now};
+
+impl Drive {
+    /// For an operation that is about to be queued. If it is a marker, this first queues the saves
+    /// near it that have been closed and not yet released.
+    pub(super) fn note_if_marker(&mut self, now: Now, op: &mut Op) {
+        op.marker = self.marker(op);
+        let Some(folder) = op.marker.and(op.places().last()).map(|it| it.folder) else { return };
+        let is_near = |it: FileId| it == folder || self.parent_of(it) == Some(folder);
+        let closed = self.drafts.all.iter().filter(|(_, draft)| draft.mark.is_some());
+        let near = closed.filter(|(_, draft)| is_near(draft.place.folder)).map(|(id, _)| *id);
+        for id in near.collect::<Vec<_>>() {
+            self.send_mark(now, id);
+        }
+    }
+
+    pub(super) fn parent_of(&self, folder: FileId) -> Option<FileId> {
+        self.position_of(folder).map(|(parent, _)| parent)
+    }
+
+    fn marker(&self, op: &Op) -> Option<Marker> {
+        let (at, is_empty) = match &op.action {
+            Action::Put(put) if put.kind == Some(SaveKind::Ordinary) => {
+                (&put.at, put.filling.content == Content::Empty)
+            }
+            Action::Move { to, .. } => (to, false),
+            // A second `touch` changes only the time.
+            Action::SetAttributes { of, patch } if patch.modified_ns.is_some() => (&of.at, false),
+            _ => return None,
+        };
+        if self.settings.is_lock(&at.name) {
+            return None;
+        } else if self.settings.is_marker(&at.name) {
+            return Some(Marker::Listed);
+        }
+        // An empty frame claims that frame for a render, and other machines must hear of it at once.
+        let is_new = is_empty
+            && !self.settings.is_media(&at.name)
+            && !self.settings.is_temporary(&at.name)
+            && !self.shown_before(&at.spot(), Turn::MAX).is_some_and(|it| it.has_content());
+        is_new.then_some(Marker::Empty)
+    }
+}

@@ -1,0 +1,78 @@
+//! Clears from the bases what can never count again: those of ended processes, and expired ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushes_ledger::{FileId, NameKey};
+
+use crate::state::bases::{Departure, Memory, Owner};
+use crate::{Drive, Now, ProcessId};
+
+/// A step holds the drive's lock, so it must be too short for playback to notice.
+const ROWS_PER_STEP: usize = 128;
+
+/// One pass over the bases.
+#[derive(Default)]
+pub struct Pruning {
+    last_name: Option<(FileId, NameKey)>,
+    last_spilled: Option<(FileId, (NameKey, ProcessId))>,
+    is_over: bool,
+    has_ended: BTreeMap<ProcessId, bool>,
+    unknown: BTreeSet<ProcessId>,
+}
+
+impl Pruning {
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
+    /// Call it between steps, without the drive's lock: asking after a process can wait for the mount.
+    pub fn ask(&mut self, has_ended: impl Fn(ProcessId) -> bool) {
+        let unknown = std::mem::take(&mut self.unknown).into_iter();
+        self.has_ended.extend(unknown.map(|process| (process, has_ended(process))));
+    }
+}
+
+impl Drive {
+    pub fn prune_bases(&mut self, now: Now, pruning: &mut Pruning) {
+        let names = self.bases.names.page(pruning.last_name.as_ref(), ROWS_PER_STEP);
+        let spilled = self.bases.spilled.page(pruning.last_spilled.as_ref(), ROWS_PER_STEP);
+        let records = names.iter().flat_map(|(_, memory)| &memory.records);
+        let records = records.chain(spilled.iter().map(|(_, record)| record));
+        let processes = BTreeSet::from_iter(records.filter_map(|record| match record.owner {
+            Owner::Process(process) => Some(process),
+            Owner::User(_) => None,
+        }));
+        pruning.has_ended.retain(|process, _| processes.contains(process));
+        pruning.unknown =
+            processes.into_iter().filter(|it| !pruning.has_ended.contains_key(it)).collect();
+        if !pruning.unknown.is_empty() {
+            return;
+        }
+
+        pruning.is_over = names.is_empty() && spilled.is_empty();
+        let has_ended = |owner| matches!(owner, Owner::Process(it) if pruning.has_ended[&it]);
+        for (key, mut memory) in names {
+            memory.records.retain(|it| it.holds_at(now.wall_ns) && !has_ended(it.owner));
+            memory.forget_expired(now);
+            match memory == Memory::default() {
+                true => drop(self.bases.names.remove(&key)),
+                false => self.bases.names.insert(key.clone(), memory),
+            }
+            pruning.last_name = Some(key);
+        }
+        for (key, record) in spilled {
+            if has_ended(record.owner) {
+                self.bases.spilled.remove(&key);
+            }
+            pruning.last_spilled = Some(key);
+        }
+    }
+}
+
+impl Memory {
+    fn forget_expired(&mut self, now: Now) {
+        self.misses.retain(|&(_, until_ns)| now.wall_ns < until_ns);
+        let is_unused = self.records.is_empty() && !self.has_spilled;
+        self.departure.take_if(|it: &mut Departure| is_unused && it.has_expired(now));
+    }
+}
