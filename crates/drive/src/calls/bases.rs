@@ -335,7 +335,7 @@ impl Memory {
     }
 
     /// This workstation has taken the file from its path, which may be the first half of a save.
-    pub(super) fn outlast_file(&mut self, wall_ns: i64) {
+    pub(crate) fn outlast_file(&mut self, wall_ns: i64) {
         self.bind_misses(wall_ns);
         for record in &mut self.records {
             record.outlasts_file = true;
@@ -350,13 +350,16 @@ impl Departure {
     /// For a program that knows nothing of the name: its save began when the file was taken away.
     fn base(self, now: Now) -> Base {
         match self {
-            Self::File { version: Some(version), wall_ns, .. }
-                if now.wall_ns < after(wall_ns, USERS_BASE_LIFE) =>
-            {
+            Self::File { version: Some(version), .. } if !self.has_expired(now) => {
                 Base::Unread(version)
             }
             _ => Base::Nothing,
         }
+    }
+
+    /// Whether it can no longer be the first half of a save by someone who has no record there.
+    pub(crate) fn has_expired(&self, now: Now) -> bool {
+        matches!(*self, Self::File { wall_ns, .. } if after(wall_ns, USERS_BASE_LIFE) <= now.wall_ns)
     }
 }
 
