@@ -174,9 +174,8 @@ impl Invite {
         };
         session.hub.manage(Action::Invite(invitation)).await.context("cannot invite")?;
 
-        let hubs = session.enrolment.hub_addresses(&session.hub.roster().borrow());
-        let authority = session.enrolment.credentials.authority.fingerprint();
-        println!("{}", Token { role, authority, secret, hubs });
+        let roster = session.hub.roster();
+        println!("{}", Token::new(&session.enrolment, &roster.borrow(), role, secret));
         Ok(())
     }
 }

@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use rushes_console::{Console, Settings, TlsFiles};
 use rushes_format::Role;
 use rushes_hub::service::Hub;
-use rushes_hub_api::{Enrolment, SignInKey};
+use rushes_hub_api::Enrolment;
 use rushes_terminal::{DataFolder, stop_signal};
 
 use crate::recovery::RecoveryCommand;
@@ -34,6 +35,10 @@ pub struct Run {
     /// That certificate's private key, in PEM
     #[arg(long, env = "RUSHES_CONSOLE_KEY", value_name = "FILE", requires = "console_certificate")]
     console_key: Option<PathBuf>,
+    /// How long a browser stays signed in to the console
+    #[arg(long, env = "RUSHES_CONSOLE_SESSION", value_name = "TIME", default_value = "12h")]
+    #[arg(value_parser = rushes_terminal::typed::duration)]
+    console_session: Duration,
 }
 
 impl HubCommand {
@@ -61,14 +66,11 @@ impl Run {
     }
 
     async fn start_console(&self, enrolment: &Enrolment, hub: &Hub) -> Result<Option<Console>> {
-        let Some((listen, authority)) = self.console.zip(enrolment.secrets.authority.as_ref())
-        else {
-            return Ok(None);
-        };
+        let Some(listen) = self.console else { return Ok(None) };
         let files = self.console_certificate.clone().zip(self.console_key.clone());
         let tls = files.map(|(certificate, key)| TlsFiles { certificate, key });
-        let key = SignInKey::of(authority);
-        let console = Console::start(Settings { listen, tls }, hub.client.clone(), key).await?;
+        let settings = Settings { listen, tls, session_life: self.console_session };
+        let console = Console::start(settings, hub.client.clone(), enrolment.clone()).await?;
         tracing::info!("the console is at {}; `rushes admin sign-in` gives a code", console.url());
         Ok(Some(console))
     }

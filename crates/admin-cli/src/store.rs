@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rushes_format::{MachineId, Role};
-use rushes_hub_api::{Enrolment, HubClient, HubError};
+use rushes_hub_api::{Carried, Enrolment, HubClient, HubError, Report, UplinkTotals};
 use rushes_ledger::Action;
-use rushes_store::{Backend, Bucket, S3Settings, Siblings};
+use rushes_store::{Backend, Bucket, Meter, S3Settings, Siblings};
 use rushes_terminal::{DataFolder, stop_signal};
 use rushes_wire::Server;
 use tokio::sync::watch;
@@ -80,12 +80,20 @@ impl Run {
         let server = Server::bind(enrolment.listen, &identity)?;
         let others = watch::Sender::default();
         let siblings = Siblings { identity: identity.clone(), addresses: others.subscribe() };
+        let (meter, trouble) = (Meter::default(), bucket.trouble());
         let _listener =
-            rushes_store::serve(server, bucket, receipts, Default::default(), Some(siblings))
-                .start();
+            rushes_store::serve(server, bucket, receipts, meter.clone(), Some(siblings)).start();
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the store is running");
-        tokio::try_join!(claim_bucket(&hub, &id, replace), list_others(&hub, identity.id(), others))
-            .map(drop)
+        let reporting = async {
+            hub.keep_reporting(|| report(&meter, trouble.borrow().clone())).await;
+            Ok(())
+        };
+        tokio::try_join!(
+            claim_bucket(&hub, &id, replace),
+            list_others(&hub, identity.id(), others),
+            reporting
+        )
+        .map(drop)
     }
 
     fn backend(&self, enrolment: &Enrolment) -> Result<Backend> {
@@ -121,6 +129,17 @@ async fn list_others(
         others.send_if_modified(|old| std::mem::replace(old, addresses) != *old);
         rosters.changed().await?;
     }
+}
+
+fn report(meter: &Meter, bucket_trouble: Option<String>) -> Report {
+    let carried = |rushes_store::Carried { bytes_total, capacity_bytes_per_s }| Carried {
+        bytes_total,
+        capacity_bytes_per_s,
+    };
+    let uplinks = meter.by_office().into_iter().map(|(office, usage)| {
+        (office, UplinkTotals { down: carried(usage.down), up: carried(usage.up) })
+    });
+    Report { uplinks: uplinks.collect(), bucket_trouble, ..Report::default() }
 }
 
 /// Stores over different buckets would each hold only some of the studio's blocks. Waits for the

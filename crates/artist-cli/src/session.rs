@@ -1,5 +1,6 @@
 //! Finding the workstation behind a path, and calling it with progress on the terminal.
 
+use std::convert::Infallible;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -8,10 +9,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use rushes_terminal::inert;
+use rushes_workstation::control::reports::Status;
 use rushes_workstation::control::{self, Command, Progress, Request, SOCKET_XATTR};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 
+const UPLINK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PATH_BYTES: usize = 4096;
 
 /// One path in a mounted drive.
@@ -46,19 +49,41 @@ impl Session {
         command: Command,
         patience: Option<Duration>,
     ) -> Result<T> {
-        let mut bar = None;
-        let result = self.call_with(command, patience, |progress| {
-            show(bar.get_or_insert_with(ProgressBar::no_length), progress)
-        });
-        bar.inspect(ProgressBar::finish_and_clear);
+        let bar = ProgressBar::no_length();
+        let result =
+            self.call_beside(command, patience, |it| show(&bar, it), self.show_uplink(&bar));
+        bar.finish_and_clear();
         result
+    }
+
+    /// Work that is measured in bytes usually waits for the office's uplink.
+    async fn show_uplink(&self, bar: &ProgressBar) -> Infallible {
+        let request = Request { path: self.path.clone().into(), command: Command::Status };
+        loop {
+            tokio::time::sleep(UPLINK_INTERVAL).await;
+            if !bar.is_hidden() && bar.length() > Some(0) {
+                let status = control::call::<Status>(&self.socket, &request, drop).await;
+                let uplink = status.ok().and_then(|status| status.uplink);
+                bar.set_prefix(uplink.map(crate::show::uplink).unwrap_or_default());
+            }
+        }
     }
 
     pub fn call_with<T: DeserializeOwned>(
         &self,
         command: Command,
         patience: Option<Duration>,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<T> {
+        self.call_beside(command, patience, on_progress, std::future::pending())
+    }
+
+    fn call_beside<T: DeserializeOwned>(
+        &self,
+        command: Command,
+        patience: Option<Duration>,
         mut on_progress: impl FnMut(&Progress),
+        meanwhile: impl Future<Output = Infallible>,
     ) -> Result<T> {
         let request = Request { path: self.path.clone().into(), command };
         let mut doing = String::from("waiting for the hub");
@@ -66,6 +91,12 @@ impl Session {
             on_progress(&progress);
             doing = progress.doing;
         });
+        let call = async {
+            tokio::select! {
+                reply = call => reply,
+                never = meanwhile => match never {},
+            }
+        };
         let patience = patience.unwrap_or(Duration::MAX);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async { tokio::time::timeout(patience, call).await }).unwrap_or_else(
@@ -103,7 +134,7 @@ fn socket_of(path: &Path) -> Result<PathBuf, Errno> {
 pub fn show(bar: &ProgressBar, progress: &Progress) {
     let template = match progress.total_bytes {
         0 => "{spinner} {wide_msg}",
-        _ => "{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}",
+        _ => "{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec}, {eta} left\n{prefix}",
     };
     bar.set_style(ProgressStyle::with_template(template).expect("a valid template"));
     bar.set_length(progress.total_bytes);

@@ -1,13 +1,19 @@
 //! Reports for people. Every line and cell is made inert, since others choose the names in them.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use bytesize::ByteSize;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use rushes_terminal::{inert, print, print_table};
 use rushes_workstation::control::reports::{
-    Conflict, Copies, Kept, Reservation, Reserved, Restored, Side, Status, Trashed, Version, count,
+    Conflict, Copies, Flow, Kept, Pull, Purpose, Reservation, Reserved, Restored, Side, Status,
+    Trashed, Uplink, Version, count,
 };
+
+/// Of each list in `status`, which has to fit on a screen.
+const MAX_LINES: usize = 5;
 
 pub fn status(status: Status) -> Result<()> {
     let Status { workstation, user, office, mount, office_machines, .. } = &status;
@@ -26,6 +32,11 @@ pub fn status(status: Status) -> Result<()> {
         ByteSize(status.cache_bytes),
         ByteSize(status.cache_capacity_bytes)
     ));
+    lines.extend(status.uplink.map(uplink));
+    if !status.pulling.is_empty() {
+        lines.push(format!("{office} is pulling:"));
+        lines.extend(first_few(status.pulling.iter().map(pull)));
+    }
 
     if status.queued > 0 {
         let held = if status.held > 0 { format!(", {} held", status.held) } else { String::new() };
@@ -34,12 +45,12 @@ pub fn status(status: Status) -> Result<()> {
             count(status.queued, "change"),
             ByteSize(status.queued_bytes)
         ));
-        lines.extend(status.changes.iter().map(|change| {
+        lines.extend(status.changes.iter().take(MAX_LINES).map(|change| {
             let reason =
                 change.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
             format!("  {} {}, {}{reason}", change.action, change.path, change.state)
         }));
-        let unlisted = status.queued.saturating_sub(status.changes.len() as u64);
+        let unlisted = status.queued.saturating_sub(status.changes.len().min(MAX_LINES) as u64);
         lines.extend((unlisted > 0).then(|| format!("  and {unlisted} more")));
     }
     lines.push(match (status.unarchived, status.queued) {
@@ -50,27 +61,55 @@ pub fn status(status: Status) -> Result<()> {
     if status.conflicts > 0 {
         lines.push(format!("{}: see `rushes conflicts`", count(status.conflicts, "open conflict")));
     }
-    lines.extend(
-        status
-            .reservations
-            .iter()
-            .map(|r| format!("Reserved: {} until {}", r.path, local(r.until))),
-    );
-    lines.extend(status.pins.iter().map(|pin| format!("Pinned: {}, {}", pin.path, pin.state)));
-    lines.extend(
-        status.warming.iter().map(|warm| format!("Warming: {}, {}", warm.path, warm.state)),
-    );
+    let reserved = status.reservations.iter();
+    lines.extend(first_few(
+        reserved.map(|r| format!("Reserved: {} until {}", r.path, local(r.until))),
+    ));
+    for (label, mut scopes) in [("Pinned", status.pins), ("Warming", status.warming)] {
+        scopes.sort_by_key(|scope| scope.ready);
+        lines.extend(first_few(
+            scopes.iter().map(|it| format!("{label}: {}, {}", it.path, it.state)),
+        ));
+    }
     if !status.notices.is_empty() {
         lines.push("Lately:".into());
-        lines.extend(
-            status.notices.iter().map(|n| format!("  {} {} {}", local(n.time), n.path, n.text)),
-        );
+        let newest = status.notices.iter().rev();
+        lines.extend(first_few(
+            newest.map(|n| format!("  {} {} {}", local(n.time), n.path, n.text)),
+        ));
     }
     lines.push(match status.safe_to_shut_down {
         true => "It is safe to shut down".into(),
         false => format!("Do not shut down yet: {}", status.not_safe_because.join("; ")),
     });
     say(lines)
+}
+
+fn first_few(lines: impl ExactSizeIterator<Item = String>) -> impl Iterator<Item = String> {
+    let more = lines.len().saturating_sub(MAX_LINES);
+    lines.take(MAX_LINES).chain((more > 0).then(|| format!("  and {more} more; --json lists all")))
+}
+
+pub fn uplink(Uplink { down, up }: Uplink) -> String {
+    let flow = |way: &str, flow: Flow| {
+        let fullness = flow.percent_full().map(|percent| format!(" ({percent}% full)"));
+        format!("{}/s {way}{}", ByteSize(flow.bytes_per_s), fullness.unwrap_or_default())
+    };
+    format!("Uplink: {}, {}", flow("in", down), flow("out", up))
+}
+
+fn pull(pull: &Pull) -> String {
+    let why = match pull.purpose {
+        Purpose::Reading => format!("read on {}", count(pull.machines, "machine")),
+        Purpose::Pinning => format!("pinned on {}", count(pull.machines, "machine")),
+        Purpose::Warming => "warming".into(),
+    };
+    let left = match pull.seconds_left.map(Duration::from_secs) {
+        Some(time) => format!("about {} left", indicatif::HumanDuration(time)),
+        None => "time left unknown".into(),
+    };
+    let (done, total) = (ByteSize(pull.done_bytes), ByteSize(pull.total_bytes));
+    format!("  {}, {why}: {done} of {total}, {left}", pull.path)
 }
 
 pub fn pinned(kept: Kept) -> Result<()> {

@@ -1,4 +1,4 @@
-//! The web console: pages rendered on the server, with no script.
+//! The web console: pages rendered on the server, and one script that keeps them current.
 //!
 //! It is a client of the hub like any other, and asks with the signed-in person's rights, so the
 //! hub's rules alone decide what a page shows. Its sessions and plots are in memory: a restart
@@ -6,10 +6,12 @@
 
 mod actions;
 mod error;
+mod health;
 mod pages;
+mod paging;
 mod sessions;
-mod traffic;
 mod view;
+mod watch;
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -20,14 +22,15 @@ use anyhow::{Context, Result, ensure};
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{HeaderValue, header};
-use axum::response::Response;
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::response::{Redirect, Response};
 use axum::routing::{get, post};
 use axum_server::tls_rustls::RustlsConfig;
-use rushes_hub_api::{HubClient, SignInKey};
+use rushes_hub_api::{Enrolment, HubClient};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::sessions::Sessions;
-use self::traffic::Traffic;
+use self::watch::Watch;
 
 /// Room for the form that names every side of the largest conflict.
 const MAX_FORM_BYTES: usize = 128 << 10;
@@ -37,6 +40,7 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// Required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,
+    pub session_life: Duration,
 }
 
 /// In PEM.
@@ -54,16 +58,17 @@ pub struct Console {
 struct Site {
     /// With every right. Pages use [`sessions::Visitor::hub`] instead.
     hub: HubClient,
+    enrolment: Enrolment,
     sessions: Sessions,
-    traffic: Traffic,
+    watch: Watch,
 }
 
 type Shared = Arc<Site>;
 
 impl Console {
-    /// `hub` must be a hub replica's own client.
-    pub async fn start(settings: Settings, hub: HubClient, key: SignInKey) -> Result<Self> {
-        let Settings { listen, tls } = settings;
+    /// `hub` and `enrolment` must be a hub replica's own.
+    pub async fn start(settings: Settings, hub: HubClient, enrolment: Enrolment) -> Result<Self> {
+        let Settings { listen, tls, session_life } = settings;
         ensure!(
             tls.is_some() || listen.ip().is_loopback(),
             "a console on {listen} would send sign-ins and file names over the network in the \
@@ -85,8 +90,8 @@ impl Console {
             listener.local_addr()?
         );
 
-        let sessions = Sessions::new(key, tls.is_some());
-        let site = Arc::new(Site { hub, sessions, traffic: Traffic::default() });
+        let sessions = Sessions::new(session_life, tls.is_some());
+        let site = Arc::new(Site { hub, enrolment, sessions, watch: Watch::default() });
         let service = routes(site.clone()).into_make_service();
         let mut server = axum_server::from_tcp(listener)?;
         let timer = hyper_util::rt::TokioTimer::new();
@@ -102,7 +107,7 @@ impl Console {
         };
         let task = tokio::spawn(async move {
             tokio::select! {
-                () = site.traffic.keep_sampling(&site.hub) => {}
+                () = site.watch.keep_sampling(&site.hub) => {}
                 result = serving => tracing::error!(?result, "the console has stopped"),
             }
         });
@@ -114,34 +119,47 @@ impl Console {
     }
 }
 
-/// Every handler but signing in and the style sheet takes a [`sessions::Visitor`].
 fn routes(site: Shared) -> Router {
     let style = ([(header::CONTENT_TYPE, "text/css")], include_str!("view/style.css"));
+    let script = ([(header::CONTENT_TYPE, "text/javascript")], include_str!("view/live.js"));
     Router::new()
-        .route("/style.css", get(style))
-        .route("/sign-in", get(pages::sign_in::show).post(pages::sign_in::submit))
-        .route("/sign-out", post(pages::sign_in::sign_out))
         .route("/", get(pages::overview::show))
+        .route("/transfers", get(pages::transfers::show))
         .route("/machines", get(pages::machines::show))
+        .route("/machines/{id}/revoke", get(pages::machines::confirm_revoking))
+        .route("/machines/{id}/revoke", post(actions::people::revoke))
         .route("/files", get(pages::files::show_root))
         .route("/files/{id}", get(pages::files::show))
-        .route("/files/{id}/resolve", post(actions::resolve))
-        .route("/files/{id}/break", post(actions::break_reservation))
-        .route("/files/{id}/warm", post(actions::warm))
-        .route("/files/{id}/unwarm", post(actions::unwarm))
+        .route("/files/{id}/resolve", post(actions::files::resolve))
+        .route("/files/{id}/break", post(actions::files::break_reservation))
+        .route("/files/{id}/warm", post(actions::files::warm))
+        .route("/files/{id}/unwarm", post(actions::files::unwarm))
         .route("/conflicts", get(pages::lists::conflicts))
         .route("/reservations", get(pages::lists::reservations))
         .route("/warming", get(pages::lists::warming))
+        .route("/unarchived", get(pages::lists::unarchived))
+        .route("/people", get(pages::people::list))
+        .route("/person", get(pages::people::show).post(actions::people::set_rights))
+        .route("/access", post(actions::people::grant))
+        .route("/invitations", get(pages::invitations::list).post(actions::people::invite))
+        .route("/invitations/withdraw", post(actions::people::uninvite))
         .route("/audit", get(pages::lists::audit))
+        .route("/sign-out", post(pages::sign_in::sign_out))
+        // A browser asks for a form's address again when its tab is restored.
+        .method_not_allowed_fallback(Redirect::to("/"))
+        .route_layer(from_fn_with_state(site.clone(), sessions::guard))
+        .route("/style.css", get(style))
+        .route("/live.js", get(script))
+        .route("/sign-in", get(pages::sign_in::show).post(pages::sign_in::submit))
         .layer(DefaultBodyLimit::max(MAX_FORM_BYTES))
-        .layer(axum::middleware::map_response(add_safety_headers))
+        .layer(map_response(add_safety_headers))
         .with_state(site)
 }
 
-/// With no script allowed at all, a slip in escaping could still run nothing.
+/// With no inline script allowed, a slip in escaping could still run nothing.
 async fn add_safety_headers(mut response: Response) -> Response {
-    let policy = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; \
-                  frame-ancestors 'none'; base-uri 'none'";
+    let policy = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'self'; \
+                  img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'";
     for (name, value) in [
         (header::CONTENT_SECURITY_POLICY, policy),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),

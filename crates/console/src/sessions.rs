@@ -1,125 +1,144 @@
-//! Who a browser is signed in as.
+//! Who a browser is signed in as. Keeping or ending a session needs no hub.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request, State};
 use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use axum_extra::extract::CookieJar;
 use axum_extra::extract::cookie::{Cookie, SameSite};
 use parking_lot::Mutex;
-use rushes_hub_api::{HubClient, Pass, SignInError, SignInKey};
-use rushes_ledger::{Answer, Position, Query, Refusal, Time, Totals, User};
+use rushes_hub_api::{HubClient, HubError, Pass};
+use rushes_ledger::{Answer, Position, Query, Refusal, Totals, User};
+use tokio::time::timeout;
 
 use crate::Shared;
 use crate::error::{PageError, PageResult};
+use crate::pages::sign_in;
 
 const COOKIE: &str = "rushes-session";
-const SESSION_LIFE: Duration = Duration::from_secs(12 * 60 * 60);
+/// Marks a live page's own requests. It must not go on showing old news while one waits.
+const POLL_HEADER: &str = "rushes-poll";
+const POLL_PATIENCE: Duration = Duration::from_millis(2500);
 /// One person's further sign-ins end their oldest session.
 const MAX_SESSIONS_PER_USER: usize = 32;
-/// Past this, no code is taken until earlier ones have expired.
-const MAX_SPENT_CODES: usize = 100_000;
 
 pub struct Sessions {
-    key: SignInKey,
+    life: Duration,
     is_https: bool,
-    state: Mutex<State>,
+    open: Mutex<HashMap<String, Arc<Session>>>,
 }
 
-#[derive(Default)]
-struct State {
-    open: HashMap<String, Session>,
-    /// By serial, until they would have expired anyway.
-    spent_codes: HashMap<u64, Time>,
-}
-
-#[derive(Clone)]
-struct Session {
+pub struct Session {
+    id: String,
     pass: Pass,
     started: Instant,
-    form_token: String,
+    /// Every form carries this, which another site cannot know.
+    pub form_token: String,
+    /// For the frame round a page, which must show while the hub is away. It grants nothing.
+    pub last_rights: Mutex<User>,
 }
 
-fn random_word() -> String {
+pub fn random_word() -> String {
     hex::encode(rand::random::<[u8; 24]>())
 }
 
 impl Sessions {
-    pub fn new(key: SignInKey, is_https: bool) -> Self {
-        Self { key, is_https, state: Mutex::default() }
+    pub fn new(life: Duration, is_https: bool) -> Self {
+        Self { life, is_https, open: Mutex::default() }
     }
 
-    pub fn open(&self, code: &str) -> Result<Cookie<'static>, SignInError> {
-        let now = jiff::Timestamp::now().into();
-        let pass = self.key.check(code, now)?;
-        let State { open, spent_codes } = &mut *self.state.lock();
-        spent_codes.retain(|_, expires| *expires >= now);
-        if spent_codes.len() >= MAX_SPENT_CODES
-            || spent_codes.insert(pass.serial, pass.expires).is_some()
+    pub fn open(&self, pass: Pass) -> Cookie<'static> {
+        let mut open = self.open.lock();
+        open.retain(|_, session| session.started.elapsed() < self.life);
+        let own = || open.values().filter(|session| session.pass.user == pass.user);
+        if own().count() >= MAX_SESSIONS_PER_USER
+            && let Some(oldest) = own().min_by_key(|session| session.started).cloned()
         {
-            return Err(SignInError::Spent);
-        }
-        open.retain(|_, session| session.started.elapsed() < SESSION_LIFE);
-        let own: Vec<_> = open.iter().filter(|(_, open)| open.pass.user == pass.user).collect();
-        if own.len() >= MAX_SESSIONS_PER_USER {
-            let oldest =
-                own.iter().min_by_key(|(_, open)| open.started).map(|(id, _)| (*id).clone());
-            open.retain(|id, _| Some(id) != oldest.as_ref());
+            open.remove(&oldest.id);
         }
 
-        let id = random_word();
-        open.insert(
-            id.clone(),
-            Session { pass, started: Instant::now(), form_token: random_word() },
-        );
-        let cookie = Cookie::build((COOKIE, id)).path("/").http_only(true).same_site(SameSite::Lax);
-        Ok(cookie.secure(self.is_https).build())
+        let (id, form_token, started) = (random_word(), random_word(), Instant::now());
+        let cookie = Cookie::build((COOKIE, id.clone())).path("/").http_only(true);
+        let session = Session { id, pass, started, form_token, last_rights: Mutex::default() };
+        open.insert(session.id.clone(), Arc::new(session));
+        cookie.same_site(SameSite::Lax).secure(self.is_https).build()
     }
 
-    pub fn close(&self, visitor: &Visitor) {
-        self.state.lock().open.remove(&visitor.session_id);
+    pub fn close(&self, session: &Session) {
+        self.open.lock().remove(&session.id);
     }
 
-    fn find(&self, id: &str) -> Option<Session> {
-        let session = self.state.lock().open.get(id).cloned();
-        session.filter(|session| session.started.elapsed() < SESSION_LIFE)
+    fn find(&self, id: &str) -> Option<Arc<Session>> {
+        let session = self.open.lock().get(id).cloned();
+        session.filter(|session| session.started.elapsed() < self.life)
     }
 }
 
-/// A signed-in browser. Asking for one in a handler is what guards the page.
+impl Session {
+    /// Refuses a form that no page of this session made.
+    pub fn check_form(&self, token: &str) -> PageResult<()> {
+        let refusal = || {
+            PageError::new(StatusCode::FORBIDDEN, "the form is out of date; open its page again")
+        };
+        (token == self.form_token).then_some(()).ok_or_else(refusal)
+    }
+}
+
+/// Stands before everything but signing in. It also turns a [`PageError`] into its page.
+pub async fn guard(State(site): State<Shared>, mut request: Request, next: Next) -> Response {
+    let Some(cookie) = CookieJar::from_headers(request.headers()).get(COOKIE).cloned() else {
+        return sign_in::refusal(None);
+    };
+    let is_revoked =
+        |session: &Session| site.hub.roster().borrow().revoked.contains(&session.pass.machine);
+    let Some(session) = site.sessions.find(cookie.value()).filter(|it| !is_revoked(it)) else {
+        return sign_in::refusal(Some("Your session has ended.".into()));
+    };
+    request.extensions_mut().insert(session.clone());
+    let is_form = request.method() == Method::POST;
+    let patience =
+        if request.headers().contains_key(POLL_HEADER) { POLL_PATIENCE } else { Duration::MAX };
+    let response = timeout(patience, next.run(request)).await.unwrap_or_else(|_| {
+        let advice = "check that most of its replicas are running, and can reach each other";
+        PageError::new(StatusCode::SERVICE_UNAVAILABLE, advice).into_response()
+    });
+    match response.extensions().get::<PageError>() {
+        Some(error) => error.page(&session, is_form),
+        None => response,
+    }
+}
+
+/// A signed-in browser, and a hub that answers it.
 pub struct Visitor {
     /// With this person's rights.
     pub hub: HubClient,
     /// As they are now, not as they were at sign-in.
     pub rights: User,
-    /// Every form carries this, which another site cannot know.
-    pub form_token: String,
-    session_id: String,
+    pub session: Arc<Session>,
 }
 
 impl FromRequestParts<Shared> for Visitor {
     type Rejection = PageError;
 
     async fn from_request_parts(request: &mut Parts, site: &Shared) -> PageResult<Self> {
-        let cookies = CookieJar::from_headers(&request.headers);
-        let session_id = cookies.get(COOKIE).ok_or(PageError::SignedOut)?.value().to_owned();
-        let Session { pass, form_token, .. } = (site.sessions.find(&session_id))
-            .filter(|session| !site.hub.roster().borrow().revoked.contains(&session.pass.machine))
-            .ok_or(PageError::SignedOut)?;
-        let hub = pass.user.map_or_else(|| site.hub.clone(), |user| site.hub.acting_as(&user));
-        match hub.query(Query::Rights, Position::default()).await?.value {
-            Answer::Rights(rights) => Ok(Self { hub, rights, form_token, session_id }),
-            _ => Err(PageError::SignedOut),
-        }
+        let session: Arc<Session> = request.extensions.get().cloned().ok_or(Refusal::Forbidden)?;
+        let user = session.pass.user.as_ref();
+        let hub = user.map_or_else(|| site.hub.clone(), |user| site.hub.acting_as(user));
+        let Answer::Rights(rights) = hub.query(Query::Rights, Position::default()).await?.value
+        else {
+            return Err(HubError::wrong_reply().into());
+        };
+        *session.last_rights.lock() = rights.clone();
+        Ok(Self { hub, rights, session })
     }
 }
 
 impl Visitor {
-    pub fn check_form(&self, token: &str) -> PageResult<()> {
-        (token == self.form_token).then_some(()).ok_or(PageError::ForeignForm)
-    }
-
     pub fn require_admin(&self) -> PageResult<()> {
         self.rights.admin.then_some(()).ok_or(Refusal::Forbidden.into())
     }

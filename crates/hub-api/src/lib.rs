@@ -3,6 +3,7 @@
 //!
 //! This crate knows nothing of Raft or of the hub's database.
 
+pub mod activity;
 mod client;
 mod enrolment;
 mod error;
@@ -20,6 +21,6 @@ pub use enrolment::{
 };
 pub use error::HubError;
 pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};
-pub use report::{MachineStatus, REPORT_INTERVAL, Report};
-pub use sign_in::{Pass, SignInError, SignInKey};
+pub use report::{Carried, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, UplinkTotals};
+pub use sign_in::{Pass, SignInCode};
 pub use token::{InvitationSecret, Token, TokenError};

@@ -10,7 +10,8 @@ use rushes_ledger::{
 use rushes_wire::{Certificate, Message, Protocol};
 use serde::{Deserialize, Serialize};
 
-use crate::{HubError, MachineStatus, Report};
+use crate::activity::OfficeActivity;
+use crate::{HubError, MachineStatus, Pass, Report, SignInCode};
 
 /// How often an attached client hears from its replica.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(400);
@@ -79,6 +80,12 @@ pub enum Request {
         user: Option<String>,
         term: Duration,
     },
+    /// For hubs: uses up a code. Answered with [`Response::Pass`].
+    Redeem(SignInCode),
+    /// What each office is pulling, of what the asker may see.
+    Activity {
+        user: Option<String>,
+    },
 }
 
 pub type Reply = Result<Response, HubError>;
@@ -94,6 +101,8 @@ pub enum Response {
     Status(HubStatus),
     Certificate(Certificate),
     SignInCode(String),
+    Pass(Option<Pass>),
+    Activity(Vec<OfficeActivity>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,13 +1,18 @@
 //! What machines say about themselves for the console. None of it enters the log, and nothing
 //! depends on it being right.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rushes_ledger::Member;
 use serde::{Deserialize, Serialize};
 
+use crate::activity::Job;
+
 /// How often a running node should report.
-pub const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that has not reported for this long does not answer, whatever its connection says.
+pub const MAX_SILENCE: Duration = Duration::from_secs(3);
 
 /// Totals count from the start of the reporting process.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,13 +35,38 @@ pub struct Report {
     /// How long the oldest save that is not committed has waited.
     pub oldest_unsent_s: Option<u64>,
     pub warmed_bytes_total: u64,
+    /// Several machines may carry out one order, so this must not be summed.
     pub warming_bytes_left: u64,
+    pub is_cut_off_from_store: bool,
+    /// The hub keeps these apart, and gives them out only as activity.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub jobs: Vec<Job>,
+    /// From a store, by office.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub uplinks: BTreeMap<String, UplinkTotals>,
+    /// From a store: why it cannot use its bucket.
+    pub bucket_trouble: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UplinkTotals {
+    /// Into the office.
+    pub down: Carried,
+    pub up: Carried,
+}
+
+/// In bytes on the wire.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carried {
+    pub bytes_total: u64,
+    pub capacity_bytes_per_s: Option<u64>,
 }
 
 /// A machine as the hub's leader sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MachineStatus {
     pub member: Member,
+    /// It is attached, and has reported within [`MAX_SILENCE`].
     pub online: bool,
     /// The latest since this replica started, and its age.
     pub report: Option<Report>,

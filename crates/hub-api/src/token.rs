@@ -9,6 +9,7 @@ use rushes_wire::Fingerprint;
 use serde::{Deserialize, Serialize};
 
 use crate::pasteable::{self, PasteError};
+use crate::{Enrolment, Roster};
 
 const PREFIX: &str = "rushes1-";
 const ROLES: [Role; 3] = [Role::Hub, Role::Store, Role::Workstation];
@@ -64,6 +65,12 @@ impl FromStr for Token {
 }
 
 impl Token {
+    /// For an invitation to the studio that `inviter` belongs to.
+    pub fn new(inviter: &Enrolment, roster: &Roster, role: Role, secret: InvitationSecret) -> Self {
+        let authority = inviter.credentials.authority.fingerprint();
+        Self { role, authority, secret, hubs: inviter.hub_addresses(roster) }
+    }
+
     fn from_bytes(body: &[u8]) -> Option<Self> {
         let (role, rest) = body.split_first()?;
         let (authority, rest) = rest.split_first_chunk()?;

@@ -1,117 +1,133 @@
 //! Live lists. Each row leads to its file's page, where the buttons are.
 
+use axum::extract::Query as Parameters;
+use futures::future::try_join_all;
 use maud::html;
+use rushes_hub_api::activity::Purpose;
 use rushes_ledger::{Answer, FileId, Located, Query, Reservation, Unarchived, WarmOrder};
 
+use super::files::locate;
 use crate::error::PageResult;
+use crate::paging::{PAGE_ROWS, Paging};
 use crate::sessions::Visitor;
 use crate::view::layout::{Refresh, Section, page};
-use crate::view::parts::{MAX_ROWS, author, bytes, cut_short, file_link, moment, table};
+use crate::view::parts::{author, bytes, file_link, moment, row, span, table};
 
-const AUDIT_ROWS: u64 = 200;
-
-pub async fn conflicts(visitor: Visitor) -> PageResult {
+pub async fn conflicts(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
     let query = |from| Query::Conflicts { under: FileId::ROOT, from };
-    let mut files: Vec<Located> = visitor.hub.query_pages(MAX_ROWS + 1, query).await?;
-    let note = cut_short(&mut files, Some("rushes conflicts"));
+    let (files, links) = paging.fetch(&visitor, query).await?;
     let rows = files.iter().filter_map(|Located { entry, path, .. }| {
         let latest = entry.sides.last()?;
-        Some(html! {
-            tr {
-                td { (file_link(entry.id, path)) }
-                td { (author(&entry.author)) }
-                td {
+        Some(row(
+            entry.id,
+            [
+                file_link(entry.id, path),
+                author(&entry.author),
+                html! {
                     (author(&latest.author))
                     @if entry.sides.len() > 1 { " and " (entry.sides.len() - 1) " more" }
-                }
-                td { (latest.reason.to_string()) }
-                td.dim { (moment(latest.committed)) }
-            }
-        })
+                },
+                html! { (latest.reason.to_string()) },
+                moment(latest.committed),
+            ],
+        ))
     });
-    let headings = ["File", "Current version", "Other side", "Why", "When"];
-    let content = html! { h1 { "Conflicts" } (table(&headings, "No conflicts.", rows)) (note) };
+    let headings = ["File", "Current version", "Other side", "Why", "Found"];
+    let content = html! { h1 { "Conflicts" } (table(&headings, "No conflicts.", rows)) (links) };
     Ok(page(&visitor, Section::Conflicts, Refresh::Live, content))
 }
 
-pub async fn reservations(visitor: Visitor) -> PageResult {
-    let query = |from| Query::Reservations { from };
-    let mut active: Vec<Reservation> = visitor.hub.query_pages(MAX_ROWS + 1, query).await?;
-    let note = cut_short(&mut active, Some("rushes reservations"));
-    let rows = active.iter().map(|reservation| {
-        html! {
-            tr {
-                td { (file_link(reservation.scope, &reservation.path)) }
-                td { (author(&reservation.holder)) }
-                td.dim { (moment(reservation.granted)) }
-                td { (moment(reservation.until)) }
-            }
-        }
+pub async fn reservations(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
+    let (active, links) = paging.fetch(&visitor, |from| Query::Reservations { from }).await?;
+    let rows = active.iter().map(|it: &Reservation| {
+        row(
+            it.id.0,
+            [
+                file_link(it.scope, &it.path),
+                author(&it.holder),
+                moment(it.granted),
+                moment(it.until),
+            ],
+        )
     });
     let list = table(&["Scope", "Holder", "Since", "Until"], "Nothing is reserved.", rows);
-    let content = html! { h1 { "Reservations" } (list) (note) };
+    let content = html! { h1 { "Reservations" } (list) (links) };
     Ok(page(&visitor, Section::Reservations, Refresh::Live, content))
 }
 
-pub async fn warming(visitor: Visitor) -> PageResult {
-    let mut orders: Vec<WarmOrder> =
-        visitor.hub.query_pages(MAX_ROWS + 1, |from| Query::WarmOrders { from }).await?;
-    let more_orders = cut_short(&mut orders, None);
-    let orders = orders.iter().map(|order| {
-        html! {
-            tr {
-                td { (file_link(order.scope, &order.path)) }
-                td { bdi { (order.office) } }
-                td { (author(&order.ordered_by)) }
-                td.dim { (moment(order.at.unwrap_or(order.ordered))) }
-            }
-        }
+pub async fn warming(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
+    let (orders, links) = paging.fetch(&visitor, |from| Query::WarmOrders { from }).await?;
+    let offices = visitor.hub.activity().await?;
+    let rows = orders.iter().map(|order: &WarmOrder| {
+        let pulls = offices.iter().filter(|it| it.office == order.office).flat_map(|it| &it.pulls);
+        let mut warming = pulls.filter(|pull| pull.purpose == Purpose::Warming);
+        row(
+            format_args!("{} {}", order.scope, order.office),
+            [
+                file_link(order.scope, &order.path),
+                html! { bdi { (order.office) } },
+                author(&order.ordered_by),
+                moment(order.at.unwrap_or(order.ordered)),
+                html! {
+                    @if let Some(pull) = warming.find(|pull| pull.scope == order.scope) {
+                        (bytes(pull.total_bytes.saturating_sub(pull.done_bytes))) " to go"
+                        @if let Some(time) = pull.time_left() { ", " (span(time)) " left" }
+                    }
+                },
+            ],
+        )
     });
-    let mut waiting: Vec<Unarchived> =
-        visitor.hub.query_pages(MAX_ROWS + 1, |from| Query::Unarchived { from }).await?;
-    let more_waiting = cut_short(&mut waiting, None);
-    let waiting = waiting.iter().map(|version| {
-        html! {
-            tr {
-                td { (file_link(version.file, &format_args!("{:?}", version.root))) }
-                td { bdi { (version.office.as_deref().unwrap_or_default()) } }
-                td { (author(&version.author)) }
-                td.dim { (moment(version.committed)) }
-                td.figure { (bytes(version.size)) }
-            }
-        }
-    });
-    let content = html! {
-        h1 { "Warming" }
-        (table(&["Kept warm", "Office", "Ordered by", "From"], "No orders. A folder's page makes one.", orders))
-        (more_orders)
-        h2 { "On its way from an office to the store" }
-        (table(&["Version", "Office", "Saved by", "Committed", ">Size"], "Everything is archived.", waiting))
-        (more_waiting)
-    };
+    let headings = ["Kept warm", "Office", "Ordered by", "From", ">Under way"];
+    let list = table(&headings, "No orders. A folder's page makes one.", rows);
+    let content = html! { h1 { "Warming" } (list) (links) };
     Ok(page(&visitor, Section::Warming, Refresh::Live, content))
 }
 
-pub async fn audit(visitor: Visitor) -> PageResult {
-    let after = visitor.totals_as_admin().await?.last_audit.saturating_sub(AUDIT_ROWS);
+pub async fn unarchived(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
+    let (versions, links) =
+        paging.fetch::<Unarchived>(&visitor, |from| Query::Unarchived { from }).await?;
+    let files = try_join_all(versions.iter().map(|it| locate(&visitor, it.file))).await?;
+    let rows = versions.iter().zip(files).map(|(version, file)| {
+        row(
+            version.root,
+            [
+                file_link(version.file, &file.path),
+                html! { bdi { (version.office.as_deref().unwrap_or_default()) } },
+                author(&version.author),
+                moment(version.committed),
+                html! { (bytes(version.size)) },
+            ],
+        )
+    });
+    let content = html! {
+        h1 { "Not archived yet" }
+        p.dim { "These versions are committed, and on their way from an office to the store." }
+        (table(&["File", "Office", "Saved by", "Committed", ">Size"], "Everything is archived.", rows))
+        (links)
+    };
+    Ok(page(&visitor, Section::Unarchived, Refresh::Live, content))
+}
+
+pub async fn audit(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
+    let latest = visitor.totals_as_admin().await?.last_audit;
+    let last = latest.saturating_sub(paging.rows_before() as u64);
+    let after = last.saturating_sub(PAGE_ROWS as u64);
     let records = match visitor.query(Query::Audit { after }).await? {
         Answer::Audit(records) => records,
         _ => Vec::new(),
     };
-    let rows = records.iter().rev().map(|record| {
-        html! {
-            tr {
-                td.dim { (moment(record.time)) }
-                td { (author(&record.by)) }
-                td { (record.action) }
-                td.name { bdi { (record.detail) } }
-            }
-        }
+    let rows = records.iter().rev().filter(|record| record.number <= last).map(|record| {
+        let detail = html! { bdi.name { (record.detail) } };
+        row(
+            record.number,
+            [moment(record.time), author(&record.by), html! { (record.action) }, detail],
+        )
     });
     let content = html! {
         h1 { "Audit log" }
         (table(&["When", "Who", "Action", "Detail"], "Nothing has happened yet.", rows))
-        @if after > 0 { p.dim { code { "rushes admin audit" } " shows earlier records." } }
+        (paging.links(after > 0, ""))
     };
-    Ok(page(&visitor, Section::Audit, Refresh::Live, content))
+    let refresh = if last == latest { Refresh::Live } else { Refresh::Still };
+    Ok(page(&visitor, Section::Audit, refresh, content))
 }

@@ -3,40 +3,69 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use axum::extract::Query;
+use axum::extract::{Path, Query as Parameters, State};
 use maud::{Markup, html};
-use rushes_hub_api::MachineStatus;
+use rushes_hub_api::{MachineStatus, Report};
+use rushes_ledger::{Member, Query, Refusal};
 use serde::{Deserialize, Serialize};
 
+use super::people::person_url;
+use crate::Shared;
 use crate::error::PageResult;
+use crate::health::oldest_unsent;
+use crate::paging::Paging;
 use crate::sessions::Visitor;
-use crate::view::layout::{Refresh, Section, page};
-use crate::view::parts::{bytes, count, moment, span, table};
+use crate::view::layout::{Refresh, Section, form_token, page};
+use crate::view::parts::{
+    MAX_RECORDS_READ, Row, bytes, count, moment, moment_in_words, number, row, span, table,
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct Choice {
     office: Option<String>,
 }
 
+fn choosing(office: Option<&str>) -> String {
+    serde_urlencoded::to_string(Choice { office: office.map(String::from) }).expect("plain data")
+}
+
 pub fn office_url(office: Option<&str>) -> String {
-    let query = serde_urlencoded::to_string(Choice { office: office.map(String::from) });
-    format!("/machines?{}", query.expect("plain data"))
+    format!("/machines?{}", choosing(office))
 }
 
-/// It goes on ageing after the machine's last report, which is when it matters most.
-pub fn oldest_unsent(machine: &MachineStatus) -> Option<Duration> {
-    let reported = Duration::from_secs(machine.report.as_ref()?.oldest_unsent_s?);
-    Some(reported.saturating_add(Duration::from_millis(machine.report_age_ms)))
+pub fn revoking_url(member: &Member) -> String {
+    format!("/machines/{}/revoke", member.id)
 }
 
-pub async fn show(visitor: Visitor, Query(Choice { office }): Query<Choice>) -> PageResult {
+/// Revoked ones too.
+pub async fn members(visitor: &Visitor) -> PageResult<Vec<Member>> {
+    Ok(visitor.hub.query_pages(MAX_RECORDS_READ, |from| Query::Members { from }).await?)
+}
+
+pub async fn member(visitor: &Visitor, id: &str) -> PageResult<Member> {
+    let found = members(visitor).await?.into_iter().find(|member| member.id.to_string() == id);
+    Ok(found.ok_or(Refusal::NotFound)?)
+}
+
+pub async fn offices(visitor: &Visitor) -> PageResult<BTreeSet<String>> {
+    let current = members(visitor).await?.into_iter().filter(|member| member.revoked.is_none());
+    Ok(current.filter_map(|member| member.office).collect())
+}
+
+pub async fn show(
+    State(site): State<Shared>,
+    visitor: Visitor,
+    Parameters(Choice { office }): Parameters<Choice>,
+    Parameters(paging): Parameters<Paging>,
+) -> PageResult {
     visitor.require_admin()?;
-    let mut machines = visitor.hub.machines().await?;
+    let mut machines = site.watch.machines(&visitor.hub).await?;
     let places: BTreeSet<_> =
         machines.iter().map(|machine| machine.member.office.clone()).collect();
     machines.retain(|machine| machine.member.office == office);
     // Shorter names first puts soho-2 before soho-10.
     machines.sort_by_cached_key(|machine| (machine.member.name.len(), machine.member.name.clone()));
+    let (machines, links) = paging.cut(machines, &(choosing(office.as_deref()) + "&"));
 
     let content = html! {
         h1 { "Machines" }
@@ -52,52 +81,98 @@ pub async fn show(visitor: Visitor, Query(Choice { office }): Query<Choice>) -> 
         } @else {
             (servers(&machines, visitor.hub.status().await?.leader))
         }
+        (links)
     };
     Ok(page(&visitor, Section::Machines, Refresh::Live, content))
 }
 
-fn name_and_state(machine: &MachineStatus) -> Markup {
-    html! {
-        td { bdi { (machine.member.name) } }
-        td { @if machine.online { span.key.good { "online" } } @else { span.key.off { "offline" } } }
-        td.dim { (machine.member.address.as_deref().unwrap_or_default()) }
-    }
+pub async fn confirm_revoking(
+    State(site): State<Shared>,
+    visitor: Visitor,
+    Path(id): Path<String>,
+) -> PageResult {
+    visitor.require_admin()?;
+    let member = member(&visitor, &id).await?;
+    let machines = site.watch.machines(&visitor.hub).await?;
+    let machine = machines.iter().find(|machine| machine.member.id == member.id);
+    let content = html! {
+        h1.name { bdi { (member.name) } }
+        @if let Some(time) = member.revoked {
+            p.card.notice.off { "Revoked on " (moment_in_words(time)) ". It can join again only with a new invitation." }
+        } @else {
+            @match machine.and_then(|it| Some((it.online, it.report.as_ref()?.queued_saves))) {
+                Some((_, queued @ 1..)) => p.card.notice.warn { "It has " (count(queued, "change")) " that no other machine has." },
+                Some((true, 0)) => {},
+                _ => p.card.notice.warn { "It is offline, and may have changes that no other machine has." },
+            }
+            form.card.notice.bad method="post" action=(revoking_url(&member)) {
+                p {
+                    "Revoking shuts this " (member.role.to_string()) " out for good. Its reservations \
+                     end, and browsers that were signed in from it are signed out."
+                }
+                (form_token(&visitor.session))
+                button.primary { "Revoke " bdi { (member.name) } }
+            }
+        }
+        p { a href=(office_url(member.office.as_deref())) { "Back to the machines" } }
+    };
+    Ok(page(&visitor, Section::Machines, Refresh::Still, content))
+}
+
+fn machine_row(machine: &MachineStatus, cells: impl IntoIterator<Item = Markup>) -> Row {
+    let MachineStatus { member, report, .. } = machine;
+    let trouble = report.as_ref().and_then(|report| match report.bucket_trouble {
+        Some(_) => Some("no bucket"),
+        None => report.is_cut_off_from_store.then_some("no store"),
+    });
+    let state = html! {
+        @match (machine.online, trouble) {
+            (true, None) => span.key.good { "online" },
+            (true, Some(trouble)) => span.key.bad { (trouble) },
+            (false, _) => span.key.off {
+                "offline"
+                @if report.is_some() { " for " (span(Duration::from_millis(machine.report_age_ms))) }
+            },
+        }
+    };
+    let address = html! { span.dim { (member.address.as_deref().unwrap_or_default()) } };
+    let first = [html! { bdi { (member.name) } }, state, address];
+    let revoke = html! { a href=(revoking_url(member)) { "Revoke…" } };
+    row(member.id, first.into_iter().chain(cells).chain([revoke]))
 }
 
 fn servers(machines: &[MachineStatus], leader: Option<String>) -> Markup {
     let rows = machines.iter().map(|machine| {
         let member = &machine.member;
-        html! {
-            tr {
-                (name_and_state(machine))
-                td {
-                    (member.role.to_string())
-                    @if leader.as_ref() == Some(&member.name) { span.badge.good { "leader" } }
-                }
-                td.dim { (moment(member.joined)) }
-            }
-        }
+        let role = html! {
+            (member.role.to_string())
+            @if leader.as_ref() == Some(&member.name) { span.badge.good { "leader" } }
+        };
+        machine_row(machine, [role, moment(member.joined)])
     });
-    table(&["Name", "State", "Address", "Role", "Joined"], "No machines.", rows)
+    table(&["Name", "State", "Address", "Role", "Joined", ""], "No machines.", rows)
 }
 
 fn workstations(machines: &[MachineStatus]) -> Markup {
     let rows = machines.iter().map(|machine| {
-        html! {
-            tr {
-                (name_and_state(machine))
-                td { bdi { (machine.member.user.as_deref().unwrap_or_default()) } }
-                @if let Some(report) = &machine.report {
-                    td.figure { (bytes(report.cache_bytes)) span.dim { " of " (bytes(report.cache_capacity_bytes)) } }
-                    td.figure { (bytes(report.pulled_bytes_total)) }
-                    td.figure { (bytes(report.served_bytes_total)) }
-                    td.figure { (count(report.queued_saves)) }
-                    td.figure { (oldest_unsent(machine).map(span).unwrap_or_default()) }
-                } @else {
-                    td.dim.figure colspan="5" { "no report yet" }
-                }
-            }
-        }
+        let user = machine.member.user.as_deref().unwrap_or_default();
+        let figure = |show: &dyn Fn(&Report) -> String| {
+            html! { (machine.report.as_ref().map_or("unknown".into(), show)) }
+        };
+        let no_unsent = if machine.online { "none" } else { "unknown" };
+        machine_row(
+            machine,
+            [
+                html! { a href=(person_url(user)) { bdi { (user) } } },
+                figure(&|it| {
+                    format!("{} of {}", bytes(it.cache_bytes), bytes(it.cache_capacity_bytes))
+                }),
+                figure(&|report| bytes(report.pulled_bytes_total)),
+                figure(&|report| bytes(report.served_bytes_total)),
+                figure(&|report| number(report.queued_saves)),
+                html! { (oldest_unsent(machine).map_or(no_unsent.into(), span)) },
+            ],
+        )
     });
     let headings = [
         "Name",
@@ -109,6 +184,7 @@ fn workstations(machines: &[MachineStatus]) -> Markup {
         ">Served",
         ">Queued",
         ">Oldest unsent",
+        "",
     ];
     table(&headings, "This office has no machines.", rows)
 }

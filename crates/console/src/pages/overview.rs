@@ -1,96 +1,110 @@
 //! The studio at a glance: what needs attention, and each office's traffic and copies.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
 use rushes_format::Role;
+use rushes_hub_api::activity::OfficeActivity;
 use rushes_hub_api::{HubStatus, MachineStatus, Report};
 use rushes_ledger::Totals;
 
-use super::machines::{office_url, oldest_unsent};
+use super::machines::office_url;
+use super::transfers;
 use crate::Shared;
 use crate::error::PageResult;
+use crate::health::{self, Health, oldest_unsent};
 use crate::sessions::Visitor;
-use crate::traffic::Rates;
 use crate::view::layout::{Refresh, Section, page};
-use crate::view::parts::{bytes, count, moment, rate, span};
+use crate::view::parts::{bytes, count, number, span};
 use crate::view::plot;
+use crate::watch::Rates;
 
 /// Saves wait this long in ordinary work, as a large one uploads.
 const USUAL_UNSENT_AGE: Duration = Duration::from_secs(300);
+const MAX_PULLS_SHOWN: usize = 3;
 
 pub async fn show(State(site): State<Shared>, visitor: Visitor) -> PageResult<Response> {
     if !visitor.rights.admin {
         return Ok(Redirect::to("/files").into_response());
     }
-    let (totals, hub) = (visitor.totals_as_admin().await?, visitor.hub.status().await?);
-    let machines = visitor.hub.machines().await?;
-    let mut offices = BTreeMap::<&str, Vec<&MachineStatus>>::new();
-    for machine in &machines {
-        if let Some(office) = &machine.member.office {
-            offices.entry(office).or_default().push(machine);
-        }
-    }
+    let hub = &visitor.hub;
+    let (totals, status, machines, activity) =
+        tokio::try_join!(hub.totals(), hub.status(), site.watch.machines(hub), hub.activity())?;
+    let (health, problems) = health::judge(&status, &machines);
+    let offices = health::by_office(&machines);
     let content = html! {
-        @if let Some(cause) = &hub.backup.failure {
-            div.card.notice.bad { p {
-                strong { "The hub is not being backed up: " } (cause) "."
-                @if let Some(time) = hub.backup.newest { " The last backup was taken on " (moment(time)) "." }
-            } }
+        div.tiles {
+            (health_tile(health, &status, &machines))
+            (unsent_tile(&machines))
+            (total_tiles(&totals))
         }
-        (tiles(&totals, &hub, &machines))
+        div role="status" {
+            @for problem in problems {
+                p.card.notice.bad[health == Health::NoStore].warn[health != Health::NoStore] { (problem) }
+            }
+        }
         div.offices {
-            @for (name, machines) in &offices { (office(name, machines, &site.traffic.of(name))) }
+            @for activity in &activity {
+                @let machines = offices.get(&*activity.office).map_or(&[][..], Vec::as_slice);
+                (office(activity, machines, &site.watch.rates(&activity.office)))
+            }
         }
         @if offices.is_empty() {
-            p.card.empty { "No workstation has joined yet. " code { "rushes invite" } " adds one." }
+            p.card.empty { "No workstation has joined yet. " a href="/invitations" { "Invite one" } "." }
         }
     };
     Ok(page(&visitor, Section::Overview, Refresh::Live, content).into_response())
 }
 
-fn tiles(totals: &Totals, hub: &HubStatus, machines: &[MachineStatus]) -> Markup {
-    let in_role = |role| machines.iter().filter(move |machine| machine.member.role == role);
-    let running =
-        |role| (in_role(role).filter(|machine| machine.online).count(), in_role(role).count());
-    let (hubs, stores) = (running(Role::Hub), running(Role::Store));
-    let (health, tint) = match (hubs, stores) {
-        (_, (0, _)) => ("No store", "bad"),
-        _ if hubs.0 < hubs.1 || stores.0 < stores.1 || hub.backup.failure.is_some() => {
-            ("Degraded", "warn")
-        }
-        _ => ("Healthy", "good"),
-    };
-    let leader = hub.leader.as_deref().unwrap_or("nobody");
-    let servers = format!("{} of {} replicas, led by {leader}", hubs.0, hubs.1);
-
-    let oldest =
-        machines.iter().filter_map(|m| Some((oldest_unsent(m)?, &m.member))).max_by_key(|m| m.0);
-    let (unsent, whose, unsent_url) = match oldest {
-        Some((age, member)) => {
-            (span(age), format!("on {}", member.name), office_url(member.office.as_deref()))
-        }
-        None => ("None".into(), "as last reported".into(), office_url(None)),
-    };
-    let unsent_tint =
-        if oldest.is_some_and(|(age, _)| age > USUAL_UNSENT_AGE) { "warn" } else { "" };
-    let conflict_tint = if totals.conflicts > 0 { "bad" } else { "" };
-    let size = format!("{} file{}", count(totals.files), if totals.files == 1 { "" } else { "s" });
-    let tile = |url: &str, tint: &str, label: &str, figure: &str, note: &str| {
-        html! { a class={ "card tile " (tint) } href=(url) { span { (label) } strong { (figure) } span { (note) } } }
-    };
+fn tile(url: &str, tint: &str, label: &str, figure: &str, note: &str) -> Markup {
     html! {
-        div.tiles {
-            (tile("/machines", tint, "Hub and store", health, &servers))
-            (tile("/files", "", "On the drive", &bytes(totals.bytes), &size))
-            (tile(&unsent_url, unsent_tint, "Oldest unsent save", &unsent, &whose))
-            (tile("/warming", "", "Not archived yet", &count(totals.unarchived), "versions held by an office"))
-            (tile("/conflicts", conflict_tint, "Conflicts", &count(totals.conflicts), "waiting for a decision"))
-            (tile("/reservations", "", "Reservations", &count(totals.reservations), "active now"))
+        a class={ "card tile " (tint) } href=(url) data-key=(label) {
+            span { (label) } strong { (figure) } span { (note) }
         }
+    }
+}
+
+fn health_tile(health: Health, hub: &HubStatus, machines: &[MachineStatus]) -> Markup {
+    let replicas = || machines.iter().filter(|machine| machine.member.role == Role::Hub);
+    let (online, all) = (replicas().filter(|it| it.online).count(), replicas().count());
+    let leader = hub.leader.as_deref().unwrap_or("nobody");
+    let (word, tint) = match health {
+        Health::Healthy => ("Healthy", "good"),
+        Health::Degraded => ("Degraded", "warn"),
+        Health::NoStore => ("No store", "bad"),
+    };
+    tile("/machines", tint, "Studio", word, &format!("{online} of {all} replicas, led by {leader}"))
+}
+
+/// A workstation that does not answer may have saved anything since it last did.
+fn unsent_tile(machines: &[MachineStatus]) -> Markup {
+    let unsent = machines.iter().filter_map(|it| Some((oldest_unsent(it)?, it)));
+    let silent = || machines.iter().filter(|it| it.member.office.is_some() && !it.online);
+    let (figure, note, tint, machine) = match (unsent.max_by_key(|it| it.0), silent().next()) {
+        (Some((age, machine)), _) => {
+            let doubt = if machine.online { "" } else { ", which is offline" };
+            let tint = if age > USUAL_UNSENT_AGE || !machine.online { "warn" } else { "" };
+            (span(age), format!("on {}{doubt}", machine.member.name), tint, Some(machine))
+        }
+        (None, Some(machine)) => {
+            let note = format!("{} offline", count(silent().count() as u64, "workstation"));
+            ("Unknown".into(), note, "", Some(machine))
+        }
+        (None, None) => ("None".into(), "on any workstation".into(), "", None),
+    };
+    let url = office_url(machine.and_then(|machine| machine.member.office.as_deref()));
+    tile(&url, tint, "Oldest unsent save", &figure, &note)
+}
+
+fn total_tiles(totals: &Totals) -> Markup {
+    let conflict_tint = if totals.conflicts > 0 { "bad" } else { "" };
+    html! {
+        (tile("/unarchived", "", "Not archived yet", &number(totals.unarchived), "versions held by an office"))
+        (tile("/conflicts", conflict_tint, "Conflicts", &number(totals.conflicts), "waiting for a decision"))
+        (tile("/reservations", "", "Reservations", &number(totals.reservations), "active now"))
+        (tile("/files", "", "On the drive", &bytes(totals.bytes), &count(totals.files, "file")))
     }
 }
 
@@ -100,59 +114,54 @@ fn total(machines: &[&MachineStatus], figure: &dyn Fn(&Report) -> u64) -> u64 {
     reports.map(figure).fold(0, u64::saturating_add)
 }
 
-fn office(name: &str, machines: &[&MachineStatus], traffic: &[Rates]) -> Markup {
+fn office(activity: &OfficeActivity, machines: &[&MachineStatus], history: &[Rates]) -> Markup {
     let online: Vec<_> = machines.iter().copied().filter(|machine| machine.online).collect();
-    let sum = |figure: &dyn Fn(&Report) -> u64| total(&online, figure);
-    let now = traffic.last().copied().unwrap_or_default();
+    let (pulls, more) = activity.pulls.split_at(MAX_PULLS_SHOWN.min(activity.pulls.len()));
+    html! {
+        section.card.office data-key=(activity.office) {
+            h2 {
+                bdi { (activity.office) }
+                a.key.good[!online.is_empty()].bad[online.is_empty()] href=(office_url(Some(&activity.office))) {
+                    (online.len()) " of " (machines.len()) " online"
+                }
+            }
+            (transfers::traffic(activity, history))
+            (transfers::pulls(pulls))
+            @if !more.is_empty() { p { a href="/transfers" { (more.len()) " more" } } }
+            @if !online.is_empty() { (upkeep(&online, machines)) }
+        }
+    }
+}
+
+fn upkeep(online: &[&MachineStatus], all: &[&MachineStatus]) -> Markup {
+    let sum = |figure: &dyn Fn(&Report) -> u64| total(online, figure);
     let [one, two, safe] = [0, 1, 2].map(|n| sum(&|report| report.kept_blocks_by_copies[n]));
     let copies = [("good", safe), ("warn", two), ("bad", one)];
     let (cached, capacity) = (sum(&|r| r.cache_bytes), sum(&|r| r.cache_capacity_bytes));
-    let warming_left = sum(&|report| report.warming_bytes_left);
     html! {
-        section.card.office {
-            h2 {
-                bdi { (name) }
-                a href=(office_url(Some(name))) { (online.len()) " of " (machines.len()) " online" }
+        dl {
+            dt { "Blocks by copies" }
+            dd {
+                span.key.good { "3+: " (number(safe)) }
+                span.key.warn { "2: " (number(two)) }
+                span.key.bad { "1: " (number(one)) }
             }
-            div.rates {
-                div {
-                    span.key.peers { "Served by peers" }
-                    strong { (rate(now.served)) }
-                    span.dim { (bytes(total(machines, &|report| report.served_bytes_total))) " in all" }
-                }
-                div {
-                    span.key.uplink { "Over the uplink" }
-                    strong { (rate(now.pulled)) }
-                    span.dim { (bytes(total(machines, &|report| report.pulled_bytes_total))) " in all" }
-                }
+            dd.wide { (plot::bar(&copies, safe.saturating_add(two).saturating_add(one))) }
+            dt { "Caches" }
+            dd { (bytes(cached)) " of " (bytes(capacity)) }
+            dd.wide { (plot::bar(&[("off", cached)], capacity)) }
+            dt { "Pulled" }
+            dd { (bytes(total(all, &|report| report.pulled_bytes_total))) " in all" }
+            dt { "Repair" }
+            dd {
+                (number(sum(&|report| report.repairs_waiting))) " waiting, "
+                (number(sum(&|report| report.repaired_blocks_total))) " done"
             }
-            (plot::traffic(traffic))
-            dl {
-                dt { "Blocks by copies" }
-                dd {
-                    span.key.good { "3+: " (count(safe)) }
-                    span.key.warn { "2: " (count(two)) }
-                    span.key.bad { "1: " (count(one)) }
-                }
-                dd.wide { (plot::bar(&copies, safe.saturating_add(two).saturating_add(one))) }
-                dt { "Caches" }
-                dd { (bytes(cached)) " of " (bytes(capacity)) }
-                dd.wide { (plot::bar(&[("off", cached)], capacity)) }
-                dt { "Repair" }
-                dd {
-                    (count(sum(&|report| report.repairs_waiting))) " waiting, "
-                    (count(sum(&|report| report.repaired_blocks_total))) " done"
-                }
-                dt { "Warming" }
-                dd {
-                    (bytes(sum(&|report| report.warmed_bytes_total))) " done"
-                    @if warming_left > 0 { ", " (bytes(warming_left)) " to go" }
-                }
-                dt { "Saves" }
-                dd {
-                    (count(total(machines, &|report| report.queued_saves))) " queued, "
-                    (count(total(machines, &|report| report.held_saves))) " held"
-                }
+            dt { "Saves" }
+            dd {
+                (number(total(all, &|report| report.queued_saves))) " queued, "
+                (number(total(all, &|report| report.held_saves))) " held"
+                @if online.len() < all.len() { span.dim { ", as far as is known" } }
             }
         }
     }

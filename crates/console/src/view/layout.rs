@@ -2,8 +2,7 @@
 
 use maud::{DOCTYPE, Markup, html};
 
-use crate::sessions::Visitor;
-use crate::traffic::SAMPLE_INTERVAL;
+use crate::sessions::{Session, Visitor, random_word};
 
 /// A page with a form stands still, so that a button never changes under the pointer.
 #[derive(Clone, Copy, PartialEq)]
@@ -15,75 +14,84 @@ pub enum Refresh {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Section {
     Overview,
-    Machines,
+    Transfers,
     Files,
     Conflicts,
     Reservations,
     Warming,
+    Unarchived,
+    Machines,
+    People,
+    Invitations,
     Audit,
 }
 
-impl Section {
-    const ALL: [Self; 7] = [
-        Self::Overview,
-        Self::Machines,
-        Self::Files,
-        Self::Conflicts,
-        Self::Reservations,
-        Self::Warming,
-        Self::Audit,
-    ];
-
-    fn title_and_url(self) -> (&'static str, &'static str) {
-        match self {
-            Self::Overview => ("Overview", "/"),
-            Self::Machines => ("Machines", "/machines"),
-            Self::Files => ("Files", "/files"),
-            Self::Conflicts => ("Conflicts", "/conflicts"),
-            Self::Reservations => ("Reservations", "/reservations"),
-            Self::Warming => ("Warming", "/warming"),
-            Self::Audit => ("Audit log", "/audit"),
-        }
-    }
-
-    fn is_for_admins(self) -> bool {
-        matches!(self, Self::Overview | Self::Machines | Self::Audit)
-    }
-}
+/// Each with its title and address, and whether only studio admins may see it.
+const SECTIONS: [(Section, &str, &str, bool); 11] = [
+    (Section::Overview, "Overview", "/", true),
+    (Section::Transfers, "Transfers", "/transfers", false),
+    (Section::Files, "Files", "/files", false),
+    (Section::Conflicts, "Conflicts", "/conflicts", false),
+    (Section::Reservations, "Reservations", "/reservations", false),
+    (Section::Warming, "Warming", "/warming", false),
+    (Section::Unarchived, "Unarchived", "/unarchived", false),
+    (Section::Machines, "Machines", "/machines", true),
+    (Section::People, "People", "/people", true),
+    (Section::Invitations, "Invitations", "/invitations", true),
+    (Section::Audit, "Audit log", "/audit", true),
+];
 
 pub fn page(visitor: &Visitor, current: Section, refresh: Refresh, content: Markup) -> Markup {
-    let sections = Section::ALL.into_iter().filter(|s| visitor.rights.admin || !s.is_for_admins());
+    frame(&visitor.session, Some(current), refresh, content)
+}
+
+pub fn frame(
+    session: &Session,
+    current: Option<Section>,
+    refresh: Refresh,
+    content: Markup,
+) -> Markup {
+    let rights = session.last_rights.lock().clone();
     let body = html! {
         header {
             a.brand href="/" { (logo()) "Rushes" }
             nav {
-                @for section in sections {
-                    @let (title, url) = section.title_and_url();
-                    a href=(url) aria-current=[(section == current).then_some("page")] { (title) }
+                @for (section, title, url, is_for_admins) in SECTIONS {
+                    @if rights.admin || !is_for_admins {
+                        a href=(url) aria-current=[(Some(section) == current).then_some("page")] { (title) }
+                    }
                 }
             }
-            @if refresh == Refresh::Live { span.live { "Live" } }
             form.account method="post" action="/sign-out" {
-                bdi { (visitor.rights.name) }
-                (form_token(visitor))
+                bdi { (rights.name) }
+                (form_token(session))
                 button.quiet { "Sign out" }
             }
         }
         main { (content) }
+        p.card.notice.bad.when-stale role="alert" {
+            "This console does not answer, so nothing is known. The page comes back when it does."
+        }
     };
-    document(current.title_and_url().0, refresh, body)
-}
-
-/// A page for a browser that may not be signed in.
-pub fn lone_card(title: &str, refresh: Refresh, content: Markup) -> Markup {
-    let body = html! {
-        main.lone { p.brand { (logo()) "Rushes" } section.card { (content) } }
-    };
+    let title = SECTIONS.iter().find(|it| Some(it.0) == current).map_or("Problem", |it| it.1);
     document(title, refresh, body)
 }
 
-pub fn form_token(visitor: &Visitor) -> Markup {
-    html! { input type="hidden" name="token" value=(visitor.form_token); }
+/// A page for a browser that is not signed in.
+pub fn lone_card(title: &str, content: Markup) -> Markup {
+    let body = html! {
+        main.lone { p.brand { (logo()) "Rushes" } section.card { (content) } }
+    };
+    document(title, Refresh::Still, body)
+}
+
+pub fn form_token(session: &Session) -> Markup {
+    html! { input type="hidden" name="token" value=(session.form_token); }
+}
+
+/// Tells one drawing of a form from the next, so that a form sent twice is known for a repeat.
+pub fn form_nonce() -> Markup {
+    html! { input type="hidden" name="nonce" value=(random_word()); }
 }
 
 fn document(title: &str, refresh: Refresh, body: Markup) -> Markup {
@@ -93,14 +101,12 @@ fn document(title: &str, refresh: Refresh, body: Markup) -> Markup {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                @if refresh == Refresh::Live {
-                    meta http-equiv="refresh" content=(SAMPLE_INTERVAL.as_secs());
-                }
                 title { (title) " · Rushes" }
                 link rel="icon" href="data:,";
                 link rel="stylesheet" href="/style.css";
+                script src="/live.js" defer {}
             }
-            body { (body) }
+            body.live[refresh == Refresh::Live] { (body) }
         }
     }
 }

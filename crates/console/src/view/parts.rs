@@ -7,8 +7,8 @@ use bytesize::ByteSize;
 use maud::{Markup, html};
 use rushes_ledger::{Author, Content, FileId, Time};
 
-/// Lists stop here, and say so.
-pub const MAX_ROWS: usize = 500;
+/// Of the people, machines, reservations or orders that are searched for one page.
+pub const MAX_RECORDS_READ: usize = 50_000;
 
 pub fn file_url(file: FileId) -> String {
     format!("/files/{file}")
@@ -23,8 +23,8 @@ pub fn bytes(count: u64) -> String {
     ByteSize(count).display().si().to_string()
 }
 
-pub fn rate(bytes_a_second: f64) -> String {
-    format!("{}/s", bytes(bytes_a_second as u64))
+pub fn rate(bytes_a_second: u64) -> String {
+    format!("{}/s", bytes(bytes_a_second))
 }
 
 pub fn size_of_content(content: Option<&Content>) -> String {
@@ -37,11 +37,16 @@ pub fn size_of_content(content: Option<&Content>) -> String {
 }
 
 /// With thousands separated.
-pub fn count(number: u64) -> String {
-    match number {
-        0..1000 => number.to_string(),
-        _ => format!("{},{:03}", count(number / 1000), number % 1000),
+pub fn number(value: u64) -> String {
+    match value {
+        0..1000 => value.to_string(),
+        _ => format!("{},{:03}", number(value / 1000), value % 1000),
     }
+}
+
+/// "1 file", "2 files".
+pub fn count(value: u64, noun: &str) -> String {
+    format!("{} {noun}{}", number(value), if value == 1 { "" } else { "s" })
 }
 
 /// In its largest unit.
@@ -55,49 +60,55 @@ pub fn span(duration: Duration) -> String {
 }
 
 /// In UTC, because the offices are in different zones.
+pub fn moment_in_words(time: Time) -> String {
+    time.timestamp().strftime("%-d %b %Y, %H:%M UTC").to_string()
+}
+
 pub fn moment(time: Time) -> Markup {
-    let shown = time.timestamp().strftime("%-d %b %Y, %H:%M UTC").to_string();
-    html! { time datetime=(time.to_string()) title=(time.to_string()) { (shown) } }
+    html! { time datetime=(time.to_string()) title=(time.to_string()) { (moment_in_words(time)) } }
+}
+
+/// For times that are compared with each other.
+pub fn exact_moment(time: Time) -> Markup {
+    html! { time datetime=(time.to_string()) { (time.timestamp().strftime("%-d %b %Y, %H:%M:%S UTC")) } }
 }
 
 pub fn author(author: &Author) -> Markup {
     html! { bdi { (author.user) } " " span.dim { "on " bdi { (author.workstation) } } }
 }
 
-/// A heading that starts with `>` is for a column of figures. `rows` are `tr` elements.
-pub fn table(
-    headings: &[&str],
-    when_empty: &str,
-    rows: impl IntoIterator<Item = Markup>,
-) -> Markup {
+pub struct Row {
+    key: String,
+    cells: Vec<Markup>,
+}
+
+/// `key` says what the row stands for, so that it stays the same element while a live page changes.
+pub fn row(key: impl Display, cells: impl IntoIterator<Item = Markup>) -> Row {
+    Row { key: key.to_string(), cells: cells.into_iter().collect() }
+}
+
+/// A heading that starts with `>` is for a column of figures. Each cell carries its heading, for a
+/// phone, where rows become cards.
+pub fn table(headings: &[&str], when_empty: &str, rows: impl IntoIterator<Item = Row>) -> Markup {
     let rows: Vec<_> = rows.into_iter().collect();
+    let columns = || headings.iter().map(|it| (it.trim_start_matches('>'), it.starts_with('>')));
     html! {
         div.card.flush {
             @if rows.is_empty() {
                 p.empty { (when_empty) }
             } @else {
                 table {
-                    thead { tr {
-                        @for heading in headings {
-                            th.figure[heading.starts_with('>')] { (heading.trim_start_matches('>')) }
+                    thead { tr { @for (heading, is_figure) in columns() { th.figure[is_figure] { (heading) } } } }
+                    tbody {
+                        @for Row { key, cells } in rows {
+                            tr data-key=(key) {
+                                @for ((heading, is_figure), cell) in columns().zip(cells) {
+                                    td.figure[is_figure] data-label=(heading) { (cell) }
+                                }
+                            }
                         }
-                    } }
-                    tbody { @for row in rows { (row) } }
+                    }
                 }
-            }
-        }
-    }
-}
-
-/// Cuts `items` to [`MAX_ROWS`], with a note if any were left out.
-pub fn cut_short<T>(items: &mut Vec<T>, command_for_all: Option<&str>) -> Markup {
-    let was_longer = items.len() > MAX_ROWS;
-    items.truncate(MAX_ROWS);
-    html! {
-        @if was_longer {
-            p.dim {
-                "Only " (MAX_ROWS) " are shown."
-                @if let Some(command) = command_for_all { " " code { (command) } " lists all." }
             }
         }
     }

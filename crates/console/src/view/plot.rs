@@ -5,7 +5,7 @@ use std::fmt::Write;
 use maud::{Markup, html};
 
 use super::parts::{rate, span};
-use crate::traffic::{Rates, SAMPLE_INTERVAL, SAMPLES};
+use crate::watch::{Rates, SAMPLE_INTERVAL, SAMPLES};
 
 const WIDTH: f64 = 400.0;
 const LEFT: f64 = 58.0;
@@ -16,15 +16,17 @@ const MIN_CEILING: f64 = 1e6;
 
 /// What the uplink carried against what peers served, ending now.
 pub fn traffic(samples: &[Rates]) -> Markup {
-    let peak = samples.iter().map(|rates| rates.pulled.max(rates.served)).fold(0.0, f64::max);
+    let peak =
+        samples.iter().map(|rates| rates.down.max(rates.up).max(rates.served)).fold(0, u64::max)
+            as f64;
     let ceiling = round_up(peak.max(MIN_CEILING));
     let y = |value: f64| BOTTOM - (BOTTOM - TOP) * value / ceiling;
-    let series = |class: &str, value: fn(&Rates) -> f64| {
+    let series = |class: &str, value: fn(&Rates) -> u64| {
         let step = (WIDTH - LEFT) / (SAMPLES - 1) as f64;
         let start = WIDTH - step * samples.len().saturating_sub(1) as f64;
         let mut points = String::new();
         for (n, rates) in samples.iter().enumerate() {
-            let _ = write!(points, "{:.1},{:.1} ", start + step * n as f64, y(value(rates)));
+            let _ = write!(points, "{:.1},{:.1} ", start + step * n as f64, y(value(rates) as f64));
         }
         html! {
             g class=(class) {
@@ -35,15 +37,16 @@ pub fn traffic(samples: &[Rates]) -> Markup {
     };
     html! {
         svg.plot viewBox={ "0 0 " (WIDTH) " " (BOTTOM + 18.0) } role="img"
-            aria-label="Bytes a second over the uplink, and between peers" {
+            aria-label="Bytes a second over the uplink each way, and between peers" {
             @for level in [0.0, ceiling / 2.0, ceiling] {
                 line x1=(LEFT) x2=(WIDTH) y1=(y(level)) y2=(y(level)) {}
                 text x=(LEFT - 6.0) y=(y(level) + 3.0) text-anchor="end" {
-                    (rate(level).replace(".0 ", " "))
+                    (rate(level as u64).replace(".0 ", " "))
                 }
             }
             (series("peers", |rates| rates.served))
-            (series("uplink", |rates| rates.pulled))
+            (series("up", |rates| rates.up))
+            (series("down", |rates| rates.down))
             text x=(LEFT) y=(BOTTOM + 15.0) { (span(SAMPLE_INTERVAL * SAMPLES as u32)) " ago" }
             text x=(WIDTH) y=(BOTTOM + 15.0) text-anchor="end" { "now" }
         }

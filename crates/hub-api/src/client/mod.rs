@@ -21,8 +21,12 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 pub use self::feed::{Feed, FeedItem, Watcher};
 use self::link::{HubConnection, Link, LinkKeeper};
 pub use self::paged::Paged;
+use crate::activity::OfficeActivity;
 use crate::protocol::{Reply, Request, Response, unpack};
-use crate::{Enrolment, EnrolmentError, HubError, MachineStatus, Report, Roster};
+use crate::{
+    Enrolment, EnrolmentError, HubError, MachineStatus, Pass, REPORT_INTERVAL, Report, Roster,
+    SignInCode,
+};
 
 /// How long a request waits for an election while replicas can be reached.
 const MAX_LEADERLESS_TIME: Duration = Duration::from_secs(5);
@@ -222,11 +226,36 @@ impl HubClient {
         }
     }
 
+    /// For hubs. `None` if the code has expired or been used, or another leader made it.
+    pub async fn redeem(&self, code: SignInCode) -> Result<Option<Pass>, HubError> {
+        match self.request(Request::Redeem(code), Priority::Waiting).await? {
+            Response::Pass(pass) => Ok(pass),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    pub async fn activity(&self) -> Result<Vec<OfficeActivity>, HubError> {
+        let request = Request::Activity { user: self.user.clone() };
+        match self.request(request, Priority::Waiting).await? {
+            Response::Activity(offices) => Ok(offices),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
+    /// Every running node does this, and the hub takes one that stops for silent. Never returns.
+    pub async fn keep_reporting(&self, mut describe: impl FnMut() -> Report) {
+        loop {
+            self.report(describe());
+            tokio::time::sleep(REPORT_INTERVAL).await;
+        }
+    }
+
     /// Dropped if the hub is out of reach; the next one says the same.
-    pub fn report(&self, report: Report) {
+    fn report(&self, report: Report) {
         if let Link::Attached(connection) = &*self.link.borrow() {
+            // Ahead of commits, so that a busy machine is not taken for a silent one.
             let _ =
-                connection.notify(Request::Report(report.into()), Bytes::new(), Priority::Repair);
+                connection.notify(Request::Report(report.into()), Bytes::new(), Priority::Waiting);
         }
     }
 

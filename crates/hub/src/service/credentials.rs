@@ -1,12 +1,12 @@
 //! Giving out credentials: certificates for newcomers and for members whose own are ageing, and
 //! sign-in codes for the console.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::join::{Admission, Application};
-use rushes_hub_api::{HubError, Pass, SignInKey};
-use rushes_ledger::{self as ledger, Actor, Applicant, Command, Member, Refusal, Reply, Time};
+use rushes_hub_api::{HubError, Pass, SignInCode};
+use rushes_ledger::{self as ledger, Actor, Applicant, Command, Member, Refusal, Reply};
 use rushes_wire::{Authority, Certificate, Peer, PublicKey};
 
 use super::Service;
@@ -67,9 +67,17 @@ impl Service {
             Role::Workstation => Some(rights.name),
             Role::Store => return Err(Refusal::Forbidden.into()),
         };
-        let expires = Time(self.replica.now_ms()) + term;
-        let pass = Pass { user, machine: asker.id, expires, serial: rand::random() };
-        Ok(SignInKey::of(&self.authority).issue(&pass))
+        self.require_lead()?;
+        let pass = Pass { user, machine: asker.id };
+        Ok(self.codes.issue(Instant::now(), pass, term).to_string())
+    }
+
+    pub(super) fn redeem(&self, asker: &Peer, code: SignInCode) -> Result<Option<Pass>, HubError> {
+        if asker.role != Role::Hub {
+            return Err(Refusal::Forbidden.into());
+        }
+        self.require_lead()?;
+        Ok(self.codes.redeem(Instant::now(), code))
     }
 
     fn certify(&self, member: &Member) -> Result<Certificate, HubError> {

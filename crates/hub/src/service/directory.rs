@@ -2,18 +2,21 @@
 //!
 //! Rosters are built once for each office and shared, so a pulse costs the same in any studio.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
+use rushes_hub_api::activity::OfficeActivity;
 use rushes_hub_api::protocol::Leader;
-use rushes_hub_api::{Contact, HubError, MachineStatus, Report, Roster};
+use rushes_hub_api::{Contact, HubError, MAX_SILENCE, MachineStatus, Report, Roster};
 use rushes_ledger::{self as ledger, Event, Member, News};
-use rushes_wire::Identity;
+use rushes_wire::{Identity, Peer};
 use tokio::sync::watch;
 
+use super::activity::{Activity, Standing};
 use crate::replica::{Replica, Unavailable, View};
 
 /// Enough that some are still running when a machine starts with the hub out of reach.
@@ -32,6 +35,7 @@ struct State {
     members: BTreeMap<MachineId, Member>,
     attached: HashMap<MachineId, Attendance>,
     reports: HashMap<MachineId, (Instant, Report)>,
+    activity: Activity,
     rosters_are_stale: bool,
 }
 
@@ -105,8 +109,40 @@ impl Directory {
         Presence { directory: self, machine }
     }
 
-    pub fn record_report(&self, machine: MachineId, report: Report) {
-        self.state.lock().reports.insert(machine, (Instant::now(), report));
+    pub fn record_report(&self, from: &Peer, mut report: Report) {
+        let (jobs, uplinks) = (take(&mut report.jobs), take(&mut report.uplinks));
+        let State { activity, reports, .. } = &mut *self.state.lock();
+        let now = Instant::now();
+        match from.role {
+            Role::Workstation => activity.handle_workstation(
+                now,
+                from.id,
+                &from.office,
+                report.served_bytes_total,
+                jobs,
+            ),
+            Role::Store => activity.handle_store(now, from.id, uplinks),
+            Role::Hub => {}
+        }
+        reports.insert(from.id, (now, report));
+    }
+
+    /// Each office with no pulls, and beside it all its pulls, whoever may see them.
+    pub fn activity(&self) -> Vec<(OfficeActivity, Vec<Standing>)> {
+        let State { activity, members, .. } = &*self.state.lock();
+        let now = Instant::now();
+        let current = members.values().filter(|member| member.revoked.is_none());
+        let offices: BTreeSet<_> = current.filter_map(|member| member.office.as_ref()).collect();
+        let describe = |office: &String| {
+            let rates = OfficeActivity {
+                office: office.clone(),
+                uplink: activity.uplink(now, office),
+                served_bytes_per_s: activity.served_bytes_per_s(now, office),
+                pulls: Vec::new(),
+            };
+            (rates, activity.pulls(now, office))
+        };
+        offices.into_iter().map(describe).collect()
     }
 
     /// Those that are not revoked.
@@ -116,7 +152,8 @@ impl Directory {
             let report = state.reports.get(&member.id);
             MachineStatus {
                 member: member.clone(),
-                online: state.attached.contains_key(&member.id),
+                online: state.attached.contains_key(&member.id)
+                    && report.is_some_and(|(received, _)| received.elapsed() <= MAX_SILENCE),
                 report: report.map(|(_, report)| report.clone()),
                 report_age_ms: report
                     .map_or(0, |(received, _)| received.elapsed().as_millis() as u64),
@@ -148,7 +185,7 @@ impl Directory {
 
 impl State {
     fn refresh_rosters(&mut self, beacon: &mut Beacon) {
-        if !std::mem::take(&mut self.rosters_are_stale) {
+        if !take(&mut self.rosters_are_stale) {
             return;
         }
         metrics::gauge!("rushes_hub_attached_machines").set(self.attached.len() as f64);

@@ -4,6 +4,7 @@
 //! hands the rest to the ledger through the replica. What it keeps (subscriptions, who is
 //! attached, their reports) is in memory, and clients bring it back after a crash.
 
+mod activity;
 mod archiving;
 mod credentials;
 mod directory;
@@ -11,6 +12,7 @@ mod fanout;
 mod feed;
 pub(crate) mod node;
 mod requests;
+mod sign_in;
 
 use std::sync::Arc;
 
@@ -28,6 +30,7 @@ use self::directory::Directory;
 use self::fanout::Fanout;
 use self::feed::Feeds;
 pub use self::node::{Hub, found_studio, replica_folder, seat_of};
+use self::sign_in::OpenCodes;
 use crate::backup::Backups;
 use crate::replica::{Replica, Unavailable, View};
 
@@ -46,6 +49,7 @@ struct Service {
     directory: Directory,
     fanout: Fanout,
     feeds: Feeds,
+    codes: OpenCodes,
     read_slots: Semaphore,
     application_slots: Semaphore,
 }
@@ -68,6 +72,7 @@ impl Service {
             directory,
             fanout: Fanout::new(view.position()),
             feeds: Feeds::default(),
+            codes: OpenCodes::default(),
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
             application_slots: Semaphore::new(MAX_CONCURRENT_APPLICATIONS),
             replica,

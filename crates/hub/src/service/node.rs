@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use rushes_format::MachineId;
-use rushes_hub_api::{Enrolment, HubClient, Secrets};
+use rushes_hub_api::{Enrolment, HubClient, Report, Secrets};
 use rushes_ledger::{self as ledger, Applicant, Command, MemoryTables, Reply, Time};
 use rushes_wire::{Authority, Credentials, Identity, Listener, MachineKey, Server};
 use tokio_util::task::AbortOnDropHandle;
@@ -25,6 +25,7 @@ pub struct Hub {
     listener: Listener,
     _backups: AbortOnDropHandle<()>,
     _service: AbortOnDropHandle<()>,
+    _reporting: AbortOnDropHandle<()>,
 }
 
 /// Makes a new studio's keys, and the data folder of its first replica.
@@ -113,11 +114,15 @@ impl Hub {
             Service::new(replica.clone(), backups.clone(), &identity, &enrolment.secrets)?;
         let server = backups.add_to(server);
         let server = replica.add_to(service.add_to(server));
+        let client = HubClient::for_node(&enrolment, &identity);
+        let reporter = client.clone();
+        let reporting = async move { reporter.keep_reporting(Report::default).await };
         Ok(Self {
+            _reporting: AbortOnDropHandle::new(tokio::spawn(reporting)),
             _service: AbortOnDropHandle::new(tokio::spawn(service.run(identity.clone()))),
             _backups: AbortOnDropHandle::new(tokio::spawn(backups.run())),
             listener: server.start(),
-            client: HubClient::for_node(&enrolment, &identity),
+            client,
             replica,
             identity,
         })

@@ -4,15 +4,21 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rushes_format::{BlockId, MachineId, Receipt, Role};
+use rushes_hub_api::activity::OfficeActivity;
 use rushes_hub_api::protocol::{HubProtocol, PULSE_INTERVAL, Pulse, Reply, Request, Response};
 use rushes_hub_api::{HubError, HubStatus};
 use rushes_ledger::{
-    self as ledger, Action, Actor, Change, Command, Position, Refusal, Submission,
+    self as ledger, Action, Actor, Answer, Change, Command, DrivePath, FileId, Position, Query,
+    Refusal, Submission,
 };
 use rushes_wire::{Peer, Priority, Responder};
 
+use super::activity::Standing;
 use super::{Service, finish, send};
 use crate::replica::{RemoveError, View};
+
+/// Of one office.
+const MAX_PULLS_SHOWN: usize = 50;
 
 impl Service {
     pub(super) async fn handle(
@@ -27,6 +33,7 @@ impl Service {
             | Request::Query { user: Some(_), .. }
             | Request::Manage { user: Some(_), .. }
             | Request::SignIn { user: Some(_), .. }
+            | Request::Activity { user: Some(_) }
                 if peer.role != Role::Hub =>
             {
                 Err(Refusal::Forbidden.into())
@@ -35,7 +42,7 @@ impl Service {
                 let reason = self.pulse(peer, &responder).await;
                 return finish(responder, &Err(reason), Priority::Waiting);
             }
-            Request::Report(report) => return self.directory.record_report(peer.id, *report),
+            Request::Report(report) => return self.directory.record_report(peer, *report),
             Request::Submit { submissions, at_least, user } => {
                 timed("submit", self.submit(actor(user), submissions, at_least)).await
             }
@@ -51,6 +58,8 @@ impl Service {
             Request::SignIn { user, term } => {
                 self.sign_in_code(peer, user, term).await.map(Response::SignInCode)
             }
+            Request::Redeem(code) => self.redeem(peer, code).map(Response::Pass),
+            Request::Activity { user } => self.activity(actor(user)).await.map(Response::Activity),
             Request::Follow { .. } | Request::Steer { .. } => unreachable!("feeds take these"),
         };
         // Behind pulses, so that a long answer is not mistaken for silence.
@@ -112,7 +121,7 @@ impl Service {
         });
     }
 
-    async fn query(&self, asker: Actor, query: ledger::Query, at_least: Position) -> Reply {
+    async fn query(&self, asker: Actor, query: Query, at_least: Position) -> Reply {
         let view = self.view_including(at_least).await?;
         let answer = self.read(&view, move |view| ledger::query(view, &asker, &query)).await?;
         Ok(Response::Answer { position: view.position(), answer })
@@ -152,7 +161,32 @@ impl Service {
 
     async fn machines(&self, asker: Actor) -> Reply {
         require_admin(&self.replica.view()?, &asker)?;
+        self.require_lead()?;
         Ok(Response::Machines(self.directory.machines()))
+    }
+
+    /// For what only the leader has in memory. A client asks again once it has found the leader.
+    pub(super) fn require_lead(&self) -> Result<(), HubError> {
+        self.replica.is_leader().then_some(()).ok_or(HubError::NotLeader(None))
+    }
+
+    async fn activity(&self, asker: Actor) -> Result<Vec<OfficeActivity>, HubError> {
+        self.require_lead()?;
+        let (view, offices) = (self.replica.view()?, self.directory.activity());
+        let rights = ledger::rights(&view, &asker)?;
+        self.read(&view, move |view| {
+            let path_of = |scope| match ledger::query(view, &asker, &Query::File(scope)) {
+                _ if scope == FileId::ROOT => rights.access(scope).map(|_| DrivePath::default()),
+                Ok(Answer::File(found)) => Some(found.path),
+                _ => None,
+            };
+            let show = |(office, pulls): (OfficeActivity, Vec<Standing>)| {
+                let seen = pulls.into_iter().filter_map(|pull| pull.seen_through(path_of));
+                OfficeActivity { pulls: seen.take(MAX_PULLS_SHOWN).collect(), ..office }
+            };
+            offices.into_iter().map(show).collect()
+        })
+        .await
     }
 
     fn status(&self) -> HubStatus {

@@ -13,7 +13,7 @@ use crate::{ask, follow};
 const RESOLVES_AT_ONCE: usize = 256;
 
 /// From the hub; offline, from the folders that this machine has visited.
-async fn open_under(
+pub(super) async fn open_under(
     context: &Context<'_>,
     under: FileId,
 ) -> anyhow::Result<Vec<(DrivePath, Entry)>> {

@@ -1,5 +1,6 @@
 //! The artists' commands, as the running workstation carries them out.
 
+mod activity;
 mod conflicts;
 mod copies;
 mod history;

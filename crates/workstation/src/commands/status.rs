@@ -1,5 +1,6 @@
 //! `rushes status`: what is where, and whether this machine may be switched off.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use rushes_drive::{Content, QueuedChange, QueuedState};
 use rushes_ledger::FileId;
 use tokio::time::timeout;
 
-use super::{Context, conflicts, keeping};
+use super::{Context, activity, conflicts, keeping};
 use crate::control::reports::{Change, Notice, Scope, Status, count};
 use crate::journal::{Claim, set_aside};
 use crate::scopes::{Owner, Standing};
@@ -16,13 +17,22 @@ use crate::{Parts, space};
 
 /// Status must be quick most of all when the hub is not, so it then counts from the local view.
 const HUB_PATIENCE: Duration = Duration::from_secs(1);
+/// How such a notice starts. Notices are stored as their text alone.
+const CONFLICT_NOTICE: &str = "has a conflict";
 
 pub(super) async fn status(context: &Context<'_>) -> Status {
     let parts = context.parts;
-    let conflicts = match timeout(HUB_PATIENCE, conflicts::count(context)).await {
+    let notices = parts.local.peek(|drive| drive.status(FileId::ROOT)).notices;
+    let (conflicts, notices, office) = tokio::join!(
+        timeout(HUB_PATIENCE, conflicts::count(context)),
+        still_true(context, notices),
+        timeout(HUB_PATIENCE, activity::of_office(context))
+    );
+    let conflicts = match conflicts {
         Ok(Ok(count)) => count,
         _ => parts.local.peek(|drive| drive.conflicts(FileId::ROOT).len() as u64),
     };
+    let office = office.ok().flatten();
     let queue = parts.local.peek(|drive| drive.status(FileId::ROOT));
     let (member, cache) = (&parts.member, parts.swarm.cache());
     let (usage, unarchived) = (cache.usage(), parts.archive.committed().len() as u64);
@@ -80,7 +90,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
             _ => !owner.is_pinning(),
         }),
         reservations,
-        notices: (queue.notices.into_iter())
+        notices: (notices.into_iter())
             .map(|n| Notice {
                 time: n.time.timestamp(),
                 path: context.absolute(&n.path),
@@ -89,6 +99,8 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
             .chain(set_aside_notice(&parts.data))
             .chain(full_disk_notice(parts))
             .collect(),
+        uplink: office.as_ref().and_then(|office| office.uplink),
+        pulling: office.map(|office| activity::pulls(context, &office)).unwrap_or_default(),
     }
 }
 
@@ -99,6 +111,28 @@ fn full_disk_notice(parts: &Parts) -> Option<Notice> {
         path: parts.data.to_string_lossy().into_owned(),
         text: "is on a full disk, so saves are refused, and this machine may go offline. Free some space".into(),
     })
+}
+
+/// A notice of a conflict says how things stand, so it lasts only as long as the conflict. The
+/// others say what happened, and stay true.
+async fn still_true(
+    context: &Context<'_>,
+    mut notices: Vec<rushes_drive::Notice>,
+) -> Vec<rushes_drive::Notice> {
+    let is_of_conflict = |notice: &rushes_drive::Notice| notice.text.starts_with(CONFLICT_NOTICE);
+    if !notices.iter().any(is_of_conflict) {
+        return notices;
+    }
+    let open = match timeout(HUB_PATIENCE, conflicts::open_under(context, FileId::ROOT)).await {
+        Ok(Ok(open)) => open,
+        _ => context.parts.local.peek(|drive| drive.conflicts(FileId::ROOT)),
+    };
+    // Newest first, so that a file's earlier conflicts are not told again with its present one.
+    let mut untold: BTreeSet<_> = open.into_iter().map(|(path, _)| path).collect();
+    notices.reverse();
+    notices.retain(|notice| !is_of_conflict(notice) || untold.remove(&notice.path));
+    notices.reverse();
+    notices
 }
 
 fn set_aside_notice(data: &Path) -> Option<Notice> {

@@ -3,6 +3,7 @@
 //! Paths are absolute. Nothing is escaped: whoever prints for a terminal must do that.
 
 use jiff::Timestamp;
+pub use rushes_hub_api::activity::{Flow, Purpose, Uplink};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +42,25 @@ pub struct Status {
     pub reservations: Vec<Reservation>,
     /// Refused writes and other news, oldest first.
     pub notices: Vec<Notice>,
+    /// The office's. Unknown while the hub or the store is out of reach.
+    #[serde(default)]
+    pub uplink: Option<Uplink>,
+    /// What the office is pulling in this user's projects, fastest first.
+    #[serde(default)]
+    pub pulling: Vec<Pull>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pull {
+    /// A folder, a file, or a sequence with `#` for its frame number.
+    pub path: String,
+    pub purpose: Purpose,
+    pub machines: u64,
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+    pub bytes_per_s: u64,
+    /// At the present pace, if it is moving.
+    pub seconds_left: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ use crate::journal::{Table, Write};
 pub(crate) use automatic::Automatic;
 pub(crate) use listings::spreading_time;
 pub(crate) use orders::load as load_warm_orders;
-pub(crate) use walk::walk;
+pub(crate) use walk::{list, walk};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Owner {

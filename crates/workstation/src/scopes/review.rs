@@ -27,8 +27,8 @@ use crate::{Parts, ask};
 
 const INDEXES_AT_ONCE: usize = 32;
 const PINNED_BLOCKS_AT_ONCE: usize = 24;
-/// Progress is shown after each of these, and two run at once so that the uplink never idles.
-const WARMED_BLOCKS_AT_ONCE: usize = 128;
+/// Enough that the uplink never idles.
+const WARMED_BLOCKS_AT_ONCE: usize = 96;
 
 /// A folder that is being rendered into changes many times a second.
 const MIN_REST: Duration = Duration::from_millis(200);
@@ -105,6 +105,7 @@ pub(super) async fn run(
         let patience = if result.is_err() && !does_not_fit { RETRY_DELAY } else { Duration::MAX };
         let result = Some(result.map_err(|error| format!("{error:#}")));
         reviewer.standing.send_modify(|s| {
+            s.progress.total_bytes = 0;
             (s.reviewed, s.result, s.does_not_fit) = (review, result, does_not_fit)
         });
 
@@ -281,27 +282,18 @@ impl Reviewer {
     }
 
     async fn warm(&mut self, new: Vec<FileRef>) -> anyhow::Result<()> {
-        self.report("finding its blocks", 0, 0);
+        self.report("finding its blocks", 0, new.iter().map(|file| file.size).sum());
         let found: Vec<_> = self.blocks_of(new, Priority::Warming).try_collect().await?;
         let blocks = weighted_blocks(&found);
         let total_bytes = blocks.iter().map(|(_, bytes)| bytes).sum();
-        let batches: Vec<(Vec<_>, Vec<u64>)> = blocks
-            .chunks(WARMED_BLOCKS_AT_ONCE)
-            .map(|batch| batch.iter().copied().unzip())
-            .collect();
         let parts = &self.parts;
-        let warm = |(ids, bytes): (Vec<_>, Vec<u64>)| async move {
-            parts.swarm.warm(&ids, false).await?;
-            let bytes = bytes.iter().sum();
+        let warm = |(id, bytes)| async move {
+            parts.swarm.warm(&[id], false).await?;
             parts.scopes.automatic.count_warmed(bytes);
             Ok(bytes)
         };
-        self.show(
-            "bringing it to this office",
-            total_bytes,
-            stream::iter(batches).map(warm).buffered(2),
-        )
-        .await?;
+        let warming = stream::iter(blocks).map(warm).buffer_unordered(WARMED_BLOCKS_AT_ONCE);
+        self.show("bringing it to this office", total_bytes, warming).await?;
         self.done.extend(found.into_iter().map(|(file, _)| (file, Vec::new())));
         Ok(())
     }

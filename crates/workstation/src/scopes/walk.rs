@@ -93,7 +93,7 @@ impl Contents {
 }
 
 /// Also returns how long it waited.
-async fn list(
+pub(crate) async fn list(
     parts: &Parts,
     folder: NodeId,
     entering: &(impl Fn(FileId) + Sync),

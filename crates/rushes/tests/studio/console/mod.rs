@@ -1,7 +1,13 @@
 //! The web console, in headless Chromium. Set `RUSHES_SCREENSHOTS` to a folder to keep pictures.
 
+mod health;
+mod pages;
+mod people;
+mod transfers;
+
 use std::ffi::OsStr;
 use std::fs;
+use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,8 +17,19 @@ use headless_chrome::{Browser, LaunchOptions, Tab};
 use crate::support::*;
 
 const HOSTILE: &str = "<img src=x onerror=alert(1)>\"'&amp;<script>.exr";
-const PAGES: [&str; 7] =
-    ["/", "/machines", "/files", "/conflicts", "/reservations", "/warming", "/audit"];
+const PAGES: [&str; 11] = [
+    "/",
+    "/machines",
+    "/files",
+    "/conflicts",
+    "/reservations",
+    "/warming",
+    "/audit",
+    "/transfers",
+    "/unarchived",
+    "/people",
+    "/invitations",
+];
 
 /// A studio with workstations A and B, and a browser for its console.
 struct Visit {
@@ -29,14 +46,23 @@ impl Visit {
         Self::start_with([])
     }
 
-    fn start_with(hub_arguments: impl IntoIterator<Item = String>) -> Self {
-        let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
-        spec.hub_arguments.push("--console=127.0.0.1:0".into());
-        spec.hub_arguments.extend(hub_arguments);
-        let studio = Studio::up(&spec);
-        let log = fs::read_to_string(studio.node("hub-1").unwrap().log).unwrap();
-        let url = log.split_once("the console is at ").unwrap().1.split(';').next().unwrap().into();
+    fn spec() -> Spec {
+        Studio::spec(&[("soho", 1), ("leith", 1)])
+    }
 
+    fn start_with(hub_arguments: impl IntoIterator<Item = String>) -> Self {
+        Self::up(Spec { hub_arguments: hub_arguments.into_iter().collect(), ..Self::spec() })
+    }
+
+    fn up(mut spec: Spec) -> Self {
+        spec.hub_arguments.push("--console=127.0.0.1:0".into());
+        let studio = Studio::up(&spec);
+        // The library's own arguments turn off background networking and syncing.
+        let arguments = [
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            "--disable-component-update",
+            "--disable-quic",
+        ];
         let options = LaunchOptions::default_builder()
             .path(Some("chromium".into()))
             // Its sandbox refuses to run as root, which mounts need.
@@ -44,17 +70,30 @@ impl Visit {
             .ignore_certificate_errors(true)
             .window_size(Some((1360, 900)))
             .idle_browser_timeout(PATIENCE * 5)
-            .args(vec![OsStr::new("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")])
+            .args(arguments.map(OsStr::new).into())
             .build();
-        let browser = Browser::new(options.unwrap()).unwrap();
+        let browser = studio.inside("hub-1", || Browser::new(options.unwrap())).unwrap();
         let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
-        Self { tab: browser.new_tab().unwrap(), _browser: browser, url, studio, a, b }
+        let (tab, url) = (browser.new_tab().unwrap(), String::new());
+        let mut visit = Self { tab, _browser: browser, url, studio, a, b };
+        visit.find_console_of("hub-1");
+        visit
+    }
+
+    fn find_console_of(&mut self, hub: &str) {
+        self.url = wait_for("the console has started", || {
+            let log = fs::read_to_string(self.studio.node(hub).unwrap().log).unwrap();
+            let url = log.rsplit_once("the console is at ")?.1.split_once(';')?.0;
+            let address = url.split_once("://")?.1;
+            self.studio.inside(hub, || Ok(TcpStream::connect(address)?)).ok().map(|_| url.into())
+        });
     }
 
     /// With the rights of a node's user, or with all of them for a hub.
     fn code_from(&self, node: &str) -> String {
         let mut command = rushes(&["admin", "sign-in", "--data"]);
-        succeed(command.arg(self.studio.node(node).unwrap().data)).trim().into()
+        command.arg(self.studio.node(node).unwrap().data);
+        self.studio.inside(node, || Ok(succeed(&mut command))).unwrap().trim().into()
     }
 
     fn sign_in_from(&self, node: &str) {
@@ -71,7 +110,7 @@ impl Visit {
         self.wait_for_text(expected);
     }
 
-    /// `None` if the page was replaced meanwhile, as a live one is.
+    /// `None` if the page was replaced meanwhile.
     fn evaluate(&self, expression: &str) -> Option<Value> {
         self.tab.evaluate(expression, false).ok()?.value
     }
@@ -87,19 +126,49 @@ impl Visit {
     /// Clicks the last link or button with this text.
     #[track_caller]
     fn click(&self, label: &str) {
+        self.with_control("a, button", label, "control.click()");
+    }
+
+    #[track_caller]
+    fn click_in_row(&self, text: &str, label: &str) {
+        let button = "const button = control.querySelector('button')";
+        self.with_control(
+            "tr",
+            text,
+            &format!("{button}; button.innerText == {} && button.click()", json!(label)),
+        );
+    }
+
+    /// As a double click does when the first answer is slow: the browser shows the second.
+    #[track_caller]
+    fn send_twice(&self, label: &str) {
+        let script = "const body = new URLSearchParams(new FormData(control.form, control)); \
+                      fetch(control.form.action, { method: 'POST', body }).then(() => control.click())";
+        self.with_control("button", label, script);
+    }
+
+    #[track_caller]
+    fn with_control(&self, selector: &str, label: &str, action: &str) {
         let script = format!(
-            "[...document.querySelectorAll('a, button')]\
-             .findLast(control => control.innerText.includes({})).click(); true",
+            "{{ const control = [...document.querySelectorAll('{selector}')]\
+             .findLast(control => control.innerText.includes({})); {action}; true }}",
             json!(label)
         );
         wait_for(&format!("{label:?} can be clicked"), || self.evaluate(&script));
+    }
+
+    #[track_caller]
+    fn fill(&self, field: &str, text: &str) {
+        let script = format!("document.querySelector('[name={field}]').value = {}", json!(text));
+        self.evaluate(&script).unwrap();
     }
 
     /// Checks that the hostile name is shown as typed, and that no element has come of it.
     #[track_caller]
     fn expect_inert(&self, screenshot: &str) {
         self.wait_for_text(HOSTILE);
-        let count = || self.evaluate("document.querySelectorAll('img, script, [onerror]').length");
+        let count =
+            || self.evaluate("document.querySelectorAll('img, body script, [onerror]').length");
         assert_eq!(wait_for("the page holds still", count), 0);
         self.screenshot(screenshot);
     }
@@ -158,9 +227,7 @@ fn a_signed_out_browser_is_refused_everything() {
     let code = visit.code_from("hub-1");
     let submit = |code: &str| {
         visit.open("/sign-in", "Sign in");
-        visit
-            .evaluate(&format!("document.querySelector('input').value = {}", json!(code)))
-            .unwrap();
+        visit.fill("code", code);
         visit.click("Sign in");
     };
     submit("console1-guess");

@@ -1,5 +1,4 @@
-//! The forms that change something. Each names exactly what its page showed, so a page that has
-//! gone out of date is refused by the hub instead of acting on something newer.
+//! Resolving conflicts, breaking reservations and warming.
 
 use axum::Form;
 use axum::extract::Path;
@@ -10,6 +9,7 @@ use rushes_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::{drawn_once, end};
 use crate::error::PageResult;
 use crate::pages::files::{locate, parse_id};
 use crate::sessions::Visitor;
@@ -32,6 +32,7 @@ impl Seen {
 #[derive(Deserialize)]
 pub struct ResolveForm {
     token: String,
+    nonce: String,
     seen: String,
     /// `current`, `both`, or a side's place in `seen`.
     keep: String,
@@ -42,7 +43,7 @@ pub async fn resolve(
     Path(id): Path<String>,
     Form(form): Form<ResolveForm>,
 ) -> PageResult<Redirect> {
-    visitor.check_form(&form.token)?;
+    visitor.session.check_form(&form.token)?;
     let file = parse_id(&id)?;
     let malformed = || Refusal::Invalid("the form is malformed; open its page again".into());
     let seen: Seen = serde_json::from_str(&form.seen).map_err(|_| malformed())?;
@@ -58,8 +59,10 @@ pub async fn resolve(
             Keep::Side(*side.ok_or_else(malformed)?)
         }
     };
+    // The hub answers a repeat with the first outcome.
+    let incarnation = u64::from_le_bytes(drawn_once(&visitor, &form.nonce, &form.keep));
     let operation = Operation {
-        id: OpId { incarnation: rand::random(), sequence: 0 },
+        id: OpId { incarnation, sequence: 0 },
         reservation: None,
         change: Change::Resolve { file, current: seen.current, seen: seen.sides, keep },
     };
@@ -91,8 +94,9 @@ pub async fn break_reservation(
     Path(id): Path<String>,
     Form(form): Form<BreakForm>,
 ) -> PageResult<Redirect> {
-    let action = |_| Action::BreakReservation(ReservationId(form.reservation));
-    manage(&visitor, &form.token, &id, action).await
+    visitor.session.check_form(&form.token)?;
+    end(&visitor, Action::BreakReservation(ReservationId(form.reservation))).await?;
+    Ok(Redirect::to(&file_url(parse_id(&id)?)))
 }
 
 #[derive(Deserialize)]
@@ -124,7 +128,7 @@ async fn manage(
     id: &str,
     action: impl FnOnce(FileId) -> Action,
 ) -> PageResult<Redirect> {
-    visitor.check_form(token)?;
+    visitor.session.check_form(token)?;
     let file = parse_id(id)?;
     visitor.hub.manage(action(file)).await?;
     Ok(Redirect::to(&file_url(file)))

@@ -1,0 +1,110 @@
+//! Sessions, people, access, invitations and revoking.
+
+use super::Visit;
+use crate::support::*;
+
+#[test]
+fn a_used_code_works_at_no_other_replica_and_not_after_a_restart() {
+    let mut visit = Visit::up(Spec { hubs: 3, ..Visit::spec() });
+    let link = format!("/sign-in?code={}", visit.code_from("hub-1"));
+    visit.open(&link, "Sign out");
+    visit.find_console_of("hub-2");
+    visit.open(&link, "has been used");
+
+    let hubs = ["hub-1", "hub-2", "hub-3"];
+    visit.studio.kill(&hubs).unwrap();
+    visit.studio.start(&hubs).unwrap();
+    visit.find_console_of("hub-1");
+    visit.sign_in_from("hub-1");
+    visit.open(&link, "has been used");
+}
+
+#[test]
+fn a_live_page_goes_blank_when_its_session_expires() {
+    let visit = Visit::start_with(["--console-session=5s".into()]);
+    visit.sign_in_from("hub-1");
+    visit.wait_for_text("Oldest unsent save");
+    assert!(!visit.wait_for_text("Your session has ended").contains("soho"));
+    assert_eq!(visit.status_of("/files", None, true), 401);
+    visit.fill("code", &visit.code_from("hub-1"));
+    visit.click("Sign in");
+    visit.wait_for_text("Oldest unsent save");
+}
+
+#[test]
+fn an_admin_invites_a_person_gives_and_takes_access_and_revokes_their_machine() {
+    let visit = Visit::start();
+    let Visit { studio, a, b, .. } = &visit;
+    a.write("film/cut", "x");
+    a.write("secret/ending", "x");
+    a.sync();
+    visit.sign_in_from("hub-1");
+
+    visit.open("/invitations", "Invite a workstation");
+    let open_before = studio.administer(&["admin", "invitations", "--json"]).unwrap();
+    visit.fill("office", "leith");
+    visit.fill("user", "<b>Ann & co");
+    visit.fill("uses", "2");
+    visit.send_twice("Invite a workstation");
+    let text = visit.wait_for_text("rushes join");
+    visit.screenshot("invited");
+    let token = text.split_once("rushes join ").unwrap().1.split_whitespace().next().unwrap();
+    let mut join = rushes(&["join", token, "--name", "laptop", "--data"]);
+    assert!(succeed(join.arg(studio.scratch().join("laptop"))).contains("<b>Ann & co in leith"));
+    visit.open("/invitations", "<b>Ann & co");
+    visit.screenshot("invitations");
+    visit.click_in_row("Ann", "Withdraw");
+    wait_until("the one invitation is withdrawn", || {
+        studio.administer(&["admin", "invitations", "--json"]).unwrap() == open_before
+    });
+
+    let projects_become = |expected: &[&str]| {
+        wait_until("B's view follows its rights", || names_in(&b.mount) == expected)
+    };
+    visit.open("/people?find=LEITH", &b.user);
+    visit.click(&b.user);
+    visit.wait_for_text("Save rights");
+    visit.evaluate("document.querySelector('[name=all_projects]').checked = false").unwrap();
+    visit.click("Save rights");
+    projects_become(&[]);
+    visit.click("Set access");
+    visit.wait_for_text("Remove");
+    visit.screenshot("person");
+    projects_become(&["film"]);
+    assert!(std::fs::write(b.path("film/cut"), "y").is_err());
+    visit.click("Remove");
+    projects_become(&[]);
+
+    visit.click("Revoke");
+    visit.wait_for_text("for good");
+    visit.screenshot("revoke");
+    visit.click("Revoke leith-1");
+    visit.wait_for_text("Revoked on");
+    b.wait_for_status("online", false);
+}
+
+#[test]
+fn a_projects_admin_gives_access_to_that_project_and_manages_nothing_else() {
+    let visit = Visit::start();
+    let Visit { studio, a, b, .. } = &visit;
+    a.write("film/cut", "x");
+    a.sync();
+    studio.administer(&["admin", "grant", &b.user, "film", "admin"]).unwrap();
+    visit.sign_in_from("leith-1");
+    visit.click("film");
+    visit.wait_for_text("Set access");
+    visit.fill("user", "carol");
+    visit.click("Set access");
+    visit.wait_for_text("Their access has been set");
+    let users = studio.administer(&["admin", "users", "--json"]).unwrap();
+    let users: Vec<Value> = serde_json::from_str(&users).unwrap();
+    let carol = users.iter().find(|user| user["user"] == "carol").unwrap();
+    assert_eq!(carol["projects"], json!({"film": "viewer"}));
+
+    for path in ["/people", "/person?name=carol", "/invitations"] {
+        assert_eq!(visit.status_of(path, None, true), 403, "{path}");
+    }
+    let token = visit.evaluate("document.querySelector('[name=token]').value").unwrap();
+    let form = [("token", token.as_str().unwrap()), ("user", &b.user), ("admin", "on")];
+    assert_eq!(visit.status_of("/person", Some(&form), true), 403);
+}

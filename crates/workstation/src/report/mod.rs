@@ -1,0 +1,80 @@
+//! What this machine tells the console and Prometheus about itself.
+
+mod reading;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rushes_hub_api::activity::{Coverage, Job, MAX_JOBS, Purpose, Subject};
+use rushes_hub_api::{REPORT_INTERVAL, Report};
+use rushes_ledger::FileId;
+use tokio::time::sleep;
+
+use self::reading::Readings;
+use crate::Parts;
+use crate::control::Progress;
+use crate::scopes::Owner;
+
+/// Readings are followed apart from reports, which must never wait for a folder to be listed.
+pub(crate) async fn run(parts: Arc<Parts>) {
+    let reading_jobs = Mutex::new(Vec::new());
+    let following = async {
+        let mut readings = Readings::default();
+        loop {
+            readings.update(&parts).await;
+            *reading_jobs.lock() = readings.jobs();
+            sleep(REPORT_INTERVAL / 4).await;
+        }
+    };
+    let reporting = parts.hub.keep_reporting(|| report(&parts, reading_jobs.lock().clone()));
+    tokio::join!(following, reporting);
+}
+
+fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
+    let (queue, now) = (parts.local.peek(|drive| drive.status(FileId::ROOT)), parts.local.now());
+    let (traffic, cache, upkeep) =
+        (parts.swarm.traffic(), parts.swarm.cache(), parts.swarm.status());
+    let mut warming_bytes_left = 0;
+    for (owner, _, standing) in parts.scopes.all() {
+        let Progress { done_bytes, total_bytes, .. } = standing.progress;
+        let (purpose, scope) = match owner {
+            Owner::Warm(scope) if done_bytes < total_bytes => (Purpose::Warming, scope),
+            Owner::Pin(scope) if done_bytes < total_bytes => (Purpose::Pinning, scope),
+            _ => continue,
+        };
+        if purpose == Purpose::Warming {
+            warming_bytes_left += total_bytes - done_bytes;
+        }
+        let covered = Coverage::of(total_bytes, |byte| byte < done_bytes);
+        let subject = Subject { purpose, scope, files: None };
+        jobs.push(Job { subject, total_bytes, covered, is_pulling: true });
+    }
+    jobs.sort_by_key(|job| !job.is_pulling);
+    jobs.truncate(MAX_JOBS);
+
+    let oldest_unsent_s = queue.oldest_queued.map(|queued| now.wall().since(queued).as_secs());
+    metrics::gauge!("rushes_online").set(u8::from(queue.online));
+    metrics::gauge!("rushes_queued_changes").set(queue.queued as f64);
+    metrics::gauge!("rushes_queued_bytes").set(queue.queued_bytes as f64);
+    metrics::gauge!("rushes_held_changes").set(queue.held as f64);
+    metrics::gauge!("rushes_oldest_queued_seconds").set(oldest_unsent_s.unwrap_or(0) as f64);
+    metrics::gauge!("rushes_unarchived_saves").set(parts.archive.committed().len() as f64);
+    Report {
+        pulled_bytes_total: traffic.pulled.bytes(),
+        uploaded_bytes_total: upkeep.uploaded_bytes_total,
+        served_bytes_total: traffic.served.bytes(),
+        cache_bytes: cache.usage().bytes,
+        cache_capacity_bytes: cache.capacity_bytes(),
+        kept_blocks_by_copies: upkeep.kept_blocks_by_copies,
+        repairs_waiting: upkeep.repairs_waiting,
+        repaired_blocks_total: upkeep.repaired_blocks_total,
+        queued_saves: queue.queued,
+        held_saves: queue.held,
+        oldest_unsent_s,
+        warmed_bytes_total: parts.scopes.automatic.warmed_bytes(),
+        warming_bytes_left,
+        is_cut_off_from_store: !parts.swarm.store().is_reachable(),
+        jobs,
+        ..Report::default()
+    }
+}
