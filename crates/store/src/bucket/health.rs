@@ -11,8 +11,8 @@ const SUSPICIOUS_WAIT: Duration = Duration::from_millis(150);
 /// With the wait above and a ping, short enough for an office to move within a second.
 const MIN_PROBE_PATIENCE: Duration = Duration::from_millis(400);
 const PROBE_SPACING: Duration = Duration::from_millis(100);
-/// So that a store that nobody uses knows too.
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// So that a store that nobody uses knows too, in time for the console to say so promptly.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Keeps a very steady bucket's jitter from being hedged.
 const MIN_LATE_MARGIN: Duration = Duration::from_millis(30);
 
