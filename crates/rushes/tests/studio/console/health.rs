@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+use rushes_lab::studio::s3::{Minio, free_address};
+
 use super::Visit;
-use crate::support::s3::{Minio, free_address, spec_over};
 use crate::support::*;
 
 const PROMPTLY: Duration = Duration::from_secs(5);
@@ -50,15 +51,15 @@ fn frozen_nodes_and_a_cut_office_show_within_five_seconds() {
 #[test]
 fn a_failing_bucket_shows_within_five_seconds_though_nobody_is_using_it() {
     let folder = tempfile::tempdir().unwrap();
-    let address = free_address();
-    let minio = Minio::start(folder.path(), address);
-    let visit = Visit::up(spec_over(address, &[("soho", 1), ("leith", 1)]));
+    let address = free_address().unwrap();
+    let minio = Minio::start(folder.path(), address).unwrap();
+    let visit = Visit::up(Visit::spec().over_s3(address));
     visit.sign_in_from("hub-1");
     visit.wait_for_text("Healthy");
     drop(minio);
     visit.expect_promptly(&["No store", "store-1 cannot use its bucket"]);
     visit.screenshot("bucket");
-    let _minio = Minio::start(folder.path(), address);
+    let _minio = Minio::start(folder.path(), address).unwrap();
     visit.wait_for_text("Healthy");
 }
 
