@@ -131,8 +131,12 @@ impl Bucket {
 
     /// `None` if there is no sound copy.
     pub(crate) async fn get(&self, id: BlockId) -> Result<Option<VerifiedBlock>> {
+        // A write that ends during the read is newer news than the read's.
+        let was_present = self.present.contains_key(&id);
         let Some(bytes) = self.objects.read(&path("blocks", id)).await? else {
-            self.present.remove(&id);
+            if was_present {
+                self.present.remove(&id);
+            }
             return Ok(None);
         };
         let block = VerifiedBlock::verify(id, bytes).ok();
