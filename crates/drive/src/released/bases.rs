@@ -34,7 +34,7 @@ impl Drive {
                 || (users.is_empty() && old.processes.is_empty());
             memory.departure = Some(match is_folder {
                 true => Departure::Folder { folder: file, wall_ns: Some(wall_ns) },
-                false => Departure::File { wall_ns, moved: None, was_render: false },
+                false => Departure::File { wall_ns, version: None, was_render: false },
             });
         }
         old.users.iter().for_each(|user| memory.set(of_user(user)));
