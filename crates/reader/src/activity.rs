@@ -16,6 +16,7 @@ const MAX_RANGES_PER_FILE: usize = 64;
 pub struct FileReads {
     pub folder: u128,
     pub name: Vec<u8>,
+    pub size: u64,
     pub ranges: Vec<Range<u64>>,
     /// Some of it had only just come over the office's uplink, to this machine or another.
     pub was_pulled: bool,
@@ -35,11 +36,12 @@ pub(crate) struct Activity(Mutex<Vec<Tally>>);
 pub(crate) struct Tally(Arc<Mutex<FileReads>>);
 
 impl Tally {
-    pub fn new(place: &Place) -> Self {
+    pub fn new(place: &Place, size: u64) -> Self {
         let (folder, name) = (place.folder, place.name.clone());
         Self(Arc::new(Mutex::new(FileReads {
             folder,
             name,
+            size,
             ranges: Vec::new(),
             was_pulled: false,
         })))

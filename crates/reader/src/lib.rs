@@ -90,7 +90,7 @@ impl Readers {
             let root = || self.blocks.index(Node::Root(file), Priority::Waiting);
             stream.ride_out(&self.blocks, root).await?;
         }
-        let tally = place.as_ref().map(Tally::new);
+        let tally = place.as_ref().map(|place| Tally::new(place, file.size));
         let frame = place.and_then(|place| self.sequences.open(&self.blocks, file, place));
         Ok(FileReader::new(self.blocks.clone(), file, frame, stream, tally))
     }

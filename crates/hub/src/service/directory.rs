@@ -23,6 +23,8 @@ use crate::replica::{Replica, Unavailable, View};
 const FIRST_PEERS: usize = 16;
 /// Bounds how late clients hear of a new leader.
 const BEACON_INTERVAL: Duration = Duration::from_millis(25);
+/// How long a new leader gives machines to find it and report, before it calls any of them silent.
+const ROLL_CALL_TIME: Duration = Duration::from_millis(1500);
 
 pub(super) struct Directory {
     identity: Identity,
@@ -36,6 +38,7 @@ struct State {
     attached: HashMap<MachineId, Attendance>,
     reports: HashMap<MachineId, (Instant, Report)>,
     activity: Activity,
+    leading_since: Option<Instant>,
     rosters_are_stale: bool,
 }
 
@@ -145,9 +148,12 @@ impl Directory {
         offices.into_iter().map(describe).collect()
     }
 
-    /// Those that are not revoked.
-    pub fn machines(&self) -> Vec<MachineStatus> {
+    /// Those that are not revoked. Only the leader hears their reports.
+    pub fn machines(&self) -> Result<Vec<MachineStatus>, HubError> {
         let state = self.state.lock();
+        if state.leading_since.ok_or(HubError::NotLeader(None))?.elapsed() < ROLL_CALL_TIME {
+            return Err(HubError::Unavailable("it has only just chosen a leader".into()));
+        }
         let describe = |member: &Member| {
             let report = state.reports.get(&member.id);
             MachineStatus {
@@ -159,7 +165,7 @@ impl Directory {
                     .map_or(0, |(received, _)| received.elapsed().as_millis() as u64),
             }
         };
-        state.members.values().filter(|member| member.revoked.is_none()).map(describe).collect()
+        Ok(state.members.values().filter(|member| member.revoked.is_none()).map(describe).collect())
     }
 
     pub async fn keep_beacon_lit(&self, replica: &Replica) {
@@ -172,7 +178,10 @@ impl Directory {
             };
             self.beacon.send_if_modified(|beacon| {
                 let common = beacon.common.clone();
-                self.state.lock().refresh_rosters(beacon);
+                let mut state = self.state.lock();
+                state.refresh_rosters(beacon);
+                let since = state.leading_since.unwrap_or_else(Instant::now);
+                state.leading_since = (leader == Ok(Leader::Here)).then_some(since);
                 // An office's first addresses can wait for the next pulse; the rest wakes everyone.
                 let is_urgent = beacon.leader != leader || !Arc::ptr_eq(&beacon.common, &common);
                 beacon.leader = leader;

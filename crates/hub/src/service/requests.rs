@@ -161,8 +161,7 @@ impl Service {
 
     async fn machines(&self, asker: Actor) -> Reply {
         require_admin(&self.replica.view()?, &asker)?;
-        self.require_lead()?;
-        Ok(Response::Machines(self.directory.machines()))
+        self.directory.machines().map(Response::Machines)
     }
 
     /// For what only the leader has in memory. A client asks again once it has found the leader.

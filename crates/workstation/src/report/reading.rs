@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use rushes_drive::NodeId;
+use rushes_drive::{Content, NodeId};
 use rushes_hub_api::activity::{Coverage, Job, MAX_JOBS, Purpose, Subject};
 use rushes_ledger::{FileId, Name};
 use rushes_reader::{FileReads, sequence_name};
 
 use crate::{Parts, scopes};
 
-/// Less than this between two updates starts no reading, so that browsing lists no folders.
+/// Less than this between two updates is browsing, and starts no reading.
 const MIN_FIRST_BYTES: u64 = 128 << 10;
 /// A player with a full buffer, or one that waits for a slow uplink, is quiet for a while.
 const ACTIVE_TIME: Duration = Duration::from_secs(8);
@@ -18,10 +18,17 @@ const ACTIVE_TIME: Duration = Duration::from_secs(8);
 const MEMORY_TIME: Duration = Duration::from_secs(120);
 /// A sequence that is still being rendered is listed again no more often than this.
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(5);
+/// Programs wait for the drive during a listing, so watching takes only a small share of its time.
+const REST_PER_LISTING_TIME: u32 = 20;
+/// Further ones push out those that were read longest ago.
+const MAX_READINGS: usize = 4 * MAX_JOBS;
 
-/// By folder and sequence name.
 #[derive(Default)]
-pub(super) struct Readings(HashMap<(u128, Vec<u8>), Reading>);
+pub(super) struct Readings {
+    /// By folder and sequence name.
+    all: HashMap<(u128, Vec<u8>), Reading>,
+    next_listing: Option<Instant>,
+}
 
 struct Reading {
     folder: FileId,
@@ -42,7 +49,7 @@ struct Layout {
 impl Readings {
     pub async fn update(&mut self, parts: &Parts) {
         let now = Instant::now();
-        self.0.retain(|_, reading| now - reading.read_at < MEMORY_TIME);
+        self.all.retain(|_, reading| now - reading.read_at < MEMORY_TIME);
         let mut groups = HashMap::<_, Vec<FileReads>>::new();
         for reads in parts.readers.take_reads() {
             groups.entry((reads.folder, sequence_name(&reads.name))).or_default().push(reads);
@@ -51,29 +58,39 @@ impl Readings {
             reads.iter().flat_map(|it| &it.ranges).map(|range| range.end - range.start).sum()
         };
         let mut groups = Vec::from_iter(groups);
-        groups.retain(|(key, reads)| self.0.contains_key(key) || bytes(reads) >= MIN_FIRST_BYTES);
+        groups.retain(|(key, reads)| self.all.contains_key(key) || bytes(reads) >= MIN_FIRST_BYTES);
         groups.sort_by_cached_key(|(_, reads)| std::cmp::Reverse(bytes(reads)));
 
         for (key, reads) in groups.into_iter().take(MAX_JOBS) {
             let node = NodeId(key.0);
             let Some(folder) = parts.local.peek(|drive| drive.file_id(node)) else { continue };
-            let reading = self.0.entry(key.clone()).or_insert_with(|| Reading::new(now, folder));
+            let first = || Reading::of_one_file(now, folder, &reads[0]);
+            let reading = self.all.entry(key.clone()).or_insert_with(first);
             if reading.needs_listing(now, &reads)
-                && let Ok((listed, _)) = scopes::list(parts, node, &|_| {}, Duration::ZERO).await
+                && self.next_listing <= Some(now)
+                && let Ok((listed, waited)) =
+                    scopes::list(parts, node, &|_| {}, Duration::ZERO).await
             {
-                let files = listed.iter().map(|stat| {
-                    (stat.name.as_bytes().to_vec(), stat.content().map_or(0, |it| it.size()))
-                });
-                let files = files.filter(|(name, _)| sequence_name(name) == key.1);
-                reading.lay_out(now, files.collect(), &reads);
+                let files = listed
+                    .iter()
+                    .map(|it| (it.name.as_bytes().to_vec(), it.content().map_or(0, Content::size)));
+                reading.lay_out(now, files.filter(|(name, _)| sequence_name(name) == key.1));
+                let busy = now.elapsed().saturating_sub(waited);
+                self.next_listing = Some(now + busy * REST_PER_LISTING_TIME);
             }
             reading.add(now, reads);
+        }
+        while self.all.len() > MAX_READINGS
+            && let Some(oldest) =
+                self.all.iter().min_by_key(|(_, it)| it.read_at).map(|(key, _)| key.clone())
+        {
+            self.all.remove(&oldest);
         }
     }
 
     /// Those that wait for the uplink first.
     pub fn jobs(&self) -> Vec<Job> {
-        let active = self.0.iter().filter(|(_, reading)| reading.read_at.elapsed() < ACTIVE_TIME);
+        let active = self.all.iter().filter(|(_, reading)| reading.read_at.elapsed() < ACTIVE_TIME);
         let mut jobs = Vec::from_iter(active.filter_map(|((_, name), it)| it.job(name)));
         jobs.sort_by_key(|job| (!job.is_pulling, std::cmp::Reverse(job.total_bytes)));
         jobs
@@ -81,9 +98,17 @@ impl Readings {
 }
 
 impl Reading {
-    fn new(now: Instant, folder: FileId) -> Self {
-        let (layout, covered) = Default::default();
-        Self { folder, layout, covered, listed_at: now, read_at: now, pulled_at: None }
+    /// Numbered clips look like frames, so the rest count only once a second one has been read.
+    fn of_one_file(now: Instant, folder: FileId, file: &FileReads) -> Self {
+        let layout = Layout { starts: [(file.name.clone(), 0)].into(), total_bytes: file.size };
+        Self {
+            folder,
+            layout,
+            covered: Coverage::default(),
+            listed_at: now,
+            read_at: now,
+            pulled_at: None,
+        }
     }
 
     fn needs_listing(&self, now: Instant, reads: &[FileReads]) -> bool {
@@ -91,15 +116,11 @@ impl Reading {
         is_due && reads.iter().any(|reads| !self.layout.starts.contains_key(&reads.name))
     }
 
-    /// Numbered clips look like frames, so the rest count only once a second one has been read.
-    fn lay_out(&mut self, now: Instant, mut sizes: BTreeMap<Vec<u8>, u64>, reads: &[FileReads]) {
-        let mut names = self.layout.starts.keys().chain(reads.iter().map(|reads| &reads.name));
-        if let Some(only) = names.next().filter(|first| names.all(|name| name == *first)) {
-            sizes.retain(|name, _| name == only);
-        }
+    /// Takes the sequence's names and sizes, and keeps what was covered of each file.
+    fn lay_out(&mut self, now: Instant, files: impl Iterator<Item = (Vec<u8>, u64)>) {
         let mut layout = Layout::default();
         let mut by_start = BTreeMap::new();
-        for (name, size) in sizes {
+        for (name, size) in BTreeMap::from_iter(files) {
             by_start.insert(layout.total_bytes, self.layout.starts.get(&name).copied());
             layout.starts.insert(name, layout.total_bytes);
             layout.total_bytes = layout.total_bytes.saturating_add(size);
@@ -145,12 +166,16 @@ mod tests {
     #[test]
     fn one_clip_stands_alone_until_a_second_shows_that_it_is_a_sequence() {
         let now = Instant::now();
-        let mut reading = Reading::new(now, FileId::ROOT);
-        let mut read = |name: &str, bytes: u64| {
+        let reads_of = |name: &str, bytes: u64| {
             let ranges = Vec::from_iter(Some(0..bytes));
-            let reads = vec![FileReads { folder: 0, name: name.into(), ranges, was_pulled: true }];
-            let sizes = (1..=4).map(|n| (format!("a{n}.mov").into(), 4096));
-            reading.lay_out(now, sizes.collect(), &reads);
+            FileReads { folder: 0, name: name.into(), size: 4096, ranges, was_pulled: true }
+        };
+        let mut reading = Reading::of_one_file(now, FileId::ROOT, &reads_of("a2.mov", 0));
+        let mut read = |name: &str, bytes: u64| {
+            let reads = vec![reads_of(name, bytes)];
+            if reading.needs_listing(now, &reads) {
+                reading.lay_out(now, (1..=4).map(|n| (format!("a{n}.mov").into(), 4096)));
+            }
             reading.add(now, reads);
             let Job { subject, total_bytes, covered, .. } = reading.job(b"a#.mov").unwrap();
             (subject.files.unwrap().to_string(), covered.done_bytes(total_bytes), total_bytes)

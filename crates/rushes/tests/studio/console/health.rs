@@ -71,7 +71,7 @@ fn a_dead_workstations_unsent_save_outlasts_the_leader_and_is_never_taken_for_no
     visit.wait_for_text("on soho-1");
     visit.studio.kill(&["soho-1", &leader]).unwrap();
     let text = visit.wait_for_text(&format!("{leader} does not answer"));
-    assert!(text.contains("2 of 3 replicas"), "{text}");
+    assert!(text.contains("2 of 3 replicas") && !text.contains("No machine in leith"), "{text}");
     visit.wait_for_text("on soho-1, which is offline");
 
     visit.studio.start(&[&leader]).unwrap();
