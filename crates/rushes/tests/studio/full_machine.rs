@@ -11,8 +11,15 @@ use std::time::Duration;
 use crate::support::*;
 
 fn with_a_small_disk(bytes: u64) -> (Studio, Workstation, Workstation) {
+    pair_after(|lab| lab.limit_disk("soho-1", bytes).unwrap())
+}
+
+fn pair_after(give_disk: impl FnOnce(&Lab)) -> (Studio, Workstation, Workstation) {
     let spec = Spec { cache_bytes: 16 * MIB, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
-    let studio = Studio::up_after(&spec, |lab| lab.limit_disk("soho-1", bytes));
+    let studio = Studio::up_after(&spec, |lab| {
+        give_disk(lab);
+        Ok(())
+    });
     let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
     (studio, a, b)
 }
@@ -70,7 +77,12 @@ fn save_until_refused(workstation: &Workstation, bytes: u64) -> u64 {
 
 #[test]
 fn s14_with_another_program_keeping_the_disk_full_reads_go_on_and_the_queue_drains() {
-    let (studio, a, b) = with_a_small_disk(64 * MIB);
+    // ext4 and tmpfs differ in when they allocate blocks, and in what a failure leaves behind.
+    rides_out_a_hog(with_a_small_disk(64 * MIB));
+    rides_out_a_hog(pair_after(|lab| give_own_disk(lab, "soho-1")));
+}
+
+fn rides_out_a_hog((studio, a, b): (Studio, Workstation, Workstation)) {
     let plate = random_bytes(1, 3 * MIB);
     b.write("p/plates/cold", &plate);
     b.write("p/news/first", "");
