@@ -4,6 +4,7 @@
 //! answers, as then only the store is away, or if its process was reading that file or sequence when
 //! the silence fell. Any other fails at once, and so does every read once the outage is 30 s old.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -87,7 +88,8 @@ impl Stream {
             let failed_at = Instant::now();
             loop {
                 let outage_at = blocks.swarm.outage_noticed_at();
-                let wait = Wait { began, outage_at: outage_at.unwrap_or(failed_at) };
+                let stall = blocks.swarm.last_stall();
+                let wait = Wait { began, outage_at: outage_at.unwrap_or(failed_at), stall };
                 if !wait.may_go_on(Instant::now(), *self.0.lock(), (blocks.hub_answers)()) {
                     return Err(error);
                 }
@@ -118,12 +120,21 @@ struct Wait {
     began: Instant,
     /// When the outage was noticed.
     outage_at: Instant,
+    /// While this machine was not running, it could neither answer reads nor notice anything.
+    stall: Range<Instant>,
 }
 
 impl Wait {
     fn may_go_on(&self, now: Instant, served: Served, hub_answers: bool) -> bool {
         let was_waiting = self.began + NOTICE_TIME < self.outage_at;
-        let is_recent = |last: Instant| last + MAX_PAUSE + NOTICE_TIME >= self.outage_at;
+        let is_recent = |last: Instant| {
+            let stalled = self
+                .stall
+                .end
+                .min(self.outage_at)
+                .saturating_duration_since(self.stall.start.max(last));
+            last + stalled + MAX_PAUSE + NOTICE_TIME >= self.outage_at
+        };
         let was_streaming =
             was_waiting || served.last_before(self.outage_at).is_some_and(is_recent);
         // The read's own limit is for a store that keeps coming and going.
@@ -144,7 +155,11 @@ mod tests {
         for &tenths in served_at {
             served.handle_served(at(tenths), (tenths >= 100).then(|| at(100)));
         }
-        Wait { began: at(began), outage_at: at(100) }.may_go_on(at(now), served, hub_answers)
+        Wait { began: at(began), outage_at: at(100), stall: at(10)..at(40) }.may_go_on(
+            at(now),
+            served,
+            hub_answers,
+        )
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! A machine that comes back has only stale opinions: everyone seemed silent, and others have pulled
 //! in its place. So it forgets them, asks the office before it pulls, and says that it is back.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -38,6 +39,7 @@ pub(crate) struct Absence {
     /// When this machine started, or last came back.
     pub arrived_at: watch::Sender<Instant>,
     last_ran_at: Mutex<Instant>,
+    last_stall: Mutex<Range<Instant>>,
     store: Mutex<Spell>,
 }
 
@@ -54,6 +56,7 @@ impl Absence {
             isolated: watch::Sender::new(false),
             arrived_at: watch::Sender::new(now),
             last_ran_at: Mutex::new(now),
+            last_stall: Mutex::new(now..now),
             store: Mutex::new(Spell::Outage { noticed_at: now }),
         }
     }
@@ -71,6 +74,11 @@ impl Swarm {
             Spell::Outage { noticed_at } => Some(noticed_at),
             Spell::Serving { .. } => None,
         }
+    }
+
+    /// When this process last went without running for long.
+    pub fn last_stall(&self) -> Range<Instant> {
+        self.0.absence.last_stall.lock().clone()
     }
 
     /// Whether the store and every peer are silent.
@@ -111,7 +119,9 @@ impl Swarm {
     /// Call it before judging anyone's silence: after a stall, every timer fires at once.
     pub(crate) fn check_for_stall(&self) {
         let mut last_ran_at = self.0.absence.last_ran_at.lock();
-        if std::mem::replace(&mut *last_ran_at, Instant::now()).elapsed() > OVERDUE_SILENCE {
+        let unseen = std::mem::replace(&mut *last_ran_at, Instant::now())..*last_ran_at;
+        if unseen.end - unseen.start > OVERDUE_SILENCE {
+            *self.0.absence.last_stall.lock() = unseen;
             self.handle_return(None);
         }
     }
