@@ -83,6 +83,7 @@ type Rule = Box<dyn FnMut(&str) -> Treatment + Send>;
 #[derive(Clone)]
 pub struct Proxy {
     pub address: SocketAddr,
+    service: SocketAddr,
     rule: Arc<Mutex<Rule>>,
     answered: Arc<Mutex<Vec<Answered>>>,
 }
@@ -97,18 +98,24 @@ pub struct Answered {
 impl Proxy {
     pub fn before(service: SocketAddr) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
-        rustix::net::listen(&listener, BACKLOG)?;
         let rule: Rule = Box::new(|_| AT_ONCE);
         let (address, rule) = (listener.local_addr()?, Arc::new(Mutex::new(rule)));
-        let proxy = Self { address, rule, answered: Arc::default() };
-        let serving = proxy.clone();
+        let proxy = Self { address, service, rule, answered: Arc::default() };
+        proxy.serve(listener)?;
+        Ok(proxy)
+    }
+
+    /// A store in a network namespace needs a listener in there.
+    pub fn serve(&self, listener: TcpListener) -> Result<()> {
+        rustix::net::listen(&listener, BACKLOG)?;
+        let serving = self.clone();
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let proxy = serving.clone();
-                thread::spawn(move || proxy.relay(client, service));
+                thread::spawn(move || proxy.relay(client));
             }
         });
-        Ok(proxy)
+        Ok(())
     }
 
     pub fn set(&self, rule: impl FnMut(&str) -> Treatment + Send + 'static) {
@@ -120,8 +127,8 @@ impl Proxy {
         std::mem::take(&mut self.answered.lock())
     }
 
-    fn relay(&self, client: TcpStream, service: SocketAddr) -> io::Result<()> {
-        let service = TcpStream::connect(service)?;
+    fn relay(&self, client: TcpStream) -> io::Result<()> {
+        let service = TcpStream::connect(self.service)?;
         client.set_nodelay(true).and(service.set_nodelay(true))?;
         let (mut client, mut service) = (BufReader::new(client), BufReader::new(service));
         loop {

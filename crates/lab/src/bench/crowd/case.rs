@@ -1,6 +1,8 @@
 //! The circumstances of one crowd, as typed after `--case`.
 
-use std::str::FromStr;
+use clap::ValueEnum;
+
+use super::outage::Outage;
 
 #[derive(Clone, Debug, Default)]
 pub struct Case {
@@ -12,9 +14,10 @@ pub struct Case {
     pub warm: bool,
     pub failover: bool,
     pub download: bool,
+    pub outage: Option<Outage>,
 }
 
-impl FromStr for Case {
+impl std::str::FromStr for Case {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Case, String> {
@@ -30,9 +33,14 @@ impl FromStr for Case {
                 "failover" => case.failover = true,
                 "download" => case.download = true,
                 _ => {
-                    return Err(format!(
-                        "{word:?} is not file, frames, staggered, bystander, churn, warm, failover or download"
-                    ));
+                    let unknown = |_| format!("{word:?} is no part of a case; --help lists them");
+                    if case
+                        .outage
+                        .replace(Outage::from_str(word, false).map_err(unknown)?)
+                        .is_some()
+                    {
+                        return Err("a case can have one outage at most".into());
+                    }
                 }
             }
         }

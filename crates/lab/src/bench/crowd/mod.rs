@@ -2,20 +2,24 @@
 
 mod bystander;
 mod case;
+mod outage;
 mod round;
 
+use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::{SeedableRng, rngs::StdRng};
 
 use self::case::Case;
+use self::outage::Outage;
 use self::round::Round;
 use super::footage::{ELSEWHERE, ROOM};
 use super::{Report, Settings, meters};
 use crate::studio::check_memory;
+use crate::studio::s3::{Proxy, S3};
 use crate::units::{MIB, Rate, parse_duration, parse_size};
-use crate::{Lab, Links, Spec, TemporaryLab};
+use crate::{Lab, Links, Role, Spec, TemporaryLab};
 
 /// What a workstation's disk holds besides its cache.
 const DISK_OVERHEAD_BYTES: u64 = 128 * MIB;
@@ -34,13 +38,18 @@ pub struct Arguments {
     /// What to measure. Join words with +: file or frames; staggered (readers arrive over three
     /// quarters of the floor's time); bystander; churn (5% are killed, frozen or cut off); warm
     /// (`rushes warm` first); failover (the hub's leader is killed); download (a plain TCP stream of
-    /// the same size starts beside the crowd)
+    /// the same size starts beside the crowd); and one outage: restart (of the stores), uplink (cut),
+    /// throttle (the bucket; needs `minio`), store-lost or store-frozen (one of two), or for a quarter
+    /// of the readers cables (cut), starved (frozen) or congested (ports a hundredth as fast)
     #[arg(
         long = "case",
         value_delimiter = ',',
         default_value = "file,frames,frames+staggered,file+bystander"
     )]
     cases: Vec<Case>,
+    /// How long an outage lasts
+    #[arg(long, default_value = "2s", value_parser = parse_duration, value_name = "TIME")]
+    outage: Duration,
     /// How many times to measure each case, with fresh footage
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     rounds: u16,
@@ -66,7 +75,10 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     ensure!(arguments.readers > usize::from(churn), "too few --readers: none would be left");
     let with_bystander = arguments.cases.iter().any(|case| case.bystander);
     let machines = arguments.readers.saturating_add(usize::from(with_bystander));
-    let spec = arguments.settings.apply(Spec {
+    let outages = || arguments.cases.iter().filter_map(|case| case.outage);
+    let stores = 1 + usize::from(outages().any(Outage::needs_second_store));
+    let mut spec = arguments.settings.apply(Spec {
+        stores,
         cache_bytes: arguments
             .cache_bytes
             .unwrap_or(arguments.size_bytes.saturating_add(arguments.size_bytes / 4)),
@@ -88,6 +100,11 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     meters::check_disk(
         disk_bytes.min(written_bytes).saturating_mul(disks).saturating_add(written_bytes),
     )?;
+    let s3 = outages().any(|outage| outage == Outage::Throttle).then(S3::start).transpose()?;
+    let bucket = s3.as_ref().map(|s3| &s3.proxy);
+    if let Some(bucket) = bucket {
+        spec = Spec { stores: 0, ..spec.over_s3(bucket.address) };
+    }
     let lab = TemporaryLab::up_after(&spec, |lab| {
         if arguments.tmpfs {
             check_memory(machines, disk_bytes)?;
@@ -97,10 +114,26 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
         }
         Ok(())
     })?;
-    arguments.settings.finish(&lab, measure(&lab, &arguments, &spec, seed))
+    let started =
+        bucket.map_or(Ok(()), |bucket| (0..stores).try_for_each(|_| add_store(&lab, bucket)));
+    let report = started.and_then(|()| measure(&lab, &arguments, &spec, bucket, seed));
+    arguments.settings.finish(&lab, report)
 }
 
-fn measure(lab: &Lab, arguments: &Arguments, spec: &Spec, seed: u64) -> Result<Report> {
+/// A store's network must exist before the bucket can listen in it.
+fn add_store(lab: &Lab, bucket: &Proxy) -> Result<()> {
+    let store = lab.add(Role::Store, None)?;
+    bucket.serve(lab.inside(&store.name, || Ok(TcpListener::bind(bucket.address)?))?)?;
+    lab.start(&[store])
+}
+
+fn measure(
+    lab: &Lab,
+    arguments: &Arguments,
+    spec: &Spec,
+    bucket: Option<&Proxy>,
+    seed: u64,
+) -> Result<Report> {
     let room = lab.workstations(ROOM)?;
     meters::wait_for_quiet_uplink(lab, ROOM)?;
     let floor = meters::floor(lab, &room[0], arguments.size_bytes)?;
@@ -123,7 +156,7 @@ fn measure(lab: &Lab, arguments: &Arguments, spec: &Spec, seed: u64) -> Result<R
         for round in 1..=arguments.rounds {
             eprintln!("{}, round {round} of {}", case.name, arguments.rounds);
             let project = format!("crowd-{number}-{round}");
-            rounds.push(Round { lab, arguments, case, floor, project }.run(&mut random)?);
+            rounds.push(Round { lab, arguments, case, bucket, floor, project }.run(&mut random)?);
         }
         let mut section = Report::default();
         section.add_rounds(rounds);

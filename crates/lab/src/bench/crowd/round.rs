@@ -12,12 +12,14 @@ use rand::{Rng, rngs::StdRng};
 use super::Arguments;
 use super::bystander::Bystander;
 use super::case::Case;
+use super::outage::{Outage, Targets};
 use crate::bench::Report;
 use crate::bench::footage::{self, Footage, ROOM, Reader};
 use crate::bench::meters::{self, Floor, MachineLoad};
 use crate::load::{Sequence, Viewing};
 use crate::parallel::{self, sleep_until};
-use crate::{Lab, Node};
+use crate::studio::s3::Proxy;
+use crate::{Lab, Node, Role};
 
 const CHURN_FRACTION: f64 = 0.05;
 /// Faults and late arrivals fall within this part of the floor's time.
@@ -35,6 +37,7 @@ pub struct Round<'a> {
     pub lab: &'a Lab,
     pub arguments: &'a Arguments,
     pub case: &'a Case,
+    pub bucket: Option<&'a Proxy>,
     pub floor: Floor,
     pub project: String,
 }
@@ -74,6 +77,7 @@ impl Round<'_> {
         };
         let (leaving, staying) = room.split_at(lost);
         let faults = self.plan_faults(leaving, random)?;
+        let outage = case.outage.map(|outage| (outage, random.random_range(FAULT_WINDOW)));
         staying.iter().try_for_each(meters::forget_peak_memory)?;
         let before = self.counters(staying)?;
 
@@ -92,7 +96,15 @@ impl Round<'_> {
         sleep_until(start);
         let load = MachineLoad::now()?;
         let done = AtomicBool::new(false);
-        let (viewings, aside, download) = thread::scope(|scope| {
+        let (viewings, aside, download, outage_length) = thread::scope(|scope| {
+            let outage = outage.map(|(outage, fraction)| {
+                let readers = &room[lost..arguments.readers];
+                let targets = Targets { lab, readers, bucket: self.bucket, lan: arguments.lan };
+                scope.spawn(move || {
+                    sleep_until(start + self.part_of_floor(fraction));
+                    outage.strike(&targets, arguments.outage)
+                })
+            });
             let injector = scope.spawn(|| self.inject(&faults, start));
             let aside = bystander.as_ref().map(|bystander| {
                 scope.spawn(|| {
@@ -110,8 +122,9 @@ impl Round<'_> {
             done.store(true, Ordering::Relaxed);
             parallel::join(injector)?;
             let (aside, download) = (aside.map(parallel::join), download.map(parallel::join));
+            let outage_length = outage.map(parallel::join).transpose()?.flatten();
             let viewings = viewings.into_iter().collect::<Result<Vec<_>>>()?;
-            anyhow::Ok((viewings, aside.transpose()?, download.transpose()?))
+            anyhow::Ok((viewings, aside.transpose()?, download.transpose()?, outage_length))
         })?;
 
         let busy = load.busy_fraction_since()?;
@@ -121,7 +134,11 @@ impl Round<'_> {
         if let Some(download) = download {
             report.add("download_over_floor", download.seconds / self.floor.seconds);
         }
+        if let Some(length) = outage_length {
+            report.add("outage_seconds", length.as_secs_f64());
+        }
         self.recover(&faults, readers)?;
+        case.outage.map_or(Ok(()), |outage| outage.recover(lab))?;
         Ok(report)
     }
 
@@ -178,7 +195,12 @@ impl Round<'_> {
                 Ok(self.lab.traffic(&node.name)?.tx_bytes)
             })?,
             room_cpu_seconds: machines.iter().map(meters::cpu_seconds).sum::<Result<f64>>()?,
-            store_cpu_seconds: meters::cpu_seconds(&self.lab.node("store-1")?)?,
+            store_cpu_seconds: self
+                .lab
+                .state()?
+                .with_role(Role::Store)
+                .map(meters::cpu_seconds)
+                .sum::<Result<f64>>()?,
         })
     }
 
@@ -211,7 +233,10 @@ impl Round<'_> {
             "cpu_seconds_per_gb_read",
             (after.room_cpu_seconds - before.room_cpu_seconds) / read_gigabytes,
         );
-        report.add("store_cpu_seconds", after.store_cpu_seconds - before.store_cpu_seconds);
+        // A new process counts from nothing.
+        if self.case.outage != Some(Outage::Restart) {
+            report.add("store_cpu_seconds", after.store_cpu_seconds - before.store_cpu_seconds);
+        }
         report.add("peak_memory_mib", peaks.into_iter().fold(0.0, f64::max));
         report.add("bytes_checked", viewings.iter().map(|viewing| viewing.bytes).sum::<u64>());
         Ok(report)
