@@ -1,5 +1,7 @@
 //! One checker for each promise. They see only the [`Record`], and know nothing of the drive's code.
 
+mod plays_on;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
@@ -28,6 +30,7 @@ pub fn check(record: &Record) -> Vec<Violation> {
         ("whole-reads", [whole_versions(record), whole_reads(record)].concat()),
         ("exclusive-reservations", exclusive_reservations(record)),
         ("two-losses", two_losses(record)),
+        ("plays-on", plays_on::plays_on(record)),
     ]
     .into_iter()
     .flat_map(|(promise, found)| found.into_iter().map(move |detail| Violation { promise, detail }))

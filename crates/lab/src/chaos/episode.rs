@@ -16,6 +16,7 @@ use serde::Deserialize;
 use super::artist::Artist;
 use super::record::{Digest, Histories, Kind, Record, Recorder, Version, What, digest};
 use super::saboteur::{self, Fault};
+use super::screening::{Reel, Viewer};
 use crate::load::{Content, SaveStyle};
 use crate::parallel::{self, retry};
 use crate::{Lab, Role};
@@ -46,6 +47,7 @@ pub struct Episode<'a> {
     pub project: String,
     pub length: Duration,
     pub render_bytes: u64,
+    pub reel: Reel,
     pub desks: Vec<Desk>,
     pub recorder: Recorder,
     /// The latest large save.
@@ -63,7 +65,7 @@ struct HistoryItem {
 }
 
 impl<'a> Episode<'a> {
-    pub fn new(lab: &'a Lab, project: String, length: Duration, render_bytes: u64) -> Result<Self> {
+    pub fn new(lab: &'a Lab, number: u64, length: Duration, render_bytes: u64) -> Result<Self> {
         let desk = |name: &String| Desk {
             name: name.clone(),
             undisturbed: RwLock::default(),
@@ -72,7 +74,8 @@ impl<'a> Episode<'a> {
         Ok(Episode {
             desks: lab.state()?.with_role(Role::Workstation).map(|node| desk(&node.name)).collect(),
             lab,
-            project,
+            project: format!("chaos-{number}"),
+            reel: Reel::of_episode(number, render_bytes),
             length,
             render_bytes,
             recorder: Recorder::start(),
@@ -125,6 +128,10 @@ impl<'a> Episode<'a> {
             let save = What::Save { file, content: digest(&bytes), base: None, style, errno: None };
             self.recorder.record(author, began, save);
         }
+        let reel = self.lab.mount(author)?.join(&self.reel.project);
+        if !reel.exists() {
+            self.reel.sequence.write(&reel)?;
+        }
         self.drain()
     }
 
@@ -134,10 +141,13 @@ impl<'a> Episode<'a> {
         let artists =
             self.desks.iter().map(|desk| Artist::new(self, desk, StdRng::from_rng(random)));
         let artists: Vec<Artist> = artists.collect::<Result<_>>()?;
+        let viewers = self.desks.iter().map(|desk| Viewer::new(self, &desk.name));
+        let viewers: Vec<Viewer> = viewers.collect::<Result<_>>()?;
         thread::scope(|scope| {
             let workers = artists.into_iter().enumerate();
             let workers: Vec<_> = workers
                 .map(|(index, artist)| scope.spawn(move || artist.work(renderers.contains(&index))))
+                .chain(viewers.into_iter().map(|viewer| scope.spawn(|| viewer.watch())))
                 .collect();
             let struck = saboteur::strike(self, faults);
             thread::sleep(self.length.saturating_sub(Duration::from_secs_f64(self.recorder.now())));
@@ -146,7 +156,10 @@ impl<'a> Episode<'a> {
                 retry(RECOVERY_PATIENCE, || {
                     let stuck = workers.iter().position(|worker| !worker.is_finished());
                     stuck.map_or(Ok(()), |index| {
-                        Err(anyhow!("a call hangs on {}", self.desks[index].name))
+                        Err(anyhow!(
+                            "a call hangs on {}",
+                            self.desks[index % self.desks.len()].name
+                        ))
                     })
                 })
             });

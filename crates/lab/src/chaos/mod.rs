@@ -9,6 +9,7 @@ mod check;
 mod episode;
 mod record;
 mod saboteur;
+mod screening;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -24,7 +25,7 @@ use self::record::{Histories, Kind, Record, What};
 use crate::bench::{Report, Settings};
 use crate::studio::{OfficeSize, check_memory};
 use crate::units::{MIB, parse_duration, parse_size};
-use crate::{Lab, Links, Role, Spec, TemporaryLab};
+use crate::{Lab, Links, Node, Role, Spec, TemporaryLab};
 
 /// Small enough that eviction is constant.
 const CACHE_RENDERS: u64 = 5;
@@ -48,6 +49,8 @@ pub struct Arguments {
     offices: Vec<OfficeSize>,
     #[arg(long, default_value_t = 3)]
     hubs: usize,
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+    stores: u8,
     /// The size of each episode's large saves
     #[arg(long = "render", default_value = "24MiB", value_parser = parse_size, value_name = "SIZE")]
     render_bytes: u64,
@@ -66,6 +69,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let spec = arguments.settings.apply(Spec {
         offices: arguments.offices.clone(),
         hubs: arguments.hubs,
+        stores: arguments.stores.into(),
         cache_bytes: (CACHE_RENDERS * arguments.render_bytes).max(64 * MIB),
         links: Links { namespaces: true, ..arguments.links },
         ..Spec::new(&[])
@@ -81,17 +85,20 @@ fn give_disks(lab: &Lab, arguments: &Arguments, spec: &Spec) -> Result<()> {
     let workstations = state.with_role(Role::Workstation).count() as u64;
     let bytes_per_second = workstations * SAVED_BYTES_PER_SECOND
         + RENDERS as u64 * arguments.render_bytes / arguments.episode.as_secs();
-    let size_of = |role| match role {
-        Role::Store => bytes_per_second.saturating_mul(seconds).saturating_add(NODE_DISK_BYTES),
-        Role::Hub => NODE_DISK_BYTES,
+    let reels_bytes = screening::REELS * screening::RENDERS_PER_REEL * arguments.render_bytes;
+    let size_of = |node: &Node| match node.role {
+        // The first store's disk has the bucket.
+        Role::Store if node.name == "store-1" => {
+            bytes_per_second.saturating_mul(seconds).saturating_add(NODE_DISK_BYTES + reels_bytes)
+        }
+        Role::Hub | Role::Store => NODE_DISK_BYTES,
         Role::Workstation | Role::Peer => {
             NODE_DISK_BYTES + spec.cache_bytes + arguments.render_bytes
         }
     };
-    let total_bytes =
-        state.nodes.iter().map(|node| size_of(node.role)).fold(0, u64::saturating_add);
+    let total_bytes = state.nodes.iter().map(size_of).fold(0, u64::saturating_add);
     check_memory(1, total_bytes).context("shorten --for, or lower --render")?;
-    state.nodes.iter().try_for_each(|node| lab.limit_disk(&node.name, size_of(node.role)))
+    state.nodes.iter().try_for_each(|node| lab.limit_disk(&node.name, size_of(node)))
 }
 
 fn run_episodes(lab: &Lab, arguments: &Arguments) -> Result<Report> {
@@ -102,12 +109,7 @@ fn run_episodes(lab: &Lab, arguments: &Arguments) -> Result<Report> {
     let began = Instant::now();
     for number in 1.. {
         let faults = saboteur::plan(&nodes, arguments.episode, &mut random)?;
-        let episode = Episode::new(
-            lab,
-            format!("chaos-{number}"),
-            arguments.episode,
-            arguments.render_bytes,
-        )?;
+        let episode = Episode::new(lab, number, arguments.episode, arguments.render_bytes)?;
         let outcome = episode.run(&faults, &mut random);
         let events_only = Record { events: episode.recorder.events(), ..Record::default() };
         let record_path = lab.logs().join("record.json");
@@ -164,6 +166,8 @@ fn tally(record: &Record) -> impl Iterator<Item = &'static str> {
         What::Save { .. } => Some("saves_refused_or_cut_short"),
         What::Read { result: Ok(_), .. } => Some("reads_checked"),
         What::Read { .. } => Some("reads_failed"),
+        What::Stream { errno: None, .. } => Some("streams_played_out"),
+        What::Stream { .. } => Some("streams_ended_by_an_excusing_fault"),
         What::Reserve { .. } => Some("reservations_granted"),
         _ => None,
     });

@@ -9,6 +9,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use super::saboteur;
 use crate::load::SaveStyle;
 
 pub type Digest = String;
@@ -19,7 +20,7 @@ pub fn digest(bytes: &[u8]) -> Digest {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Event {
-    /// A node's name; each workstation has one client, so its events never overlap.
+    /// A node's name; each workstation has one artist, whose reads and saves never overlap.
     pub node: String,
     pub began: f64,
     pub ended: f64,
@@ -41,6 +42,16 @@ pub enum What {
         file: String,
         result: Result<Digest, i32>,
     },
+    /// The viewer read on and on, from its first byte until an error or the episode's end.
+    Stream {
+        has_frames: bool,
+        errno: Option<i32>,
+    },
+    /// From when it struck until it was undone.
+    Fault {
+        kind: saboteur::Kind,
+        struck: Struck,
+    },
     /// `rushes sync` succeeded: every earlier save from this workstation has reached the hub.
     Synced,
     /// Granted, and promised until `until`.
@@ -58,6 +69,14 @@ pub enum What {
     },
     /// Only for whoever reads the record.
     Note(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub enum Struck {
+    Hub,
+    Store,
+    /// One, or all those behind an uplink.
+    Workstations(Vec<String>),
 }
 
 /// One item of a file's history.

@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::episode::Episode;
-use super::record::What;
+use super::record::{Struck, What};
 use crate::bench::disks;
 use crate::parallel::{self, retry};
 use crate::units::KIB;
@@ -26,6 +26,8 @@ const MAX_OFFICE_DISKS_LOST: usize = 2;
 const MEAN_GAP_SECONDS: f64 = 1.2;
 /// Some faults pass before any timeout notices them, and some outlast gossip's verdict and an election.
 const FAULT_SECONDS: std::ops::Range<f64> = 0.05..8.0;
+/// How often a store's fault strikes every store, and a cut or a freeze a quarter of an office.
+const WIDE_CHANCE: f64 = 0.4;
 const OFFLINE_AFTER_RESTART: Duration = Duration::from_secs(1);
 const FULL_DISK_SLACK_BYTES: u64 = 64 * KIB;
 const BLOCKS_DAMAGED: usize = 40;
@@ -78,22 +80,47 @@ pub fn plan(nodes: &[Node], length: Duration, random: &mut StdRng) -> Result<Vec
         if at_seconds >= length.as_secs_f64() {
             return Ok(faults);
         }
-        let roles = [(Role::Workstation, 5), (Role::Hub, 3), (Role::Store, 1)];
+        let roles = [(Role::Workstation, 5), (Role::Hub, 3), (Role::Store, 2)];
         let role = roles.choose_weighted(random, |(_, weight)| *weight)?.0;
         let candidates: Vec<&Node> = nodes.iter().filter(|node| node.role == role).collect();
         let node = *candidates.choose(random).context("chaos needs workstations")?;
         let kind = KINDS.choose_weighted(random, |(_, weight)| *weight)?.0;
-        let target = if kind == Kind::CutUplink { node.office.as_ref() } else { Some(&node.name) };
-        let Some(target) = target.cloned() else { continue };
         let lasts_seconds =
             FAULT_SECONDS.start + FAULT_SECONDS.end * random.random::<f64>().powi(2);
-        let busy = |fault: &Fault| {
-            fault.target == target && fault.at_seconds + fault.lasts_seconds > at_seconds
-        };
-        if !faults.iter().any(busy) && is_survivable(kind, node, nodes, &faults) {
-            faults.push(Fault { kind, target, at_seconds, lasts_seconds, seed: random.random() });
+        let mut victims = vec![node];
+        if random.random_bool(WIDE_CHANCE) {
+            victims.extend(fellow_victims(kind, node, &candidates));
+        }
+        for node in victims {
+            let target =
+                if kind == Kind::CutUplink { node.office.as_ref() } else { Some(&node.name) };
+            let Some(target) = target.cloned() else { continue };
+            let busy = |fault: &Fault| {
+                fault.target == target && fault.at_seconds + fault.lasts_seconds > at_seconds
+            };
+            if !faults.iter().any(busy) && is_survivable(kind, node, nodes, &faults) {
+                faults.push(Fault {
+                    kind,
+                    target,
+                    at_seconds,
+                    lasts_seconds,
+                    seed: random.random(),
+                });
+            }
         }
     }
+}
+
+/// Those of the same role that a wide fault takes along with `node`.
+fn fellow_victims<'a>(kind: Kind, node: &Node, same_role: &[&'a Node]) -> Vec<&'a Node> {
+    let is_fellow = |other: &&Node| other.office == node.office && other.name != node.name;
+    let mut fellows: Vec<&Node> = same_role.iter().copied().filter(is_fellow).collect();
+    fellows.truncate(match (node.role, kind) {
+        (Role::Store, Kind::Kill | Kind::Stop | Kind::Freeze | Kind::Cut) => fellows.len(),
+        (Role::Workstation, Kind::Cut | Kind::Freeze) => fellows.len() / 4,
+        _ => 0,
+    });
+    fellows
 }
 
 fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> bool {
@@ -108,7 +135,8 @@ fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> 
             !loses_disk(kind)
                 || earlier.filter(|&kind| loses_disk(kind)).count() < MAX_OFFICE_DISKS_LOST
         }
-        Role::Store => true,
+        // Two spells of damage to the one bucket could undo each other in the wrong order.
+        Role::Store => kind != Kind::Damage || !earlier.any(|other| other == Kind::Damage),
         // Replicas hold no blocks to damage, and a lone one has nobody to recover from.
         Role::Hub if kind == Kind::Damage => false,
         Role::Hub
@@ -137,8 +165,10 @@ pub fn strike(episode: &Episode, faults: &[Fault]) -> Result<()> {
             let is_unarchived = !disks::holders(&nodes, |copy| copy.is_protected).is_empty();
             episode.faults_while_unarchived.fetch_add(is_unarchived.into(), Ordering::Relaxed);
             episode.recorder.note(target, format!("{:?} begins", fault.kind));
+            let began = episode.recorder.now();
             fault.carry_out(episode).with_context(|| format!("{fault:?}"))?;
-            episode.recorder.note(target, format!("{:?} is undone", fault.kind));
+            let struck = fault.struck(&nodes);
+            episode.recorder.record(target, began, What::Fault { kind: fault.kind, struck });
             Ok(())
         })
     })
@@ -146,6 +176,17 @@ pub fn strike(episode: &Episode, faults: &[Fault]) -> Result<()> {
 }
 
 impl Fault {
+    fn struck(&self, nodes: &[Node]) -> Struck {
+        let is_struck =
+            |node: &&Node| node.name == self.target || node.office.as_ref() == Some(&self.target);
+        let struck: Vec<&Node> = nodes.iter().filter(is_struck).collect();
+        match struck.first().map(|node| node.role) {
+            Some(Role::Hub) => Struck::Hub,
+            Some(Role::Store) => Struck::Store,
+            _ => Struck::Workstations(struck.iter().map(|node| node.name.clone()).collect()),
+        }
+    }
+
     fn carry_out(&self, episode: &Episode) -> Result<()> {
         let (lab, target) = (episode.lab, [&self.target]);
         let wait = || thread::sleep(Duration::from_secs_f64(self.lasts_seconds));
@@ -201,7 +242,14 @@ impl Fault {
                 // A node may stop rather than run on a disk that it cannot write.
                 restart()
             }
-            Kind::Damage => self.damage(&lab.node(&self.target)?, wait),
+            Kind::Damage => {
+                let node = lab.node(&self.target)?;
+                // Every store uses the first one's bucket.
+                self.damage(
+                    &if node.role == Role::Store { lab.node("store-1")? } else { node },
+                    wait,
+                )
+            }
         }
     }
 

@@ -197,6 +197,14 @@ fn the_crowd_benchmark_checks_every_byte_and_counts_one_pull() {
     assert!((0.98..1.25).contains(&case["uplink_over_one_copy"].as_f64().unwrap()), "{report}");
 }
 
+#[test]
+fn the_crowd_benchmark_strikes_its_outages_and_nobody_fails() {
+    let cases = "--case=frames+throttle,file+store-lost";
+    let report = bench(&["crowd", "--readers=4", "--size=48MiB", "--uplink=200mbit", cases]);
+    assert!(report["frames+throttle"]["longest_gap_seconds"].as_f64() > Some(1.0), "{report}");
+    assert_eq!(report["file+store-lost"]["bytes_checked"], 4 * 48 * MIB);
+}
+
 fn bench(arguments: &[&str]) -> Value {
     serde_json::from_str(&succeed(rushes(&["lab", "bench"]).args(arguments).arg("--json"))).unwrap()
 }
@@ -233,7 +241,13 @@ fn a_short_chaos_run_keeps_every_promise() {
     let report: Value =
         serde_json::from_str(&succeed(&mut rushes(&["lab", "chaos", "--for=45s", "--json"])))
             .unwrap();
-    for busy in ["saves_acknowledged", "reads_checked", "conflict_sides", "faults_kill"] {
+    for busy in [
+        "saves_acknowledged",
+        "reads_checked",
+        "streams_played_out",
+        "conflict_sides",
+        "faults_kill",
+    ] {
         assert!(report[busy].as_u64() > Some(0), "{report}");
     }
 }

@@ -156,3 +156,30 @@ fn a_save_that_was_cut_short_excuses_only_the_reads_after_it() {
     assert_eq!(with_cut_at(7.0), [""; 0]);
     assert_eq!(with_cut_at(9.0), ["whole-reads"]);
 }
+
+#[test]
+fn a_failed_read_is_excused_only_by_a_fault_under_which_none_is_promised() {
+    use super::super::record::Struck;
+    use super::super::saboteur::Kind::*;
+
+    let stream = Event {
+        ended: 21.0,
+        ..event("b", 10.0, What::Stream { has_frames: false, errno: Some(libc::EIO) })
+    };
+    let open = event("b", 20.5, What::Read { file: "d/f".to_owned(), result: Err(libc::EIO) });
+    let on = |node: &str| Struck::Workstations(vec![node.to_owned()]);
+    for (kind, struck, excuses_stream, excuses_open) in [
+        (Kill, Struck::Store, false, false),
+        (Kill, on("a"), false, false),
+        (Cut, on("b"), false, true),
+        (Kill, Struck::Hub, false, true),
+        (Kill, on("b"), true, true),
+        (Damage, Struck::Store, true, true),
+    ] {
+        let fault = event("x", 20.0, What::Fault { kind, struck });
+        for (failure, is_excused) in [(&stream, excuses_stream), (&open, excuses_open)] {
+            let broken = broken_by(|record| record.events.extend([fault.clone(), failure.clone()]));
+            assert_eq!(broken, if is_excused { vec![] } else { vec!["plays-on"] }, "{fault:?}");
+        }
+    }
+}
