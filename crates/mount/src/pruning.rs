@@ -27,7 +27,7 @@ pub(crate) async fn run(workstation: Workstation) -> Result<(), tokio::task::Joi
             pruning = tokio::task::spawn_blocking(step).await?;
             // On a slow or full disk, the rows that it changes must not pile up in memory.
             sleep(PAUSE_BETWEEN_STEPS).await;
-            workstation.durable().await;
+            let _ = workstation.durable().await;
         }
         sleep(INTERVAL).await;
     }
