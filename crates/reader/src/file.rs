@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::{FileRef, IndexEntry, Target};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 
 use crate::activity::Tally;
 use crate::lookahead::{Lookahead, Span};
@@ -56,26 +56,22 @@ impl FileReader {
         if range.is_empty() {
             return Ok(Vec::new());
         }
-        let priority = self.follow(&range);
-        if priority != Priority::Waiting {
+        let due = self.follow(&range);
+        if due != Due::NOW {
             self.open_ahead(range.end);
         }
-        let bytes = self.stream.ride_out(&self.blocks, || self.gather(&range, priority)).await?;
+        let bytes = self.stream.ride_out(&self.blocks, || self.gather(&range, due)).await?;
         self.stream.handle_served(&self.blocks);
         Ok(bytes)
     }
 
-    async fn gather(
-        &self,
-        range: &Range<u64>,
-        priority: Priority,
-    ) -> Result<Vec<Bytes>, ReadError> {
-        let parts = self.blocks.parts(self.file, range, priority).await?;
+    async fn gather(&self, range: &Range<u64>, due: Due) -> Result<Vec<Bytes>, ReadError> {
+        let parts = self.blocks.parts(self.file, range, due).await?;
         let last_block = match parts.last() {
             Some((_, Part::Entry(IndexEntry { target: Target::Data { id, .. }, .. }))) => *id,
             _ => self.file.root,
         };
-        let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, range, priority));
+        let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, range, due));
         let bytes = futures::future::try_join_all(pieces).await?.concat();
         if let Some(tally) = &self.tally {
             let was_pulled = self.blocks.swarm.traffic().was_just_pulled(last_block);
@@ -86,7 +82,7 @@ impl FileReader {
 
     /// Moves the read-ahead on. A read that was foreseen belongs to a stream, which always has one
     /// waiting and must not crowd out other people's first bytes and seeks.
-    fn follow(&self, read: &Range<u64>) -> Priority {
+    fn follow(&self, read: &Range<u64>) -> Due {
         let (runs, lookahead) = &mut *self.ahead.lock();
         let mut was_foreseen = lookahead.foresaw(self.file, read.start);
         runs.handle_read(read.clone());
@@ -96,7 +92,7 @@ impl FileReader {
             spans.clear();
         }
         lookahead.follow(spans.into_iter().map(|range| Span { file: self.file, range }).collect());
-        if was_foreseen { Priority::Streaming } else { Priority::Waiting }
+        if was_foreseen { Due::NEXT } else { Due::NOW }
     }
 
     /// Decrypts the next blocks on other cores, if they are here, while the program takes this one.
@@ -113,7 +109,7 @@ impl FileReader {
                 && self.blocks.opened.lock().get(&(key, length)).is_none()
                 && self.blocks.swarm.has_arrived(id)
             {
-                let opening = self.blocks.data(entry, id, key, Priority::ReadAhead);
+                let opening = self.blocks.data(entry, id, key, Due::Share { behind: 16 << 20 });
                 tokio::spawn(opening);
             }
         }
@@ -125,7 +121,7 @@ impl FileReader {
         at: u64,
         part: Part,
         range: &Range<u64>,
-        priority: Priority,
+        due: Due,
     ) -> Result<Vec<Bytes>, ReadError> {
         let within = |length: u64| {
             range.start.saturating_sub(at) as usize..(range.end - at).min(length) as usize
@@ -133,7 +129,7 @@ impl FileReader {
         Ok(match part {
             Part::Head(head) => vec![head.slice(within(head.len() as u64))],
             Part::Entry(entry @ IndexEntry { target: Target::Data { id, key }, length }) => {
-                vec![self.blocks.data(entry, id, key, priority).await?.slice(within(length))]
+                vec![self.blocks.data(entry, id, key, due).await?.slice(within(length))]
             }
             Part::Entry(IndexEntry { target: Target::Hole, length }) => {
                 let hole = within(length);

@@ -23,7 +23,7 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rushes_format::{BlockError, BlockId, BlockKey, FileRef, Index, IndexEntry, Target};
 use rushes_swarm::{FetchError, Recent, Swarm};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::OnceCell;
 
 use activity::{Activity, Tally};
@@ -87,7 +87,7 @@ impl Readers {
     pub async fn open(&self, file: FileRef, place: Option<Place>) -> Result<FileReader, ReadError> {
         let stream = self.streams.join(&self.blocks, file.root, place.as_ref());
         if file.size > 0 && !self.blocks.swarm.store().is_reachable() {
-            let root = || self.blocks.index(IndexRef::Root(file), Priority::Waiting);
+            let root = || self.blocks.index(IndexRef::Root(file), Due::NOW);
             stream.ride_out(&self.blocks, root).await?;
         }
         let tally = place.as_ref().map(|place| Tally::new(place, file.size));
@@ -102,16 +102,12 @@ impl Readers {
 
     /// Every block of the file: its index blocks from the root down, then its data in file order.
     /// Fetches only the index blocks.
-    pub async fn blocks(
-        &self,
-        file: FileRef,
-        priority: Priority,
-    ) -> Result<Vec<BlockId>, ReadError> {
+    pub async fn blocks(&self, file: FileRef, due: Due) -> Result<Vec<BlockId>, ReadError> {
         let (mut indexes, mut data) = (Vec::new(), Vec::new());
         let mut level = vec![IndexRef::Root(file)];
         while !level.is_empty() {
             indexes.extend(level.iter().map(IndexRef::id));
-            let opened = self.blocks.indexes(std::mem::take(&mut level), priority).await?;
+            let opened = self.blocks.indexes(std::mem::take(&mut level), due).await?;
             for entry in opened.iter().flat_map(|(_, index)| &index.entries) {
                 match entry.target {
                     Target::Hole => {}
@@ -135,15 +131,11 @@ impl Blocks {
         self.indexes.lock().get(reference).cloned()
     }
 
-    async fn index(
-        &self,
-        reference: IndexRef,
-        priority: Priority,
-    ) -> Result<Arc<Index>, ReadError> {
+    async fn index(&self, reference: IndexRef, due: Due) -> Result<Arc<Index>, ReadError> {
         if let Some(index) = self.cached_index(&reference) {
             return Ok(index);
         }
-        let block = self.swarm.fetch(reference.id(), priority).await?;
+        let block = self.swarm.fetch(reference.id(), due).await?;
         let index = Arc::new(reference.open(&block)?);
         self.indexes.lock().insert(
             reference,
@@ -156,10 +148,9 @@ impl Blocks {
     async fn indexes(
         &self,
         references: Vec<IndexRef>,
-        priority: Priority,
+        due: Due,
     ) -> Result<Vec<(IndexRef, Arc<Index>)>, ReadError> {
-        let open =
-            |reference| async move { Ok((reference, self.index(reference, priority).await?)) };
+        let open = |reference| async move { Ok((reference, self.index(reference, due).await?)) };
         futures::stream::iter(references)
             .map(open)
             .buffered(INDEXES_FETCHED_AT_ONCE)
@@ -173,7 +164,7 @@ impl Blocks {
         file: FileRef,
         range: &Range<u64>,
 
-        priority: Priority,
+        due: Due,
     ) -> Result<Vec<(u64, Part)>, ReadError> {
         let mut fetched = HashMap::new();
         loop {
@@ -186,7 +177,7 @@ impl Blocks {
             if unread.is_empty() {
                 return Ok(parts);
             }
-            fetched.extend(self.indexes(unread, priority).await?);
+            fetched.extend(self.indexes(unread, due).await?);
         }
     }
 
@@ -196,7 +187,7 @@ impl Blocks {
         entry: IndexEntry,
         id: BlockId,
         key: BlockKey,
-        priority: Priority,
+        due: Due,
     ) -> impl Future<Output = Result<Bytes, ReadError>> + use<> {
         let cell = {
             let mut opened = self.opened.lock();
@@ -208,7 +199,7 @@ impl Blocks {
         };
         let blocks = self.clone();
         async move {
-            let open = || async { Ok(entry.open_data(&blocks.swarm.fetch(id, priority).await?)?) };
+            let open = || async { Ok(entry.open_data(&blocks.swarm.fetch(id, due).await?)?) };
             cell.get_or_try_init(open).await.cloned()
         }
     }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rushes_format::{BlockId, FileRef, Index, IndexEntry, Target};
 use rushes_swarm::Fetch;
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::watch;
 use tokio::time::sleep_until;
 use tokio_util::task::AbortOnDropHandle;
@@ -210,7 +210,8 @@ impl Held {
                 None => continue,
                 Some(Err(_)) => HeldIndex::Failed,
                 Some(Ok(_)) => {
-                    let index = self.blocks.index(*reference, Priority::ReadAhead).await;
+                    let index =
+                        self.blocks.index(*reference, Due::Share { behind: 16 << 20 }).await;
                     index.map_or(HeldIndex::Failed, HeldIndex::Open)
                 }
             };
@@ -231,7 +232,8 @@ impl Held {
             let lookup = |reference: &IndexRef| {
                 let held = indexes.entry(*reference).or_insert_with(|| {
                     let cached = || blocks.cached_index(reference).map(HeldIndex::Open);
-                    let fetch = || blocks.swarm.fetch(reference.id(), Priority::ReadAhead);
+                    let fetch =
+                        || blocks.swarm.fetch(reference.id(), Due::Share { behind: 16 << 20 });
                     old_indexes.remove(reference).or_else(cached).unwrap_or_else(|| {
                         HeldIndex::Fetching { fetch: fetch(), since: Instant::now() }
                     })
@@ -251,7 +253,7 @@ impl Held {
                 if offset >= range.end || data.contains_key(&id) {
                     continue;
                 }
-                let fetch = || blocks.swarm.fetch(id, Priority::ReadAhead);
+                let fetch = || blocks.swarm.fetch(id, Due::Share { behind: 16 << 20 });
                 let held = match old_data.remove(&id).map(|(held, _)| held) {
                     // Blocks just behind are kept for reads that arrive late, but never fetched.
                     held if offset + length <= range.start => held,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, Receipt, VerifiedBlock};
-use rushes_wire::{Identity, Message, Priority};
+use rushes_wire::{Due, Identity, Message, Priority};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -127,19 +127,19 @@ impl StoreClient {
         self.stores.board.damaged.subscribe()
     }
 
-    /// Fetches a block, at whatever priority `urgency` has reached.
+    /// Fetches a block, by whatever time `urgency` has come to.
     pub async fn pull(
         &self,
         id: BlockId,
-        urgency: watch::Receiver<Priority>,
+        urgency: watch::Receiver<Due>,
     ) -> Result<VerifiedBlock, StoreError> {
         self.exchange(|connections| pull(connections, id, urgency.clone())).await
     }
 
     /// Returns once the store holds a sound, synced copy. A large block that it already has is not
     /// sent again, and one that it lacks waits for its turn on the office's uplink.
-    pub async fn put(&self, block: &VerifiedBlock, priority: Priority) -> Result<(), StoreError> {
-        let upload = |connections| put(connections, block, priority);
+    pub async fn put(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
+        let upload = |connections| put(connections, block, due);
         self.exchange_within(UPLOAD_PATIENCE, upload).await
     }
 
@@ -283,19 +283,19 @@ impl StoreClient {
 async fn pull(
     connections: Arc<Connections>,
     id: BlockId,
-    mut urgency: watch::Receiver<Priority>,
+    mut urgency: watch::Receiver<Due>,
 ) -> Result<VerifiedBlock, Failure> {
     let (connection, _load) = connections.least_loaded().await?;
-    let (transfer, priority) = (rand::random(), *urgency.borrow_and_update());
+    let (transfer, due) = (rand::random(), *urgency.borrow_and_update());
     let tell = |request| connection.notify(request, Bytes::new(), Priority::Waiting);
     let mut call =
-        connection.call(Request::Pull { transfer, id, priority }, Bytes::new(), Priority::Waiting);
+        connection.call(Request::Pull { transfer, id, due }, Bytes::new(), Priority::Waiting);
     let mut received = Vec::new();
     let bytes = loop {
         let Message { head, payload } = tokio::select! {
             reply = call.next() => reply?,
             Ok(()) = urgency.changed() => {
-                tell(Request::Raise { transfer, priority: *urgency.borrow_and_update() })?;
+                tell(Request::Hasten { transfer, due: *urgency.borrow_and_update() })?;
                 continue;
             }
         };
@@ -318,10 +318,10 @@ async fn pull(
 async fn put(
     connections: Arc<Connections>,
     block: &VerifiedBlock,
-    priority: Priority,
+    due: Due,
 ) -> Result<(), Failure> {
     let (transfer, id, bytes) = (rand::random(), block.id(), block.bytes().len());
-    let offer = Request::Offer { transfer, id, bytes: bytes as u64, priority };
+    let offer = Request::Offer { transfer, id, bytes: bytes as u64, due };
     let is_small = bytes <= MAX_UNOFFERED_BYTES;
     let (connection, _load) = if is_small {
         (connections.first().clone(), None)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, Receipt};
-use rushes_wire::{Priority, Protocol};
+use rushes_wire::{Due, Protocol};
 use serde::{Deserialize, Serialize};
 
 /// The most ids in one message.
@@ -14,7 +14,7 @@ pub const MAX_OBJECT_BYTES: usize = MAX_BLOCK_BYTES;
 pub struct Store;
 
 impl Protocol for Store {
-    const NAME: &'static str = "rushes-store/1";
+    const NAME: &'static str = "rushes-store/2";
     const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_BYTES;
     const MAX_HEAD_BYTES: usize = 1 << 20;
     type Request = Request;
@@ -30,22 +30,22 @@ pub enum Request {
     Pull {
         transfer: TransferId,
         id: BlockId,
-        priority: Priority,
+        due: Due,
     },
     Received {
         transfer: TransferId,
         bytes: u64,
     },
-    Raise {
+    Hasten {
         transfer: TransferId,
-        priority: Priority,
+        due: Due,
     },
     /// Answered by `Stored` if a sound copy exists, or by `Send` when the uplink has room.
     Offer {
         transfer: TransferId,
         id: BlockId,
         bytes: u64,
-        priority: Priority,
+        due: Due,
     },
     /// The payload is the block. A small one needs no `Offer` first.
     Put {
@@ -73,7 +73,7 @@ pub enum Request {
         name: String,
     },
     ListObjects,
-    /// Answered like a `Pull` of the lowest priority, but with padding, which opens TCP's windows.
+    /// Answered like a `Pull` for warming, but with padding, which opens TCP's windows.
     Prime {
         transfer: TransferId,
     },
@@ -117,7 +117,7 @@ pub struct News {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Needs {
     /// What readers are waiting for, most urgent first.
-    pub wanted: Vec<(BlockId, Priority)>,
+    pub wanted: Vec<(BlockId, Due)>,
     pub damaged: Vec<BlockId>,
     /// Rises while holders are working through what is wanted.
     pub urgent_offers: u64,

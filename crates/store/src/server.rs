@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, VerifiedBlock, codec};
-use rushes_wire::{Message, Peer, Priority, Responder, RoundTrip, Server};
+use rushes_wire::{Due, Message, Peer, Priority, Responder, RoundTrip, Server};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -66,7 +66,7 @@ struct Service {
 /// What the other end has said about a transfer since it asked for it.
 #[derive(Clone, Copy)]
 struct Progress {
-    priority: Priority,
+    due: Due,
     delivered_bytes: u64,
 }
 
@@ -115,22 +115,23 @@ impl Service {
         request: &Message<Request>,
     ) -> Option<(TransferId, watch::Receiver<Progress>)> {
         let mut transfers = self.transfers.lock();
-        let mut start = |transfer, priority| {
-            let (sender, progress) = watch::channel(Progress { priority, delivered_bytes: 0 });
+        let mut start = |transfer, due| {
+            let (sender, progress) = watch::channel(Progress { due, delivered_bytes: 0 });
             transfers.insert((from, transfer), sender);
             Some((transfer, progress))
         };
-        let (transfer, priority, bytes) = match request.head {
-            Request::Pull { transfer, priority, .. }
-            | Request::Offer { transfer, priority, .. } => return start(transfer, priority),
-            Request::Prime { transfer } => return start(transfer, Priority::Warming),
-            Request::Raise { transfer, priority } => (transfer, Some(priority), 0),
+        let (transfer, due, bytes) = match request.head {
+            Request::Pull { transfer, due, .. } | Request::Offer { transfer, due, .. } => {
+                return start(transfer, due);
+            }
+            Request::Prime { transfer } => return start(transfer, Due::Warming),
+            Request::Hasten { transfer, due } => (transfer, Some(due), 0),
             Request::Received { transfer, bytes } => (transfer, None, bytes),
             Request::Put { transfer, .. } => (transfer, None, request.payload.len() as u64),
             _ => return None,
         };
         transfers.get(&(from, transfer))?.send_modify(|progress| {
-            progress.priority = priority.unwrap_or(progress.priority).min(progress.priority);
+            progress.due = due.unwrap_or(progress.due).min(progress.due);
             progress.delivered_bytes = progress.delivered_bytes.saturating_add(bytes);
         });
         None
@@ -148,7 +149,7 @@ impl Service {
             Transfer { progress, responder, uplink: self.uplink(peer, responder) }
         };
         let response = match head {
-            Request::Received { .. } | Request::Raise { .. } => None,
+            Request::Received { .. } | Request::Hasten { .. } => None,
             Request::Pull { id, .. } => {
                 unless_cancelled(responder, Box::pin(self.pull(peer, id, transfer()))).await?
             }
@@ -225,9 +226,9 @@ impl Service {
     ) -> Result<Option<Response>> {
         let uplink = transfer.uplink.clone();
         let _room = loop {
-            let priority = transfer.progress.borrow_and_update().priority;
+            let due = transfer.progress.borrow_and_update().due;
             tokio::select! {
-                room = uplink.room_to_load(priority).acquire() => break room?,
+                room = uplink.room_to_load(due).acquire() => break room?,
                 changed = transfer.progress.changed() => changed?,
             }
         };
@@ -249,7 +250,7 @@ impl Service {
         if let Some(block) = self.bucket.get(id).await? {
             return Ok(Some(block));
         }
-        let want = self.wanted.add(id, progress.borrow().priority);
+        let want = self.wanted.add(id, progress.borrow().due);
         // It may have been lost and not merely be on its way, so every office is asked for it.
         self.bucket.ask_offices_for(id);
         let mut despair = std::pin::pin!(self.wanted.despair());
@@ -261,7 +262,7 @@ impl Service {
                         return Ok(Some(block));
                     },
                 },
-                Ok(()) = progress.changed() => want.raise(progress.borrow().priority),
+                Ok(()) = progress.changed() => want.hasten(progress.borrow().due),
                 // It may have come through a store that this one cannot hear.
                 () = &mut despair => return self.bucket.get(id).await,
             }
@@ -279,7 +280,7 @@ impl Service {
         if !is_needed && self.bucket.has_sound(id, bytes).await? {
             return Ok(Some(Response::Stored));
         }
-        self.wanted.handle_offered(transfer.priority());
+        self.wanted.handle_offered(transfer.due());
         let uplink = transfer.uplink.clone();
         let turn = transfer.queue(&uplink.up, bytes);
         transfer.run(turn, bytes, MAX_SENDER_SILENCE, |_| (Response::Send, Bytes::new())).await?;
@@ -288,12 +289,12 @@ impl Service {
 }
 
 impl Transfer<'_> {
-    fn priority(&self) -> Priority {
-        self.progress.borrow().priority
+    fn due(&self) -> Due {
+        self.progress.borrow().due
     }
 
     fn queue<'a>(&self, direction: &'a Direction, bytes: u64) -> Turn<'a> {
-        direction.request(self.responder.remote_address(), self.path(), self.priority(), bytes)
+        direction.request(self.responder.remote_address(), self.path(), self.due(), bytes)
     }
 
     fn path(&self) -> RoundTrip {
@@ -319,7 +320,7 @@ impl Transfer<'_> {
         let mut delivered_bytes = 0;
         let mut delay = self.path();
         // Pieces stay in one lane of the connection, so that they arrive in order.
-        let lane = self.priority().min(Priority::Streaming);
+        let lane = if self.due() < Due::NEXT { Priority::Waiting } else { Priority::Streaming };
         while delivered_bytes < total_bytes {
             let patience = turn.patience(max_silence, delay);
             tokio::select! {
@@ -337,7 +338,7 @@ impl Transfer<'_> {
                 changed = self.progress.changed() => {
                     changed?;
                     let progress = *self.progress.borrow_and_update();
-                    turn.raise(progress.priority);
+                    turn.hasten(progress.due);
                     if progress.delivered_bytes > delivered_bytes {
                         delay = self.path();
                         turn.delivered(progress.delivered_bytes - delivered_bytes, delay);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_format::BlockId;
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -26,7 +26,7 @@ const MAX_WAIT: Duration = Duration::from_secs(180);
 #[derive(Default)]
 pub struct Wanted {
     /// By order of arrival.
-    waiters: watch::Sender<BTreeMap<u64, (BlockId, Priority)>>,
+    waiters: watch::Sender<BTreeMap<u64, (BlockId, Due)>>,
     /// By address.
     siblings: Mutex<BTreeMap<String, Needs>>,
     urgent_offers: AtomicU64,
@@ -40,19 +40,19 @@ pub struct Want<'a> {
 }
 
 impl Wanted {
-    pub fn add(&self, id: BlockId, priority: Priority) -> Want<'_> {
+    pub fn add(&self, id: BlockId, due: Due) -> Want<'_> {
         let mut place = 0;
         self.waiters.send_modify(|waiters| {
             place = waiters.last_key_value().map_or(0, |(last, _)| last + 1);
-            waiters.insert(place, (id, priority));
+            waiters.insert(place, (id, due));
         });
         Want { wanted: self, place }
     }
 
     /// An urgent offer shows a holder working through the list, even if nobody waits for that block
     /// any more: a reader that is kept waiting drops its read-ahead.
-    pub fn handle_offered(&self, priority: Priority) {
-        if priority <= Priority::Streaming {
+    pub fn handle_offered(&self, due: Due) {
+        if due.is_pressing() {
             self.urgent_offers.fetch_add(1, Relaxed);
             self.progress.notify_waiters();
         }
@@ -111,16 +111,16 @@ impl Wanted {
     }
 }
 
-fn most_urgent(mut list: Vec<(BlockId, Priority)>) -> Vec<(BlockId, Priority)> {
-    list.sort_by_key(|(_, priority)| *priority);
+fn most_urgent(mut list: Vec<(BlockId, Due)>) -> Vec<(BlockId, Due)> {
+    list.sort_by_key(|(_, due)| *due);
     list.truncate(MAX_LISTED);
     list
 }
 
 impl Want<'_> {
-    pub fn raise(&self, priority: Priority) {
+    pub fn hasten(&self, due: Due) {
         self.wanted.waiters.send_modify(|waiters| {
-            waiters.entry(self.place).and_modify(|waiter| waiter.1 = priority);
+            waiters.entry(self.place).and_modify(|waiter| waiter.1 = due);
         });
     }
 }
@@ -140,7 +140,7 @@ mod tests {
     /// How long a pull waits while `arrivals` other wanted blocks come in, five seconds apart.
     async fn seconds_waited(arrivals: u32) -> u64 {
         let (wanted, other, began) = (Wanted::default(), BlockId::of(b"other"), Instant::now());
-        let _want = wanted.add(other, Priority::ReadAhead);
+        let _want = wanted.add(other, Due::NEXT);
         let uploading = async {
             for _ in 0..arrivals {
                 sleep(Duration::from_secs(5)).await;

@@ -7,7 +7,7 @@ use rand::{RngCore, SeedableRng};
 use rushes_format::{BlockId, FileRef, ReceiptKey, Sealer, StudioSecret, VerifiedBlock};
 use rushes_store::{Backend, Bucket, StoreClient, StoreError, Walked, serve};
 use rushes_wire::testing::TestStudio;
-use rushes_wire::{Listener, Priority, Server};
+use rushes_wire::{Due, Listener, Server};
 use tokio::sync::watch;
 
 const KEY: ReceiptKey = ReceiptKey([7; 32]);
@@ -29,12 +29,12 @@ impl Rig {
     }
 
     async fn pull(&self, id: BlockId) -> Result<VerifiedBlock, StoreError> {
-        self.client.pull(id, watch::channel(Priority::Waiting).1).await
+        self.client.pull(id, watch::channel(Due::NOW).1).await
     }
 
     async fn put(&self, blocks: &[VerifiedBlock]) {
         for block in blocks {
-            self.client.put(block, Priority::Save).await.unwrap();
+            self.client.put(block, Due::Save).await.unwrap();
         }
     }
 

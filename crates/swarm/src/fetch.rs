@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_store::StoreError;
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -50,7 +50,7 @@ pub struct Fetch(Arc<Flight>);
 
 struct Flight {
     id: BlockId,
-    urgency: watch::Sender<Priority>,
+    urgency: watch::Sender<Due>,
     outcome: watch::Receiver<Outcome>,
     flights: Arc<Flights>,
 }
@@ -63,21 +63,16 @@ impl Flights {
         self.0.lock().get(&id)?.upgrade().map(Fetch)
     }
 
-    pub fn join_or_start(
-        self: &Arc<Self>,
-        swarm: &Swarm,
-        id: BlockId,
-        priority: Priority,
-    ) -> Fetch {
+    pub fn join_or_start(self: &Arc<Self>, swarm: &Swarm, id: BlockId, due: Due) -> Fetch {
         // Declared first so that it is dropped after the lock: dropping a flight takes the lock.
         let earlier;
         let mut flights = self.0.lock();
         earlier = flights.get(&id).and_then(Weak::upgrade).map(Fetch);
         if let Some(fetch) = earlier.as_ref().filter(|fetch| !fetch.has_failed()) {
-            fetch.raise(priority);
+            fetch.hasten(due);
             return fetch.clone();
         }
-        let (urgency, current_urgency) = watch::channel(priority);
+        let (urgency, current_urgency) = watch::channel(due);
         let (report, outcome) = watch::channel(None);
         let flight = Arc::new(Flight { id, urgency, outcome, flights: self.clone() });
         flights.insert(id, Arc::downgrade(&flight));
@@ -103,11 +98,14 @@ impl Fetch {
         outcome.unwrap_or(Err(FetchError { id: self.0.id, cause: Cause::Offline }))
     }
 
-    pub fn raise(&self, priority: Priority) {
+    /// Makes it due sooner. A later time, or one that is barely sooner, changes nothing.
+    pub fn hasten(&self, due: Due) {
         self.0.urgency.send_if_modified(|current| {
-            let rises = priority < *current;
-            *current = priority.min(*current);
-            rises
+            let is_news = due.is_much_sooner_than(*current);
+            if is_news {
+                *current = due;
+            }
+            is_news
         });
     }
 

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::Slot;
-use rushes_wire::{Message, Priority};
+use rushes_wire::{Due, Message, Priority};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -45,7 +45,7 @@ pub(crate) enum Finding {
 struct Finder<'a> {
     swarm: &'a Swarm,
     id: BlockId,
-    urgency: watch::Receiver<Priority>,
+    urgency: watch::Receiver<Due>,
     search: Search,
     contacts: HashMap<MachineId, Contact>,
     running: FuturesUnordered<BoxFuture<'a, (Attempt, Finding)>>,
@@ -60,10 +60,10 @@ struct Finder<'a> {
 pub(crate) async fn find(
     swarm: &Swarm,
     id: BlockId,
-    urgency: watch::Receiver<Priority>,
+    urgency: watch::Receiver<Due>,
 ) -> Result<VerifiedBlock, Cause> {
-    let priority = *urgency.borrow();
-    if let Some(block) = swarm.0.shelf.get(id, priority.into()).await {
+    let due = *urgency.borrow();
+    if let Some(block) = swarm.0.shelf.get(id, due.into()).await {
         return Ok(block);
     }
     let searching = async {
@@ -83,7 +83,7 @@ pub(crate) async fn find(
 }
 
 impl<'a> Finder<'a> {
-    fn new(swarm: &'a Swarm, id: BlockId, urgency: watch::Receiver<Priority>) -> Self {
+    fn new(swarm: &'a Swarm, id: BlockId, urgency: watch::Receiver<Due>) -> Self {
         swarm.check_for_stall();
         let arrivals = swarm.0.absence.arrived_at.subscribe();
         let (me, roster, slot) = (swarm.id(), swarm.0.office.roster(), Slot::of(id));
@@ -129,15 +129,15 @@ impl<'a> Finder<'a> {
                 self.is_settled = false;
                 self.search.handle_return(Instant::now()).then_some(())?;
             }
-            let priority = *self.urgency.borrow_and_update();
+            let due = *self.urgency.borrow_and_update();
             while let Some(step) = self.search.poll_step(Instant::now()) {
                 let Step::Start(attempt) = step else { return Some(Err(cause)) };
-                self.start(attempt, priority);
+                self.start(attempt, due);
                 // A peer that is already known to be silent is not waited for again.
                 self.tick(None);
             }
             self.declare_intent();
-            let tick = if priority <= Priority::Streaming { URGENT_TICK } else { PATIENT_TICK };
+            let tick = if due.is_pressing() { URGENT_TICK } else { PATIENT_TICK };
             tokio::select! {
                 biased;
                 Some((attempt, finding)) = self.running.next() => match finding {
@@ -162,9 +162,9 @@ impl<'a> Finder<'a> {
                     Finding::Nothing => self.search.handle_failed(attempt),
                 },
                 Ok(()) = self.urgency.changed() => {
-                    let priority = *self.urgency.borrow();
-                    let raise = |keeper: &MachineId| links.hint(*keeper, Request::Raise { id, priority });
-                    self.keepers_asked.iter().for_each(raise);
+                    let due = *self.urgency.borrow();
+                    let hasten = |keeper: &MachineId| links.hint(*keeper, Request::Hasten { id, due });
+                    self.keepers_asked.iter().for_each(hasten);
                 }
                 () = sleep(tick) => self.tick(Some(tick)),
             }
@@ -209,7 +209,7 @@ impl<'a> Finder<'a> {
         self.search.overdue().for_each(|peer| self.swarm.0.transfers.pass_over(peer));
     }
 
-    fn start(&mut self, attempt: Attempt, priority: Priority) {
+    fn start(&mut self, attempt: Attempt, due: Due) {
         let (swarm, id, urgency) = (self.swarm, self.id, self.urgency.clone());
         let finding = match attempt {
             Attempt::Ask(keeper) => {
@@ -234,7 +234,7 @@ impl<'a> Finder<'a> {
             }
             Attempt::Pull => pull(swarm, id, urgency).boxed(),
         };
-        tracing::trace!(?id, ?attempt, ?priority, "searching");
+        tracing::trace!(?id, ?attempt, ?due, "searching");
         self.steps.push((Instant::now(), attempt));
         self.running.push(finding.map(move |finding| (attempt, finding)).boxed());
     }
@@ -285,12 +285,12 @@ async fn ask(
     swarm: &Swarm,
     keeper: Contact,
     id: BlockId,
-    urgency: watch::Receiver<Priority>,
+    urgency: watch::Receiver<Due>,
     tried: Vec<MachineId>,
 ) -> Finding {
     let Ok(connection) = swarm.0.links.connect(keeper).await else { return Finding::Nothing };
     let put = || {
-        let request = Request::Ask { id, priority: *urgency.borrow(), tried: tried.clone() };
+        let request = Request::Ask { id, due: *urgency.borrow(), tried: tried.clone() };
         connection.call(request, Bytes::new(), Priority::Waiting)
     };
     let (mut call, mut patience) = (put(), FIRST_ASK_PATIENCE);
@@ -325,15 +325,15 @@ async fn get(
     swarm: &Swarm,
     source: Contact,
     id: BlockId,
-    mut urgency: watch::Receiver<Priority>,
+    mut urgency: watch::Receiver<Due>,
 ) -> Finding {
     let (links, transfers, started) = (&swarm.0.links, &swarm.0.transfers, Instant::now());
     let _turn = tokio::select! {
         biased;
-        _ = urgency.wait_for(|priority| *priority <= Priority::Streaming) => None,
+        _ = urgency.wait_for(|due| due.is_pressing()) => None,
         turn = transfers.patient_turns.acquire() => turn.ok(),
     };
-    let request = Request::Get { id, priority: *urgency.borrow() };
+    let request = Request::Get { id, due: *urgency.borrow() };
     match links.ask(source, request, Bytes::new(), Priority::Waiting).await {
         Ok(reply) if matches!(reply.head, Response::No) => return Finding::Nothing,
         Ok(reply) => match VerifiedBlock::verify(id, reply.payload) {
@@ -349,7 +349,7 @@ async fn get(
     Finding::Nothing
 }
 
-async fn pull(swarm: &Swarm, id: BlockId, urgency: watch::Receiver<Priority>) -> Finding {
+async fn pull(swarm: &Swarm, id: BlockId, urgency: watch::Receiver<Due>) -> Finding {
     match swarm.0.store.pull(id, urgency).await {
         Ok(block) => Finding::Block(block),
         Err(error) => Finding::Unobtainable(error.into()),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId};
-use rushes_wire::{Priority, Responder};
+use rushes_wire::{Due, Priority, Responder};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,7 +31,7 @@ struct Rounds {
 
 struct Round {
     spread: Spread,
-    priority: Priority,
+    due: Due,
     last_ask: u64,
     /// Each reader's latest ask, and where its answer goes.
     asks: HashMap<MachineId, (u64, Option<oneshot::Sender<Response>>)>,
@@ -39,11 +39,11 @@ struct Round {
 }
 
 impl Swarm {
-    /// Joins the round at once, so that a `Raise` cannot overtake the ask. The future answers it.
+    /// Joins the round at once, so that a `Hasten` cannot overtake the ask. The future answers it.
     pub(crate) fn handle_ask(
         &self,
         reader: MachineId,
-        (id, priority, tried): (BlockId, Priority, Vec<MachineId>),
+        (id, due, tried): (BlockId, Due, Vec<MachineId>),
         responder: Responder<Peers>,
     ) -> impl Future<Output = ()> + use<> {
         let mut holders: std::collections::BTreeSet<_> =
@@ -53,15 +53,14 @@ impl Swarm {
         let ask = {
             let mut keeper = self.0.keeper.0.lock();
             let (ask, round) = keeper.join(id, self.id());
-            round.priority =
-                if round.spread.is_idle() { priority } else { round.priority.min(priority) };
+            round.due = if round.spread.is_idle() { due } else { round.due.min(due) };
             round.asks.insert(reader, (ask, Some(reply)));
             round.spread.handle_listed(Instant::now(), holders);
             round.spread.handle_ask(reader, tried);
             self.advance(id, round);
             ask
         };
-        self.handle_raise(id, priority);
+        self.handle_hasten(id, due);
         let swarm = self.clone();
         async move {
             tokio::select! {
@@ -81,8 +80,8 @@ impl Swarm {
         }
     }
 
-    pub(crate) fn handle_raise(&self, id: BlockId, priority: Priority) {
-        self.0.flights.get(id).inspect(|fetch| fetch.raise(priority));
+    pub(crate) fn handle_hasten(&self, id: BlockId, due: Due) {
+        self.0.flights.get(id).inspect(|fetch| fetch.hasten(due));
     }
 
     pub(crate) fn handle_got(&self, id: BlockId, holder: MachineId, block_bytes: usize) {
@@ -112,14 +111,14 @@ impl Swarm {
                     None => round.spread.handle_ask(reader, vec![source]),
                 },
                 Step::Refuse(reader) => round.answer(reader, Response::No),
-                Step::Obtain => round.obtaining = Some(self.obtain(id, round.priority)),
+                Step::Obtain => round.obtaining = Some(self.obtain(id, round.due)),
             }
         }
         round.obtaining.take_if(|_| !round.spread.is_obtaining());
     }
 
-    fn obtain(&self, id: BlockId, priority: Priority) -> AbortOnDropHandle<()> {
-        let (swarm, fetch) = (self.clone(), self.fetch(id, priority));
+    fn obtain(&self, id: BlockId, due: Due) -> AbortOnDropHandle<()> {
+        let (swarm, fetch) = (self.clone(), self.fetch(id, due));
         AbortOnDropHandle::new(tokio::spawn(async move {
             match fetch.block().await {
                 Ok(block) => swarm.handle_got(id, swarm.id(), block.bytes().len()),
@@ -145,7 +144,7 @@ impl Rounds {
         self.asks += 1;
         let round = self.rounds.entry(id).or_insert_with(|| Round {
             spread: Spread::new(id, keeper),
-            priority: Priority::Warming,
+            due: Due::Warming,
             last_ask: 0,
             asks: HashMap::new(),
             obtaining: None,

@@ -29,7 +29,7 @@ use rushes_cache::Cache;
 use rushes_format::{BlockId, MachineId};
 use rushes_office::Office;
 use rushes_store::StoreClient;
-use rushes_wire::{Identity, Priority, Server};
+use rushes_wire::{Due, Identity, Server};
 use tokio_util::sync::CancellationToken;
 
 pub use fetch::{Cause, Fetch, FetchError};
@@ -103,8 +103,8 @@ impl Swarm {
     }
 
     /// Starts looking for a block at once, or joins the search that is under way.
-    pub fn fetch(&self, id: BlockId, priority: Priority) -> Fetch {
-        self.0.flights.join_or_start(self, id, priority)
+    pub fn fetch(&self, id: BlockId, due: Due) -> Fetch {
+        self.0.flights.join_or_start(self, id, due)
     }
 
     pub fn id(&self) -> MachineId {

@@ -12,7 +12,7 @@
 use std::net::SocketAddr;
 
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, Role};
-use rushes_wire::{Priority, Protocol};
+use rushes_wire::{Due, Protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cause, upkeep};
@@ -20,7 +20,7 @@ use crate::{Cause, upkeep};
 pub(crate) struct Peers;
 
 impl Protocol for Peers {
-    const NAME: &'static str = "rushes-peers/1";
+    const NAME: &'static str = "rushes-peers/2";
     const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_BYTES;
     const CALLERS: &'static [Role] = &[Role::Workstation];
     type Request = Request;
@@ -32,12 +32,12 @@ pub(crate) enum Request {
     /// Where can this block be had, other than from `tried`? The answer waits for any pull.
     Ask {
         id: BlockId,
-        priority: Priority,
+        due: Due,
         tried: Vec<MachineId>,
     },
-    Raise {
+    Hasten {
         id: BlockId,
-        priority: Priority,
+        due: Due,
     },
     Got {
         id: BlockId,
@@ -46,7 +46,7 @@ pub(crate) enum Request {
     /// Answered at once, from this machine's memory or disk alone.
     Get {
         id: BlockId,
-        priority: Priority,
+        due: Due,
     },
     /// A canvass: the asker will pull the block unless somebody has it, or has it coming.
     Has {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use rushes_format::BlockId;
-use rushes_wire::{Message, Peer, Priority, Responder};
+use rushes_wire::{Due, Message, Peer, Priority, Responder};
 
 use crate::Swarm;
 use crate::protocol::{Peers, Request, Response};
@@ -27,17 +27,17 @@ impl Swarm {
         match head {
             // Offices share no uplink and no duty to keep each other's copies.
             _ if peer.office != self.0.links.office_name() => {}
-            Request::Ask { id, priority, mut tried } => {
+            Request::Ask { id, due, mut tried } => {
                 tried.truncate(MAX_SOURCES_TRIED);
-                return self.handle_ask(peer.id, (id, priority, tried), responder).boxed();
+                return self.handle_ask(peer.id, (id, due, tried), responder).boxed();
             }
-            Request::Get { id, priority } => {
-                return self.clone().hand_out(id, priority, responder).boxed();
+            Request::Get { id, due } => {
+                return self.clone().hand_out(id, due, responder).boxed();
             }
             Request::Upkeep(request) => {
                 return self.clone().handle_upkeep(peer, request, payload, responder).boxed();
             }
-            Request::Raise { id, priority } => self.handle_raise(id, priority),
+            Request::Hasten { id, due } => self.handle_hasten(id, due),
             Request::Got { id, block_bytes } => self.handle_got(id, peer.id, block_bytes),
             Request::Has { id } => answer(responder, self.handle_canvass(peer.id, id)),
             Request::Ping => answer(responder, Response::Yes),
@@ -55,7 +55,7 @@ impl Swarm {
             || self.0.flights.get(id).is_some_and(|fetch| fetch.arrived().is_some())
     }
 
-    async fn hand_out(self, id: BlockId, priority: Priority, responder: Responder<Peers>) {
+    async fn hand_out(self, id: BlockId, due: Due, responder: Responder<Peers>) {
         let block = match self.0.flights.get(id).and_then(|fetch| fetch.arrived()) {
             Some(block) => Some(block),
             None => self.0.shelf.get(id, Reader::Peer).await,
@@ -64,7 +64,6 @@ impl Swarm {
             return responder.finish(Response::No, Bytes::new(), Priority::Waiting);
         };
         self.0.traffic.served.add(block.bytes().len());
-        // The most urgent lane stays free of blocks, so that probes and answers are never behind one.
-        responder.finish(Response::Block, block.bytes().clone(), priority.max(Priority::Streaming));
+        responder.finish(Response::Block, block.bytes().clone(), due.lane());
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rushes_cache::{Cache, Class};
 use rushes_format::{BlockId, VerifiedBlock};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
@@ -44,9 +44,9 @@ pub enum Reader {
     Peer,
 }
 
-impl From<Priority> for Reader {
-    fn from(priority: Priority) -> Self {
-        if priority <= Priority::Streaming { Self::Program } else { Self::ReadAhead }
+impl From<Due> for Reader {
+    fn from(due: Due) -> Self {
+        if due.is_pressing() { Self::Program } else { Self::ReadAhead }
     }
 }
 

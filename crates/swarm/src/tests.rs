@@ -14,7 +14,7 @@ use rushes_format::{DiskId, ReceiptKey, Sealer, StudioSecret, VerifiedBlock};
 use rushes_office::{OfficeConfig, Roster, Slot};
 use rushes_store::{Backend, Bucket};
 use rushes_wire::testing::TestStudio;
-use rushes_wire::{Listener, Message, Responder};
+use rushes_wire::{Listener, Message, Priority, Responder};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -49,7 +49,7 @@ impl Rig {
         let (_, blocks) = Sealer::new(StudioSecret([1; 32])).seal_file(&content);
         let client = self.store_client(self.studio.workstation("leith"));
         for block in &blocks {
-            client.put(block, Priority::Save).await.unwrap();
+            client.put(block, Due::Save).await.unwrap();
         }
         blocks
     }
@@ -114,7 +114,7 @@ impl Rig {
 async fn all_fetch(machines: &[Swarm], blocks: &[VerifiedBlock]) {
     for block in blocks {
         let fetches: Vec<_> =
-            machines.iter().map(|swarm| swarm.fetch(block.id(), Priority::Streaming)).collect();
+            machines.iter().map(|swarm| swarm.fetch(block.id(), Due::NEXT)).collect();
         for fetch in fetches {
             assert_eq!(fetch.await.as_ref(), Ok(block));
         }
@@ -144,7 +144,7 @@ async fn a_block_that_nobody_has_fails_for_every_reader_and_names_the_cause() {
     let machines: Vec<_> = (0..3).map(|_| rig.honest_machine()).collect();
     rig.wait_until_all_have_met().await;
     let id = BlockId([9; 32]);
-    let fetches: Vec<_> = machines.iter().map(|swarm| swarm.fetch(id, Priority::Waiting)).collect();
+    let fetches: Vec<_> = machines.iter().map(|swarm| swarm.fetch(id, Due::NOW)).collect();
     for fetch in fetches {
         assert_eq!(fetch.await, Err(FetchError { id, cause: Cause::Missing }));
     }
@@ -185,7 +185,7 @@ async fn a_keeper_that_answers_probes_but_has_lost_an_ask_is_asked_again_with_no
     let _keeper = Server::bind(address, &identity).unwrap().serve(forget).start();
     rig.wait_until_all_have_met().await;
     let block = kept_by(me.id, &reader, blocks);
-    let fetch = reader.fetch(block.id(), Priority::Waiting);
+    let fetch = reader.fetch(block.id(), Due::NOW);
     assert_eq!(timeout(Duration::from_secs(20), fetch).await.expect("it hangs"), Ok(block));
     assert_eq!(pulled_bytes(&[reader]), 0);
 }
@@ -199,11 +199,11 @@ async fn an_ask_that_a_stale_message_from_the_same_reader_displaces_is_still_ans
     rig.wait_until_all_have_met().await;
     let keeper = Contact::from(reader.office().roster().member(keeper.id()).unwrap());
     let connection = reader.0.links.connect(keeper).await.unwrap();
-    let (id, priority) = (BlockId([9; 32]), Priority::Waiting);
-    let ask = || Request::Ask { id, priority, tried: Vec::new() };
+    let (id, due) = (BlockId([9; 32]), Due::NOW);
+    let ask = || Request::Ask { id, due, tried: Vec::new() };
     for stale in [ask(), Request::Got { id, block_bytes: 1 }] {
-        let mut live = connection.call(ask(), Bytes::new(), priority);
-        let _stale = connection.call(stale, Bytes::new(), priority);
+        let mut live = connection.call(ask(), Bytes::new(), Priority::Waiting);
+        let _stale = connection.call(stale, Bytes::new(), Priority::Waiting);
         let answer = timeout(Duration::from_secs(20), live.next()).await;
         assert!(matches!(answer.expect("no answer").unwrap().head, Response::No));
     }

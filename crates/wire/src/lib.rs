@@ -9,6 +9,7 @@
 
 mod certificates;
 mod client;
+mod due;
 mod error;
 mod frame;
 mod gauge;
@@ -25,6 +26,7 @@ mod tls;
 
 pub use certificates::{Authority, Certificate, Fingerprint, MachineKey, PublicKey};
 pub use client::{Call, Connection, Expect, MAX_OPEN_CALLS};
+pub use due::Due;
 pub use error::{Error, Result};
 pub use gauge::RoundTrip;
 pub use identity::{Credentials, Identity, Peer};

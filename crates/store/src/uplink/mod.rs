@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rushes_wire::{Priority, RoundTrip};
+use rushes_wire::{Due, RoundTrip};
 use schedule::{ConnectionId, Grain, Schedule, Ticket};
 use tokio::sync::{Semaphore, mpsc};
 
-/// Blocks read from the bucket and waiting for the link, for each priority. This bounds the store's
+/// Blocks read from the bucket and waiting for the link, for each class. This bounds the store's
 /// memory, and hides the bucket's latency.
 const MAX_LOADED_BLOCKS: usize = 192;
 /// Few enough that they seldom fill the link, which would teach each that it is slow.
@@ -24,7 +24,7 @@ pub struct Uplink {
     pub down: Direction,
     pub up: Direction,
     pub room_to_prime: Semaphore,
-    loading: [Semaphore; Priority::ALL.len()],
+    loading: [Semaphore; Due::CLASSES],
 }
 
 #[derive(Clone)]
@@ -60,12 +60,12 @@ impl Uplink {
             down: Direction { queue: queue(Grain::Pieces), opposite: Some(up.clone()) },
             up: Direction { queue: up, opposite: None },
             room_to_prime: Semaphore::new(MAX_PRIMED_AT_ONCE),
-            loading: Priority::ALL.map(|_| Semaphore::new(MAX_LOADED_BLOCKS)),
+            loading: std::array::from_fn(|_| Semaphore::new(MAX_LOADED_BLOCKS)),
         }
     }
 
-    pub fn room_to_load(&self, priority: Priority) -> &Semaphore {
-        &self.loading[priority as usize]
+    pub fn room_to_load(&self, due: Due) -> &Semaphore {
+        &self.loading[due.class()]
     }
 }
 
@@ -74,13 +74,13 @@ impl Direction {
         &self,
         connection: ConnectionId,
         path: RoundTrip,
-        priority: Priority,
+        due: Due,
         bytes: u64,
     ) -> Turn<'_> {
         let (sender, grants) = mpsc::unbounded_channel();
         let ticket = {
             let Queue { schedule, senders, .. } = &mut *self.queue.lock();
-            let ticket = schedule.handle_request(Instant::now(), connection, path, priority, bytes);
+            let ticket = schedule.handle_request(Instant::now(), connection, path, due, bytes);
             senders.insert(ticket, sender);
             ticket
         };
@@ -122,8 +122,8 @@ impl Turn<'_> {
         self.grants.recv().await.expect("the sender lives as long as the turn")
     }
 
-    pub fn raise(&self, priority: Priority) {
-        self.direction.update(|schedule| schedule.handle_raise(self.ticket, priority));
+    pub fn hasten(&self, due: Due) {
+        self.direction.update(|schedule| schedule.handle_hasten(self.ticket, due));
     }
 
     pub fn delivered(&self, bytes: u64, mut delay: RoundTrip) {

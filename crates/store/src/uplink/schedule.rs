@@ -1,11 +1,11 @@
-//! The order in which an office's transfers cross its uplink: by priority, then by arrival.
+//! The order in which an office's transfers cross its uplink: by due, then by arrival.
 //!
 //! Pure. After any `handle_*` call, call `poll_grant` until it returns nothing.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use rushes_wire::{Priority, RoundTrip};
+use rushes_wire::{Due, RoundTrip};
 
 use super::window::{SHORT_ROUND_TRIP, Window};
 
@@ -34,7 +34,7 @@ pub enum Grain {
 
 struct Transfer {
     connection: ConnectionId,
-    priority: Priority,
+    due: Due,
     ungranted_bytes: u64,
     in_flight_bytes: u64,
     last_grant: u64,
@@ -57,7 +57,7 @@ pub struct Schedule {
     window: Window,
     transfers: BTreeMap<Ticket, Transfer>,
     connections: BTreeMap<ConnectionId, Connection>,
-    ready: BTreeMap<(Priority, Ticket), ConnectionId>,
+    ready: BTreeMap<(Due, Ticket), ConnectionId>,
     /// Until then the link's queue is kept short, for a program that waits or has just waited.
     making_way_until: Option<Instant>,
     in_flight_bytes: u64,
@@ -91,7 +91,7 @@ impl Schedule {
         now: Instant,
         connection: ConnectionId,
         path: RoundTrip,
-        priority: Priority,
+        due: Due,
         bytes: u64,
     ) -> Ticket {
         self.tickets_issued += 1;
@@ -101,20 +101,14 @@ impl Schedule {
         self.connections.entry(connection).or_insert_with(new).transfers += 1;
         self.insert(
             ticket,
-            Transfer {
-                connection,
-                priority,
-                ungranted_bytes: bytes,
-                in_flight_bytes: 0,
-                last_grant: 0,
-            },
+            Transfer { connection, due, ungranted_bytes: bytes, in_flight_bytes: 0, last_grant: 0 },
         );
         self.measure(ticket, path);
         ticket
     }
 
-    pub fn handle_raise(&mut self, ticket: Ticket, priority: Priority) {
-        self.update(ticket, |transfer| transfer.priority = transfer.priority.min(priority));
+    pub fn handle_hasten(&mut self, ticket: Ticket, due: Due) {
+        self.update(ticket, |transfer| transfer.due = transfer.due.min(due));
     }
 
     pub fn handle_delivered(&mut self, now: Instant, ticket: Ticket, bytes: u64, path: RoundTrip) {
@@ -164,14 +158,14 @@ impl Schedule {
     /// The transfer that may move next, and how many bytes of it.
     pub fn poll_grant(&mut self, now: Instant) -> Option<(Ticket, u64)> {
         // A program that waits for a first byte need not wait for the window, nor for its connection.
-        let is_first_byte = |priority: Priority| priority == Priority::Waiting;
-        let (&(priority, ticket), _) = self.ready.iter().find(|((priority, _), id)| {
+        let is_first_byte = |due: Due| matches!(due, Due::Now { .. });
+        let (&(due, ticket), _) = self.ready.iter().find(|((due, _), id)| {
             let connection = &self.connections[*id];
             let has_room = connection.in_flight_bytes < connection.allowance_bytes;
-            !connection.stalled && (has_room || is_first_byte(*priority))
+            !connection.stalled && (has_room || is_first_byte(*due))
         })?;
-        let limit = match priority {
-            Priority::Waiting => 2 * self.window.bytes(),
+        let limit = match due {
+            Due::Now { .. } => 2 * self.window.bytes(),
             _ if self.making_way_until.is_some_and(|until| now < until) => {
                 self.window.bytes_beside_waiting()
             }
@@ -189,11 +183,11 @@ impl Schedule {
             // A whole block is counted until its last byte, so one more must already be moving.
             Grain::Whole => self.in_flight_bytes < limit + granted,
         };
-        let is_due = is_first_byte(priority) || self.paused_until.is_none_or(|until| until <= now);
+        let is_due = is_first_byte(due) || self.paused_until.is_none_or(|until| until <= now);
         (has_room && is_due).then(|| {
             let from = self.paused_until.unwrap_or(now).max(now - MAX_BURST);
             self.paused_until = Some(from + self.window.pause_after(granted));
-            if is_first_byte(priority) && self.grain == Grain::Pieces {
+            if is_first_byte(due) && self.grain == Grain::Pieces {
                 self.making_way_until = Some(now + MAKING_WAY_TIME);
             }
             self.grants += 1;
@@ -205,7 +199,7 @@ impl Schedule {
             });
             tracing::trace!(
                 ?ticket,
-                ?priority,
+                ?due,
                 granted,
                 in_flight = self.in_flight_bytes,
                 ready = self.ready.len(),
@@ -278,14 +272,14 @@ impl Schedule {
             self.in_flight_bytes += transfer.in_flight_bytes;
         }
         if transfer.ungranted_bytes > 0 {
-            self.ready.insert((transfer.priority, ticket), transfer.connection);
+            self.ready.insert((transfer.due, ticket), transfer.connection);
         }
         self.transfers.insert(ticket, transfer);
     }
 
     fn remove(&mut self, ticket: Ticket) -> Option<Transfer> {
         let transfer = self.transfers.remove(&ticket)?;
-        self.ready.remove(&(transfer.priority, ticket));
+        self.ready.remove(&(transfer.due, ticket));
         let connection = self.connection(transfer.connection);
         connection.in_flight_bytes -= transfer.in_flight_bytes;
         if !connection.stalled {

@@ -29,7 +29,13 @@ fn crowded() -> (Schedule, Vec<Ticket>) {
     let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
     let crowd = (0..32)
         .map(|n| {
-            schedule.handle_request(Instant::now(), machine(n % 31), WARM, Priority::ReadAhead, MIB)
+            schedule.handle_request(
+                Instant::now(),
+                machine(n % 31),
+                WARM,
+                Due::Share { behind: 16 << 20 },
+                MIB,
+            )
         })
         .collect();
     grants(&mut schedule);
@@ -39,17 +45,17 @@ fn crowded() -> (Schedule, Vec<Ticket>) {
 #[test]
 fn a_waiting_program_overtakes_a_crowd() {
     let (mut schedule, _) = crowded();
-    let bystander = schedule.handle_request(Instant::now(), None, WARM, Priority::Waiting, 100_000);
+    let bystander = schedule.handle_request(Instant::now(), None, WARM, Due::NOW, 100_000);
     assert_eq!(grants(&mut schedule), [(bystander, 100_000)]);
 }
 
 #[test]
 fn the_queue_is_kept_short_while_a_program_waits_and_refills_afterwards() {
     let (mut schedule, now) = (Schedule::new(Grain::Pieces, Duration::ZERO), Instant::now());
-    let root = schedule.handle_request(now, None, WARM, Priority::Waiting, 1);
+    let root = schedule.handle_request(now, None, WARM, Due::NOW, 1);
     assert_eq!(schedule.poll_grant(now), Some((root, 1)));
     schedule.handle_end(root);
-    schedule.handle_request(now, machine(1), WARM, Priority::Streaming, MIB);
+    schedule.handle_request(now, machine(1), WARM, Due::NEXT, MIB);
     let mut granted_at =
         |now| std::iter::from_fn(|| schedule.poll_grant(now)).map(|(_, bytes)| bytes).sum::<u64>();
     assert_eq!(granted_at(now), 2 * SMALL_PIECE);
@@ -57,9 +63,9 @@ fn the_queue_is_kept_short_while_a_program_waits_and_refills_afterwards() {
 }
 
 #[test]
-fn a_raised_pull_goes_next() {
+fn a_hastend_pull_goes_next() {
     let (mut schedule, crowd) = crowded();
-    schedule.handle_raise(crowd[20], Priority::Streaming);
+    schedule.handle_hasten(crowd[20], Due::NEXT);
     schedule.handle_end(crowd[0]);
     assert_eq!(grants(&mut schedule)[0].0, crowd[20]);
 }
@@ -76,7 +82,7 @@ fn a_frozen_machine_gives_up_the_window() {
 fn a_frozen_machine_is_given_no_other_block_until_it_wakes() {
     let (mut schedule, crowd) = crowded();
     schedule.handle_silence(crowd[0], Instant::now());
-    schedule.handle_raise(crowd[31], Priority::Waiting);
+    schedule.handle_hasten(crowd[31], Due::NOW);
     assert!(grants(&mut schedule).iter().all(|(ticket, _)| *ticket != crowd[31]));
     schedule.handle_delivered(Instant::now(), crowd[0], MIB, WARM);
     assert_eq!(grants(&mut schedule)[0].0, crowd[31]);
@@ -94,8 +100,15 @@ fn a_machine_with_a_slow_port_gets_one_piece_at_a_time_and_is_not_waited_for() {
 #[test]
 fn waiting_behind_a_moving_queue_is_not_a_stall() {
     let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
-    let mut request =
-        || schedule.handle_request(Instant::now(), None, WARM, Priority::ReadAhead, SMALL_PIECE);
+    let mut request = || {
+        schedule.handle_request(
+            Instant::now(),
+            None,
+            WARM,
+            Due::Share { behind: 16 << 20 },
+            SMALL_PIECE,
+        )
+    };
     let (crowd, now): (Vec<_>, _) = ((0..64).map(|_| request()).collect(), Instant::now());
     grants(&mut schedule);
     schedule.handle_delivered(now, crowd[0], SMALL_PIECE, WARM);
@@ -111,7 +124,13 @@ fn cold_connections_on_a_long_link_share_the_window() {
     let mut schedule = Schedule::new(Grain::Pieces, minimum);
     let crowd = (0..16).map(|port| {
         (
-            schedule.handle_request(Instant::now(), machine(port), cold, Priority::ReadAhead, MIB),
+            schedule.handle_request(
+                Instant::now(),
+                machine(port),
+                cold,
+                Due::Share { behind: 16 << 20 },
+                MIB,
+            ),
             SMALL_PIECE,
         )
     });
@@ -143,8 +162,9 @@ impl Link {
         let mut path = RoundTrip { smoothed: base, minimum, window_bytes: 1 << 30, ..WARM };
         let blocks = (bytes_per_s * 20.0) as u64 / MIB;
         let start = Instant::now();
-        (0..blocks)
-            .for_each(|_| _ = schedule.handle_request(start, None, path, Priority::ReadAhead, MIB));
+        (0..blocks).for_each(|_| {
+            _ = schedule.handle_request(start, None, path, Due::Share { behind: 16 << 20 }, MIB)
+        });
         let (mut now, mut link_free, mut queue) = (start, start, Duration::ZERO);
         let mut unsent_bytes = blocks * MIB;
         let (mut flying, mut next_small_file) = (VecDeque::new(), start);
@@ -158,7 +178,7 @@ impl Link {
             };
             if has_bystander && unsent_bytes > 0 && now >= next_small_file {
                 next_small_file = now + Duration::from_millis(50);
-                schedule.handle_request(now, None, path, Priority::Waiting, 1000);
+                schedule.handle_request(now, None, path, Due::NOW, 1000);
                 unsent_bytes += 1000;
             }
             while let Some((ticket, bytes)) = schedule.poll_grant(now) {

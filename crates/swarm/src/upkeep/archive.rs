@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_office::Slot;
 use rushes_store::{Reach, StoreError};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -40,9 +40,9 @@ const MAX_UPLOADS_AT_ONCE: usize = 16;
 const MAX_UPLOADS_WITH_WANTED: usize = 48;
 
 /// Behind saves that somebody is waiting to commit.
-const ARCHIVING: Priority = Priority::Repair;
+const ARCHIVING: Due = Due::Repair;
 /// A reader in another office is waiting.
-const WANTED: Priority = Priority::Streaming;
+const WANTED: Due = Due::NEXT;
 
 /// Under an upload limit, a small save does not queue behind a large one.
 const SMALL_BLOCK_BYTES: usize = 160 << 10;
@@ -50,7 +50,7 @@ const SMALL_BLOCK_BYTES: usize = 160 << 10;
 #[derive(Default)]
 pub(super) struct Archive {
     has_protected: Notify,
-    uploads: Mutex<HashMap<BlockId, watch::Sender<Priority>>>,
+    uploads: Mutex<HashMap<BlockId, watch::Sender<Due>>>,
     /// The sizes of this machine's own blocks that are safe without it.
     placed: Mutex<HashMap<BlockId, u64>>,
 }
@@ -83,19 +83,15 @@ impl Swarm {
         self.cache().standing(id).is_some_and(|own| own.protected)
     }
 
-    pub(super) async fn upload(
-        &self,
-        block: &VerifiedBlock,
-        priority: Priority,
-    ) -> Result<(), StoreError> {
+    pub(super) async fn upload(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
         let (pace, bytes) = (&self.0.upkeep.upload_pace, block.bytes().len());
         if bytes <= SMALL_BLOCK_BYTES {
-            pace.admit(bytes, Priority::Waiting).await;
+            pace.admit(bytes, Due::NOW).await;
         } else if pace.is_limited() && !self.0.store.missing(&[block.id()]).await?.is_empty() {
             // A block that the store has is offered but not sent, so it costs none of the limit.
-            pace.admit(bytes, priority).await;
+            pace.admit(bytes, due).await;
         }
-        self.0.store.put(block, priority).await?;
+        self.0.store.put(block, due).await?;
         self.0.upkeep.uploaded_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(())
     }
@@ -143,8 +139,7 @@ impl Swarm {
             };
             let uploads = &self.0.upkeep.archive.uploads;
             ids.retain(|&id| {
-                let is_begun =
-                    uploads.lock().get(&id).is_some_and(|priority| *priority.borrow() == WANTED);
+                let is_begun = uploads.lock().get(&id).is_some_and(|due| *due.borrow() == WANTED);
                 !is_begun && self.protects(id)
             });
             for id in self.mine_to_archive(ids, WANTED_PATIENCE).await {
@@ -187,20 +182,16 @@ impl Swarm {
     }
 
     /// `None` if it is under way already, in which case it is hurried, or if too many are.
-    fn begin_upload(
-        &self,
-        id: BlockId,
-        priority: Priority,
-    ) -> Option<impl Future<Output = ()> + use<>> {
+    fn begin_upload(&self, id: BlockId, due: Due) -> Option<impl Future<Output = ()> + use<>> {
         let mut uploads = self.0.upkeep.archive.uploads.lock();
         if let Some(urgency) = uploads.get(&id) {
-            urgency.send_if_modified(|old| std::mem::replace(old, priority.min(*old)) != *old);
+            urgency.send_if_modified(|old| std::mem::replace(old, due.min(*old)) != *old);
             return None;
         }
         if uploads.len() >= MAX_UPLOADS_WITH_WANTED {
             return None;
         }
-        let (sender, urgency) = watch::channel(priority);
+        let (sender, urgency) = watch::channel(due);
         uploads.insert(id, sender);
         let swarm = self.clone();
         Some(async move {
@@ -214,16 +205,16 @@ impl Swarm {
     async fn archive_block(
         &self,
         id: BlockId,
-        mut urgency: watch::Receiver<Priority>,
+        mut urgency: watch::Receiver<Due>,
     ) -> Result<(), StoreError> {
         let protected = move |cache: &rushes_cache::Cache| {
             cache.standing(id).filter(|own| own.protected).and_then(|_| cache.peek(id))
         };
         let Some(block) = self.on_disk(protected).await else { return Ok(()) };
         loop {
-            let priority = *urgency.borrow_and_update();
+            let due = *urgency.borrow_and_update();
             tokio::select! {
-                stored = self.upload(&block, priority) => break stored?,
+                stored = self.upload(&block, due) => break stored?,
                 Ok(()) = urgency.changed() => {}
             }
         }

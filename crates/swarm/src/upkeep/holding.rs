@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rushes_cache::{Cache, Standing};
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::{RANKED_COUNT, Slot};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::Semaphore;
 
 use super::placement::{Order, Outcome, RECEIPT_HOLDERS, UNARCHIVED_COPIES, class_at};
@@ -75,23 +75,14 @@ impl Swarm {
         }
     }
 
-    pub(super) async fn order(
-        &self,
-        holder: MachineId,
-        order: Order,
-        priority: Priority,
-    ) -> Outcome {
-        match self.ask(holder, Request::Hold(order, priority)).await.map(|reply| reply.head) {
+    pub(super) async fn order(&self, holder: MachineId, order: Order, due: Due) -> Outcome {
+        match self.ask(holder, Request::Hold(order, due)).await.map(|reply| reply.head) {
             Some(Response::Outcome(outcome)) => outcome,
             _ => Outcome::Failed,
         }
     }
 
-    pub(super) async fn hold(
-        &self,
-        Order { id, standing, sources }: Order,
-        priority: Priority,
-    ) -> Outcome {
+    pub(super) async fn hold(&self, Order { id, standing, sources }: Order, due: Due) -> Outcome {
         let upkeep = &self.0.upkeep;
         if upkeep.is_leaving.load(Relaxed) {
             return Outcome::Declined;
@@ -110,12 +101,12 @@ impl Swarm {
         let turns =
             if standing.protected { &holding.protected_turns } else { &holding.background_turns };
         let _turn = turns.acquire().await;
-        let Some(block) = self.copy_over_lan(id, &sources, priority).await else {
+        let Some(block) = self.copy_over_lan(id, &sources, due).await else {
             return Outcome::Failed;
         };
         let bytes = block.bytes().len();
         if !standing.protected {
-            upkeep.background_pace.admit(bytes, priority).await;
+            upkeep.background_pace.admit(bytes, due).await;
         }
         let kept = self.on_disk(move |cache| match standing {
             Standing { protected: true, class } => cache.protect(&block, class),
@@ -135,13 +126,13 @@ impl Swarm {
         &self,
         id: BlockId,
         sources: &[MachineId],
-        priority: Priority,
+        due: Due,
     ) -> Option<VerifiedBlock> {
         if let Some(block) = self.own_copy(id).await {
             return Some(block);
         }
         for &source in sources.iter().take(RANKED_COUNT) {
-            let Some(reply) = self.ask(source, Request::Give(id, priority)).await else { continue };
+            let Some(reply) = self.ask(source, Request::Give(id, due)).await else { continue };
             if let Ok(block) = VerifiedBlock::verify(id, reply.payload) {
                 metrics::counter!("rushes_swarm_copied_bytes_total")
                     .increment(block.bytes().len() as u64);
@@ -166,9 +157,7 @@ impl Swarm {
                 let standing = Standing { class: class_at(rank), protected: true };
                 let sources = holders.first().copied().into_iter().chain([self.id()]).collect();
                 let order = Order { id, standing, sources };
-                ordered.push(
-                    async move { (machine, self.order(machine, order, Priority::Save).await) },
-                );
+                ordered.push(async move { (machine, self.order(machine, order, Due::Save).await) });
             }
             match ordered.next().await {
                 Some((machine, Outcome::Held)) => holders.push(machine),

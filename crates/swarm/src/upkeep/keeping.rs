@@ -6,7 +6,7 @@ use std::time::Duration;
 use rushes_cache::Change;
 use rushes_format::{BlockId, MachineId};
 use rushes_office::Member;
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -128,11 +128,11 @@ impl Swarm {
     }
 
     async fn deliver_order(self, holder: Member, order: Order) {
-        let priority = if order.standing.protected { Priority::Save } else { Priority::Repair };
+        let due = if order.standing.protected { Due::Save } else { Due::Repair };
         let began = Instant::now();
         let mut rosters = self.0.office.watch();
         let outcome = tokio::select! {
-            outcome = self.order(holder.id, order.clone(), priority) => outcome,
+            outcome = self.order(holder.id, order.clone(), due) => outcome,
             Ok(_) = rosters.wait_for(|roster| roster.suspects().contains(&holder.id)) => Outcome::Failed,
         };
         let (id, class, took_ms) = (order.id, order.standing.class, began.elapsed().as_millis());

@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, stream};
 use rushes_cache::Standing;
 use rushes_format::{BlockId, DiskId, MachineId};
 use rushes_office::Member;
-use rushes_wire::{Message, Peer, Priority, Responder};
+use rushes_wire::{Due, Message, Peer, Priority, Responder};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -39,9 +39,9 @@ pub(crate) enum Request {
     /// To a keeper: bring this block into the office. Answered by `Warmed`.
     Warm { id: BlockId, only_into_spare_room: bool },
     /// Answered by `Outcome`. A protected copy is synced first.
-    Hold(Order, Priority),
+    Hold(Order, Due),
     /// Answered by `Block`, from this machine alone, or by `Noted` if it has none.
-    Give(BlockId, Priority),
+    Give(BlockId, Due),
     /// Answered by `Checked`.
     Check(Vec<BlockId>),
 }
@@ -78,7 +78,7 @@ impl Swarm {
     ) {
         // The most urgent lane stays free of blocks, so that probes are never behind one.
         let lane = match request {
-            Request::Give(_, priority) => priority.max(Priority::Streaming),
+            Request::Give(_, due) => due.lane(),
             _ => Priority::Waiting,
         };
         let Message { head, payload } = tokio::select! {
@@ -176,9 +176,7 @@ impl Swarm {
                 Request::Warm { id, only_into_spare_room } => {
                     Response::Warmed(self.warm_as_keeper(id, only_into_spare_room).await)
                 }
-                Request::Hold(order, priority) => {
-                    Response::Outcome(self.hold(order, priority).await)
-                }
+                Request::Hold(order, due) => Response::Outcome(self.hold(order, due).await),
                 Request::Give(id, _) => match self.own_copy(id).await {
                     Some(block) => {
                         payload = block.bytes().clone();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -11,8 +11,8 @@ const BURST: Duration = Duration::from_millis(50);
 
 pub(super) struct Pace {
     bytes_per_second: Option<u64>,
-    /// One waiter of each priority goes on to the lock below, so none is behind another's backlog.
-    queues: [Mutex<()>; Priority::ALL.len()],
+    /// One waiter of each class goes on to the lock below, so none is behind another's backlog.
+    queues: [Mutex<()>; Due::CLASSES],
     /// Waiters queue on the lock, so one that gives up has reserved nothing.
     paid_until: Mutex<Instant>,
 }
@@ -30,9 +30,9 @@ impl Pace {
         self.bytes_per_second.is_some()
     }
 
-    pub async fn admit(&self, bytes: usize, priority: Priority) {
+    pub async fn admit(&self, bytes: usize, due: Due) {
         let Some(rate) = self.bytes_per_second else { return };
-        let _first_in_queue = self.queues[priority as usize].lock().await;
+        let _first_in_queue = self.queues[due.class()].lock().await;
         let mut paid_until = self.paid_until.lock().await;
         sleep_until(*paid_until).await;
         let cost = Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
@@ -48,7 +48,7 @@ mod tests {
     async fn a_hundred_thousand_small_blocks_pass_at_the_limit() {
         let (pace, started) = (Pace::new(Some(10_000_000)), Instant::now());
         for _ in 0..100_000 {
-            pace.admit(1000, Priority::Save).await;
+            pace.admit(1000, Due::Save).await;
         }
         assert_eq!(started.elapsed().as_secs_f64().round(), 10.0);
     }

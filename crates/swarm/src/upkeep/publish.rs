@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId, Receipt, VerifiedBlock};
 use rushes_store::{StoreError, Walked};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -117,7 +117,7 @@ impl Swarm {
                     return Ok(holders);
                 }
             }
-            self.upload(&block, Priority::Save).await?;
+            self.upload(&block, Due::Save).await?;
             Ok(Vec::new())
         };
         let ((), holders) = tokio::join!(keep, send);

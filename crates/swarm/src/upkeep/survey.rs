@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rushes_cache::Class;
 use rushes_format::{BlockId, MachineId};
 use rushes_office::{RANKED_COUNT, Slot};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use serde::{Deserialize, Serialize};
 
 use super::messages::Questions;
@@ -106,10 +106,10 @@ impl Swarm {
         }
         if upkeep.holders(id).is_empty() {
             let block = self
-                .fetch(id, Priority::Warming)
+                .fetch(id, Due::Warming)
                 .await
                 .map_err(|error| WarmError::Unobtainable(error.cause))?;
-            upkeep.background_pace.admit(block.bytes().len(), Priority::Warming).await;
+            upkeep.background_pace.admit(block.bytes().len(), Due::Warming).await;
             let kept = self.on_disk(move |cache| cache.put(&block, Class::Last)).await;
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
             // The announcer would say the same, but too late for the filling below.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use rushes_format::{BlockId, BlockKind, Holder, MachineId, Receipt, VerifiedBlock};
 use rushes_store::{StoreError, Walked};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 
 use super::PublishError;
 use super::placement::Vouchers;
@@ -143,7 +143,7 @@ impl Swarm {
     }
 
     async fn fetch_to_publish(&self, id: BlockId) -> Result<VerifiedBlock, PublishError> {
-        self.fetch(id, Priority::Save).await.map_err(|error| match error.cause {
+        self.fetch(id, Due::Save).await.map_err(|error| match error.cause {
             crate::Cause::Offline => PublishError::Offline,
             crate::Cause::Missing => PublishError::Missing(vec![id]),
             crate::Cause::Store(cause) => PublishError::Store(cause),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Context as _;
 use futures::{StreamExt, TryStreamExt, stream};
 use rushes_format::cut::MAX_INLINE_BYTES;
-use rushes_wire::Priority;
+use rushes_wire::Due;
 
 use super::{Context, sync};
 use crate::ask;
@@ -29,7 +29,7 @@ pub(super) async fn copies(context: &Context<'_>) -> anyhow::Result<Copies> {
 
     let larger: Vec<_> =
         contents.files.iter().copied().filter(|file| file.size > MAX_INLINE_BYTES).collect();
-    let finding = stream::iter(larger).map(|file| parts.readers.blocks(file, Priority::ReadAhead));
+    let finding = stream::iter(larger).map(|file| parts.readers.blocks(file, Due::Pinning));
     let all: BTreeSet<_> =
         finding.buffered(FILES_AT_ONCE).try_concat().await?.into_iter().collect();
     blocks.extend(all.difference(&roots));

@@ -15,7 +15,7 @@ use rushes_ledger::FileId;
 use rushes_ledger::limits::MAX_LISTED_IDS;
 use rushes_staging::{BlockSink, BlockSource};
 use rushes_store::{StoreClient, Walked};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -203,6 +203,6 @@ struct StoreSink<'a>(&'a StoreClient);
 
 impl BlockSink for StoreSink<'_> {
     async fn add(&mut self, block: VerifiedBlock) -> io::Result<()> {
-        self.0.put(&block, Priority::Repair).await.map_err(io::Error::other)
+        self.0.put(&block, Due::Repair).await.map_err(io::Error::other)
     }
 }

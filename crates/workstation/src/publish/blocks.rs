@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_staging::{BlockSink, BlockSource};
 use rushes_swarm::{Publication, Swarm};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 
 use super::Publisher;
 
@@ -14,7 +14,7 @@ pub(super) struct Fetcher<'a>(pub &'a Swarm);
 
 impl BlockSource for Fetcher<'_> {
     async fn fetch(&self, id: BlockId) -> io::Result<VerifiedBlock> {
-        self.0.fetch(id, Priority::Save).await.map_err(io::Error::other)
+        self.0.fetch(id, Due::Save).await.map_err(io::Error::other)
     }
 }
 

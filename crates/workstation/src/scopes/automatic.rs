@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rushes_format::{FileRef, MachineId};
 use rushes_ledger::{FileId, Update};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -98,7 +98,7 @@ pub(super) async fn run(parts: Arc<Parts>) {
 async fn warm(parts: &Parts, id: FileId) {
     let Some(file) = parts.scopes.automatic.waiting.lock().remove(&id) else { return };
     let warming = async {
-        let blocks = parts.readers.blocks(file, Priority::Warming).await?;
+        let blocks = parts.readers.blocks(file, Due::Warming).await?;
         anyhow::Ok(parts.swarm.warm(&blocks, true).await?)
     };
     match warming.await {

@@ -14,7 +14,7 @@ use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, FileRef};
 use rushes_hub_api::HubError;
 use rushes_ledger::{DrivePath, FileId, Query, Refusal};
-use rushes_wire::Priority;
+use rushes_wire::Due;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -225,12 +225,12 @@ impl Reviewer {
     fn blocks_of(
         &self,
         files: Vec<FileRef>,
-        priority: Priority,
+        due: Due,
     ) -> impl futures::Stream<Item = anyhow::Result<(FileRef, Vec<BlockId>)>> + use<> {
         let readers = self.parts.readers.clone();
         let find = move |file| {
             let readers = readers.clone();
-            async move { Ok((file, readers.blocks(file, priority).await?)) }
+            async move { Ok((file, readers.blocks(file, due).await?)) }
         };
         stream::iter(files).map(find).buffered(INDEXES_AT_ONCE)
     }
@@ -241,7 +241,7 @@ impl Reviewer {
         let mut total_bytes: u64 =
             self.done.iter().map(|(file, blocks)| stored_bytes(file, blocks)).sum();
         let (mut found, mut finding) =
-            (Vec::new(), std::pin::pin!(self.blocks_of(new, Priority::ReadAhead)));
+            (Vec::new(), std::pin::pin!(self.blocks_of(new, Due::Pinning)));
         while let Some((file, blocks)) = finding.try_next().await? {
             total_bytes += stored_bytes(&file, &blocks);
             if total_bytes > room_bytes {
@@ -270,7 +270,7 @@ impl Reviewer {
         let bring = |(id, bytes)| {
             let swarm = parts.swarm.clone();
             async move {
-                let block = swarm.fetch(id, Priority::ReadAhead).await?;
+                let block = swarm.fetch(id, Due::Pinning).await?;
                 spawn_blocking(move || swarm.cache().put(&block, Class::Read)).await??;
                 Ok(bytes)
             }
@@ -283,7 +283,7 @@ impl Reviewer {
 
     async fn warm(&mut self, new: Vec<FileRef>) -> anyhow::Result<()> {
         self.report("finding its blocks", 0, new.iter().map(|file| file.size).sum());
-        let found: Vec<_> = self.blocks_of(new, Priority::Warming).try_collect().await?;
+        let found: Vec<_> = self.blocks_of(new, Due::Warming).try_collect().await?;
         let blocks = weighted_blocks(&found);
         let total_bytes = blocks.iter().map(|(_, bytes)| bytes).sum();
         let parts = &self.parts;
