@@ -49,6 +49,9 @@ pub enum Command {
     Write(load::commands::Write),
     /// Read what `lab write` wrote, on any machine, checking every byte and timing it
     Read(load::commands::Read),
+    /// Play a seeded room of people on any folder, each on a machine of their own
+    #[command(subcommand)]
+    Room(load::room::commands::Command),
     #[command(hide = true)]
     DelayLine(delay_line::Arguments),
     #[command(hide = true)]
@@ -104,6 +107,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Bench(arguments) => bench::run(*arguments),
         Command::Write(arguments) => load::commands::write(arguments),
         Command::Read(arguments) => load::commands::read(arguments),
+        Command::Room(command) => load::room::commands::run(command),
         Command::DelayLine(arguments) => delay_line::run(arguments),
         Command::Janitor(lab) => temporary::run_janitor(&lab.dir),
         Command::Program => load::program::serve(),

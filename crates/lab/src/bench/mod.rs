@@ -9,6 +9,7 @@ pub(crate) mod footage;
 mod handoff;
 mod hub;
 pub mod meters;
+mod morning;
 mod play;
 mod reconnect;
 mod report;
@@ -37,6 +38,8 @@ pub struct Arguments {
 enum Benchmark {
     /// A room reads one cold sequence at once
     Crowd(crowd::Arguments),
+    /// Rooms drawn from a seed, where people load, play, scrub and copy
+    Morning(morning::Arguments),
     /// One artist plays frames and scans headers
     Play(play::Arguments),
     /// One workstation's speed, latency and memory
@@ -91,6 +94,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { benchmark, seed, json } = arguments;
     let report = match benchmark {
         Benchmark::Crowd(arguments) => crowd::run(arguments, seed),
+        Benchmark::Morning(arguments) => morning::run(arguments, seed),
         Benchmark::Play(arguments) => play::run(arguments, seed),
         Benchmark::Single(arguments) => single::run(arguments, seed),
         Benchmark::Hub(arguments) => hub::run(arguments, seed),

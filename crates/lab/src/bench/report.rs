@@ -10,6 +10,8 @@ use serde_json::{Map, Value, json};
 #[derive(Default)]
 pub struct Report {
     rows: Vec<(String, Value)>,
+    /// The most that some figures should be.
+    goals: Vec<(String, f64)>,
     sections: Vec<(String, Report)>,
     failures: Vec<String>,
 }
@@ -19,7 +21,13 @@ impl Report {
         self.rows.push((name.to_owned(), json!(value)));
     }
 
+    /// Has the most that a figure should be shown beside it, or as `NAME_goal`.
+    pub fn add_goal(&mut self, name: &str, most: f64) {
+        self.goals.push((name.to_owned(), most));
+    }
+
     pub fn extend(&mut self, other: Report) {
+        self.goals.extend(other.goals);
         self.rows.extend(other.rows);
         self.sections.extend(other.sections);
         self.failures.extend(other.failures);
@@ -62,6 +70,7 @@ impl Report {
                 self.add(&format!("{name}_rounds"), each);
             }
         }
+        self.goals.extend(rounds.iter().take(1).flat_map(|first| first.goals.clone()));
         self.failures.extend(rounds.into_iter().flat_map(|round| round.failures));
     }
 
@@ -86,7 +95,8 @@ impl Report {
     fn to_json(&self) -> Map<String, Value> {
         let sections =
             self.sections.iter().map(|(name, part)| (name.clone(), part.to_json().into()));
-        self.rows.iter().cloned().chain(sections).collect()
+        let goals = self.goals.iter().map(|(name, most)| (format!("{name}_goal"), json!(most)));
+        self.rows.iter().cloned().chain(goals).chain(sections).collect()
     }
 
     fn print_table(&self, indent: &str) {
@@ -95,7 +105,9 @@ impl Report {
         for (name, value) in rows() {
             let rounds = self.get(&format!("{name}_rounds"));
             let rounds = rounds.map(|each| format!("  ({})", show(each))).unwrap_or_default();
-            println!("{indent}{:width$}  {}{rounds}", name.replace('_', " "), show(value));
+            let goal = self.goals.iter().find(|(row, _)| row == name);
+            let goal = goal.map(|(_, most)| format!("  goal {most}")).unwrap_or_default();
+            println!("{indent}{:width$}  {}{rounds}{goal}", name.replace('_', " "), show(value));
         }
         for (name, section) in &self.sections {
             println!("\n{indent}{name}");

@@ -3,8 +3,10 @@
 pub(crate) mod commands;
 pub mod content;
 pub mod program;
+pub mod room;
 pub mod save;
 mod sequence;
+mod start;
 mod viewer;
 
 pub use content::Content;

@@ -1,0 +1,139 @@
+//! A room of people at work, drawn from a seed: its project, what each person does, and how it went.
+//!
+//! A [`Brief`] gives every name, byte and movement, on any machine. So people can be played by
+//! processes that share nothing but the drive and a clock.
+
+pub(crate) mod commands;
+mod draw;
+mod person;
+mod shot;
+mod summary;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+pub use self::person::Diary;
+use self::person::Person;
+use self::shot::Shot;
+pub use self::summary::Outside;
+use crate::parallel;
+use crate::units::Rate;
+
+/// The link that the rooms' times, and their goals, are stated for.
+const USUAL_UPLINK: Rate = Rate::mbit(1000);
+const MAX_PEOPLE: i64 = 4000;
+const LENGTHS: std::ops::RangeInclusive<f64> = 0.01..=100.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Case {
+    /// One scrubs to cold 8 MB frames while seven load the sequence
+    Scrub,
+    /// Ten play timelines that cut between long clips, one copies and one seeks
+    Timeline,
+    /// Eight load one sequence, each from a different frame
+    Spread,
+    /// One reads 200 files at once
+    Streams,
+    /// Twelve do whatever the seed says, on a few busy shots and many quiet ones
+    Mixed,
+}
+
+impl Case {
+    pub fn name(self) -> String {
+        format!("{self:?}").to_ascii_lowercase()
+    }
+}
+
+/// How large a room is, whatever its case.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Scale {
+    /// How many people [default: the case's own number]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_PEOPLE))]
+    pub people: Option<u16>,
+    /// The office's uplink. People slow down in step with it, so their demand still fits
+    #[arg(long, default_value_t = USUAL_UPLINK, value_name = "RATE")]
+    pub uplink: Rate,
+    /// Multiplies how much footage there is, and how long people work
+    #[arg(long, default_value_t = 1.0, value_parser = parse_length, value_name = "FACTOR")]
+    pub length: f64,
+}
+
+fn parse_length(text: &str) -> Result<f64, String> {
+    let length = text.trim().parse().ok().filter(|length| LENGTHS.contains(length));
+    length.ok_or_else(|| format!("give a number from {} to {}", LENGTHS.start(), LENGTHS.end()))
+}
+
+impl Scale {
+    /// A time that is stated for the usual uplink, on this one.
+    fn stretch(&self, seconds: f64) -> Duration {
+        let slowness = USUAL_UPLINK.bits_per_second as f64 / self.uplink.bits_per_second as f64;
+        Duration::from_secs_f64(seconds * slowness)
+    }
+
+    fn count(&self, usual: u64) -> u64 {
+        (usual as f64 * self.length).ceil() as u64
+    }
+}
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Brief {
+    #[arg(long, value_enum, default_value_t = Case::Mixed)]
+    pub case: Case,
+    /// Chooses the project, and what everyone does
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[command(flatten)]
+    pub scale: Scale,
+}
+
+impl Brief {
+    /// The flags that describe this room to `rushes lab room`.
+    pub fn flags(&self) -> Vec<String> {
+        let Scale { people, uplink, length } = self.scale;
+        let mut flags = vec![
+            format!("--case={}", self.case.name()),
+            format!("--seed={}", self.seed),
+            format!("--uplink={uplink}"),
+            format!("--length={length}"),
+        ];
+        flags.extend(people.map(|people| format!("--people={people}")));
+        flags
+    }
+}
+
+pub struct Room {
+    pub brief: Brief,
+    shots: Vec<Shot>,
+    people: Vec<Person>,
+}
+
+impl Room {
+    pub fn people(&self) -> usize {
+        self.people.len()
+    }
+
+    pub fn project_bytes(&self) -> u64 {
+        self.shots.iter().map(Shot::size_bytes).sum()
+    }
+
+    /// What these people read, counting each byte once: the least that the uplink can carry.
+    pub fn distinct_bytes(&self, people: impl Iterator<Item = usize>) -> u64 {
+        let tasks = people.flat_map(|person| &self.people[person].tasks);
+        let visits: BTreeSet<_> = tasks.flat_map(|task| &task.visits).collect();
+        visits.iter().map(|visit| self.shots[visit.shot].frame_bytes(visit.frame)).sum()
+    }
+
+    /// By when everyone has come in.
+    pub fn last_arrival(&self) -> Duration {
+        self.people.iter().map(|person| person.arrives).max().unwrap_or_default()
+    }
+
+    /// Writes the project into `folder`, and returns when the last `close` has.
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        parallel::each(&self.shots, |shot| shot.write(folder)).map(drop)
+    }
+}

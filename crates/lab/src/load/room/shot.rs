@@ -1,0 +1,104 @@
+//! One shot of a room's project: numbered frames, or a clip that holds all of its frames.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+use crate::load::Content;
+use crate::load::save::close;
+use crate::units::MIB;
+
+/// Frames of a sequence differ in size by up to this part.
+const UNEVENNESS: u64 = 8;
+
+pub struct Shot {
+    /// Within the project.
+    pub folder: String,
+    pub layout: Layout,
+    pub frames: u64,
+    pub mean_frame_bytes: u64,
+    pub content: Content,
+}
+
+pub enum Layout {
+    Clip { name: String },
+    Sequence(Naming),
+}
+
+/// A frame's name is its number, padded with zeros, between two texts.
+pub struct Naming {
+    pub before: String,
+    pub first: u64,
+    pub digits: usize,
+    pub after: String,
+}
+
+/// Where a frame's bytes are, and what they must be.
+pub struct Span {
+    pub path: PathBuf,
+    pub offset: u64,
+    pub length_bytes: u64,
+    /// Of the whole file.
+    pub content: Content,
+}
+
+impl Shot {
+    pub fn is_clip(&self) -> bool {
+        matches!(self.layout, Layout::Clip { .. })
+    }
+
+    pub fn frame_bytes(&self, frame: u64) -> u64 {
+        let slack = self.mean_frame_bytes / UNEVENNESS;
+        match self.layout {
+            Layout::Clip { .. } => self.mean_frame_bytes,
+            Layout::Sequence(_) => {
+                self.mean_frame_bytes - slack / 2 + self.content.part(frame).number() % slack
+            }
+        }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        (0..self.frames).map(|frame| self.frame_bytes(frame)).sum()
+    }
+
+    pub fn span(&self, project: &Path, frame: u64) -> Span {
+        let (name, offset, content) = match &self.layout {
+            Layout::Clip { name } => (name.clone(), frame * self.mean_frame_bytes, self.content),
+            Layout::Sequence(Naming { before, first, digits, after }) => {
+                (format!("{before}{:0digits$}{after}", first + frame), 0, self.content.part(frame))
+            }
+        };
+        let path = project.join(&self.folder).join(name);
+        Span { path, offset, length_bytes: self.frame_bytes(frame), content }
+    }
+
+    pub fn write(&self, project: &Path) -> Result<()> {
+        let folder = project.join(&self.folder);
+        fs::create_dir_all(&folder)
+            .with_context(|| format!("cannot create {}", folder.display()))?;
+        let files = match self.layout {
+            Layout::Clip { .. } => {
+                vec![Span { length_bytes: self.size_bytes(), ..self.span(project, 0) }]
+            }
+            Layout::Sequence(_) => (0..self.frames).map(|at| self.span(project, at)).collect(),
+        };
+        files.iter().try_for_each(|file| {
+            file.write().with_context(|| format!("cannot write {}", file.path.display()))
+        })
+    }
+}
+
+impl Span {
+    fn write(&self) -> std::io::Result<()> {
+        let mut file = File::create(&self.path)?;
+        let mut buffer = memmap2::MmapMut::map_anon(MIB as usize)?;
+        for offset in (0..self.length_bytes).step_by(buffer.len()) {
+            let part = &mut buffer[..(self.length_bytes - offset).min(MIB) as usize];
+            self.content.fill(offset, part);
+            file.write_all(part)?;
+        }
+        close(file)
+    }
+}
