@@ -12,6 +12,7 @@ use std::fmt;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut, Bytes};
+use rushes_picture::Hint;
 
 use crate::{BlockError, BlockId, BlockKey, StudioSecret, buffers, compression};
 
@@ -100,6 +101,7 @@ impl VerifiedBlock {
         kind: BlockKind,
         children: &[Child],
         plain: &[u8],
+        _hint: &Hint,
     ) -> (Self, BlockKey) {
         assert!(plain.len() <= MAX_PLAIN_BYTES && children.len() <= MAX_ENTRIES);
         let compressed = compression::compress_if_it_pays(plain);

@@ -175,7 +175,7 @@ impl Index {
             plain.extend(key.iter().flat_map(|key| key.0).chain(height));
         }
         let children: Vec<Child> = self.entries.iter().filter_map(IndexEntry::child).collect();
-        VerifiedBlock::seal(secret, BlockKind::Index, &children, &plain)
+        VerifiedBlock::seal(secret, BlockKind::Index, &children, &plain, &Default::default())
     }
 
     fn parse(mut plain: Bytes, children: Vec<Child>) -> Result<Self, &'static str> {

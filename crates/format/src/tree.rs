@@ -1,6 +1,7 @@
 //! Writing files: data into blocks, and entries into a balanced tree of index blocks.
 
 use bytes::Bytes;
+use rushes_picture::Hint;
 
 use crate::{
     BlockKind, FileRef, Index, IndexEntry, StudioSecret, Target, TreeTooLarge, VerifiedBlock, cut,
@@ -22,7 +23,12 @@ impl Sealer {
 
     /// Seals up to [`crate::MAX_PLAIN_BYTES`] as a data block, whatever they are.
     pub fn seal_data(&self, data: &[u8]) -> (VerifiedBlock, IndexEntry) {
-        let (block, key) = VerifiedBlock::seal(&self.secret, BlockKind::Data, &[], data);
+        self.seal_data_hinted(data, &Hint::default())
+    }
+
+    /// As [`Self::seal_data`], and smaller if the hint is right.
+    pub fn seal_data_hinted(&self, data: &[u8], hint: &Hint) -> (VerifiedBlock, IndexEntry) {
+        let (block, key) = VerifiedBlock::seal(&self.secret, BlockKind::Data, &[], data, hint);
         let target = Target::Data { id: block.id(), key };
         (block, IndexEntry { length: data.len() as u64, target })
     }
