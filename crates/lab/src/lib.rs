@@ -17,4 +17,4 @@ pub mod studio;
 pub mod units;
 
 pub use command::{Command, run};
-pub use studio::{Lab, Links, Node, Role, Spec, TemporaryLab, Traffic};
+pub use studio::{Lab, Links, Node, Role, Spec, TemporaryLab, Traffic, Wiring};

@@ -14,6 +14,7 @@ mod spec;
 mod start;
 mod state;
 pub(crate) mod temporary;
+mod wiring;
 
 use std::ffi::OsStr;
 use std::fs;
@@ -33,6 +34,7 @@ pub use self::process::log_tail;
 pub use self::spec::{Links, OfficeSize, Spec};
 pub use self::state::{Node, Office, Role, State};
 pub use self::temporary::TemporaryLab;
+pub use self::wiring::Wiring;
 use crate::parallel;
 
 /// Long enough for `sync` or `warm` to move many gigabytes over a shaped link.

@@ -5,6 +5,8 @@
 //! store-1┴─ core router ══ uplink ══ soho router ┴─ soho-2
 //! ```
 //!
+//! The first office may also have switches, each with a trunk to its router.
+//!
 //! Sites are routed, not bridged. A bridge would need a neighbour entry for every pair of machines,
 //! which overflows the kernel's shared table long before 1,000 workstations. No namespace has a
 //! route to anything outside the lab.
@@ -27,6 +29,9 @@ use crate::units::{KIB, MIB, Rate};
 
 pub const PORT_INTERFACE: &str = "eth0";
 pub const UPLINK_INTERFACE: &str = "uplink";
+const TRUNK_INTERFACE: &str = "trunk";
+/// The site whose cables follow [`Wiring`](super::Wiring): the first office.
+pub const WIRED_SITE: usize = 1;
 const NAMESPACES: &str = "/run/netns";
 
 /// Both ends of every cable share this address, so frames arrive without ARP.
@@ -97,6 +102,26 @@ fn router(state: &State, site: usize) -> String {
     }
 }
 
+fn switches(state: &State) -> impl Iterator<Item = (usize, String)> {
+    (1..=state.spec.wiring.switch_count()).map(|number| (number, switch(state, number)))
+}
+
+fn switch(state: &State, number: usize) -> String {
+    format!("{}.switch{number}", router(state, WIRED_SITE))
+}
+
+/// Every namespace that is not a machine's.
+fn forwarders(state: &State) -> impl Iterator<Item = String> {
+    let routers = (0..=state.offices.len()).map(|site| router(state, site));
+    routers.chain(switches(state).map(|(_, switch)| switch))
+}
+
+/// The namespace that a node's cable leads to.
+fn plugged_into(state: &State, node: &Node) -> Result<String> {
+    let site = state.site(node.office.as_deref())?;
+    Ok(node.switch.map_or_else(|| router(state, site), |number| switch(state, number)))
+}
+
 /// The router's end of a node's cable.
 fn switch_port(state: &State, site: usize, node: &Node) -> String {
     format!("port{}", node.address.ip().to_bits() - state.addresses.host(site, 0).to_bits())
@@ -132,14 +157,35 @@ impl Lab {
         if !state.addresses.in_namespaces {
             return Ok(());
         }
-        for site in 0..=state.offices.len() {
-            let name = router(state, site);
+        for name in forwarders(state) {
             self.batch("ip", None, &format!("netns add {name}"))?;
             // The kernel accepts no gateway until the namespace has an address of its own.
             self.batch("ip", Some(&name), "link set lo up")?;
             inside(Some(&name), || Ok(fs::write("/proc/sys/net/ipv4/ip_forward", "1")?))?;
         }
-        (1..=state.offices.len()).try_for_each(|site| self.build_uplink(state, site))
+        (1..=state.offices.len()).try_for_each(|site| self.build_uplink(state, site))?;
+        switches(state).try_for_each(|(number, switch)| self.build_trunk(state, number, &switch))
+    }
+
+    fn build_trunk(&self, state: &State, number: usize, switch: &str) -> Result<()> {
+        let (router, device) = (router(state, WIRED_SITE), format!("{TRUNK_INTERFACE}{number}"));
+        let rate = state.spec.wiring.trunk.or(state.spec.links.port_rate());
+        let cable = format!(
+            "link add {device} {CABLE_END} type veth \
+             peer name {TRUNK_INTERFACE} {CABLE_END} netns {switch}\n"
+        );
+        self.batch("ip", Some(&router), &(cable + &bring_up(&device)))?;
+        self.batch("tc", Some(&router), &shaper(&device, rate, PORT_QUEUE))?;
+        let gateway = state.addresses.host(WIRED_SITE, 0);
+        let route = format!("route add default via {gateway} dev {TRUNK_INTERFACE} onlink");
+        self.batch("ip", Some(switch), &(bring_up(TRUNK_INTERFACE) + &route))?;
+        self.batch("tc", Some(switch), &shaper(TRUNK_INTERFACE, rate, PORT_QUEUE))
+    }
+
+    /// The bytes that have entered and left each switch over its trunk so far.
+    pub fn trunk_traffic(&self) -> Result<Vec<Traffic>> {
+        let state = self.state()?;
+        switches(&state).map(|(_, switch)| traffic(Some(&switch), Some(TRUNK_INTERFACE))).collect()
     }
 
     fn build_uplink(&self, state: &State, site: usize) -> Result<()> {
@@ -184,12 +230,18 @@ impl Lab {
         if !state.addresses.in_namespaces {
             return Ok(());
         }
-        let rate = state.spec.links.port_rate();
         parallel::each(nodes, |node| {
+            let rate = node.slow_port.or(state.spec.links.port_rate());
             let netns = node.netns.as_deref().context("a node has no namespace")?;
             let site = state.site(node.office.as_deref())?;
-            let (router, gateway) = (router(state, site), state.addresses.host(site, 0));
+            let gateway = state.addresses.host(site, 0);
             let (ip, port) = (node.address.ip(), switch_port(state, site, node));
+            if let Some(number) = node.switch {
+                let route =
+                    format!("route add {ip} via {gateway} dev {TRUNK_INTERFACE}{number} onlink");
+                self.batch("ip", Some(&router(state, site)), &route)?;
+            }
+            let router = plugged_into(state, node)?;
             let router_side = format!(
                 "netns add {netns}\n\
                  link add {port} {CABLE_END} type veth \
@@ -217,11 +269,11 @@ impl Lab {
         for node in self.nodes_named(names)? {
             let site = state.site(node.office.as_deref())?;
             let port = switch_port(&state, site, &node);
-            let script = match rate.or(state.spec.links.port_rate()) {
+            let script = match rate.or(node.slow_port).or(state.spec.links.port_rate()) {
                 None => format!("qdisc del dev {port} root"),
                 rate => shaper(&port, rate, PORT_QUEUE),
             };
-            self.batch("tc", Some(&router(&state, site)), &script)?;
+            self.batch("tc", Some(&plugged_into(&state, &node)?), &script)?;
         }
         Ok(())
     }
@@ -233,10 +285,10 @@ impl Lab {
             return self.set_firewall(after, &is);
         }
         for (verb, these, those) in [("add", &is, &was), ("del", &was, &is)] {
-            for Cut { range, router_site } in these.iter().filter(|cut| !those.contains(cut)) {
+            for Cut { range, router } in these.iter().filter(|cut| !those.contains(cut)) {
                 let script =
                     format!("rule {verb} from {range} blackhole\nrule {verb} to {range} blackhole");
-                self.batch("ip", Some(&router(after, *router_site)), &script)?;
+                self.batch("ip", Some(router), &script)?;
             }
         }
         Ok(())
@@ -263,8 +315,8 @@ impl Lab {
         if !state.addresses.in_namespaces {
             return if state.ever_cut { self.set_firewall(state, &[]) } else { Ok(()) };
         }
-        let routers = (0..=state.offices.len()).map(|site| router(state, site));
-        let names = state.nodes.iter().filter_map(|node| node.netns.clone()).chain(routers);
+        let names =
+            state.nodes.iter().filter_map(|node| node.netns.clone()).chain(forwarders(state));
         let present: Vec<String> =
             names.filter(|name| Path::new(NAMESPACES).join(name).exists()).collect();
         parallel::each(&present, |name| self.batch("ip", None, &format!("netns delete {name}")))
@@ -276,16 +328,16 @@ impl Lab {
 #[derive(PartialEq)]
 struct Cut {
     range: String,
-    router_site: usize,
+    router: String,
 }
 
 fn cuts(state: &State) -> Result<Vec<Cut>> {
     let offices = state.offices.iter().zip(1..).filter(|(office, _)| office.cut);
-    let offices = offices
-        .map(|(_, site)| Ok(Cut { range: state.addresses.site_range(site), router_site: 0 }));
+    let offices = offices.map(|(_, site)| {
+        Ok(Cut { range: state.addresses.site_range(site), router: router(state, 0) })
+    });
     let nodes = state.nodes.iter().filter(|node| node.cut).map(|node| {
-        let router_site = state.site(node.office.as_deref())?;
-        Ok(Cut { range: node.address.ip().to_string(), router_site })
+        Ok(Cut { range: node.address.ip().to_string(), router: plugged_into(state, node)? })
     });
     offices.chain(nodes).collect()
 }

@@ -10,6 +10,7 @@ use clap::builder::RangedU64ValueParser;
 use serde::{Deserialize, Serialize};
 
 use super::addresses::{MAX_MACHINES_PER_SITE, MAX_OFFICES};
+use super::wiring::Wiring;
 use crate::units::{GIB, Rate, parse_duration, parse_size};
 
 const MAX_HUBS: usize = 7;
@@ -38,6 +39,9 @@ pub struct Spec {
     pub cache_bytes: u64,
     #[command(flatten)]
     pub links: Links,
+    #[command(flatten)]
+    #[serde(default)]
+    pub wiring: Wiring,
     /// Give each workstation a tmpfs of this size in place of a folder on disk (needs root)
     #[arg(long = "tmpfs", value_parser = parse_size, value_name = "SIZE")]
     pub tmpfs_bytes: Option<u64>,
@@ -126,6 +130,7 @@ impl Spec {
             stores: 1,
             cache_bytes: 2 * GIB,
             links: Links::default(),
+            wiring: Wiring::default(),
             tmpfs_bytes: None,
             auto_warm: false,
             node_metrics: false,
@@ -135,6 +140,10 @@ impl Spec {
             environment: Vec::new(),
             binary: None,
         }
+    }
+
+    pub(super) fn needs_namespaces(&self) -> bool {
+        self.links.need_namespaces() || self.wiring.is_uneven()
     }
 
     pub(super) fn peers_in(&self, office: &str) -> usize {
@@ -148,6 +157,7 @@ impl Spec {
         ensure!(self.offices.len() <= MAX_OFFICES, "a lab has at most {MAX_OFFICES} offices");
         ensure!(self.links.rtt <= Some(MAX_RTT), "--rtt must be {MAX_RTT:?} or less");
         ensure!(self.tmpfs_bytes != Some(0), "--tmpfs 0 would have no limit: give a size");
+        self.wiring.check(self.links.port_rate())?;
         let mut names = BTreeSet::new();
         for OfficeSize { name, machines } in &self.offices {
             ensure!(
@@ -168,7 +178,7 @@ impl Spec {
         }
         ensure!(
             rustix::process::geteuid().is_root()
-                || !(self.links.need_namespaces() || self.tmpfs_bytes.is_some()),
+                || !(self.needs_namespaces() || self.tmpfs_bytes.is_some()),
             "shaped links, namespaces and --tmpfs need root: use sudo"
         );
         Ok(())

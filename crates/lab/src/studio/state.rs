@@ -12,9 +12,10 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::addresses::{Addresses, MAX_MACHINES_PER_SITE, METRICS_PORT, NODE_PORT};
-use super::network::{PORT_INTERFACE, UPLINK_INTERFACE};
+use super::network::{PORT_INTERFACE, UPLINK_INTERFACE, WIRED_SITE};
 use super::process::Process;
 use super::spec::Spec;
+use crate::units::Rate;
 
 const VERSION: u32 = 1;
 pub const FILE: &str = "lab.json";
@@ -42,6 +43,12 @@ pub struct Node {
     pub data: PathBuf,
     pub netns: Option<String>,
     pub interface: Option<String>,
+    /// Its switch, from 1, in an office that has several.
+    #[serde(default)]
+    pub switch: Option<usize>,
+    /// The rate of its port, if that is not the lab's usual one.
+    #[serde(default)]
+    pub slow_port: Option<Rate>,
     pub user: Option<String>,
     pub address: SocketAddrV4,
     pub metrics: Option<SocketAddrV4>,
@@ -104,7 +111,7 @@ pub struct State {
 
 impl State {
     pub(super) fn plan(dir: &Path, spec: &Spec, number: u8) -> Result<State> {
-        let addresses = Addresses { number, in_namespaces: spec.links.need_namespaces() };
+        let addresses = Addresses { number, in_namespaces: spec.needs_namespaces() };
         let offices = spec.offices.iter().map(|office| Office {
             name: office.name.clone(),
             netns: addresses.namespace(&format!("{}.router", office.name)),
@@ -149,7 +156,7 @@ impl State {
         role: Role,
         office: Option<&str>,
     ) -> Result<Node> {
-        let (stem, arguments) = match (role, office) {
+        let (stem, mut arguments) = match (role, office) {
             (Role::Hub, None) => ("hub".to_owned(), self.spec.hub_arguments.clone()),
             (Role::Store, None) => ("store".to_owned(), self.spec.store_arguments.clone()),
             (Role::Workstation, Some(office)) => {
@@ -162,7 +169,18 @@ impl State {
         let host = neighbours().count() + 1;
         ensure!(host <= MAX_MACHINES_PER_SITE, "there is no address left for another {stem}");
         let name = format!("{stem}-{}", neighbours().filter(|node| node.role == role).count() + 1);
-        let ip = self.addresses.host(self.site(office)?, host);
+        let site = self.site(office)?;
+        let ip = self.addresses.host(site, host);
+        let (mut switch, mut slow_port) = (None, None);
+        if site == WIRED_SITE {
+            let (wiring, workstations) = (&self.spec.wiring, self.spec.offices[0].machines);
+            switch = wiring.switch_of(host - 1);
+            if workstations.checked_sub(host).is_some_and(|after| after < wiring.slow_ports) {
+                slow_port = wiring.slow_port_rate(self.spec.links.port_rate());
+            }
+            let named = switch.filter(|_| wiring.name_switches);
+            arguments.extend(named.map(|switch| format!("--switch=switch-{switch}")));
+        }
         let node = Node {
             role,
             office: office.map(str::to_owned),
@@ -171,6 +189,8 @@ impl State {
             data: dir.join(DISKS).join(&name).join("data"),
             netns: self.addresses.namespace(&name),
             interface: self.addresses.in_namespaces.then(|| PORT_INTERFACE.to_owned()),
+            switch,
+            slow_port,
             user: office.map(|_| format!("user-{name}")),
             address: SocketAddrV4::new(ip, NODE_PORT),
             metrics: self.spec.node_metrics.then_some(SocketAddrV4::new(ip, METRICS_PORT)),

@@ -19,16 +19,21 @@ use super::{Report, Settings, meters};
 use crate::studio::check_memory;
 use crate::studio::s3::{Proxy, S3};
 use crate::units::{MIB, Rate, parse_duration, parse_size};
-use crate::{Lab, Links, Role, Spec, TemporaryLab};
+use crate::{Lab, Links, Role, Spec, TemporaryLab, Wiring};
 
 /// What a workstation's disk holds besides its cache.
 const DISK_OVERHEAD_BYTES: u64 = 128 * MIB;
+/// The most copies of the sequence that the idle machines hold between them.
+const IDLE_COPIES: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Workstations that read, each through its own mount
     #[arg(long, default_value_t = 16)]
     readers: usize,
+    /// Further workstations in the office, which read nothing. Slow ports go to these first
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    idle: usize,
     /// The size of the sequence
     #[arg(long = "size", default_value = "1GiB", value_parser = parse_size, value_name = "SIZE")]
     size_bytes: u64,
@@ -36,7 +41,7 @@ pub struct Arguments {
     #[arg(long = "frame-size", default_value = "12MB", value_parser = parse_size, value_name = "SIZE")]
     frame_bytes: u64,
     /// What to measure. Join words with +: file or frames; staggered (readers arrive over three
-    /// quarters of the floor's time); bystander; churn (5% are killed, frozen or cut off); warm
+    /// quarters of the floor's time); bystander; churn (5% of the office are killed, frozen or cut off); warm
     /// (`rushes warm` first); failover (the hub's leader is killed); download (a plain TCP stream of
     /// the same size starts beside the crowd); and one outage: restart (of the stores), uplink (cut),
     /// throttle (the bucket; needs `minio`), store-lost or store-frozen (one of two), or for a quarter
@@ -67,6 +72,8 @@ pub struct Arguments {
     #[arg(long)]
     tmpfs: bool,
     #[command(flatten)]
+    wiring: Wiring,
+    #[command(flatten)]
     settings: Settings,
 }
 
@@ -74,7 +81,10 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     let churn = arguments.cases.iter().any(|case| case.churn);
     ensure!(arguments.readers > usize::from(churn), "too few --readers: none would be left");
     let with_bystander = arguments.cases.iter().any(|case| case.bystander);
-    let machines = arguments.readers.saturating_add(usize::from(with_bystander));
+    let machines = arguments
+        .readers
+        .saturating_add(usize::from(with_bystander))
+        .saturating_add(arguments.idle);
     let outages = || arguments.cases.iter().filter_map(|case| case.outage);
     let stores = 1 + usize::from(outages().any(Outage::needs_second_store));
     let mut spec = arguments.settings.apply(Spec {
@@ -88,6 +98,7 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
             rtt: arguments.rtt,
             namespaces: true,
         },
+        wiring: arguments.wiring.clone(),
         ..Spec::new(&[(ROOM, machines), (ELSEWHERE, 1)])
     });
 
@@ -107,7 +118,8 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     }
     let lab = TemporaryLab::up_after(&spec, |lab| {
         if arguments.tmpfs {
-            check_memory(machines, disk_bytes)?;
+            // Idle machines hold little but their share of the office's copies.
+            check_memory(machines - arguments.idle + IDLE_COPIES.min(arguments.idle), disk_bytes)?;
             lab.workstations(ROOM)?
                 .iter()
                 .try_for_each(|node| lab.limit_disk(&node.name, disk_bytes))?;
@@ -139,6 +151,7 @@ fn measure(
     let floor = meters::floor(lab, &room[0], arguments.size_bytes)?;
     let mut report = Report::default();
     report.add("readers", arguments.readers);
+    report.add("idle_machines", arguments.idle);
     report.add("size_bytes", arguments.size_bytes);
     report.add("cache_bytes", spec.cache_bytes);
     report.add("caches_in_memory", arguments.tmpfs);

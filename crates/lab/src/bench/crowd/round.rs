@@ -18,6 +18,7 @@ use crate::bench::footage::{self, Footage, ROOM, Reader};
 use crate::bench::meters::{self, Floor, MachineLoad};
 use crate::load::{Sequence, Viewing};
 use crate::parallel::{self, sleep_until};
+use crate::studio::Traffic;
 use crate::studio::s3::Proxy;
 use crate::{Lab, Node, Role};
 
@@ -46,6 +47,7 @@ pub struct Round<'a> {
 struct Counters {
     uplink_bytes: u64,
     upload_bytes: Vec<u64>,
+    trunks: Vec<Traffic>,
     room_cpu_seconds: f64,
     store_cpu_seconds: f64,
 }
@@ -68,15 +70,15 @@ impl Round<'_> {
             lab.artist("warm", &footage.folder(&room[0]), &[])?;
         }
 
-        // Those that will be lost come first, and the bystander's machine, if any, last.
+        // Readers that will be lost come first, and the bystander's machine, if any, after the rest.
         room[..arguments.readers].shuffle(random);
-        let lost = if case.churn {
-            (arguments.readers as f64 * CHURN_FRACTION).ceil() as usize
-        } else {
-            0
-        };
-        let (leaving, staying) = room.split_at(lost);
-        let faults = self.plan_faults(leaving, random)?;
+        let first_idle = room.len() - arguments.idle;
+        room[first_idle..].shuffle(random);
+        let [lost, idle_lost] = [arguments.readers, arguments.idle]
+            .map(|count| (count as f64 * CHURN_FRACTION).ceil() as usize * usize::from(case.churn));
+        let staying = &room[lost..room.len() - idle_lost];
+        let leaving = [&room[..lost], &room[room.len() - idle_lost..]].concat();
+        let faults = self.plan_faults(&leaving, random)?;
         let outage = case.outage.map(|outage| (outage, random.random_range(FAULT_WINDOW)));
         staying.iter().try_for_each(meters::forget_peak_memory)?;
         let before = self.counters(staying)?;
@@ -194,6 +196,7 @@ impl Round<'_> {
             upload_bytes: parallel::each(machines, |node| {
                 Ok(self.lab.traffic(&node.name)?.tx_bytes)
             })?,
+            trunks: self.lab.trunk_traffic()?,
             room_cpu_seconds: machines.iter().map(meters::cpu_seconds).sum::<Result<f64>>()?,
             store_cpu_seconds: self
                 .lab
@@ -227,6 +230,11 @@ impl Round<'_> {
         report.add("uplink_bytes", uplink_bytes);
         report.add("uplink_over_one_copy", uplink_bytes as f64 / self.floor.uplink_bytes as f64);
         report.add("busiest_upload_over_size", uploads.max().unwrap_or(0) as f64 / size);
+        let trunks =
+            after.trunks.iter().zip(&before.trunks).map(|(after, before)| *after - *before);
+        if let Some(bytes) = trunks.map(|trunk| trunk.rx_bytes.max(trunk.tx_bytes)).max() {
+            report.add("busiest_trunk_over_size", bytes as f64 / size);
+        }
         report.add("slowest_first_byte_seconds", worst(|viewing| viewing.first_byte_seconds));
         report.add("longest_gap_seconds", worst(|viewing| viewing.longest_gap_seconds));
         report.add(
