@@ -94,7 +94,7 @@ impl Line {
             let connections = Arc::new(self.connect(&identity).await);
             self.state.send_modify(|state| state.connections = Some(connections.clone()));
             self.board.changes.notify_one();
-            // Priming may be what ended the last one, on a bad line or with a store of release 0.1.0.
+            // Priming may be what ended the last one, on a bad line.
             let mut is_priming = !was_lost_while_priming;
             let priming = async {
                 if is_priming {

@@ -63,7 +63,7 @@ pub enum Request {
     /// Answered by `Blocks` when readers are waiting for any, most urgent first.
     Wanted,
     /// Answered by `Blocks`: those of which the store needs a sound copy. The payload is its
-    /// [`Condition`], which earlier releases neither send nor read.
+    /// [`Condition`].
     Ping,
     /// Named objects hold the hub's backups, and only the hub may use them.
     PutObject {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, VerifiedBlock, codec};
-use rushes_wire::{Due, Message, Peer, Priority, Responder, RoundTrip, Server};
+use rushes_wire::{Due, Message, Peer, Place, Priority, Responder, RoundTrip, Server};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -60,19 +60,23 @@ struct Service {
     wanted: Arc<Wanted>,
     _following: Option<AbortOnDropHandle<()>>,
     uplinks: Mutex<HashMap<String, Arc<Uplink>>>,
-    transfers: Mutex<HashMap<(MachineId, TransferId), watch::Sender<Progress>>>,
+    transfers: Mutex<HashMap<(MachineId, TransferId), Reports>>,
 }
 
-/// What the other end has said about a transfer since it asked for it.
-#[derive(Clone, Copy)]
+/// Where to put what the other end says about a transfer after it has asked for it.
+struct Reports {
+    urgency: watch::Sender<Due>,
+    delivered_bytes: watch::Sender<u64>,
+}
+
 struct Progress {
-    due: Due,
-    delivered_bytes: u64,
+    urgency: watch::Receiver<Due>,
+    delivered_bytes: watch::Receiver<u64>,
 }
 
 /// One `Pull` or `Offer` in progress.
 struct Transfer<'a> {
-    progress: watch::Receiver<Progress>,
+    progress: Progress,
     responder: &'a Responder<Store>,
     uplink: Arc<Uplink>,
 }
@@ -109,31 +113,31 @@ impl Service {
     }
 
     /// Starts a transfer's record, or adds to it.
-    fn track(
-        &self,
-        from: MachineId,
-        request: &Message<Request>,
-    ) -> Option<(TransferId, watch::Receiver<Progress>)> {
+    fn track(&self, from: MachineId, request: &Message<Request>) -> Option<(TransferId, Progress)> {
         let mut transfers = self.transfers.lock();
         let mut start = |transfer, due| {
-            let (sender, progress) = watch::channel(Progress { due, delivered_bytes: 0 });
-            transfers.insert((from, transfer), sender);
-            Some((transfer, progress))
+            let reports =
+                Reports { urgency: watch::Sender::new(due), delivered_bytes: Default::default() };
+            let (urgency, delivered_bytes) =
+                (reports.urgency.subscribe(), reports.delivered_bytes.subscribe());
+            transfers.insert((from, transfer), reports);
+            Some((transfer, Progress { urgency, delivered_bytes }))
         };
-        let (transfer, due, bytes) = match request.head {
+        let (transfer, bytes) = match request.head {
             Request::Pull { transfer, due, .. } | Request::Offer { transfer, due, .. } => {
                 return start(transfer, due);
             }
             Request::Prime { transfer } => return start(transfer, Due::Warming),
-            Request::Hasten { transfer, due } => (transfer, Some(due), 0),
-            Request::Received { transfer, bytes } => (transfer, None, bytes),
-            Request::Put { transfer, .. } => (transfer, None, request.payload.len() as u64),
+            Request::Hasten { transfer, due } => {
+                transfers.get(&(from, transfer))?.urgency.send_modify(|old| *old = due.min(*old));
+                return None;
+            }
+            Request::Received { transfer, bytes } => (transfer, bytes),
+            Request::Put { transfer, .. } => (transfer, request.payload.len() as u64),
             _ => return None,
         };
-        transfers.get(&(from, transfer))?.send_modify(|progress| {
-            progress.due = due.unwrap_or(progress.due).min(progress.due);
-            progress.delivered_bytes = progress.delivered_bytes.saturating_add(bytes);
-        });
+        let delivered_bytes = &transfers.get(&(from, transfer))?.delivered_bytes;
+        delivered_bytes.send_modify(|sum| *sum = sum.saturating_add(bytes));
         None
     }
 
@@ -141,7 +145,7 @@ impl Service {
         &self,
         peer: &Peer,
         Message { head, payload }: Message<Request>,
-        progress: Option<watch::Receiver<Progress>>,
+        progress: Option<Progress>,
         responder: &Responder<Store>,
     ) -> Result<Option<(Response, Bytes)>> {
         let transfer = || {
@@ -225,17 +229,12 @@ impl Service {
         mut transfer: Transfer<'_>,
     ) -> Result<Option<Response>> {
         let uplink = transfer.uplink.clone();
-        let _room = loop {
-            let due = transfer.progress.borrow_and_update().due;
-            tokio::select! {
-                room = uplink.room_to_load(due).acquire() => break room?,
-                changed = transfer.progress.changed() => changed?,
-            }
-        };
-        let Some(block) = self.load(id, &mut transfer.progress).await? else {
+        let (place, urgency) = (uplink.down.place(transfer.due()), &transfer.progress.urgency);
+        let _room = uplink.room_to_load(urgency.clone()).await;
+        let Some(block) = self.load(id, urgency.clone()).await? else {
             return Ok(Some(Response::NotFound));
         };
-        transfer.send(block.bytes().clone()).await?;
+        transfer.send(block.bytes().clone(), place).await?;
         self.meter.count_sent(peer, &transfer.uplink, block.bytes().len());
         Ok(None)
     }
@@ -244,13 +243,13 @@ impl Service {
     async fn load(
         &self,
         id: BlockId,
-        progress: &mut watch::Receiver<Progress>,
+        mut urgency: watch::Receiver<Due>,
     ) -> Result<Option<VerifiedBlock>> {
         let mut arrivals = self.bucket.arrivals();
         if let Some(block) = self.bucket.get(id).await? {
             return Ok(Some(block));
         }
-        let want = self.wanted.add(id, progress.borrow().due);
+        let want = self.wanted.add(id, *urgency.borrow());
         // It may have been lost and not merely be on its way, so every office is asked for it.
         self.bucket.ask_offices_for(id);
         let mut despair = std::pin::pin!(self.wanted.despair());
@@ -262,7 +261,7 @@ impl Service {
                         return Ok(Some(block));
                     },
                 },
-                Ok(()) = progress.changed() => want.hasten(progress.borrow().due),
+                Ok(()) = urgency.changed() => want.hasten(*urgency.borrow()),
                 // It may have come through a store that this one cannot hear.
                 () = &mut despair => return self.bucket.get(id).await,
             }
@@ -282,7 +281,7 @@ impl Service {
         }
         self.wanted.handle_offered(transfer.due());
         let uplink = transfer.uplink.clone();
-        let turn = transfer.queue(&uplink.up, bytes);
+        let turn = transfer.queue(&uplink.up, uplink.up.place(transfer.due()), bytes);
         transfer.run(turn, bytes, MAX_SENDER_SILENCE, |_| (Response::Send, Bytes::new())).await?;
         Ok(None)
     }
@@ -290,11 +289,11 @@ impl Service {
 
 impl Transfer<'_> {
     fn due(&self) -> Due {
-        self.progress.borrow().due
+        *self.progress.urgency.borrow()
     }
 
-    fn queue<'a>(&self, direction: &'a Direction, bytes: u64) -> Turn<'a> {
-        direction.request(self.responder.remote_address(), self.path(), self.due(), bytes)
+    fn queue<'a>(&self, direction: &'a Direction, place: Place, bytes: u64) -> Turn<'a> {
+        direction.request(self.responder.remote_address(), self.path(), place, bytes)
     }
 
     fn path(&self) -> RoundTrip {
@@ -302,9 +301,9 @@ impl Transfer<'_> {
     }
 
     /// Sends the bytes in pieces, as the office's uplink has room for them.
-    async fn send(&mut self, mut unsent: Bytes) -> Result<()> {
+    async fn send(&mut self, mut unsent: Bytes, place: Place) -> Result<()> {
         let (uplink, block_bytes) = (self.uplink.clone(), unsent.len() as u64);
-        let turn = self.queue(&uplink.down, block_bytes);
+        let turn = self.queue(&uplink.down, place, block_bytes);
         let piece = |bytes: u64| (Response::Piece { block_bytes }, unsent.split_to(bytes as usize));
         self.run(turn, block_bytes, MAX_RECEIVER_SILENCE, piece).await
     }
@@ -320,7 +319,11 @@ impl Transfer<'_> {
         let mut delivered_bytes = 0;
         let mut delay = self.path();
         // Pieces stay in one lane of the connection, so that they arrive in order.
-        let lane = if self.due() < Due::NEXT { Priority::Waiting } else { Priority::Streaming };
+        let lane = if matches!(self.due(), Due::Now { .. }) {
+            Priority::Waiting
+        } else {
+            Priority::Streaming
+        };
         while delivered_bytes < total_bytes {
             let patience = turn.patience(max_silence, delay);
             tokio::select! {
@@ -335,16 +338,13 @@ impl Transfer<'_> {
                         }
                     }
                 }
-                changed = self.progress.changed() => {
+                changed = self.progress.delivered_bytes.changed() => {
                     changed?;
-                    let progress = *self.progress.borrow_and_update();
-                    turn.hasten(progress.due);
-                    if progress.delivered_bytes > delivered_bytes {
-                        delay = self.path();
-                        turn.delivered(progress.delivered_bytes - delivered_bytes, delay);
-                        delivered_bytes = progress.delivered_bytes;
-                    }
+                    let sum = *self.progress.delivered_bytes.borrow_and_update();
+                    delay = self.path();
+                    turn.delivered(sum - std::mem::replace(&mut delivered_bytes, sum), delay);
                 }
+                Ok(()) = self.progress.urgency.changed() => turn.hasten(self.due()),
                 () = tokio::time::sleep(patience) => turn.silent(patience),
             }
         }
@@ -355,7 +355,8 @@ impl Transfer<'_> {
 async fn prime(mut transfer: Transfer<'_>) -> Result<Option<Response>> {
     let uplink = transfer.uplink.clone();
     let _room = uplink.room_to_prime.acquire().await?;
-    transfer.send(Bytes::from_static(&PADDING)).await.map(|()| None)
+    let place = uplink.down.place(transfer.due());
+    transfer.send(Bytes::from_static(&PADDING), place).await.map(|()| None)
 }
 
 async fn unless_cancelled(

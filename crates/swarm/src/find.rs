@@ -328,11 +328,7 @@ async fn get(
     mut urgency: watch::Receiver<Due>,
 ) -> Finding {
     let (links, transfers, started) = (&swarm.0.links, &swarm.0.transfers, Instant::now());
-    let _turn = tokio::select! {
-        biased;
-        _ = urgency.wait_for(|due| due.is_pressing()) => None,
-        turn = transfers.patient_turns.acquire() => turn.ok(),
-    };
+    let _turn = transfers.patient_turns.enter(&mut urgency, Due::is_pressing).await;
     let request = Request::Get { id, due: *urgency.borrow() };
     match links.ask(source, request, Bytes::new(), Priority::Waiting).await {
         Ok(reply) if matches!(reply.head, Response::No) => return Finding::Nothing,

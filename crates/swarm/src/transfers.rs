@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rushes_format::MachineId;
-use tokio::sync::Semaphore;
+use rushes_wire::Gate;
 
 use crate::Swarm;
 use crate::rules::search::is_own_fault;
@@ -20,7 +20,7 @@ const PATIENT_GETS_AT_ONCE: usize = 6;
 const PASS_OVER_TIME: Duration = Duration::from_secs(5);
 
 pub(crate) struct Transfers {
-    pub patient_turns: Semaphore,
+    pub patient_turns: Gate,
     /// A moving average of how long a `Get` takes.
     usual_micros: AtomicU64,
     overdue_at: Mutex<HashMap<MachineId, Instant>>,
@@ -30,7 +30,7 @@ pub(crate) struct Transfers {
 impl Default for Transfers {
     fn default() -> Self {
         Self {
-            patient_turns: Semaphore::new(PATIENT_GETS_AT_ONCE),
+            patient_turns: Gate::new(PATIENT_GETS_AT_ONCE),
             usual_micros: AtomicU64::new(0),
             overdue_at: Mutex::default(),
             unheard_since: Mutex::default(),

@@ -32,6 +32,9 @@ const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(1);
 /// On a LAN a whole window fits in a switch's queue. BBR would pace it regardless, with timers that
 /// cost more than the encryption. Reno is open to every user, and on a LAN CUBIC imitates it.
 const LAN_CONGESTION_CONTROL: &[u8] = b"reno";
+/// A connection is idle between blocks, after which a loss-based control starts slowly every time.
+/// BBR is open to every user, if the kernel has it loaded.
+const LONG_PATH_CONGESTION_CONTROL: &[u8] = b"bbr";
 /// Under a millisecond of a LAN, and enough that a sender is seldom woken to go on with a block.
 const MAX_UNSENT_BYTES_ON_LAN: u32 = 512 << 10;
 /// rustls may be holding this much of the promised bytes, as a record that is not yet whole.
@@ -94,8 +97,10 @@ impl Socket {
             options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES_ON_LAN)?;
         } else {
             options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-            let machines_own = SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?;
-            options.set_tcp_congestion(&machines_own)?;
+            if options.set_tcp_congestion(LONG_PATH_CONGESTION_CONTROL).is_err() {
+                let machines_own = SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?;
+                options.set_tcp_congestion(&machines_own)?;
+            }
         }
         Ok(Self { stream, is_lan, wake_bytes: 1, buffer: Vec::new(), consumed: 0, gauge })
     }

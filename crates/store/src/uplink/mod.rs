@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rushes_wire::{Due, RoundTrip};
+use rushes_wire::{Due, Gate, Pass, Place, RoundTrip};
 use schedule::{ConnectionId, Grain, Schedule, Ticket};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 /// Blocks read from the bucket and waiting for the link, for each class. This bounds the store's
 /// memory, and hides the bucket's latency.
@@ -24,7 +24,7 @@ pub struct Uplink {
     pub down: Direction,
     pub up: Direction,
     pub room_to_prime: Semaphore,
-    loading: [Semaphore; Due::CLASSES],
+    loading: [Gate; Due::CLASSES],
 }
 
 #[derive(Clone)]
@@ -60,27 +60,38 @@ impl Uplink {
             down: Direction { queue: queue(Grain::Pieces), opposite: Some(up.clone()) },
             up: Direction { queue: up, opposite: None },
             room_to_prime: Semaphore::new(MAX_PRIMED_AT_ONCE),
-            loading: std::array::from_fn(|_| Semaphore::new(MAX_LOADED_BLOCKS)),
+            loading: std::array::from_fn(|_| Gate::new(MAX_LOADED_BLOCKS)),
         }
     }
 
-    pub fn room_to_load(&self, due: Due) -> &Semaphore {
-        &self.loading[due.class()]
+    /// Each class has room of its own, or blocks that are seldom given a turn would fill it all.
+    pub async fn room_to_load(&self, mut urgency: watch::Receiver<Due>) -> Pass<'_> {
+        loop {
+            let class = urgency.borrow().class();
+            let has_risen = |due: Due| due.class() != class;
+            if let Some(pass) = self.loading[class].enter(&mut urgency, has_risen).await {
+                return pass;
+            }
+        }
     }
 }
 
 impl Direction {
+    pub fn place(&self, due: Due) -> Place {
+        self.queue.lock().schedule.place(due)
+    }
+
     pub fn request(
         &self,
         connection: ConnectionId,
         path: RoundTrip,
-        due: Due,
+        place: Place,
         bytes: u64,
     ) -> Turn<'_> {
         let (sender, grants) = mpsc::unbounded_channel();
         let ticket = {
             let Queue { schedule, senders, .. } = &mut *self.queue.lock();
-            let ticket = schedule.handle_request(Instant::now(), connection, path, due, bytes);
+            let ticket = schedule.handle_request(Instant::now(), connection, path, place, bytes);
             senders.insert(ticket, sender);
             ticket
         };

@@ -1,11 +1,12 @@
-//! The order in which an office's transfers cross its uplink: by due, then by arrival.
+//! Which of an office's transfers may cross its uplink next: the first in the [`Order`] for which
+//! its connection and the [`Window`] have room.
 //!
 //! Pure. After any `handle_*` call, call `poll_grant` until it returns nothing.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use rushes_wire::{Due, RoundTrip};
+use rushes_wire::{Due, Order, Place, RoundTrip};
 
 use super::window::{SHORT_ROUND_TRIP, Window};
 
@@ -34,10 +35,16 @@ pub enum Grain {
 
 struct Transfer {
     connection: ConnectionId,
-    due: Due,
+    place: Place,
     ungranted_bytes: u64,
     in_flight_bytes: u64,
     last_grant: u64,
+}
+
+impl Transfer {
+    fn urgent_bytes(&self) -> u64 {
+        if self.place.is_due_now() { self.in_flight_bytes } else { 0 }
+    }
 }
 
 #[derive(Default)]
@@ -57,10 +64,12 @@ pub struct Schedule {
     window: Window,
     transfers: BTreeMap<Ticket, Transfer>,
     connections: BTreeMap<ConnectionId, Connection>,
-    ready: BTreeMap<(Due, Ticket), ConnectionId>,
+    ready: Order<(Ticket, ConnectionId)>,
     /// Until then the link's queue is kept short, for a program that waits or has just waited.
     making_way_until: Option<Instant>,
     in_flight_bytes: u64,
+    /// The part of it that is due now.
+    urgent_bytes: u64,
     tickets_issued: u64,
     paused_until: Option<Instant>,
     grants: u64,
@@ -75,9 +84,10 @@ impl Schedule {
             window: Window::new(base_delay),
             transfers: BTreeMap::new(),
             connections: BTreeMap::new(),
-            ready: BTreeMap::new(),
+            ready: Order::default(),
             making_way_until: None,
             in_flight_bytes: 0,
+            urgent_bytes: 0,
             tickets_issued: 0,
             paused_until: None,
             grants: 0,
@@ -86,12 +96,17 @@ impl Schedule {
         }
     }
 
+    /// Taken when a transfer is asked for, so that a slow bucket does not cost it its turn.
+    pub fn place(&mut self, due: Due) -> Place {
+        self.ready.place(due)
+    }
+
     pub fn handle_request(
         &mut self,
         now: Instant,
         connection: ConnectionId,
         path: RoundTrip,
-        due: Due,
+        place: Place,
         bytes: u64,
     ) -> Ticket {
         self.tickets_issued += 1;
@@ -101,14 +116,21 @@ impl Schedule {
         self.connections.entry(connection).or_insert_with(new).transfers += 1;
         self.insert(
             ticket,
-            Transfer { connection, due, ungranted_bytes: bytes, in_flight_bytes: 0, last_grant: 0 },
+            Transfer {
+                connection,
+                place,
+                ungranted_bytes: bytes,
+                in_flight_bytes: 0,
+                last_grant: 0,
+            },
         );
         self.measure(ticket, path);
         ticket
     }
 
     pub fn handle_hasten(&mut self, ticket: Ticket, due: Due) {
-        self.update(ticket, |transfer| transfer.due = transfer.due.min(due));
+        let place = self.place(due);
+        self.update(ticket, |transfer| transfer.place = transfer.place.min(place));
     }
 
     pub fn handle_delivered(&mut self, now: Instant, ticket: Ticket, bytes: u64, path: RoundTrip) {
@@ -157,19 +179,20 @@ impl Schedule {
 
     /// The transfer that may move next, and how many bytes of it.
     pub fn poll_grant(&mut self, now: Instant) -> Option<(Ticket, u64)> {
-        // A program that waits for a first byte need not wait for the window, nor for its connection.
-        let is_first_byte = |due: Due| matches!(due, Due::Now { .. });
-        let (&(due, ticket), _) = self.ready.iter().find(|((due, _), id)| {
-            let connection = &self.connections[*id];
+        // What is due now waits for neither the pace nor its connection, until it is a stream itself.
+        let may_rush = self.urgent_bytes < self.window.bytes_beside_waiting();
+        let is_rushed = |place: Place| may_rush && place.is_due_now();
+        let (place, &(ticket, _)) = self.ready.iter().find(|(place, (_, id))| {
+            let connection = &self.connections[id];
             let has_room = connection.in_flight_bytes < connection.allowance_bytes;
-            !connection.stalled && (has_room || is_first_byte(*due))
+            !connection.stalled && (has_room || is_rushed(*place))
         })?;
-        let limit = match due {
-            Due::Now { .. } => 2 * self.window.bytes(),
-            _ if self.making_way_until.is_some_and(|until| now < until) => {
-                self.window.bytes_beside_waiting()
-            }
-            _ => self.window.bytes(),
+        let limit = if is_rushed(place) {
+            2 * self.window.bytes()
+        } else if self.making_way_until.is_some_and(|until| now < until) {
+            self.window.bytes_beside_waiting()
+        } else {
+            self.window.bytes()
         };
         let transfer = &self.transfers[&ticket];
         let mut granted = transfer.ungranted_bytes;
@@ -183,13 +206,14 @@ impl Schedule {
             // A whole block is counted until its last byte, so one more must already be moving.
             Grain::Whole => self.in_flight_bytes < limit + granted,
         };
-        let is_due = is_first_byte(due) || self.paused_until.is_none_or(|until| until <= now);
+        let is_due = is_rushed(place) || self.paused_until.is_none_or(|until| until <= now);
         (has_room && is_due).then(|| {
             let from = self.paused_until.unwrap_or(now).max(now - MAX_BURST);
             self.paused_until = Some(from + self.window.pause_after(granted));
-            if is_first_byte(due) && self.grain == Grain::Pieces {
+            if place.is_due_now() && self.grain == Grain::Pieces {
                 self.making_way_until = Some(now + MAKING_WAY_TIME);
             }
+            self.ready.handle_moved(place, granted);
             self.grants += 1;
             let grant = self.grants;
             self.update(ticket, |transfer| {
@@ -197,14 +221,7 @@ impl Schedule {
                 transfer.ungranted_bytes -= granted;
                 transfer.in_flight_bytes += granted;
             });
-            tracing::trace!(
-                ?ticket,
-                ?due,
-                granted,
-                in_flight = self.in_flight_bytes,
-                ready = self.ready.len(),
-                "granted"
-            );
+            tracing::trace!(?ticket, ?place, granted, in_flight = self.in_flight_bytes, "granted");
             (ticket, granted)
         })
     }
@@ -272,14 +289,16 @@ impl Schedule {
             self.in_flight_bytes += transfer.in_flight_bytes;
         }
         if transfer.ungranted_bytes > 0 {
-            self.ready.insert((transfer.due, ticket), transfer.connection);
+            self.ready.insert(transfer.place, (ticket, transfer.connection));
         }
+        self.urgent_bytes += transfer.urgent_bytes();
         self.transfers.insert(ticket, transfer);
     }
 
     fn remove(&mut self, ticket: Ticket) -> Option<Transfer> {
         let transfer = self.transfers.remove(&ticket)?;
-        self.ready.remove(&(transfer.due, ticket));
+        self.ready.remove(transfer.place);
+        self.urgent_bytes -= transfer.urgent_bytes();
         let connection = self.connection(transfer.connection);
         connection.in_flight_bytes -= transfer.in_flight_bytes;
         if !connection.stalled {

@@ -12,6 +12,22 @@ const WARM: RoundTrip = RoundTrip {
     resent_bytes: 0,
 };
 
+const AHEAD: Due = Due::Share { behind: 16 * MIB };
+
+impl Schedule {
+    fn request(
+        &mut self,
+        now: Instant,
+        id: ConnectionId,
+        path: RoundTrip,
+        due: Due,
+        bytes: u64,
+    ) -> Ticket {
+        let place = self.place(due);
+        self.handle_request(now, id, path, place, bytes)
+    }
+}
+
 fn grants(schedule: &mut Schedule) -> Vec<(Ticket, u64)> {
     let mut now = Instant::now();
     let next = || {
@@ -28,15 +44,7 @@ fn machine(port: u16) -> ConnectionId {
 fn crowded() -> (Schedule, Vec<Ticket>) {
     let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
     let crowd = (0..32)
-        .map(|n| {
-            schedule.handle_request(
-                Instant::now(),
-                machine(n % 31),
-                WARM,
-                Due::Share { behind: 16 << 20 },
-                MIB,
-            )
-        })
+        .map(|n| schedule.request(Instant::now(), machine(n % 31), WARM, AHEAD, MIB))
         .collect();
     grants(&mut schedule);
     (schedule, crowd)
@@ -45,17 +53,17 @@ fn crowded() -> (Schedule, Vec<Ticket>) {
 #[test]
 fn a_waiting_program_overtakes_a_crowd() {
     let (mut schedule, _) = crowded();
-    let bystander = schedule.handle_request(Instant::now(), None, WARM, Due::NOW, 100_000);
+    let bystander = schedule.request(Instant::now(), None, WARM, Due::NOW, 100_000);
     assert_eq!(grants(&mut schedule), [(bystander, 100_000)]);
 }
 
 #[test]
 fn the_queue_is_kept_short_while_a_program_waits_and_refills_afterwards() {
     let (mut schedule, now) = (Schedule::new(Grain::Pieces, Duration::ZERO), Instant::now());
-    let root = schedule.handle_request(now, None, WARM, Due::NOW, 1);
+    let root = schedule.request(now, None, WARM, Due::NOW, 1);
     assert_eq!(schedule.poll_grant(now), Some((root, 1)));
     schedule.handle_end(root);
-    schedule.handle_request(now, machine(1), WARM, Due::NEXT, MIB);
+    schedule.request(now, machine(1), WARM, Due::NEXT, MIB);
     let mut granted_at =
         |now| std::iter::from_fn(|| schedule.poll_grant(now)).map(|(_, bytes)| bytes).sum::<u64>();
     assert_eq!(granted_at(now), 2 * SMALL_PIECE);
@@ -63,7 +71,7 @@ fn the_queue_is_kept_short_while_a_program_waits_and_refills_afterwards() {
 }
 
 #[test]
-fn a_hastend_pull_goes_next() {
+fn a_hastened_pull_goes_next() {
     let (mut schedule, crowd) = crowded();
     schedule.handle_hasten(crowd[20], Due::NEXT);
     schedule.handle_end(crowd[0]);
@@ -100,15 +108,7 @@ fn a_machine_with_a_slow_port_gets_one_piece_at_a_time_and_is_not_waited_for() {
 #[test]
 fn waiting_behind_a_moving_queue_is_not_a_stall() {
     let mut schedule = Schedule::new(Grain::Pieces, Duration::ZERO);
-    let mut request = || {
-        schedule.handle_request(
-            Instant::now(),
-            None,
-            WARM,
-            Due::Share { behind: 16 << 20 },
-            SMALL_PIECE,
-        )
-    };
+    let mut request = || schedule.request(Instant::now(), None, WARM, AHEAD, SMALL_PIECE);
     let (crowd, now): (Vec<_>, _) = ((0..64).map(|_| request()).collect(), Instant::now());
     grants(&mut schedule);
     schedule.handle_delivered(now, crowd[0], SMALL_PIECE, WARM);
@@ -123,16 +123,7 @@ fn cold_connections_on_a_long_link_share_the_window() {
     let cold = RoundTrip { smoothed: minimum, minimum, window_bytes: 14_480, ..WARM };
     let mut schedule = Schedule::new(Grain::Pieces, minimum);
     let crowd = (0..16).map(|port| {
-        (
-            schedule.handle_request(
-                Instant::now(),
-                machine(port),
-                cold,
-                Due::Share { behind: 16 << 20 },
-                MIB,
-            ),
-            SMALL_PIECE,
-        )
+        (schedule.request(Instant::now(), machine(port), cold, AHEAD, MIB), SMALL_PIECE)
     });
     let expected: Vec<_> = crowd.collect();
     assert_eq!(grants(&mut schedule), expected);
@@ -162,9 +153,7 @@ impl Link {
         let mut path = RoundTrip { smoothed: base, minimum, window_bytes: 1 << 30, ..WARM };
         let blocks = (bytes_per_s * 20.0) as u64 / MIB;
         let start = Instant::now();
-        (0..blocks).for_each(|_| {
-            _ = schedule.handle_request(start, None, path, Due::Share { behind: 16 << 20 }, MIB)
-        });
+        (0..blocks).for_each(|_| _ = schedule.request(start, None, path, AHEAD, MIB));
         let (mut now, mut link_free, mut queue) = (start, start, Duration::ZERO);
         let mut unsent_bytes = blocks * MIB;
         let (mut flying, mut next_small_file) = (VecDeque::new(), start);
@@ -178,7 +167,7 @@ impl Link {
             };
             if has_bystander && unsent_bytes > 0 && now >= next_small_file {
                 next_small_file = now + Duration::from_millis(50);
-                schedule.handle_request(now, None, path, Due::NOW, 1000);
+                schedule.request(now, None, path, Due::NOW, 1000);
                 unsent_bytes += 1000;
             }
             while let Some((ticket, bytes)) = schedule.poll_grant(now) {
