@@ -65,6 +65,9 @@ pub struct Settings {
     /// The `rushes` that the nodes run, to measure another build [default: this one]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
+    /// The default TCP congestion control of the lab's machines, such as reno [default: this machine's]
+    #[arg(long, value_name = "NAME")]
+    congestion: Option<String>,
     /// Keep the nodes' logs, as after a failure
     #[arg(long)]
     keep_logs: bool,
@@ -73,7 +76,7 @@ pub struct Settings {
 impl Settings {
     pub(crate) fn apply(&self, mut spec: Spec) -> Spec {
         spec.mount_arguments.extend(self.mount_arguments.iter().cloned());
-        Spec { binary: self.binary.clone(), ..spec }
+        Spec { binary: self.binary.clone(), congestion: self.congestion.clone(), ..spec }
     }
 
     pub(crate) fn finish(&self, lab: &TemporaryLab, result: Result<Report>) -> Result<Report> {

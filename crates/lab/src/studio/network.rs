@@ -257,6 +257,12 @@ impl Lab {
                 bring_up(PORT_INTERFACE)
             );
             self.batch("ip", Some(netns), &node_side)?;
+            if let Some(name) = &state.spec.congestion {
+                let set = || Ok(fs::write("/proc/sys/net/ipv4/tcp_congestion_control", name)?);
+                inside(Some(netns), set).with_context(|| {
+                    format!("{name:?} is not in net.ipv4.tcp_allowed_congestion_control")
+                })?;
+            }
             self.batch("tc", Some(netns), &shaper(PORT_INTERFACE, rate, PORT_QUEUE))
         })
         .map(drop)

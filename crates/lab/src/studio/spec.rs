@@ -42,6 +42,9 @@ pub struct Spec {
     #[command(flatten)]
     #[serde(default)]
     pub wiring: Wiring,
+    /// The default TCP congestion control of the lab's namespaces, such as reno [default: this machine's]
+    #[arg(long, value_name = "NAME")]
+    pub congestion: Option<String>,
     /// Give each workstation a tmpfs of this size in place of a folder on disk (needs root)
     #[arg(long = "tmpfs", value_parser = parse_size, value_name = "SIZE")]
     pub tmpfs_bytes: Option<u64>,
@@ -131,6 +134,7 @@ impl Spec {
             cache_bytes: 2 * GIB,
             links: Links::default(),
             wiring: Wiring::default(),
+            congestion: None,
             tmpfs_bytes: None,
             auto_warm: false,
             node_metrics: false,
@@ -158,6 +162,10 @@ impl Spec {
         ensure!(self.links.rtt <= Some(MAX_RTT), "--rtt must be {MAX_RTT:?} or less");
         ensure!(self.tmpfs_bytes != Some(0), "--tmpfs 0 would have no limit: give a size");
         self.wiring.check(self.links.port_rate())?;
+        ensure!(
+            self.congestion.is_none() || self.links.need_namespaces(),
+            "--congestion is set in the lab's namespaces: add --namespaces"
+        );
         let mut names = BTreeSet::new();
         for OfficeSize { name, machines } in &self.offices {
             ensure!(
