@@ -205,6 +205,17 @@ fn the_crowd_benchmark_strikes_its_outages_and_nobody_fails() {
     assert_eq!(report["file+store-lost"]["bytes_checked"], 4 * 48 * MIB);
 }
 
+#[test]
+fn a_mixed_room_reads_only_right_bytes_while_machines_fail() {
+    let room = ["--people=6", "--idle=3", "--lose=3", "--length=0.1", "--switches=2"];
+    let report = bench(&[&["morning", "--case=mixed"], &room[..]].concat());
+    let figure = |name: &str| report["mixed"][name].as_f64().unwrap();
+    assert_eq!(figure("machines_lost"), 3.0);
+    assert!(figure("people") >= 3.0 && figure("busiest_trunk_bytes") > 0.0, "{report}");
+    assert!(figure("bytes_checked") >= figure("distinct_bytes"), "{report}");
+    assert!(figure("uplink_over_distinct_bytes") >= 1.0, "the room was not cold: {report}");
+}
+
 fn bench(arguments: &[&str]) -> Value {
     serde_json::from_str(&succeed(rushes(&["lab", "bench"]).args(arguments).arg("--json"))).unwrap()
 }

@@ -1,22 +1,29 @@
 //! `bench morning`: rooms drawn from a seed, each person on a workstation of their own.
 
-use std::process::{Command, Stdio};
+mod losses;
+
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 
+use self::losses::Losses;
 use super::footage::{self, AUTHOR, ELSEWHERE, ROOM};
 use super::meters::{self, MachineLoad};
 use super::{Report, Settings};
 use crate::load::room::{Brief, Case, Diary, Outside, Room, Scale};
 use crate::studio::log_tail;
 use crate::units::{MIB, Rate, parse_duration, parse_size};
-use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
+use crate::{Lab, Links, Node, Spec, TemporaryLab, Wiring, parallel};
 
 const PROJECT: &str = "morning";
 /// What a workstation's disk holds besides its cache.
 const DISK_OVERHEAD_BYTES: u64 = 128 * MIB;
+/// The most copies of the project that the idle machines hold between them.
+const IDLE_COPIES: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,6 +36,15 @@ pub struct Arguments {
     cases: Vec<Case>,
     #[command(flatten)]
     scale: Scale,
+    /// Further workstations, at which nobody sits [default: twice the people in `mixed`, else none]
+    #[arg(long, value_name = "N")]
+    idle: Option<u16>,
+    /// Kill, freeze or cut off this many machines at the peak [default: 5% in `mixed`, else none]
+    #[arg(long, value_name = "N")]
+    lose: Option<usize>,
+    /// Do without ffmpeg and oiiotool, which some people in `mixed` run
+    #[arg(long)]
+    no_tools: bool,
     /// How many times to measure each case, each time with the next seed
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     rounds: u16,
@@ -44,6 +60,8 @@ pub struct Arguments {
     #[arg(long)]
     tmpfs: bool,
     #[command(flatten)]
+    wiring: Wiring,
+    #[command(flatten)]
     settings: Settings,
 }
 
@@ -58,7 +76,11 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
         let rounds = (0..arguments.rounds).map(|round| {
             let seed = seed.wrapping_add(round.into());
             eprintln!("{}, seed {seed}", case.name());
-            in_fresh_lab(&arguments, &Room::draw(Brief { case, seed, scale: arguments.scale }))
+            let tools = case == Case::Mixed && !arguments.no_tools;
+            in_fresh_lab(
+                &arguments,
+                &Room::draw(Brief { case, seed, tools, scale: arguments.scale }),
+            )
         });
         let mut section = Report::default();
         section.add_rounds(rounds.collect::<Result<_>>()?);
@@ -68,7 +90,11 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
 }
 
 fn in_fresh_lab(arguments: &Arguments, room: &Room) -> Result<Report> {
-    let machines = room.people();
+    let is_mixed = usize::from(room.brief.case == Case::Mixed);
+    let idle = arguments.idle.map_or(2 * room.people() * is_mixed, usize::from);
+    let machines = room.people() + idle;
+    let losses =
+        Losses::draw(room, machines, arguments.lose.unwrap_or(machines.div_ceil(20) * is_mixed))?;
     let spec = arguments.settings.apply(Spec {
         cache_bytes: arguments.cache_bytes,
         links: Links {
@@ -77,25 +103,27 @@ fn in_fresh_lab(arguments: &Arguments, room: &Room) -> Result<Report> {
             rtt: Some(arguments.rtt),
             ..Links::default()
         },
+        wiring: arguments.wiring.clone(),
         ..Spec::new(&[(ROOM, machines), (ELSEWHERE, 1)])
     });
     let disk_bytes = spec.cache_bytes.saturating_add(DISK_OVERHEAD_BYTES);
-    let caches = if arguments.tmpfs { 0 } else { machines as u64 };
-    let cached_bytes = disk_bytes.min(room.project_bytes()).saturating_mul(caches);
+    let caches = room.people() + idle.min(IDLE_COPIES);
+    let held_bytes = disk_bytes.min(room.project_bytes());
+    let cached_bytes = if arguments.tmpfs { 0 } else { held_bytes.saturating_mul(caches as u64) };
     meters::check_disk(cached_bytes.saturating_add(2 * room.project_bytes()))?;
     let lab = TemporaryLab::up_after(&spec, |lab| {
         if arguments.tmpfs {
-            crate::studio::check_memory(machines, disk_bytes)?;
+            crate::studio::check_memory(caches, held_bytes)?;
             lab.workstations(ROOM)?
                 .iter()
                 .try_for_each(|node| lab.limit_disk(&node.name, disk_bytes))?;
         }
         Ok(())
     })?;
-    arguments.settings.finish(&lab, measure(&lab, room))
+    arguments.settings.finish(&lab, measure(&lab, room, &losses))
 }
 
-fn measure(lab: &Lab, room: &Room) -> Result<Report> {
+fn measure(lab: &Lab, room: &Room, losses: &Losses) -> Result<Report> {
     let folder = lab.mount(AUTHOR)?.join(PROJECT);
     room.write(&folder)?;
     lab.artist("sync", &folder, &["--archived"])?;
@@ -103,44 +131,78 @@ fn measure(lab: &Lab, room: &Room) -> Result<Report> {
     footage::catch_up(lab, &desks)?;
     meters::wait_for_quiet_uplink(lab, ROOM)?;
     let floor = (room.brief.case == Case::Spread)
-        .then(|| meters::floor(lab, &desks[0], room.project_bytes()))
+        .then(|| meters::floor(lab, &desks[0], room.distinct_bytes(0..room.people())))
         .transpose()?;
 
-    desks.iter().try_for_each(meters::forget_peak_memory)?;
-    let cpu_seconds = || desks.iter().map(meters::cpu_seconds).sum::<Result<f64>>();
-    let (traffic, cpu_before, load) = (lab.traffic(ROOM)?, cpu_seconds()?, MachineLoad::now()?);
-    let start = footage::starting_time(room.people());
-    let people: Vec<_> = desks.iter().enumerate().collect();
-    let diaries =
-        parallel::at_once(&people, |&(person, desk)| play(lab, room, person, desk, start))?;
+    let staying =
+        || desks.iter().enumerate().filter(|(at, _)| !losses.includes(*at)).map(|(_, desk)| desk);
+    staying().try_for_each(meters::forget_peak_memory)?;
+    let cpu_seconds = || staying().map(meters::cpu_seconds).sum::<Result<f64>>();
+    let (traffic, trunks, cpu_before) = (lab.traffic(ROOM)?, lab.trunk_traffic()?, cpu_seconds()?);
+    let (start, load) = (footage::starting_time(room.people()), MachineLoad::now()?);
+    let players =
+        (0..room.people()).map(|person| Player::start(lab, room, person, &desks[person], start));
+    let (stranded, finishing): (Vec<_>, Vec<_>) = players
+        .collect::<Result<Vec<_>>>()?
+        .into_iter()
+        .partition(|player| losses.includes(player.person));
+    let diaries = thread::scope(|scope| {
+        let striking = scope.spawn(|| losses.strike(lab, &desks, start));
+        let diaries = finishing.into_iter().map(Player::finish).collect::<Result<Vec<_>>>();
+        parallel::join(striking).and(diaries)
+    })?;
     let busy = load.busy_fraction_since()?;
+    losses.end(lab, &desks)?;
+    stranded.into_iter().try_for_each(Player::abandon)?;
     // What was asked for ahead, and is still on its way, is waste too.
     meters::wait_for_quiet_uplink(lab, ROOM)?;
 
-    let peaks = desks.iter().map(meters::peak_memory_mib).collect::<Result<Vec<_>>>()?;
+    let peaks = staying().map(meters::peak_memory_mib).collect::<Result<Vec<_>>>()?;
     let outside = Outside {
         floor_seconds: floor.map(|floor| floor.seconds),
         uplink_bytes: Some((lab.traffic(ROOM)? - traffic).rx_bytes),
         peak_memory_mib: peaks.into_iter().reduce(f64::max),
     };
     let mut report = room.summarise(&diaries, outside);
+    report.add("machines", desks.len());
+    report.add("machines_lost", desks.len() - staying().count());
+    let trunks = lab.trunk_traffic()?.into_iter().zip(trunks).map(|(after, before)| after - before);
+    if let Some(bytes) = trunks.map(|trunk| trunk.rx_bytes.max(trunk.tx_bytes)).max() {
+        report.add("busiest_trunk_bytes", bytes);
+    }
     let gigabytes = diaries.iter().map(|diary| diary.bytes).sum::<u64>() as f64 / 1e9;
     report.add("cpu_seconds_per_gb_read", (cpu_seconds()? - cpu_before) / gigabytes);
     report.add("machine_busy_fraction", busy);
     Ok(report)
 }
 
-fn play(lab: &Lab, room: &Room, person: usize, desk: &Node, start: Timestamp) -> Result<Diary> {
-    let mut command = Command::new(std::env::current_exe()?);
-    command.args(["lab", "room", "play"]).arg(lab.mount(&desk.name)?.join(PROJECT));
-    command
-        .args(room.brief.flags())
-        .args([format!("--person={person}"), format!("--start-at={start}")]);
-    let log_name = format!("{}.person", desk.name);
-    let child =
-        lab.spawn_on(desk, command.stdin(Stdio::null()).stdout(Stdio::piped()), &log_name)?;
-    let output = child.wait_with_output()?;
-    let log = lab.logs().join(format!("{log_name}.log"));
-    ensure!(output.status.success(), "the person at {} failed: {}", desk.name, log_tail(&log));
-    serde_json::from_slice(&output.stdout).context("a person's diary")
+/// The process that plays one person.
+struct Player {
+    person: usize,
+    child: Child,
+    log: PathBuf,
+}
+
+impl Player {
+    fn start(lab: &Lab, room: &Room, person: usize, desk: &Node, at: Timestamp) -> Result<Player> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["lab", "room", "play"]).arg(lab.mount(&desk.name)?.join(PROJECT));
+        command.args(room.brief.flags());
+        command.args([format!("--person={person}"), format!("--start-at={at}")]);
+        // What a tool has written goes with the lab, even if its person is killed.
+        command.env("TMPDIR", lab.dir()).stdin(Stdio::null()).stdout(Stdio::piped());
+        let log_name = format!("{}.person", desk.name);
+        let child = lab.spawn_on(desk, &mut command, &log_name)?;
+        Ok(Player { person, child, log: lab.logs().join(format!("{log_name}.log")) })
+    }
+
+    fn finish(self) -> Result<Diary> {
+        let output = self.child.wait_with_output()?;
+        ensure!(output.status.success(), "person {} failed: {}", self.person, log_tail(&self.log));
+        serde_json::from_slice(&output.stdout).context("a person's diary")
+    }
+
+    fn abandon(mut self) -> Result<()> {
+        Ok(self.child.kill().and_then(|()| self.child.wait()).map(drop)?)
+    }
 }

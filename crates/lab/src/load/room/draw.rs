@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::person::{Manner, Person, Task, Visit};
 use super::shot::{Layout, Naming, Shot};
+use super::tool::Tool;
 use super::{Brief, Case, Room, Scale};
 use crate::load::Content;
 use crate::units::MIB;
@@ -25,13 +26,16 @@ impl Room {
             StdRng::seed_from_u64(Content::new(brief.seed).part(brief.case as u64).number());
         let mut draft = Draft { random, scale: brief.scale, shots: Vec::new() };
         let people = |usual| brief.scale.people.map_or(usual, u64::from);
-        let people = match brief.case {
+        let mut people = match brief.case {
             Case::Scrub => draft.scrub(people(8)),
             Case::Timeline => draft.timelines(people(12)),
             Case::Spread => draft.spread(people(8)),
             Case::Streams => draft.streams(people(1)),
             Case::Mixed => draft.mixed(people(12)),
         };
+        if brief.tools {
+            draft.give_tools(&mut people);
+        }
         Room { brief, shots: draft.shots, people }
     }
 }
@@ -138,6 +142,24 @@ impl Draft {
 
 /// What people do.
 impl Draft {
+    /// Has every fourth person end by converting one plate, with each tool in turn.
+    fn give_tools(&mut self, people: &mut [Person]) {
+        let (width, height) = *[(1280, 720), (1920, 1080), (2048, 1556)]
+            .choose(&mut self.random)
+            .expect("there are sizes");
+        let header = format!("P6\n{width} {height}\n255\n");
+        let frame_bytes = header.len() as u64 + 3 * width * height;
+        let naming =
+            Naming { before: "plate.".into(), first: 1001, digits: 4, after: ".ppm".into() };
+        let frames = self.scale.count(150 * MB / frame_bytes);
+        let plate = self.add("plates".to_owned(), Layout::Sequence(naming), frames, frame_bytes);
+        self.shots[plate].header = header;
+        let tools = [Tool::Ffmpeg, Tool::Oiiotool].into_iter().cycle();
+        for (person, tool) in people.iter_mut().step_by(4).zip(tools) {
+            person.tasks.push(self.whole(plate, Manner::Convert(tool)));
+        }
+    }
+
     fn any_task(&mut self, sequences: &[usize], clips: &[usize], people: u64) -> Task {
         let shot = self.popular(sequences);
         let Shot { frames, mean_frame_bytes, .. } = self.shots[shot];
@@ -237,7 +259,14 @@ impl Draft {
 
     fn add(&mut self, folder: String, layout: Layout, frames: u64, mean_frame_bytes: u64) -> usize {
         let content = Content::new(self.random.random());
-        self.shots.push(Shot { folder, layout, frames, mean_frame_bytes, content });
+        self.shots.push(Shot {
+            folder,
+            layout,
+            frames,
+            mean_frame_bytes,
+            content,
+            header: String::new(),
+        });
         self.shots.len() - 1
     }
 }

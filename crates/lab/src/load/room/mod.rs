@@ -8,8 +8,10 @@ mod draw;
 mod person;
 mod shot;
 mod summary;
+mod tool;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -86,6 +88,9 @@ pub struct Brief {
     /// Chooses the project, and what everyone does
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Have a quarter of the people also run ffmpeg or oiiotool
+    #[arg(long)]
+    pub tools: bool,
     #[command(flatten)]
     pub scale: Scale,
 }
@@ -101,6 +106,7 @@ impl Brief {
             format!("--length={length}"),
         ];
         flags.extend(people.map(|people| format!("--people={people}")));
+        flags.extend(self.tools.then(|| "--tools".to_owned()));
         flags
     }
 }
@@ -127,13 +133,42 @@ impl Room {
         visits.iter().map(|visit| self.shots[visit.shot].frame_bytes(visit.frame)).sum()
     }
 
-    /// By when everyone has come in.
-    pub fn last_arrival(&self) -> Duration {
-        self.people.iter().map(|person| person.arrives).max().unwrap_or_default()
+    /// When the room is busiest: most people have come in, and few have left.
+    pub fn peak(&self) -> Range<Duration> {
+        let last = self.people.iter().map(|person| person.arrives).max().unwrap_or_default();
+        last / 2..last + self.brief.scale.stretch(2.0 * self.brief.scale.length)
     }
 
     /// Writes the project into `folder`, and returns when the last `close` has.
     pub fn write(&self, folder: &Path) -> Result<()> {
         parallel::each(&self.shots, |shot| shot.write(folder)).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn only_the_right_bytes_pass_whoever_reads_them() {
+        let scale = Scale { people: Some(5), uplink: Rate::mbit(100_000), length: 0.01 };
+        let room = Room::draw(Brief { case: Case::Mixed, seed: 3, tools: true, scale });
+        let folder = tempfile::tempdir().unwrap();
+        room.write(folder.path()).unwrap();
+        let play = |person| room.play(person, folder.path(), Instant::now());
+        for (index, person) in room.people.iter().enumerate() {
+            assert_eq!(play(index).unwrap().converted_frames > 0, index % 4 == 0);
+            let last = person.tasks.last().unwrap().visits.last().unwrap();
+            let span = room.shots[last.shot].span(folder.path(), last.frame);
+            let right = fs::read(&span.path).unwrap();
+            let mut wrong = right.clone();
+            wrong[(span.offset + span.length_bytes - 1) as usize] ^= 1;
+            fs::write(&span.path, wrong).unwrap();
+            assert!(format!("{:#}", play(index).unwrap_err()).contains("is wrong"));
+            fs::write(&span.path, right).unwrap();
+        }
     }
 }

@@ -7,12 +7,13 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use memmap2::MmapMut;
 use serde::{Deserialize, Serialize};
 
 use super::Room;
 use super::shot::Span;
+use super::tool::Tool;
 use crate::units::{KIB, MIB};
 
 /// What a decoder reads of a frame's file before it asks for the picture.
@@ -45,6 +46,8 @@ pub enum Manner {
     Play { period: Duration, buffer: Duration },
     /// Each frame is wanted at once, and then looked at.
     Scrub { look: Duration },
+    /// A real program takes the whole shot, in its own way.
+    Convert(Tool),
 }
 
 /// How one person's work went. Every byte of it was right.
@@ -65,6 +68,8 @@ pub struct Diary {
     pub slowest_frame_seconds: f64,
     /// The longest wait for a MiB or less, with its `open`, while reading flat out.
     pub longest_wait_seconds: f64,
+    /// Frames that ffmpeg and oiiotool read.
+    pub converted_frames: u64,
 }
 
 impl Room {
@@ -99,6 +104,12 @@ struct Desk<'a> {
 
 impl Desk<'_> {
     fn work(&mut self, Task { manner, visits }: &Task) -> Result<()> {
+        if let Manner::Convert(tool) = manner {
+            let shot = &self.room.shots[visits[0].shot];
+            self.diary.bytes += shot.size_bytes();
+            self.diary.converted_frames += shot.frames;
+            return tool.convert(shot, self.project);
+        }
         let began = Instant::now();
         for (step, &visit) in visits.iter().enumerate() {
             let asked = match *manner {
@@ -114,7 +125,7 @@ impl Desk<'_> {
             let (took, diary) = (asked.elapsed(), &mut self.diary);
             diary.bytes += span.length_bytes;
             match *manner {
-                Manner::Load | Manner::Copy => {
+                Manner::Load | Manner::Copy | Manner::Convert(_) => {
                     diary.longest_wait_seconds = diary.longest_wait_seconds.max(wait.as_secs_f64());
                     if step == 0 && matches!(manner, Manner::Load) {
                         diary.first_frame_seconds.push(took.as_secs_f64());
@@ -147,9 +158,7 @@ impl Desk<'_> {
             let wanted = if is_header { HEADER_BYTES } else { read_bytes - done % read_bytes };
             let bytes = &mut self.buffer[..wanted.min(span.length_bytes - done) as usize];
             file.read_exact_at(bytes, span.offset + done)?;
-            if let Some(at) = span.content.first_difference(span.offset + done, bytes) {
-                bail!("byte {at} is wrong (or the room's flags differ from the writer's)");
-            }
+            span.check(span.offset + done, bytes)?;
             done += bytes.len() as u64;
             longest = longest.max(since.elapsed());
             if done.is_multiple_of(MIB) {

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::load::Content;
 use crate::load::save::close;
@@ -20,6 +20,8 @@ pub struct Shot {
     pub frames: u64,
     pub mean_frame_bytes: u64,
     pub content: Content,
+    /// What each frame begins with, if real programs are to open it. Frames are then of one size.
+    pub header: String,
 }
 
 pub enum Layout {
@@ -36,12 +38,14 @@ pub struct Naming {
 }
 
 /// Where a frame's bytes are, and what they must be.
-pub struct Span {
+pub struct Span<'a> {
     pub path: PathBuf,
     pub offset: u64,
     pub length_bytes: u64,
     /// Of the whole file.
-    pub content: Content,
+    content: Content,
+    /// Takes the place of the content's first bytes.
+    header: &'a [u8],
 }
 
 impl Shot {
@@ -51,19 +55,17 @@ impl Shot {
 
     pub fn frame_bytes(&self, frame: u64) -> u64 {
         let slack = self.mean_frame_bytes / UNEVENNESS;
-        match self.layout {
-            Layout::Clip { .. } => self.mean_frame_bytes,
-            Layout::Sequence(_) => {
-                self.mean_frame_bytes - slack / 2 + self.content.part(frame).number() % slack
-            }
+        if self.is_clip() || !self.header.is_empty() {
+            return self.mean_frame_bytes;
         }
+        self.mean_frame_bytes - slack / 2 + self.content.part(frame).number() % slack
     }
 
     pub fn size_bytes(&self) -> u64 {
         (0..self.frames).map(|frame| self.frame_bytes(frame)).sum()
     }
 
-    pub fn span(&self, project: &Path, frame: u64) -> Span {
+    pub fn span(&self, project: &Path, frame: u64) -> Span<'_> {
         let (name, offset, content) = match &self.layout {
             Layout::Clip { name } => (name.clone(), frame * self.mean_frame_bytes, self.content),
             Layout::Sequence(Naming { before, first, digits, after }) => {
@@ -71,7 +73,13 @@ impl Shot {
             }
         };
         let path = project.join(&self.folder).join(name);
-        Span { path, offset, length_bytes: self.frame_bytes(frame), content }
+        Span {
+            path,
+            offset,
+            length_bytes: self.frame_bytes(frame),
+            content,
+            header: self.header.as_bytes(),
+        }
     }
 
     pub fn write(&self, project: &Path) -> Result<()> {
@@ -90,13 +98,27 @@ impl Shot {
     }
 }
 
-impl Span {
+impl Span<'_> {
+    /// Checks bytes that were read from `offset` in the file.
+    pub fn check(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let header = self.header.get(offset as usize..).unwrap_or_default();
+        let (start, rest) = bytes.split_at(header.len().min(bytes.len()));
+        ensure!(header.starts_with(start), "its header is wrong");
+        match self.content.first_difference(offset + start.len() as u64, rest) {
+            Some(at) => bail!("byte {at} is wrong (or the room's flags differ from the writer's)"),
+            None => Ok(()),
+        }
+    }
+
     fn write(&self) -> std::io::Result<()> {
         let mut file = File::create(&self.path)?;
         let mut buffer = memmap2::MmapMut::map_anon(MIB as usize)?;
         for offset in (0..self.length_bytes).step_by(buffer.len()) {
             let part = &mut buffer[..(self.length_bytes - offset).min(MIB) as usize];
             self.content.fill(offset, part);
+            if offset == 0 {
+                part[..self.header.len()].copy_from_slice(self.header);
+            }
             file.write_all(part)?;
         }
         close(file)

@@ -77,6 +77,9 @@ impl Room {
         if let Some(peak) = outside.peak_memory_mib {
             report.add("peak_memory_mib", peak);
         }
+        if self.brief.tools {
+            report.add("converted_frames", total(|diary| diary.converted_frames));
+        }
         report.add("distinct_bytes", distinct_bytes);
         report.add("bytes_checked", total(|diary| diary.bytes));
         report
