@@ -5,12 +5,14 @@
 //! ```text
 //! head length u32 | head
 //! until the end: tag u8 | length u64 | (not for a hole) key [32] | (for an index) height u8
+//!            or: tag u8 | length u64 | that many bytes of the file
 //! ```
-//! The ids are in the block's clear header, one for each entry that is not a hole.
+//! The ids are in the block's clear header, one for each entry that has a key.
 
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
+use rushes_picture::Hint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -27,12 +29,15 @@ pub const MAX_HEIGHT: u8 = 16;
 const HOLE_TAG: u8 = 0;
 const DATA_TAG: u8 = 1;
 const INDEX_TAG: u8 = 2;
+const INLINE_TAG: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Index {
     /// The first bytes of the file. Only a root has any.
     pub head: Bytes,
     pub entries: Vec<IndexEntry>,
+    /// What its [`Target::Inline`] entries point into.
+    pub inline: Bytes,
 }
 
 /// A run of a file's bytes, never empty.
@@ -46,6 +51,10 @@ pub struct IndexEntry {
 pub enum Target {
     /// Zeros, stored nowhere.
     Hole,
+    /// Too few bytes to be worth a block. [`Index::inline_bytes`] has them.
+    Inline {
+        at: u32,
+    },
     Data {
         id: BlockId,
         key: BlockKey,
@@ -75,10 +84,10 @@ impl IndexEntry {
         Self { length, target: Target::Hole }
     }
 
-    /// The block behind this entry, unless it is a hole.
+    /// The block behind this entry, if there is one.
     pub fn child(&self) -> Option<Child> {
         match self.target {
-            Target::Hole => None,
+            Target::Hole | Target::Inline { .. } => None,
             Target::Data { id, .. } => Some(Child { id, kind: BlockKind::Data }),
             Target::Index { id, .. } => Some(Child { id, kind: BlockKind::Index }),
         }
@@ -108,10 +117,11 @@ impl IndexEntry {
         Ok(index)
     }
 
-    pub(crate) fn height(&self) -> u8 {
+    /// Zero, unless it is a subtree.
+    pub fn height(&self) -> u8 {
         match self.target {
             Target::Index { height, .. } => height,
-            Target::Hole | Target::Data { .. } => 0,
+            Target::Hole | Target::Inline { .. } | Target::Data { .. } => 0,
         }
     }
 }
@@ -130,6 +140,12 @@ impl Index {
     pub fn length(&self) -> u64 {
         let head = self.head.len() as u64;
         self.entries.iter().fold(head, |sum, entry| sum.saturating_add(entry.length))
+    }
+
+    /// The bytes of one of its entries, if it holds them itself.
+    pub fn inline_bytes(&self, entry: &IndexEntry) -> Option<Bytes> {
+        let Target::Inline { at } = entry.target else { return None };
+        Some(self.inline.slice(at as usize..at as usize + entry.length as usize))
     }
 
     /// Each entry with its offset from the start of what this index covers.
@@ -160,22 +176,25 @@ impl Index {
         self.length() <= MAX_FILE_BYTES && self.height() <= MAX_HEIGHT
     }
 
-    pub(crate) fn seal(&self, secret: &StudioSecret) -> (VerifiedBlock, BlockKey) {
+    /// `hint` is for the head.
+    pub(crate) fn seal(&self, secret: &StudioSecret, hint: Hint) -> (VerifiedBlock, BlockKey) {
         let mut plain = Vec::with_capacity(4 + self.head.len() + 42 * self.entries.len());
         plain.put_u32_le(self.head.len() as u32);
         plain.put_slice(&self.head);
         for entry in &self.entries {
             let (tag, key, height) = match entry.target {
                 Target::Hole => (HOLE_TAG, None, None),
+                Target::Inline { .. } => (INLINE_TAG, None, None),
                 Target::Data { key, .. } => (DATA_TAG, Some(key), None),
                 Target::Index { key, height, .. } => (INDEX_TAG, Some(key), Some(height)),
             };
             plain.put_u8(tag);
             plain.put_u64_le(entry.length);
             plain.extend(key.iter().flat_map(|key| key.0).chain(height));
+            plain.put(self.inline_bytes(entry).unwrap_or_default());
         }
         let children: Vec<Child> = self.entries.iter().filter_map(IndexEntry::child).collect();
-        VerifiedBlock::seal(secret, BlockKind::Index, &children, &plain, &Default::default())
+        VerifiedBlock::seal(secret, BlockKind::Index, &children, &plain, &hint.after(4))
     }
 
     fn parse(mut plain: Bytes, children: Vec<Child>) -> Result<Self, &'static str> {
@@ -184,18 +203,18 @@ impl Index {
             return Err("its head is longer than its body");
         }
         let head = plain.split_to(head_len);
-        let mut children = children.into_iter();
+        let (mut children, inline) = (children.into_iter(), plain.clone());
         let mut entries = Vec::with_capacity(children.len());
         while !plain.is_empty() {
             if entries.len() == MAX_ENTRIES {
                 return Err("it has too many entries");
             }
-            entries.push(parse_entry(&mut plain, &mut children)?);
+            entries.push(parse_entry(&mut plain, inline.len(), &mut children)?);
         }
         if children.next().is_some() {
             return Err(CHILDREN_DIFFER);
         }
-        let index = Self { head, entries };
+        let index = Self { head, entries, inline };
         index.is_within_limits().then_some(index).ok_or("its tree is too long or too deep")
     }
 }
@@ -205,6 +224,7 @@ const CHILDREN_DIFFER: &str = "its entries and its clear children differ";
 
 fn parse_entry(
     plain: &mut Bytes,
+    all_entries_bytes: usize,
     children: &mut impl Iterator<Item = Child>,
 ) -> Result<IndexEntry, &'static str> {
     let tag = plain.try_get_u8().map_err(cut_short)?;
@@ -214,6 +234,14 @@ fn parse_entry(
     }
     if tag == HOLE_TAG {
         return Ok(IndexEntry::hole(length));
+    }
+    if tag == INLINE_TAG {
+        let at = (all_entries_bytes - plain.len()) as u32;
+        if length > plain.len() as u64 {
+            return Err("an entry is longer than its body");
+        }
+        plain.advance(length as usize);
+        return Ok(IndexEntry { length, target: Target::Inline { at } });
     }
     let mut key = BlockKey([0; 32]);
     plain.try_copy_to_slice(&mut key.0).map_err(cut_short)?;

@@ -10,6 +10,10 @@ use crate::{
 /// The most entries that a writer puts in one index block: about 19 KB, covering 256 MiB of data.
 pub const FAN_OUT: usize = 256;
 
+/// The most bytes of the file that a writer puts among one index block's entries. With them, the
+/// index blocks and the data block behind a small read still come to under 1.25 MiB.
+const MAX_INLINE_ENTRY_BYTES: usize = 64 << 10;
+
 /// Seals content under a studio's secret. Equal content gives equal blocks.
 #[derive(Clone, Debug)]
 pub struct Sealer {
@@ -33,30 +37,33 @@ impl Sealer {
         (block, IndexEntry { length: data.len() as u64, target })
     }
 
-    /// As [`Self::seal_data`], but zeros become a hole, which needs no block.
-    pub fn seal_sparse(&self, data: &[u8]) -> (Option<VerifiedBlock>, IndexEntry) {
+    /// As [`Self::seal_data_hinted`], but zeros become a hole, which needs no block.
+    pub fn seal_sparse(&self, data: &[u8], hint: &Hint) -> (Option<VerifiedBlock>, IndexEntry) {
         // Comparing slices is a `memcmp`, which stops at the first byte of real data.
         static ZEROS: [u8; 4096] = [0; 4096];
         if data.chunks(ZEROS.len()).all(|chunk| chunk == &ZEROS[..chunk.len()]) {
             return (None, IndexEntry::hole(data.len() as u64));
         }
-        let (block, entry) = self.seal_data(data);
+        let (block, entry) = self.seal_data_hinted(data, hint);
         (Some(block), entry)
     }
 
-    /// Seals a whole file that is in memory. Children come before their parents, the root last.
+    /// Seals a whole file that is in memory, at fixed cuts. Children come before their parents, the root last.
     pub fn seal_file(&self, content: &[u8]) -> (FileRef, Vec<VerifiedBlock>) {
-        let size = content.len() as u64;
+        let is_small = content.len() as u64 <= cut::MAX_INLINE_BYTES;
+        let (head, body) =
+            content.split_at(if is_small { content.len() } else { cut::HEAD_BYTES as usize });
+        let (first, rest) =
+            body.split_at(body.len().min(cut::DATA_BLOCK_BYTES as usize - head.len()));
         let mut tree = TreeBuilder::new(self.clone());
         let mut blocks = Vec::new();
-        for range in cut::block_ranges(size) {
-            let (block, entry) =
-                self.seal_sparse(&content[range.start as usize..range.end as usize]);
+        for piece in [first].into_iter().chain(rest.chunks(cut::DATA_BLOCK_BYTES as usize)) {
+            let (block, entry) = self.seal_sparse(piece, &Hint::default());
             blocks.extend(block);
             tree.push(entry);
         }
-        let head = Bytes::copy_from_slice(&content[..cut::head_length(size) as usize]);
-        let (file, index_blocks) = tree.finish(head).expect("what fits in memory fits in a tree");
+        let finished = tree.finish(Bytes::copy_from_slice(head), Hint::default());
+        let (file, index_blocks) = finished.expect("what fits in memory fits in a tree");
         blocks.extend(index_blocks);
         (file, blocks)
     }
@@ -71,12 +78,14 @@ pub struct TreeBuilder {
     /// Entries with no parent yet. `levels[h]` holds heights up to `h`, and comes before
     /// `levels[h - 1]` in the file.
     levels: Vec<Vec<IndexEntry>>,
+    /// The bytes of the inline entries in `levels[0]`.
+    inline: Vec<u8>,
     sealed: Vec<VerifiedBlock>,
 }
 
 impl TreeBuilder {
     pub fn new(sealer: Sealer) -> Self {
-        Self { sealer, levels: Vec::new(), sealed: Vec::new() }
+        Self { sealer, levels: Vec::new(), inline: Vec::new(), sealed: Vec::new() }
     }
 
     /// Appends an entry. Neighbouring holes merge, and an empty entry is dropped.
@@ -91,25 +100,45 @@ impl TreeBuilder {
         self.append(height, entry);
     }
 
+    /// Appends a few bytes that the index itself will hold.
+    pub fn push_inline(&mut self, bytes: &[u8]) {
+        if !self.inline.is_empty() && self.inline.len() + bytes.len() > MAX_INLINE_ENTRY_BYTES {
+            self.close(0);
+        }
+        let target = Target::Inline { at: self.inline.len() as u32 };
+        self.inline.extend_from_slice(bytes);
+        self.push(IndexEntry { length: bytes.len() as u64, target });
+    }
+
     /// The index blocks sealed so far, for a caller that sends them on as it goes.
     pub fn take_blocks(&mut self) -> Vec<VerifiedBlock> {
         std::mem::take(&mut self.sealed)
     }
 
-    /// Seals the root, with the file's first [`cut::head_length`] bytes. Returns the index blocks
+    /// Seals the root, with the file's first bytes and a hint for them. Returns the index blocks
     /// not yet taken, children before their parents and the root last.
-    pub fn finish(mut self, head: Bytes) -> Result<(FileRef, Vec<VerifiedBlock>), TreeTooLarge> {
+    pub fn finish(
+        mut self,
+        head: Bytes,
+        hint: Hint,
+    ) -> Result<(FileRef, Vec<VerifiedBlock>), TreeTooLarge> {
+        if !self.inline.is_empty()
+            && (head.len() + self.inline.len()) as u64 > cut::MAX_INLINE_BYTES
+        {
+            self.close(0);
+        }
         // Whatever fits stays in the root, so a file that is often appended to fills its nodes.
         let mut level = 0;
         while self.levels.iter().map(Vec::len).sum::<usize>() > FAN_OUT {
             self.close(level);
             level += 1;
         }
-        let root = Index { head, entries: self.levels.into_iter().rev().flatten().collect() };
+        let entries = self.levels.into_iter().rev().flatten().collect();
+        let root = Index { head, entries, inline: self.inline.into() };
         if !root.is_within_limits() {
             return Err(TreeTooLarge);
         }
-        let (block, key) = root.seal(&self.sealer.secret);
+        let (block, key) = root.seal(&self.sealer.secret, hint);
         let file = FileRef { root: block.id(), key, size: root.length() };
         self.sealed.push(block);
         Ok((file, self.sealed))
@@ -140,15 +169,19 @@ impl TreeBuilder {
         let rest = entries.split_off(split_at);
         self.raise(level, entries);
         self.raise(level, rest);
+        if level == 0 {
+            self.inline.clear();
+        }
     }
 
     fn raise(&mut self, level: usize, entries: Vec<IndexEntry>) {
         let parent = match entries[..] {
             [] => return,
-            [only] => only,
+            [only] if !matches!(only.target, Target::Inline { .. }) => only,
             _ => {
-                let node = Index { head: Bytes::new(), entries };
-                let (block, key) = node.seal(&self.sealer.secret);
+                let node =
+                    Index { head: Bytes::new(), entries, inline: self.inline.clone().into() };
+                let (block, key) = node.seal(&self.sealer.secret, Hint::default());
                 let target = Target::Index { id: block.id(), key, height: node.height() };
                 self.sealed.push(block);
                 IndexEntry { length: node.length(), target }

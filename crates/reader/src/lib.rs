@@ -110,7 +110,7 @@ impl Readers {
             let opened = self.blocks.indexes(std::mem::take(&mut level), due).await?;
             for entry in opened.iter().flat_map(|(_, index)| &index.entries) {
                 match entry.target {
-                    Target::Hole => {}
+                    Target::Hole | Target::Inline { .. } => {}
                     Target::Data { id, .. } => data.push(id),
                     Target::Index { .. } => level.extend(IndexRef::subtree(entry)),
                 }
@@ -140,7 +140,7 @@ impl Blocks {
         self.indexes.lock().insert(
             reference,
             index.clone(),
-            2 * block.bytes().len() + index.head.len(),
+            2 * block.bytes().len() + index.head.len() + index.inline.len(),
         );
         Ok(index)
     }

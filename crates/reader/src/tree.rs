@@ -39,6 +39,7 @@ impl IndexRef {
 }
 
 pub enum Part {
+    /// Bytes that an index holds itself: the head, or an inline entry.
     Head(Bytes),
     /// A hole or a data block.
     Entry(IndexEntry),
@@ -70,8 +71,8 @@ pub fn parts(
         }
         let first_child = pending.len();
         for (offset, entry) in index.overlapping(base, range) {
-            pending
-                .push((offset, IndexRef::subtree(&entry).map_or(Part::Entry(entry), Part::Unread)));
+            let part = IndexRef::subtree(&entry).map_or(Part::Entry(entry), Part::Unread);
+            pending.push((offset, index.inline_bytes(&entry).map_or(part, Part::Head)));
         }
         pending[first_child..].reverse();
     }

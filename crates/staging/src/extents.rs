@@ -183,7 +183,7 @@ impl Extents {
         self.len
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Extent> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Extent> {
         self.by_start.values()
     }
 
@@ -207,6 +207,12 @@ impl Extents {
             (extent.start, extent)
         });
         Self { by_start: shifted.collect(), len }
+    }
+
+    /// The same file, with holes outside `range`.
+    pub fn only(&self, range: Range<u64>) -> Self {
+        let by_start = self.within(range).map(|extent| (extent.start, extent)).collect();
+        Self { by_start, len: self.len }
     }
 
     pub fn put(&mut self, mut extent: Extent) {
@@ -256,6 +262,26 @@ impl Extents {
             pieces.push(Piece::Zeros(self.len - position));
         }
         Ok(pieces)
+    }
+
+    /// Puts the bytes that are on this machine in their places in `buffer`.
+    pub fn read_staged(&self, buffer: &mut [u8]) -> io::Result<()> {
+        for extent in self.iter() {
+            let part = &mut buffer[extent.start as usize..extent.end() as usize];
+            match &extent.source {
+                Source::Stored { .. } => {}
+                Source::Inline(bytes) => part.copy_from_slice(bytes),
+                Source::Spooled { spool, offset } => spool.read(*offset, part)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Every byte, given the stored ones if there are any. See [`Spool::check`].
+    pub fn read_checked(&self, stored_bytes: Option<Vec<u8>>) -> io::Result<Vec<u8>> {
+        self.iter().try_for_each(Extent::check)?;
+        let mut bytes = stored_bytes.unwrap_or_else(|| vec![0; self.len as usize]);
+        self.read_staged(&mut bytes).map(|()| bytes)
     }
 
     /// Each once.

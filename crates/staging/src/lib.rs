@@ -9,8 +9,10 @@
 mod area;
 mod change_log;
 mod checksums;
+mod cutting;
 mod descriptors;
 mod draft;
+mod early;
 mod extents;
 mod memo;
 mod plan;

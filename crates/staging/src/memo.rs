@@ -1,84 +1,122 @@
-//! Which of a draft's blocks are already sealed, so that neither a later snapshot nor the final
-//! one seals them again. It lives in memory only.
+//! Which of a draft's pieces are already cut and sealed, so that neither a later snapshot nor the
+//! final one reads them again. It lives in memory only.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use parking_lot::Mutex;
+use rushes_cutter::{Cutter, Place, REACH_BYTES};
 use rushes_format::IndexEntry;
-use rushes_format::cut::DATA_BLOCK_BYTES;
+
+/// Changes are tracked this coarsely.
+const CELL_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
-pub(crate) struct Memo(Mutex<Blocks>);
+pub(crate) struct Memo(Mutex<Known>);
 
 #[derive(Default)]
-struct Blocks {
-    by_number: BTreeMap<u64, Block>,
-    /// Candidates for sealing early. A block is one until first sealed, so a file that is
-    /// rewritten all day does not upload all day.
-    never_sealed: BTreeSet<u64>,
+struct Known {
+    /// For each cell that has been written: it has had the same bytes from this revision on.
+    changed_at: BTreeMap<u64, u64>,
+    /// By their offsets, each with the revision that it was read from.
+    pieces: BTreeMap<u64, (Cut, u64)>,
+    /// How far sealing early has come. It only goes forwards, so a file that is rewritten all day
+    /// does not upload all day.
+    early: Option<Cutter>,
 }
 
-#[derive(Default)]
-struct Block {
-    /// The block has had the same bytes in every revision from this one on.
-    changed_at: u64,
-    /// With its offset in the file.
-    sealed: Option<(u64, IndexEntry)>,
-    was_sealed: bool,
+/// One step of a cutter.
+#[derive(Clone)]
+pub(crate) struct Cut {
+    pub range: Range<u64>,
+    /// The end of the bytes that could have had a say in it.
+    pub horizon: u64,
+    pub before: Place,
+    pub after: Place,
+    /// Set once a sink has its block. A piece that goes in the index has none.
+    pub entry: Option<IndexEntry>,
 }
 
 impl Memo {
     pub fn note_write(&self, range: &Range<u64>, revision: u64) {
-        let blocks = &mut *self.0.lock();
-        for number in numbers(range) {
-            let block = blocks.by_number.entry(number).or_default();
-            (block.changed_at, block.sealed) = (revision, None);
-            if !block.was_sealed {
-                blocks.never_sealed.insert(number);
-            }
-        }
+        self.0.lock().changed_at.extend(cells(range).map(|cell| (cell, revision)));
     }
 
     /// For changes other than writes, which may cover terabytes.
     pub fn forget(&self, range: Range<u64>) {
         if !range.is_empty() {
-            self.0.lock().by_number.extract_if(numbers(&range), |_, _| true).for_each(drop);
+            let known = &mut *self.0.lock();
+            known.changed_at.extract_if(cells(&range), |_, _| true).for_each(drop);
+            known.early.take_if(|early| range.start == 0 && early.offset() <= range.end);
         }
     }
 
     pub fn forget_sealed(&self) {
-        self.0.lock().by_number.values_mut().for_each(|block| block.sealed = None);
+        self.0.lock().pieces.clear();
     }
 
-    pub fn sealed(&self, range: &Range<u64>, revision: u64) -> Option<IndexEntry> {
-        let blocks = self.0.lock();
-        let block = blocks.by_number.get(&(range.start / DATA_BLOCK_BYTES))?;
-        let (start, entry) = block.sealed.filter(|_| block.changed_at <= revision)?;
-        (*range == (start..start + entry.length)).then_some(entry)
+    /// The step that `cutter` is about to take at `revision`, if it has been taken before.
+    pub fn recall(&self, cutter: &Cutter, horizon: u64, revision: u64) -> Option<Cut> {
+        let known = self.0.lock();
+        let (cut, read_at) = known.pieces.get(&cutter.offset())?;
+        let is_same = (cut.before, cut.horizon) == (cutter.place, horizon);
+        (is_same && known.is_unchanged(cut, revision.min(*read_at))).then(|| cut.clone())
     }
 
-    /// Returns false, remembering nothing, if the block has changed since `revision`.
-    pub fn remember(&self, start: u64, entry: IndexEntry, revision: u64) -> bool {
-        let (blocks, number) = (&mut *self.0.lock(), start / DATA_BLOCK_BYTES);
-        let Some(block) = blocks.by_number.get_mut(&number).filter(|b| b.changed_at <= revision)
-        else {
-            return false;
-        };
-        (block.sealed, block.was_sealed) = (Some((start, entry)), true);
-        blocks.never_sealed.remove(&number);
-        true
+    /// Whether a sink has been given this block, for this offset.
+    pub fn has_sealed(&self, offset: u64, entry: IndexEntry) -> bool {
+        self.0.lock().pieces.get(&offset).is_some_and(|(cut, _)| cut.entry == Some(entry))
     }
 
-    /// Takes up to `limit` candidates that have not changed since `revision`, as offsets.
-    pub fn take_settled(&self, revision: u64, limit: usize) -> Vec<u64> {
-        let Blocks { by_number, never_sealed } = &mut *self.0.lock();
-        let is_settled =
-            |number: &u64| by_number.get(number).is_none_or(|b| b.changed_at <= revision);
-        never_sealed.extract_if(.., is_settled).take(limit).map(|n| n * DATA_BLOCK_BYTES).collect()
+    /// Returns false, remembering nothing, if its bytes have changed since `revision`.
+    pub fn remember(&self, cut: Cut, revision: u64) -> bool {
+        let known = &mut *self.0.lock();
+        let is_intact = known.is_unchanged(&cut, revision);
+        if is_intact {
+            known.pieces.extract_if(cut.range.clone(), |_, _| true).for_each(drop);
+            known.pieces.insert(cut.range.start, (cut, revision));
+        }
+        is_intact
+    }
+
+    pub fn early(&self) -> Option<Cutter> {
+        self.0.lock().early.clone()
+    }
+
+    pub fn set_early(&self, cutter: Cutter) {
+        self.0.lock().early = Some(cutter);
+    }
+
+    /// The first stretch of `range` that was written by `revision`, has been left alone since, and
+    /// is long enough to cut. It stops growing at `max_bytes`.
+    pub fn settled(&self, range: Range<u64>, revision: u64, max_bytes: u64) -> Option<Range<u64>> {
+        let known = self.0.lock();
+        let settled = known.changed_at.range(cells(&range)).filter(|(_, at)| **at <= revision);
+        let is_enough = |stretch: &Range<u64>| stretch.start + REACH_BYTES < stretch.end;
+        let mut stretch = 0..0;
+        for (&cell, _) in settled {
+            if cell * CELL_BYTES != stretch.end || stretch.is_empty() {
+                if is_enough(&stretch) {
+                    break;
+                }
+                stretch.start = range.start.max(cell * CELL_BYTES);
+            }
+            stretch.end = range.end.min((cell + 1) * CELL_BYTES);
+            if stretch.start + max_bytes <= stretch.end {
+                break;
+            }
+        }
+        Some(stretch).filter(is_enough)
     }
 }
 
-fn numbers(range: &Range<u64>) -> Range<u64> {
-    range.start / DATA_BLOCK_BYTES..range.end.div_ceil(DATA_BLOCK_BYTES)
+impl Known {
+    fn is_unchanged(&self, cut: &Cut, revision: u64) -> bool {
+        let is_old = |cell| self.changed_at.get(&cell).is_some_and(|at| *at <= revision);
+        cells(&(cut.range.start..cut.horizon)).all(is_old)
+    }
+}
+
+fn cells(range: &Range<u64>) -> Range<u64> {
+    range.start / CELL_BYTES..range.end.div_ceil(CELL_BYTES)
 }

@@ -3,84 +3,144 @@
 use std::io;
 use std::ops::Range;
 
-use rushes_format::cut::{self, DATA_BLOCK_BYTES};
+use bytes::Bytes;
+use rushes_cutter::MIN_CONTENT_BYTES;
+use rushes_format::cut::{DATA_BLOCK_BYTES, HEAD_BYTES, MAX_INLINE_BYTES};
 use rushes_format::{IndexEntry, Target};
 
 use crate::extents::{Extents, Source};
-use crate::stored::{BlockSource, StoredFiles};
+use crate::stored::{BlockSource, Found, StoredFiles};
 
-/// A shorter block is resealed with its neighbours, or each append would leave a sliver.
-const MIN_REUSED_BYTES: u64 = DATA_BLOCK_BYTES / 2;
+/// The end of a file that is being appended to stays in its root until it is this long.
+pub(crate) const MIN_APPENDED_BLOCK_BYTES: u64 = 4 << 10;
 
 pub(crate) enum Part {
     Known(IndexEntry),
-    /// At most one block.
+    Inline(Bytes),
+    /// To be cut, and sealed.
     Fresh(Range<u64>),
 }
 
-/// The parts from the end of the head to the end of the file.
-pub(crate) async fn parts<S: BlockSource>(
-    extents: &Extents,
-    stored: &StoredFiles<'_, S>,
-) -> io::Result<impl Iterator<Item = Part> + use<S>> {
-    let size = extents.len();
-    let body = cut::head_length(size)..size;
-    let mut plan = Plan { size, known: Vec::new() };
-    let mut position = body.start;
-    for extent in extents.within(body.clone()) {
-        plan.hole(position..extent.start);
-        position = extent.end();
-        let Source::Stored { file, offset } = extent.source else { continue };
-        let range = offset..offset + extent.len;
-        let place = |at: u64| extent.start + (at.clamp(range.start, range.end) - range.start);
-        let is_inside = |span: &Range<u64>| range.start <= span.start && span.end <= range.end;
-        let stays_last = |span: &Range<u64>| place(span.end) == size;
-        let keep_whole =
-            |span: Range<u64>| is_inside(&span) && (span.end < file.size || stays_last(&span));
-        for (start, entry) in stored.entries(file, &range, keep_whole).await? {
-            let span = start..start + entry.length;
-            if entry.target == Target::Hole {
-                plan.hole(place(span.start)..place(span.end));
-            } else if is_inside(&span) && (entry.length >= MIN_REUSED_BYTES || stays_last(&span)) {
-                plan.known.push((place(start), entry));
-            }
-        }
-    }
-    plan.hole(position..size);
-    Ok(plan.fill_gaps(body.start))
-}
-
-struct Plan {
+pub(crate) struct Plan {
+    /// The whole file, in order.
+    pub parts: Vec<Part>,
+    /// A few bytes were added to an earlier save. More such versions are likely, so each must be
+    /// small: the root has no head, and the end of the file is in blocks that double in length.
+    pub is_append: bool,
+    position: u64,
     size: u64,
-    /// With their offsets, in order.
-    known: Vec<(u64, IndexEntry)>,
 }
 
 impl Plan {
-    /// Only whole blocks become holes; the zeros around them are sealed with their neighbours.
-    fn hole(&mut self, range: Range<u64>) {
-        let start = range.start.next_multiple_of(DATA_BLOCK_BYTES);
-        let end = if range.end == self.size {
-            range.end
-        } else {
-            range.end - range.end % DATA_BLOCK_BYTES
-        };
-        if start < end {
-            self.known.push((start, IndexEntry::hole(end - start)));
+    pub async fn of(
+        extents: &Extents,
+        stored: &StoredFiles<'_, impl BlockSource>,
+    ) -> io::Result<Self> {
+        let size = extents.len();
+        let mut plan = Self { parts: Vec::new(), is_append: false, position: 0, size };
+        if size <= MAX_INLINE_BYTES {
+            plan.parts.push(Part::Fresh(0..size));
+            return Ok(plan);
+        }
+        let mut covered = 0;
+        for extent in extents.iter() {
+            plan.hole(covered..extent.start);
+            covered = extent.end();
+            if let Source::Stored { file, offset } = extent.source {
+                let range = offset..offset + extent.len;
+                let place =
+                    |at: u64| extent.start + (at.clamp(range.start, range.end) - range.start);
+                let is_inside =
+                    |span: &Range<u64>| range.start <= span.start && span.end <= range.end;
+                let keep_whole = |span: Range<u64>| {
+                    is_inside(&span)
+                        && (span.end < file.size || place(span.end) == size)
+                        && (span.start == place(span.start) || place(span.start) >= HEAD_BYTES)
+                };
+                let mut found = stored.entries(file, &range, keep_whole).await?;
+                if range.end == file.size {
+                    reopen_tail(&mut found, size - extent.end());
+                }
+                for Found { offset, entry, inline } in found {
+                    let span = offset..offset + entry.length;
+                    let placed = place(span.start)..place(span.end);
+                    // A scan of headers must not meet a long block.
+                    let hides_head = placed.start < HEAD_BYTES && offset != placed.start;
+                    if is_inside(&span) && !hides_head {
+                        plan.add(placed, inline.map_or(Part::Known(entry), Part::Inline));
+                    } else if entry.target == Target::Hole {
+                        plan.hole(placed);
+                    }
+                }
+            }
+        }
+        plan.hole(covered..size);
+        if let Some(appended) = appended(extents) {
+            plan.cut_appended(appended, extents);
+        }
+        plan.fresh_until(size);
+        Ok(plan)
+    }
+
+    /// Cuts that later appends will make too: at the binary digits of the length added.
+    fn cut_appended(&mut self, start: u64, extents: &Extents) {
+        self.is_append = true;
+        let follows_stored =
+            extents.within(start - 1..start).any(|it| matches!(it.source, Source::Stored { .. }));
+        if !follows_stored {
+            self.fresh_until(start);
+        }
+        let added = self.size - start;
+        for digit in (MIN_APPENDED_BLOCK_BYTES.ilog2()..=added.ilog2()).rev() {
+            self.fresh_until(start + (added >> digit << digit));
         }
     }
 
-    fn fill_gaps(self, mut position: u64) -> impl Iterator<Item = Part> {
-        let mut known = self.known.into_iter().peekable();
-        std::iter::from_fn(move || {
-            let start = position;
-            if let Some((_, entry)) = known.next_if(|(offset, _)| *offset == start) {
-                position += entry.length;
-                return Some(Part::Known(entry));
-            }
-            let limit = known.peek().map_or(self.size, |(offset, _)| *offset);
-            position = limit.min((start + 1).next_multiple_of(DATA_BLOCK_BYTES));
-            (start < position).then_some(Part::Fresh(start..position))
-        })
+    /// Fewer zeros are sealed with their neighbours.
+    fn hole(&mut self, range: Range<u64>) {
+        if range.end - range.start >= DATA_BLOCK_BYTES {
+            self.add(range.clone(), Part::Known(IndexEntry::hole(range.end - range.start)));
+        }
+    }
+
+    fn add(&mut self, range: Range<u64>, part: Part) {
+        self.fresh_until(range.start);
+        self.parts.push(part);
+        self.position = range.end;
+    }
+
+    fn fresh_until(&mut self, end: u64) {
+        if self.position < end {
+            self.parts.push(Part::Fresh(self.position..end));
+            self.position = end;
+        }
+    }
+}
+
+/// Where the bytes start that a small save has added to the end of an earlier one.
+fn appended(extents: &Extents) -> Option<u64> {
+    let mut start = extents.len();
+    for extent in extents.iter().rev() {
+        if extent.end() != start || !matches!(extent.source, Source::Inline(_)) {
+            break;
+        }
+        start = extent.start;
+    }
+    (1..extents.len()).contains(&start).then_some(start)
+}
+
+/// Drops the last entries of a stored file while they are shorter than what now follows them, so
+/// that they are sealed with it. Appends then leave few slivers, and store each byte few times.
+fn reopen_tail(found: &mut Vec<Found>, mut following_bytes: u64) {
+    let is_sliver = |entry: &IndexEntry, following_bytes: u64| {
+        entry.height() == 0
+            && entry.length < MIN_CONTENT_BYTES
+            && entry.length <= following_bytes.max(MIN_APPENDED_BLOCK_BYTES - 1)
+    };
+    let limit = following_bytes + DATA_BLOCK_BYTES;
+    while (1..limit - MIN_CONTENT_BYTES).contains(&following_bytes)
+        && let Some(last) = found.pop_if(|last| is_sliver(&last.entry, following_bytes))
+    {
+        following_bytes += last.entry.length;
     }
 }

@@ -1,30 +1,45 @@
-//! Turning staged bytes into blocks, on several cores and in bounded memory.
+//! Turning a snapshot into blocks, on several cores and in bounded memory.
 
 use std::io;
 use std::ops::Range;
-use std::pin::pin;
 
-use futures::{StreamExt, stream};
-use rushes_format::cut::{self, DATA_BLOCK_BYTES, HEAD_BYTES};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use rushes_cutter::{Cutter, MAX_SCRAP_BYTES};
+use rushes_format::cut::{DATA_BLOCK_BYTES, MAX_INLINE_BYTES};
 use rushes_format::{FileRef, IndexEntry, Sealer, TreeBuilder, VerifiedBlock};
 
+use crate::Snapshot;
+use crate::cutting::{BLOCKS_IN_FLIGHT, Content};
 use crate::extents::{Extents, Source};
-use crate::plan::{self, Part};
+use crate::memo::Cut;
+use crate::plan::{MIN_APPENDED_BLOCK_BYTES, Part, Plan};
 use crate::stored::{BlockSource, StoredFiles};
-use crate::{Draft, Snapshot};
-
-/// Enough cores to outrun a 10 GbE port and a fast disk together.
-const BLOCKS_IN_FLIGHT: usize = 4;
-
-/// Bounds one call of [`Draft::seal_settled`].
-const MAX_SETTLED_BLOCKS: usize = 64;
 
 pub trait BlockSink: Send {
     /// Waiting here slows the sealing down.
     fn add(&mut self, block: VerifiedBlock) -> impl Future<Output = io::Result<()>> + Send;
 }
 
-type Sealed = (Option<VerifiedBlock>, IndexEntry);
+/// A piece of the file, ready for its tree.
+enum Sealed {
+    Head(Bytes),
+    Inline(Bytes),
+    Entry(Option<VerifiedBlock>, IndexEntry),
+}
+
+enum Step {
+    Ready(Sealed),
+    Seal(Cut),
+}
+
+struct Sealing<'a, S> {
+    content: Content,
+    cutter: Cutter,
+    is_append: bool,
+    sealer: &'a Sealer,
+    stored: &'a StoredFiles<'a, S>,
+}
 
 impl Snapshot {
     /// Gives `sink` every block of this content, the root last, apart from those reused from
@@ -41,20 +56,44 @@ impl Snapshot {
             return Ok(file);
         }
         let stored = &StoredFiles::new(source);
-        let parts = plan::parts(&self.extents, stored).await?;
-        let sealing = stream::iter(parts).map(|part| self.seal_part(part, sealer, stored));
-        let mut sealing = pin!(sealing.buffered(BLOCKS_IN_FLIGHT));
-        let mut tree = TreeBuilder::new(sealer.clone());
-        while let Some(sealed) = sealing.next().await {
-            let (block, entry) = sealed?;
-            tree.push(entry);
-            for block in block.into_iter().chain(tree.take_blocks()) {
-                sink.add(block).await?;
+        let Plan { parts, is_append, .. } = Plan::of(&self.extents, stored).await?;
+        let start = match parts.first() {
+            Some(Part::Fresh(range)) => self.extents.slice(0, range.end.min(MAX_INLINE_BYTES)),
+            _ => Extents::default(),
+        };
+        let content = Content {
+            extents: self.extents.clone(),
+            head: read(&start, stored).await?,
+            memo: self.memo.clone(),
+            revision: self.revision,
+        };
+        let (mut tree, mut head) = (TreeBuilder::new(sealer.clone()), Bytes::new());
+        let cutter = if content.head.len() as u64 == self.len() {
+            head = content.head;
+            Cutter::open(&&head[..], self.len())?
+        } else {
+            let cutter = content.open_cutter().await?;
+            let sealing = Sealing { content, cutter: cutter.clone(), is_append, sealer, stored };
+            let pieces = sealing.steps(parts).map_ok(|step| sealing.take(step));
+            let mut pieces = pieces.try_buffered(BLOCKS_IN_FLIGHT).boxed();
+            while let Some(piece) = pieces.try_next().await? {
+                let mut block = None;
+                match piece {
+                    Sealed::Head(bytes) => head = bytes,
+                    Sealed::Inline(bytes) => tree.push_inline(&bytes),
+                    Sealed::Entry(sealed, entry) => {
+                        block = sealed;
+                        tree.push(entry);
+                    }
+                }
+                for block in block.into_iter().chain(tree.take_blocks()) {
+                    sink.add(block).await?;
+                }
             }
-        }
-        let head = self.extents.slice(0, cut::head_length(self.len()));
-        let head = read_staged(&head, read_stored(&head, stored).await?)?;
-        let (file, blocks) = tree.finish(head.into()).map_err(io::Error::other)?;
+            cutter
+        };
+        let hint = cutter.hint(0, &head);
+        let (file, blocks) = tree.finish(head, hint).map_err(io::Error::other)?;
         for block in blocks {
             sink.add(block).await?;
         }
@@ -72,107 +111,83 @@ impl Snapshot {
     pub fn forget_sealed(&self) {
         self.memo.iter().for_each(|memo| memo.forget_sealed());
     }
+}
 
-    async fn seal_part(
-        &self,
-        part: Part,
-        sealer: &Sealer,
-        stored: &StoredFiles<'_, impl BlockSource>,
-    ) -> io::Result<Sealed> {
-        let range = match part {
-            Part::Known(entry) => return Ok((None, entry)),
-            Part::Fresh(range) => range,
+impl<S: BlockSource> Sealing<'_, S> {
+    /// The plan, with its fresh parts cut.
+    fn steps(&self, parts: Vec<Part>) -> impl Stream<Item = io::Result<Step>> {
+        let start = (parts.into_iter(), self.cutter.clone(), 0);
+        let batches =
+            stream::try_unfold(start, move |(mut parts, mut cutter, mut end)| async move {
+                let mut steps = Vec::new();
+                while cutter.offset() >= end {
+                    match parts.next() {
+                        Some(Part::Known(entry)) => {
+                            steps.push(Step::Ready(Sealed::Entry(None, entry)))
+                        }
+                        Some(Part::Inline(bytes)) => steps.push(Step::Ready(Sealed::Inline(bytes))),
+                        Some(Part::Fresh(Range { start, end: next_end })) => {
+                            cutter.skip_to(start);
+                            end = next_end;
+                        }
+                        None => break,
+                    }
+                }
+                if cutter.offset() < end {
+                    steps.extend(
+                        self.content.cut(&mut cutter, end, end).await?.into_iter().map(Step::Seal),
+                    );
+                }
+                let batch = (!steps.is_empty()).then(|| stream::iter(steps).map(Ok));
+                io::Result::Ok(batch.map(|batch| (batch, (parts, cutter, end))))
+            });
+        batches.try_flatten()
+    }
+
+    async fn take(&self, step: Step) -> io::Result<Sealed> {
+        let mut cut = match step {
+            Step::Ready(sealed) => return Ok(sealed),
+            Step::Seal(cut) => cut,
         };
-        let memo = self.memo.as_deref();
-        if let Some(entry) = memo.and_then(|memo| memo.sealed(&range, self.revision)) {
-            return Ok((None, entry));
+        let range = cut.range.clone();
+        if range.start == 0 && !self.is_append {
+            return Ok(Sealed::Head(self.content.head.slice(..range.end as usize)));
         }
-        let slice = self.extents.slice(range.start, range.end - range.start);
-        let buffer = read_stored(&slice, stored).await?;
-        let (block, entry) = seal_staged(sealer, slice, buffer).await?;
-        memo.map(|memo| memo.remember(range.start, entry, self.revision));
-        Ok((block, entry))
+        if let Some(entry) = cut.entry {
+            return Ok(Sealed::Entry(None, entry));
+        }
+        let slice = self.content.slice(&range);
+        let scrap_bytes =
+            if self.is_append { MIN_APPENDED_BLOCK_BYTES - 1 } else { MAX_SCRAP_BYTES };
+        if slice.len() <= scrap_bytes {
+            return Ok(Sealed::Inline(read(&slice, self.stored).await?));
+        }
+        let stored_bytes = read_stored(&slice, self.stored).await?;
+        let (block, entry) =
+            self.content.seal(range, stored_bytes, &self.cutter, self.sealer).await?;
+        cut.entry = Some(entry);
+        self.content.remember(cut);
+        Ok(Sealed::Entry(block, entry))
     }
 }
 
-impl Draft {
-    /// As [`Snapshot::forget_sealed`].
-    pub fn forget_sealed(&self) {
-        self.memo().forget_sealed();
-    }
-
-    /// Seals some whole blocks that were written by `revision` and left alone since, so that they
-    /// move while the program is still writing. Returns whether there may be more.
-    pub async fn seal_settled(
-        &self,
-        revision: u64,
-        sealer: &Sealer,
-        sink: &mut impl BlockSink,
-    ) -> io::Result<bool> {
-        let offsets = self.memo().take_settled(revision, MAX_SETTLED_BLOCKS);
-        let more = offsets.len() == MAX_SETTLED_BLOCKS;
-        let sealing = stream::iter(offsets).map(|offset| {
-            self.seal_if_whole(offset.max(HEAD_BYTES)..offset + DATA_BLOCK_BYTES, revision, sealer)
-        });
-        let mut sealing = pin!(sealing.buffered(BLOCKS_IN_FLIGHT));
-        while let Some(block) = sealing.next().await {
-            if let Some(block) = block? {
-                sink.add(block).await?;
-            }
-        }
-        Ok(more)
-    }
-
-    async fn seal_if_whole(
-        &self,
-        range: Range<u64>,
-        revision: u64,
-        sealer: &Sealer,
-    ) -> io::Result<Option<VerifiedBlock>> {
-        let len = range.end - range.start;
-        let slice = self.slice(range.start, len);
-        let staged = slice.iter().filter(|extent| !matches!(extent.source, Source::Stored { .. }));
-        if staged.map(|extent| extent.len).sum::<u64>() < len {
-            return Ok(None);
-        }
-        let (block, entry) = seal_staged(sealer, slice, vec![0; len as usize]).await?;
-        // A write that raced with the read has moved the block's revision on.
-        let is_intact = self.memo().remember(range.start, entry, revision);
-        Ok(block.filter(|_| is_intact))
-    }
+/// For a few bytes, as it blocks.
+async fn read(slice: &Extents, stored: &StoredFiles<'_, impl BlockSource>) -> io::Result<Bytes> {
+    Ok(slice.read_checked(read_stored(slice, stored).await?)?.into())
 }
 
-/// A buffer the size of `slice`, with the stored parts filled in.
+/// A buffer the size of `slice` with the stored parts filled in, if there are any.
 async fn read_stored(
     slice: &Extents,
     stored: &StoredFiles<'_, impl BlockSource>,
-) -> io::Result<Vec<u8>> {
-    let mut buffer = vec![0; slice.len() as usize];
+) -> io::Result<Option<Vec<u8>>> {
+    let mut buffer = None;
     for extent in slice.iter() {
         if let Source::Stored { file, offset } = extent.source {
-            stored
-                .read(file, offset, &mut buffer[extent.start as usize..extent.end() as usize])
-                .await?;
+            let buffer = buffer.get_or_insert_with(|| vec![0; slice.len() as usize]);
+            let part = &mut buffer[extent.start as usize..extent.end() as usize];
+            stored.read(file, offset, part).await?;
         }
     }
     Ok(buffer)
-}
-
-fn read_staged(slice: &Extents, mut buffer: Vec<u8>) -> io::Result<Vec<u8>> {
-    for extent in slice.iter() {
-        extent.check()?;
-        let part = &mut buffer[extent.start as usize..extent.end() as usize];
-        match &extent.source {
-            Source::Stored { .. } => {}
-            Source::Inline(bytes) => part.copy_from_slice(bytes),
-            Source::Spooled { spool, offset } => spool.read(*offset, part)?,
-        }
-    }
-    Ok(buffer)
-}
-
-async fn seal_staged(sealer: &Sealer, slice: Extents, buffer: Vec<u8>) -> io::Result<Sealed> {
-    let sealer = sealer.clone();
-    tokio::task::spawn_blocking(move || Ok(sealer.seal_sparse(&read_staged(&slice, buffer)?)))
-        .await?
 }

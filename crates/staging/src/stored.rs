@@ -16,6 +16,14 @@ pub trait BlockSource: Sync {
     fn fetch(&self, id: BlockId) -> impl Future<Output = io::Result<VerifiedBlock>> + Send;
 }
 
+/// An entry of a stored file.
+pub(crate) struct Found {
+    pub offset: u64,
+    pub entry: IndexEntry,
+    /// Its bytes, if its index holds them.
+    pub inline: Option<Bytes>,
+}
+
 pub(crate) struct StoredFiles<'a, S> {
     source: &'a S,
     indexes: Mutex<HashMap<BlockId, Arc<Index>>>,
@@ -28,23 +36,23 @@ impl<'a, S: BlockSource> StoredFiles<'a, S> {
         Self { source, indexes: Mutex::default(), last_data: Mutex::default() }
     }
 
-    /// The entries that overlap `range`, with their offsets, in order. A subtree is opened
+    /// The entries that overlap `range`, in order. A subtree is opened
     /// unless `keep_whole` accepts its span.
     pub async fn entries(
         &self,
         file: FileRef,
         range: &Range<u64>,
         keep_whole: impl Fn(Range<u64>) -> bool,
-    ) -> io::Result<Vec<(u64, IndexEntry)>> {
+    ) -> io::Result<Vec<Found>> {
         let (mut found, mut stack) = (Vec::new(), Vec::new());
         push_overlapping(&mut stack, 0, &*self.root(file).await?, range);
-        while let Some((offset, entry)) = stack.pop() {
+        while let Some(next @ Found { offset, entry, .. }) = stack.pop() {
             match entry.target {
                 Target::Index { id, .. } if !keep_whole(offset..offset + entry.length) => {
                     let index = self.index(id, |block| entry.open_index(block)).await?;
                     push_overlapping(&mut stack, offset, &index, range);
                 }
-                _ => found.push((offset, entry)),
+                _ => found.push(next),
             }
         }
         Ok(found)
@@ -54,7 +62,8 @@ impl<'a, S: BlockSource> StoredFiles<'a, S> {
     pub async fn read(&self, file: FileRef, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let range = offset..offset + buffer.len() as u64;
         copy_overlap(0, &self.root(file).await?.head, offset, buffer);
-        for (start, entry) in self.entries(file, &range, |_| false).await? {
+        for Found { offset: start, entry, inline } in self.entries(file, &range, |_| false).await? {
+            copy_overlap(start, &inline.unwrap_or_default(), offset, buffer);
             if let Target::Data { id, .. } = entry.target {
                 copy_overlap(start, &self.data(id, entry).await?, offset, buffer);
             }
@@ -94,18 +103,14 @@ impl<'a, S: BlockSource> StoredFiles<'a, S> {
 }
 
 /// Last first, so that popping gives them in order.
-fn push_overlapping(
-    stack: &mut Vec<(u64, IndexEntry)>,
-    base: u64,
-    index: &Index,
-    range: &Range<u64>,
-) {
+fn push_overlapping(stack: &mut Vec<Found>, base: u64, index: &Index, range: &Range<u64>) {
     let bottom = stack.len();
-    stack.extend(index.overlapping(base, range));
+    let found = |(offset, entry)| Found { offset, entry, inline: index.inline_bytes(&entry) };
+    stack.extend(index.overlapping(base, range).map(found));
     stack[bottom..].reverse();
 }
 
-fn copy_overlap(from_offset: u64, from: &[u8], to_offset: u64, to: &mut [u8]) {
+pub(crate) fn copy_overlap(from_offset: u64, from: &[u8], to_offset: u64, to: &mut [u8]) {
     let from = from.get(to_offset.saturating_sub(from_offset) as usize..).unwrap_or_default();
     let to = to.get_mut(from_offset.saturating_sub(to_offset) as usize..).unwrap_or_default();
     let len = from.len().min(to.len());

@@ -76,6 +76,10 @@ fn sealer() -> Sealer {
     Sealer::new(StudioSecret([7; 32]))
 }
 
+fn seal_at_once(content: &[u8]) -> FileRef {
+    rushes_cutter::seal_source(&sealer(), &content, content.len() as u64, drop).unwrap()
+}
+
 fn started() -> (TempDir, Staging) {
     let folder = TempDir::new().unwrap();
     let staging = Staging::open(folder.path()).unwrap();
@@ -224,12 +228,12 @@ async fn blocks_sealed_while_writing_are_not_sealed_again_unless_they_change() {
     let draft = staging.draft(1, &Snapshot::default());
     draft.write(0, &content).unwrap();
     draft.seal_settled(draft.revision(), &sealer(), &mut store.clone()).await.unwrap();
-    assert!(store.traffic().0 > 7 * MIB);
+    assert!(store.traffic().0 > 6 * MIB);
 
     draft.write(3 * MIB, b"patch").unwrap();
     overwrite(&mut content, 3 * MIB, b"patch");
-    assert_eq!(store.seal(&draft.snapshot().unwrap()).await, sealer().seal_file(&content).0);
-    assert!(store.traffic().0 < MIB * 5 / 4);
+    assert_eq!(store.seal(&draft.snapshot().unwrap()).await, seal_at_once(&content));
+    assert!(store.traffic().0 < MIB * 9 / 4, "the patched block, the last one and the root");
 }
 
 /// The save in `record` seals as it is, and not with a bit flipped at any one of `offsets`.

@@ -98,7 +98,7 @@ proptest! {
         let children: Vec<_> = kinds.into_iter().map(|kind| Child { id: BlockId([1; 32]), kind }).collect();
         let (block, key) = VerifiedBlock::seal(&SECRET, BlockKind::Index, &children, &plain, &Default::default());
         if let Ok(index) = block.open_index(&key) {
-            prop_assert_eq!(index.seal(&SECRET).0, block);
+            prop_assert_eq!(index.seal(&SECRET, Default::default()).0, block);
         }
     }
 

@@ -12,7 +12,7 @@ fn leaf(number: u64) -> IndexEntry {
 fn build(shelf: &mut Shelf, entries: impl IntoIterator<Item = IndexEntry>) -> (FileRef, usize) {
     let mut tree = TreeBuilder::new(sealer());
     entries.into_iter().for_each(|entry| tree.push(entry));
-    let (file, blocks) = tree.finish(Bytes::new()).unwrap();
+    let (file, blocks) = tree.finish(Bytes::new(), Default::default()).unwrap();
     let written = blocks.len();
     shelf.add(blocks);
     (file, written)
@@ -50,8 +50,11 @@ fn files_read_back_on_both_sides_of_every_boundary() {
 fn a_sparse_200_gb_file_is_one_tiny_block() {
     let size = 200_000_000_000;
     let mut tree = TreeBuilder::new(sealer());
-    cut::block_ranges(size).for_each(|range| tree.push(IndexEntry::hole(range.end - range.start)));
-    let (file, blocks) = tree.finish(vec![0; cut::HEAD_BYTES as usize].into()).unwrap();
+    for offset in (cut::HEAD_BYTES..size).step_by(1 << 20) {
+        tree.push(IndexEntry::hole((size - offset).min(1 << 20)));
+    }
+    let (file, blocks) =
+        tree.finish(vec![0; cut::HEAD_BYTES as usize].into(), Default::default()).unwrap();
     assert_eq!((file.size, blocks.len()), (size, 1));
     assert!(blocks[0].bytes().len() < 100);
 }
@@ -98,7 +101,7 @@ fn thousands_of_edits_at_either_end_leave_the_tree_shallow() {
 fn a_tree_that_no_reader_would_accept_is_refused() {
     let mut tree = TreeBuilder::new(sealer());
     [IndexEntry::hole(MAX_FILE_BYTES), leaf(1)].into_iter().for_each(|entry| tree.push(entry));
-    assert_eq!(tree.finish(Bytes::new()), Err(TreeTooLarge));
+    assert_eq!(tree.finish(Bytes::new(), Default::default()), Err(TreeTooLarge));
 }
 
 proptest! {

@@ -78,6 +78,11 @@ impl Picture {
         &self.edges
     }
 
+    /// Whether its pixels take more or fewer bytes as they change.
+    pub fn is_compressed(&self) -> bool {
+        matches!(&self.pixels, Pixels::Regions(regions) if regions.is_empty())
+    }
+
     /// The hint for the `block` that starts at `offset` of the file.
     pub fn hint(&self, offset: u64, block: &[u8]) -> Hint {
         let mut hint = Hint::default();

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::area::Folder;
 use crate::change_log::{Change, ChangeLog};
+use crate::cutting::Content;
 use crate::extents::{Extent, Extents, Piece, Source};
 use crate::memo::Memo;
 use crate::snapshot::Snapshot;
@@ -187,8 +188,14 @@ impl Draft {
         Ok(Snapshot { extents: extents.into(), revision, memo: Some(self.0.memo.clone()) })
     }
 
-    pub(crate) fn slice(&self, offset: u64, len: u64) -> Extents {
+    fn slice(&self, offset: u64, len: u64) -> Extents {
         self.0.state.lock().extents.slice(offset, len)
+    }
+
+    /// The bytes of `range` as they are now, which may be later than `revision`.
+    pub(crate) fn content(&self, range: Range<u64>, revision: u64) -> Content {
+        let extents = self.0.state.lock().extents.only(range).into();
+        Content { extents, head: Bytes::new(), memo: Some(self.0.memo.clone()), revision }
     }
 
     pub(crate) fn memo(&self) -> &Memo {
