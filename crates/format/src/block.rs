@@ -14,6 +14,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use bytes::{Buf, BufMut, Bytes};
 use rushes_picture::Hint;
 
+use crate::compression::Compression;
 use crate::{BlockError, BlockId, BlockKey, StudioSecret, buffers, compression};
 
 pub const BLOCK_VERSION: u8 = 1;
@@ -54,7 +55,7 @@ pub struct VerifiedBlock {
 /// A block cut into its parts, with every length checked.
 struct Parts<'a> {
     kind: BlockKind,
-    is_compressed: bool,
+    compression: Compression,
     plain_len: usize,
     children: Vec<Child>,
     header: &'a [u8],
@@ -101,13 +102,13 @@ impl VerifiedBlock {
         kind: BlockKind,
         children: &[Child],
         plain: &[u8],
-        _hint: &Hint,
+        hint: &Hint,
     ) -> (Self, BlockKey) {
         assert!(plain.len() <= MAX_PLAIN_BYTES && children.len() <= MAX_ENTRIES);
-        let compressed = compression::compress_if_it_pays(plain);
-        let body = compressed.as_deref().unwrap_or(plain);
+        let (compression, body) = compression::compress_if_it_pays(plain, hint);
+        let body = &*body;
 
-        let mut header = vec![BLOCK_VERSION, kind as u8, u8::from(compressed.is_some())];
+        let mut header = vec![BLOCK_VERSION, kind as u8, compression as u8];
         header.put_u32_le(plain.len() as u32);
         header.put_u16_le(children.len() as u16);
         for child in children {
@@ -140,13 +141,10 @@ impl VerifiedBlock {
             let header = Aad::from(parts.header);
             cipher(key).open_separate_gather(nonce(), header, parts.body, parts.tag, plain)
         };
-        let mut plain =
+        let body =
             buffers::fill(parts.body.len(), decrypt).map_err(|_| BlockError::WrongKey(self.id))?;
-        if parts.is_compressed {
-            plain = compression::decompress(&plain, parts.plain_len)
-                .ok_or_else(|| self.malformed("its body does not decompress"))?
-                .into();
-        }
+        let plain = compression::decompress(parts.compression, body, parts.plain_len)
+            .ok_or_else(|| self.malformed("its body does not decompress"))?;
         if plain.len() != parts.plain_len {
             return Err(self.malformed("its body is not the length that its header states"));
         }
@@ -172,9 +170,10 @@ impl<'a> Parts<'a> {
         const SHORT: &str = "it is cut short";
         let mut fixed = sealed.get(1..FIXED_HEADER_BYTES).ok_or(SHORT)?;
         let kind = BlockKind::parse(fixed.get_u8())?;
-        let is_compressed = match fixed.get_u8() {
-            0 => false,
-            1 => true,
+        let compression = match fixed.get_u8() {
+            0 => Compression::None,
+            1 => Compression::Zstandard,
+            2 => Compression::Picture,
             _ => return Err("its compression is unknown"),
         };
         let plain_len = fixed.get_u32_le() as usize;
@@ -194,7 +193,7 @@ impl<'a> Parts<'a> {
             .iter()
             .map(|[kind, id @ ..]| Ok(Child { id: BlockId(*id), kind: BlockKind::parse(*kind)? }))
             .collect::<Result<_, &str>>()?;
-        Ok(Self { kind, is_compressed, plain_len, children, header, body, tag })
+        Ok(Self { kind, compression, plain_len, children, header, body, tag })
     }
 }
 

@@ -1,8 +1,14 @@
-//! Zstandard, for the blocks that it shrinks enough to be worth every reader's time.
+//! The picture codec or Zstandard, for the blocks that one of them shrinks enough to be worth every
+//! reader's time.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 
+use bytes::Bytes;
+use rushes_picture::Hint;
 use zstd::bulk::{Compressor, Decompressor};
+
+use crate::buffers;
 
 /// The fastest ordinary level: sealing is on the path of every save.
 const LEVEL: i32 = 1;
@@ -21,31 +27,70 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-pub(crate) fn compress_if_it_pays(plain: &[u8]) -> Option<Vec<u8>> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Compression {
+    None = 0,
+    Zstandard = 1,
+    Picture = 2,
+}
+
+pub(crate) fn compress_if_it_pays<'a>(
+    plain: &'a [u8],
+    hint: &Hint,
+) -> (Compression, Cow<'a, [u8]>) {
+    let mut best = (Compression::None, Cow::from(plain));
     if plain.len() < MIN_INPUT_BYTES {
+        return best;
+    }
+    let mut max_bytes = plain.len() - plain.len() / 8;
+    let mut max_estimate = max_bytes;
+    if let Some(coded) =
+        rushes_picture::encode(plain, hint).filter(|coded| coded.len() <= max_bytes)
+    {
+        // Titles and patterns repeat from afar, which a sample hardly shows and Zstandard can use.
+        max_bytes = coded.len();
+        max_estimate = max_estimate.min(max_bytes + plain.len() / 6);
+        best = (Compression::Picture, coded.into());
+    }
+    if estimate(plain).is_none_or(|estimate| estimate <= max_estimate)
+        && let Some(compressed) =
+            zstandard(plain).filter(|compressed| compressed.len() <= max_bytes)
+    {
+        best = (Compression::Zstandard, compressed.into());
+    }
+    best
+}
+
+/// What Zstandard would make of a block, unless the block is so short that it is as quick to try.
+fn estimate(plain: &[u8]) -> Option<usize> {
+    if plain.len() <= 2 * SAMPLE_COUNT * SAMPLE_BYTES {
         return None;
     }
-    if plain.len() > 2 * SAMPLE_COUNT * SAMPLE_BYTES {
-        // From the middle of each part, since a file's own header says little about the rest.
-        let samples: Vec<&[u8]> = plain
-            .chunks_exact(plain.len() / SAMPLE_COUNT)
-            .map(|part| &part[part.len() / 2..][..SAMPLE_BYTES])
-            .collect();
-        shrink_by_an_eighth(&samples.concat())?;
+    // From the middle of each part, since a file's own header says little about the rest.
+    let samples: Vec<&[u8]> = plain
+        .chunks_exact(plain.len() / SAMPLE_COUNT)
+        .map(|part| &part[part.len() / 2..][..SAMPLE_BYTES])
+        .collect();
+    Some(zstandard(&samples.concat())?.len() * plain.len() / (SAMPLE_COUNT * SAMPLE_BYTES))
+}
+
+fn zstandard(plain: &[u8]) -> Option<Vec<u8>> {
+    COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain)).ok()
+}
+
+/// Never produces more than `plain_len` from a compressed body, whatever the body claims.
+pub(crate) fn decompress(compression: Compression, body: Bytes, plain_len: usize) -> Option<Bytes> {
+    match compression {
+        Compression::None => Some(body),
+        Compression::Zstandard => {
+            let mut plain = Vec::with_capacity(plain_len);
+            DECOMPRESSOR
+                .with_borrow_mut(|context| context.decompress_to_buffer(&body, &mut plain))
+                .ok()?;
+            Some(plain.into())
+        }
+        Compression::Picture => {
+            buffers::fill(plain_len, |plain| rushes_picture::decode(&body, plain)).ok()
+        }
     }
-    shrink_by_an_eighth(plain)
-}
-
-fn shrink_by_an_eighth(plain: &[u8]) -> Option<Vec<u8>> {
-    let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain)).ok()?;
-    (compressed.len() <= plain.len() - plain.len() / 8).then_some(compressed)
-}
-
-/// Never allocates or produces more than `max_bytes`, whatever the frame claims.
-pub(crate) fn decompress(compressed: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
-    let mut plain = Vec::with_capacity(max_bytes);
-    DECOMPRESSOR
-        .with_borrow_mut(|decompressor| decompressor.decompress_to_buffer(compressed, &mut plain))
-        .ok()?;
-    Some(plain)
 }

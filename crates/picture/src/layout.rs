@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 /// Room for a row of 8K with a hundred float channels.
 pub(crate) const MAX_ROW_BYTES: usize = 4 << 20;
+const MAX_ROW_SAMPLES: usize = 2 << 20;
 pub(crate) const MAX_PLANES: usize = 1024;
 /// The different layouts in one block: parts of a file, and the narrow tiles at an edge.
 pub(crate) const MAX_LAYOUTS: usize = 16;
@@ -55,7 +56,7 @@ pub(crate) struct Field {
 }
 
 /// What a field means. It guides the writer's choice of predictors, and is not stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Role {
     /// The `x`th sample of its channel in the unit.
     Sample { channel: usize, x: usize },
@@ -100,7 +101,8 @@ impl Layout {
         let is_sound = layout.segments.iter().all(Segment::is_sound)
             && (1..=MAX_PLANES).contains(&layout.fields().count())
             && layout.row_bytes() <= MAX_ROW_BYTES
-            && layout.segments.iter().all(|segment| segment.units() == layout.units());
+            && layout.segments.iter().all(|segment| segment.units() == layout.units())
+            && layout.fields().count() * layout.units() <= MAX_ROW_SAMPLES;
         is_sound.then_some(layout)
     }
 
@@ -110,6 +112,15 @@ impl Layout {
 
     pub fn units(&self) -> usize {
         self.segments[0].units()
+    }
+
+    /// Each segment, with those of its bytes that are among these of the row.
+    pub fn split(&self, bytes: Range<usize>) -> impl Iterator<Item = (&Segment, Range<usize>)> {
+        self.segments.iter().scan(0, move |next, segment| {
+            let start = std::mem::replace(next, *next + segment.bytes);
+            let within = |at: usize| at.saturating_sub(start).min(segment.bytes);
+            Some((segment, within(bytes.start)..within(bytes.end)))
+        })
     }
 
     /// One for each plane.
@@ -133,6 +144,16 @@ impl Segment {
         self.unit_bits() / 8
     }
 
+    /// The units that these of its bytes touch.
+    pub fn units_of(&self, bytes: &Range<usize>) -> Range<usize> {
+        let unit_bytes = self.unit_bytes();
+        if bytes.is_empty() {
+            0..0
+        } else {
+            bytes.start / unit_bytes..bytes.end.div_ceil(unit_bytes)
+        }
+    }
+
     fn unit_bits(&self) -> usize {
         self.fields.iter().map(|field| field.bits).sum()
     }
@@ -142,12 +163,13 @@ impl Segment {
     }
 
     fn is_sound(&self) -> bool {
-        let fits = |field: &Field| (1..=self.word.bytes.min(2) * 8).contains(&field.bits);
+        let fits =
+            |field: &Field| field.bits == 16 || (!field.is_float && (1..16).contains(&field.bits));
         matches!(self.word.bytes, 1 | 2 | 4)
             && (1..=MAX_ROW_BYTES).contains(&self.bytes)
             && !self.fields.is_empty()
             && self.fields.iter().all(fits)
-            && self.unit_bits().is_multiple_of(self.word.bytes * 8)
+            && self.unit_bits().is_multiple_of(self.word.bytes.max(2) * 8)
     }
 }
 

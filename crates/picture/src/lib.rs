@@ -1,11 +1,40 @@
 //! A lossless codec for blocks of uncompressed pictures, and the header parsers that guide it.
+//! `docs/picture-format.md` specifies the coded bytes.
 //!
 //! Only a writer looks at a file's format, and only for a [`Hint`]: a wrong one costs size, never
-//! a byte. Nothing here does I/O.
+//! a byte. Nothing here does I/O. Decoding uses integers alone.
 
+mod decode;
+mod description;
+mod encode;
+mod fit;
 mod formats;
-#[expect(dead_code, reason = "the coder comes next")]
 mod layout;
+mod packing;
+mod predict;
+mod processor;
+mod residuals;
+mod streams;
 
 pub use formats::{Picture, Read, Recognised, recognise};
 pub use layout::Hint;
+
+use processor::Processor;
+
+/// Coded bytes that no writer makes, or that are not for a block of that length.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Malformed;
+
+/// Codes a block, unless it holds no rows that prediction would shrink. The result has been decoded
+/// and compared with the block. It depends only on the block and the hint, whatever the processor.
+pub fn encode(block: &[u8], hint: &Hint) -> Option<Vec<u8>> {
+    let coded = encode::encode(Processor::best(), block, hint)?;
+    // No byte starts out right, so one that the decoder skipped would show.
+    let mut decoded: Vec<u8> = block.iter().map(|byte| !byte).collect();
+    (decode(&coded, &mut decoded).is_ok() && decoded == block).then_some(coded)
+}
+
+/// Writes every byte of `block`, or fails. Time and memory are bounded whatever `coded` holds.
+pub fn decode(coded: &[u8], block: &mut [u8]) -> Result<(), Malformed> {
+    decode::decode(Processor::best(), coded, block).ok_or(Malformed)
+}

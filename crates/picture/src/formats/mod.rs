@@ -3,6 +3,7 @@
 mod dpx;
 mod exr;
 mod tiff;
+pub(crate) mod v210;
 
 use std::ops::Range;
 use std::sync::Arc;

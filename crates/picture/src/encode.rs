@@ -1,0 +1,114 @@
+//! From a block to coded bytes.
+
+use std::ops::Range;
+
+use crate::description::{self, Image, MAX_PIECES};
+use crate::fit;
+use crate::formats::v210;
+use crate::layout::{Hint, MAX_LAYOUTS};
+use crate::packing::Packer;
+use crate::predict::{Predictor, SLACK, Source, Span, Window};
+use crate::processor::Processor;
+use crate::residuals::{History, Writer};
+use crate::streams::{Coding, put_stream};
+
+/// Less would not pay for its predictors and Huffman tables.
+const MIN_IMAGE_BYTES: usize = 4 << 10;
+
+pub(crate) fn encode(processor: Processor, block: &[u8], hint: &Hint) -> Option<Vec<u8>> {
+    let found = if hint.pieces.is_empty() { &v210::find(block) } else { hint };
+    let images = gather(found, block.len()).into_iter();
+    let images: Vec<Image> = images.filter_map(|image| fit::fit(processor, block, image)).collect();
+    if images.is_empty() {
+        return None;
+    }
+    let gaps = description::gaps(&images, block.len())?;
+    let other: Vec<&[u8]> = gaps.into_iter().map(|gap| &block[gap]).collect();
+
+    let mut coded = Vec::with_capacity(block.len());
+    put_stream(&mut coded, &description::write(&images), Coding::Repeats);
+    put_stream(&mut coded, &other.concat(), Coding::Repeats);
+    processor.run(
+        #[inline(always)]
+        || {
+            let mut residuals = Writer::new();
+            for image in &images {
+                encode_image(processor, image, block, &mut residuals);
+            }
+            residuals.finish(&mut coded);
+        },
+    );
+    Some(coded)
+}
+
+/// One image for each layout, still without predictors.
+fn gather(hint: &Hint, block_bytes: usize) -> Vec<Image> {
+    let mut images: Vec<Image> = Vec::new();
+    for piece in hint.pieces.iter().filter(|piece| piece.bytes.end <= block_bytes) {
+        let (bytes, count) = (piece.bytes.clone(), images.len());
+        match images.iter_mut().find(|image| image.layout == *piece.layout) {
+            Some(image) if piece.phase == 0 && image.pieces.len() < MAX_PIECES => {
+                image.pieces.push(bytes)
+            }
+            None if count < MAX_LAYOUTS => {
+                let layout = (*piece.layout).clone();
+                images.push(Image {
+                    layout,
+                    planes: Vec::new(),
+                    phase: piece.phase,
+                    pieces: vec![bytes],
+                });
+            }
+            _ => {}
+        }
+    }
+    images.retain(|image| image.pieces.iter().map(Range::len).sum::<usize>() >= MIN_IMAGE_BYTES);
+    images
+}
+
+#[inline(always)]
+fn encode_image(processor: Processor, image: &Image, block: &[u8], residuals: &mut Writer) {
+    let Image { layout, planes, phase, .. } = image;
+    let mut window = Window::new(planes.len(), layout.units());
+    let mut history = History::new(planes.len(), layout.units());
+    let mut packer = Packer::new(layout);
+    let (mut spans, mut scratch) = (Vec::new(), vec![0; layout.units() + SLACK]);
+    for (index, row) in image.rows().enumerate() {
+        Span::of_row(layout, index, &row.present, *phase, &mut spans);
+        packer.unpack(block, &row, 0..layout.units(), &mut window, (Source::Current, 0));
+        for plane in planes {
+            for (units, predictor) in spans[plane.index].parts(plane) {
+                let missed =
+                    miss(processor, &mut window, plane.index, predictor, &units, &mut scratch);
+                residuals.put(missed, history.of(plane.index, &units));
+            }
+            window.finish_plane(plane.index, &spans[plane.index]);
+        }
+        window.next_row(&spans);
+    }
+}
+
+/// Puts the errors of these units in the window, and gives the residuals to code.
+#[inline(always)]
+pub(crate) fn miss<'a>(
+    processor: Processor,
+    window: &'a mut Window,
+    plane: usize,
+    predictor: &Predictor,
+    units: &Range<usize>,
+    scratch: &'a mut [i16],
+) -> &'a [i16] {
+    window.predict(processor, predictor, units, scratch);
+    let [samples, errors] = window.samples_and_errors(plane, units);
+    for ((error, sample), prediction) in errors.iter_mut().zip(samples).zip(&*scratch) {
+        *error = sample.wrapping_sub(*prediction);
+    }
+    if !predictor.is_chained {
+        return errors;
+    }
+    scratch[0] = errors[0];
+    for ((residual, error), before) in scratch[1..].iter_mut().zip(&errors[1..]).zip(&*errors) {
+        *residual = error.wrapping_sub(*before);
+    }
+    &scratch[..units.len()]
+}

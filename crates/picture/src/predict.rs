@@ -1,0 +1,265 @@
+//! Predicting a plane's row from the rows above it, and from the planes coded before it.
+//!
+//! No sample waits for its neighbour in the same plane, so a whole row is predicted with vector
+//! instructions. Its neighbours in the picture are in other planes.
+
+use std::ops::Range;
+
+use crate::layout::Layout;
+use crate::processor::Processor;
+
+pub(crate) const MAX_TAPS: usize = 16;
+/// Weights are in units of two to the minus this.
+pub(crate) const WEIGHT_BITS: u32 = 12;
+/// Vector code may run this far past the end of a row.
+pub(crate) const SLACK: usize = 64;
+/// Room for the copy of a row's first sample. It also keeps rows on a vector's boundary.
+const MARGIN: usize = 32;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Plane {
+    pub index: usize,
+    /// For samples that have none above them.
+    pub top: Predictor,
+    pub inner: Predictor,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Predictor {
+    pub taps: Vec<Tap>,
+    pub bias: i32,
+    /// Whether each error is coded as its difference from the one before.
+    pub is_chained: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Tap {
+    pub plane: usize,
+    pub source: Source,
+    /// In units along the row: -1, 0 or 1.
+    pub step: isize,
+    pub weight: i16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Current = 0,
+    Above = 1,
+    TwoAbove = 2,
+    /// What the current row's prediction missed by.
+    Error = 3,
+}
+
+impl Source {
+    pub const ALL: [Self; 4] = [Self::Current, Self::Above, Self::TwoAbove, Self::Error];
+}
+
+/// Every source of every plane: all that a predictor can see.
+pub(crate) struct Window {
+    values: Vec<i16>,
+    units: usize,
+    stride: usize,
+    /// Where each source's first plane starts.
+    starts: [usize; 4],
+}
+
+/// The units of one plane that a row holds.
+#[derive(Clone)]
+pub(crate) struct Span {
+    pub units: Range<usize>,
+    /// Those before this have no sample above them.
+    top_end: usize,
+}
+
+impl Span {
+    /// For each plane, from the bytes that are present of this row and of the image's first.
+    pub fn of_row(
+        layout: &Layout,
+        index: usize,
+        present: &Range<usize>,
+        phase: usize,
+        spans: &mut Vec<Self>,
+    ) {
+        spans.clear();
+        for ((segment, bytes), (_, first)) in
+            layout.split(present.clone()).zip(layout.split(0..phase))
+        {
+            let units = segment.units_of(&bytes);
+            let top_end = match index {
+                0 => units.end,
+                1 => segment.units_of(&first).end.clamp(units.start, units.end),
+                _ => units.start,
+            };
+            spans.extend(std::iter::repeat_n(Self { units, top_end }, segment.fields.len()));
+        }
+    }
+
+    /// The stretches that each have one predictor.
+    pub fn parts<'a>(
+        &self,
+        plane: &'a Plane,
+    ) -> impl Iterator<Item = (Range<usize>, &'a Predictor)> {
+        [(self.units.start..self.top_end, &plane.top), (self.top_end..self.units.end, &plane.inner)]
+            .into_iter()
+            .filter(|(units, _)| !units.is_empty())
+    }
+}
+
+impl Window {
+    pub fn new(planes: usize, units: usize) -> Self {
+        let stride = (MARGIN + units + SLACK).next_multiple_of(MARGIN);
+        let values = vec![0; 4 * planes * stride + 2 * MARGIN];
+        let aligned = values.as_ptr().align_offset(2 * MARGIN).min(MARGIN);
+        let starts = [0, 1, 2, 3].map(|source| aligned + MARGIN + source * planes * stride);
+        Self { values, units, stride, starts }
+    }
+
+    /// The row of a plane, from `unit` on, with at least [`SLACK`] values past its end.
+    #[inline(always)]
+    pub fn row(&self, source: Source, plane: usize, unit: usize) -> &[i16] {
+        &self.values[self.start(source, plane) + unit..]
+    }
+
+    #[inline(always)]
+    pub fn row_mut(&mut self, source: Source, plane: usize, unit: usize) -> &mut [i16] {
+        let start = self.start(source, plane) + unit;
+        &mut self.values[start..]
+    }
+
+    /// The samples of these units, and their errors.
+    #[inline(always)]
+    pub fn samples_and_errors(&mut self, plane: usize, units: &Range<usize>) -> [&mut [i16]; 2] {
+        let range =
+            |source| self.start(source, plane) + units.start..self.start(source, plane) + units.end;
+        let ranges = [range(Source::Current), range(Source::Error)];
+        self.values.get_disjoint_mut(ranges).expect("sources do not overlap")
+    }
+
+    #[inline(always)]
+    pub fn tapped(&self, tap: &Tap, unit: usize) -> &[i16] {
+        &self.values[(self.start(tap.source, tap.plane) + unit).wrapping_add_signed(tap.step)..]
+    }
+
+    #[inline(always)]
+    fn start(&self, source: Source, plane: usize) -> usize {
+        self.starts[source as usize] + plane * self.stride
+    }
+
+    /// Gives a value to what taps can see of a plane outside its span, once the span is known.
+    #[inline(always)]
+    pub fn finish_plane(&mut self, plane: usize, span: &Span) {
+        let Range { start, end } = span.units;
+        for source in [Source::Current, Source::Error] {
+            let first = self.start(source, plane) - 1;
+            let row = &mut self.values[first..][..self.units + 2];
+            if end - start < self.units {
+                row[..=start].fill(0);
+                row[end + 1..].fill(0);
+            }
+            if start < end {
+                (row[start], row[end + 1]) = (row[start + 1], row[end]);
+            }
+        }
+    }
+
+    /// Moves down a row. A sample that had none above it stands in for that one too.
+    pub fn next_row(&mut self, spans: &[Span]) {
+        for (plane, span) in
+            spans.iter().enumerate().filter(|(_, span)| span.units.start < span.top_end)
+        {
+            let [from, to] =
+                [Source::Current, Source::Above].map(|source| self.start(source, plane) - 1);
+            self.values.copy_within(
+                from + span.units.start..from + span.top_end + 2,
+                to + span.units.start,
+            );
+        }
+        self.starts[..3].rotate_right(1);
+    }
+
+    /// Fills the start of `out`, which has [`SLACK`] to spare.
+    #[inline(always)]
+    pub fn predict(
+        &self,
+        processor: Processor,
+        predictor: &Predictor,
+        units: &Range<usize>,
+        out: &mut [i16],
+    ) {
+        let out = out[..units.len().next_multiple_of(LANES)].as_chunks_mut().0;
+        if predictor.taps.is_empty() {
+            return out.fill([(predictor.bias >> WEIGHT_BITS) as i16; LANES]);
+        }
+        let mut taps = [(&[][..], 0); MAX_TAPS];
+        for (slot, tap) in taps.iter_mut().zip(&predictor.taps) {
+            *slot = (&self.tapped(tap, units.start).as_chunks().0[..out.len()], tap.weight);
+        }
+        let count = predictor.taps.len();
+        match processor {
+            Processor::Plain => weigh(&taps[..count], predictor.bias, out),
+            #[cfg(target_arch = "x86_64")]
+            Processor::Avx2(avx2) => {
+                if count % 2 == 1 {
+                    taps[count] = (taps[0].0, 0);
+                }
+                weigh_avx2(
+                    avx2,
+                    taps[..count.next_multiple_of(2)].as_chunks().0,
+                    predictor.bias,
+                    out,
+                );
+            }
+        }
+    }
+}
+
+const LANES: usize = 32;
+type Lanes = [i16; LANES];
+
+#[inline(always)]
+fn weigh(taps: &[(&[Lanes], i16)], bias: i32, out: &mut [Lanes]) {
+    for (at, out) in out.iter_mut().enumerate() {
+        let mut sums = [bias; LANES];
+        for (values, weight) in taps {
+            for (sum, &value) in sums.iter_mut().zip(&values[at]) {
+                *sum = sum.wrapping_add(i32::from(value) * i32::from(*weight));
+            }
+        }
+        *out = sums.map(|sum| (sum >> WEIGHT_BITS) as i16);
+    }
+}
+
+/// As [`weigh`], with the instruction that multiplies and adds two taps at once, which the compiler
+/// does not find by itself.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn weigh_avx2(simd: pulp::x86::V3, pairs: &[[(&[Lanes], i16); 2]], bias: i32, out: &mut [Lanes]) {
+    use std::arch::x86_64::__m256i;
+
+    use pulp::cast;
+    let avx2 = simd.avx2;
+    let mut weights = [cast::<_, __m256i>([0i32; 8]); MAX_TAPS / 2];
+    for (weights, [(_, first), (_, second)]) in weights.iter_mut().zip(pairs) {
+        *weights = cast([[*first, *second]; 8]);
+    }
+    for (at, out) in out.iter_mut().enumerate() {
+        let mut sums: [[__m256i; 2]; 2] = cast([bias; LANES]);
+        for ([(first, _), (second, _)], &weights) in pairs.iter().zip(&weights) {
+            let (first, second): ([__m256i; 2], [__m256i; 2]) = (cast(first[at]), cast(second[at]));
+            for (half, [low, high]) in sums.iter_mut().enumerate() {
+                let both = avx2._mm256_unpacklo_epi16(first[half], second[half]);
+                *low = avx2._mm256_add_epi32(*low, avx2._mm256_madd_epi16(both, weights));
+                let both = avx2._mm256_unpackhi_epi16(first[half], second[half]);
+                *high = avx2._mm256_add_epi32(*high, avx2._mm256_madd_epi16(both, weights));
+            }
+        }
+        // Packing saturates, so each sum is first cut to the 16 bits that are wanted.
+        for sum in sums.as_flattened_mut() {
+            *sum = avx2._mm256_srai_epi32::<16>(
+                avx2._mm256_slli_epi32::<{ 16 - WEIGHT_BITS as i32 }>(*sum),
+            );
+        }
+        let [[a, b], [c, d]] = sums;
+        *out = cast([avx2._mm256_packs_epi32(a, b), avx2._mm256_packs_epi32(c, d)]);
+    }
+}
