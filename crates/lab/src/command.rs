@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::studio::{Lab, Spec, delay_line, temporary};
-use crate::{bench, chaos, demo, load};
+use crate::{bench, chaos, demo, load, pictures};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -45,7 +45,9 @@ pub enum Command {
     Sim(rushes_sim::Arguments),
     /// Measure the drive in a lab made for the purpose
     Bench(Box<bench::Arguments>),
-    /// Write seeded footage into any folder
+    /// Make footage from real pictures, with a manifest, for `lab write` and `lab read`
+    Footage(Box<pictures::Make>),
+    /// Write seeded footage, or a copy of what `lab footage` made, into any folder
     Write(load::commands::Write),
     /// Read what `lab write` wrote, on any machine, checking every byte and timing it
     Read(load::commands::Read),
@@ -105,6 +107,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Chaos(arguments) => chaos::run(*arguments),
         Command::Sim(arguments) => rushes_sim::run(arguments),
         Command::Bench(arguments) => bench::run(*arguments),
+        Command::Footage(arguments) => pictures::make(*arguments),
         Command::Write(arguments) => load::commands::write(arguments),
         Command::Read(arguments) => load::commands::read(arguments),
         Command::Room(command) => load::room::commands::run(command),

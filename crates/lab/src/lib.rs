@@ -5,6 +5,7 @@
 //!
 //! - [`studio`] starts nodes, wires them together and injects faults.
 //! - [`load`] plays the programs that use the drive.
+//! - `pictures` turns real pictures into footage for them.
 //! - `bench` measures, `chaos` checks the promises under faults, and `demo` shows the main job.
 
 pub mod bench;
@@ -13,6 +14,7 @@ mod command;
 mod demo;
 pub mod load;
 pub mod parallel;
+mod pictures;
 pub mod studio;
 pub mod units;
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 
-use crate::load::{Sequence, Viewing};
+use crate::load::{Sequence, Source, Viewing};
 use crate::studio::log_tail;
 use crate::{Lab, Node, parallel};
 
@@ -17,17 +17,18 @@ pub const ELSEWHERE: &str = "leith";
 pub const AUTHOR: &str = "leith-1";
 
 /// A sequence in a project of its own, which no machine in the room has touched.
-pub struct Footage {
-    pub sequence: Sequence,
+pub struct Footage<S = Sequence> {
+    pub sequence: S,
     project: String,
 }
 
-impl Footage {
-    /// Saves the sequence elsewhere, and returns once it is in the store.
-    pub fn publish(lab: &Lab, project: &str, sequence: Sequence) -> Result<Footage> {
+impl<S: AsRef<dyn Source>> Footage<S> {
+    /// Saves the sequence elsewhere, and returns once it is in the store. `project` may go on to
+    /// name a folder in the project.
+    pub fn publish(lab: &Lab, project: &str, sequence: S) -> Result<Footage<S>> {
         let footage = Footage { sequence, project: project.to_owned() };
         let folder = footage.folder(&lab.node(AUTHOR)?);
-        sequence.write(&folder)?;
+        footage.sequence.as_ref().copy_to(&folder)?;
         lab.artist("sync", &folder, &["--archived"])?;
         Ok(footage)
     }
@@ -38,7 +39,7 @@ impl Footage {
 
     /// Starts a process that reads the whole sequence, from the moment `at`.
     pub fn start_reader(&self, lab: &Lab, node: &Node, at: Timestamp) -> Result<Reader> {
-        Reader::start(lab, node, &self.folder(node), &self.sequence, at)
+        Reader::start(lab, node, &self.folder(node), self.sequence.as_ref(), at)
     }
 }
 
@@ -62,7 +63,7 @@ impl Reader {
         lab: &Lab,
         node: &Node,
         folder: &Path,
-        sequence: &Sequence,
+        sequence: &dyn Source,
         at: Timestamp,
     ) -> Result<Reader> {
         let mut command = Command::new(std::env::current_exe()?);

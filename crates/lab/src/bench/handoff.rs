@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 
 use super::footage::{self, AUTHOR as REMOTE, ELSEWHERE, Footage, ROOM};
 use super::{Report, Settings, meters};
-use crate::load::{Sequence, Viewer};
+use crate::load::{Sequence, Source, Viewer};
+use crate::pictures::{self, Amount};
 use crate::studio::check_memory;
 use crate::units::{MIB, Rate, parse_size};
 use crate::{Lab, Links, Spec, TemporaryLab, parallel};
@@ -43,25 +44,31 @@ pub struct Arguments {
     tmpfs: bool,
     #[command(flatten)]
     settings: Settings,
+    #[command(flatten)]
+    pictures: pictures::Arguments,
 }
 
 pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
+    let pictures = arguments.pictures.open(seed)?;
+    let amount = Amount::Bytes(Some(arguments.size_bytes));
+    let footage = pictures.as_ref().map(|pictures| pictures.footage(amount, None)).transpose()?;
+    let size_bytes = footage.as_ref().map_or(arguments.size_bytes, Source::total_bytes);
     let mut rounds = [Vec::new(), Vec::new()];
     for round in 0..u64::from(arguments.rounds) {
         for (lan_first, reports) in ["off", "on"].into_iter().zip(&mut rounds) {
             eprintln!("LAN-first {lan_first}, round {} of {}", round + 1, arguments.rounds);
-            let Arguments { size_bytes, frames, .. } = arguments;
-            let render = Sequence { seed: seed.wrapping_add(round), size_bytes, frames };
-            let lab = start_lab(&arguments, lan_first)?;
-            reports.push(
-                arguments
-                    .settings
-                    .finish(&lab, measure_with_crowd(&lab, render, arguments.crowd_bytes))?,
-            );
+            let seed = seed.wrapping_add(round);
+            let noise = Sequence { seed, size_bytes, frames: arguments.frames }.checked()?;
+            let render = footage.as_ref().map_or(noise.as_ref(), |footage| footage as &dyn Source);
+            let dailies = arguments.crowd_bytes.map(|bytes| Sequence::movie(!seed, bytes));
+            let lab = start_lab(&arguments, size_bytes, lan_first)?;
+            let report = measure_with_crowd(&lab, render, dailies);
+            reports.push(arguments.settings.finish(&lab, report)?);
         }
     }
     let mut report = Report::default();
-    report.add("size_bytes", arguments.size_bytes);
+    report.add("size_bytes", size_bytes);
+    footage.iter().for_each(|footage| pictures::describe(&mut report, footage));
     report.add("machines", arguments.machines);
     report.add("disks_in_memory", arguments.tmpfs);
     let mut handoffs = Vec::new();
@@ -75,8 +82,8 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     Ok(report)
 }
 
-fn start_lab(arguments: &Arguments, lan_first: &str) -> Result<TemporaryLab> {
-    let Arguments { size_bytes, uplink, lan, rtt, .. } = *arguments;
+fn start_lab(arguments: &Arguments, size_bytes: u64, lan_first: &str) -> Result<TemporaryLab> {
+    let Arguments { uplink, lan, rtt, .. } = *arguments;
     let crowd_bytes = arguments.crowd_bytes.unwrap_or(0);
     // What any one machine, and all of them, may come to hold.
     let most_bytes = size_bytes.saturating_add(crowd_bytes);
@@ -108,11 +115,11 @@ fn start_lab(arguments: &Arguments, lan_first: &str) -> Result<TemporaryLab> {
     })
 }
 
-fn measure_with_crowd(lab: &Lab, render: Sequence, crowd_bytes: Option<u64>) -> Result<Report> {
-    let Some(crowd_bytes) = crowd_bytes else { return measure(lab, render) };
+fn measure_with_crowd(lab: &Lab, render: &dyn Source, dailies: Option<Sequence>) -> Result<Report> {
+    let Some(dailies) = dailies else { return measure(lab, render) };
     let crowd = &lab.workstations(ROOM)?[2..];
-    let floor = meters::floor(lab, &crowd[0], crowd_bytes)?;
-    let footage = Footage::publish(lab, "dailies", Sequence::movie(!render.seed, crowd_bytes))?;
+    let floor = meters::floor(lab, &crowd[0], dailies.size_bytes)?;
+    let footage = Footage::publish(lab, "dailies", dailies)?;
     footage::catch_up(lab, crowd)?;
     let at = footage::starting_time(crowd.len());
     let readers: Vec<_> =
@@ -127,7 +134,7 @@ fn measure_with_crowd(lab: &Lab, render: Sequence, crowd_bytes: Option<u64>) -> 
 }
 
 /// Every time counts from the first byte written.
-fn measure(lab: &Lab, render: Sequence) -> Result<Report> {
+fn measure(lab: &Lab, render: &dyn Source) -> Result<Report> {
     let room = lab.workstations(ROOM)?;
     let folder = |name: &str| lab.mount(name).map(|mount| mount.join("render"));
     let sent_on_lan =
@@ -141,11 +148,11 @@ fn measure(lab: &Lab, render: Sequence) -> Result<Report> {
     let read_on = |name: &str| {
         lab.artist("sync", &lab.mount(name)?, &[])?;
         let opened = seconds();
-        Ok::<_, anyhow::Error>((opened, Viewer::default().view(&render, &folder(name)?)?))
+        Ok::<_, anyhow::Error>((opened, Viewer::default().view(render, &folder(name)?)?))
     };
 
     let mut report = Report::default();
-    render.write(&written_to)?;
+    render.copy_to(&written_to)?;
     report.add("closed_seconds", seconds());
     lab.artist("sync", &written_to, &[])?;
     report.add("committed_seconds", seconds());
@@ -163,7 +170,7 @@ fn measure(lab: &Lab, render: Sequence) -> Result<Report> {
         anyhow::Ok(())
     })?;
 
-    let over_size = |bytes: u64| bytes as f64 / render.size_bytes as f64;
+    let over_size = |bytes: u64| bytes as f64 / render.total_bytes() as f64;
     let uplink = lab.traffic(ROOM)? - uplink_before;
     report.add("uplink_out_over_size", over_size(uplink.tx_bytes));
     report.add("uplink_in_over_size", over_size(uplink.rx_bytes));

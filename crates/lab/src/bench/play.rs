@@ -2,19 +2,22 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use super::footage::{ELSEWHERE, Footage, ROOM, catch_up};
 use super::meters::{self, MachineLoad};
 use super::{Report, Settings};
-use crate::load::{Sequence, Viewer, Viewing};
+use crate::load::{Manifest, Sequence, Source, Viewer, Viewing};
+use crate::pictures::{self, Amount};
 use crate::units::{KIB, MIB, Rate, parse_duration, parse_size};
-use crate::{Lab, Links, Spec, TemporaryLab};
+use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
 
 const FPS: u32 = 24;
 /// One for each warm pass, so that none finds a frame in its own cache.
-const PLAYERS: usize = 3;
+const PLAYERS: usize = 4;
+const FEW_CORES: usize = 4;
 const PLAYER_CACHE_BYTES: u64 = 512 * MIB;
 const HOLDERS: usize = 6;
 /// Cold frames are sized to fill this much of the uplink.
@@ -40,6 +43,8 @@ pub struct Arguments {
     rtt: Duration,
     #[command(flatten)]
     settings: Settings,
+    #[command(flatten)]
+    pictures: pictures::Arguments,
 }
 
 impl Arguments {
@@ -58,8 +63,12 @@ impl Arguments {
 }
 
 pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
-    let all_bytes = arguments
-        .warm_bytes()
+    let pictures = arguments.pictures.open(seed)?;
+    let amount = Amount::FramesOf4k(arguments.frames);
+    let footage = pictures.as_ref().map(|pictures| pictures.footage(amount, None)).transpose()?;
+    let all_bytes = footage
+        .as_ref()
+        .map_or(arguments.warm_bytes(), Source::total_bytes)
         .saturating_add(2 * arguments.cold_bytes() + arguments.scanned_bytes());
     // Three copies in the room, one in the store, and the author's.
     meters::check_disk(all_bytes.saturating_mul(5))?;
@@ -78,10 +87,15 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
             .iter()
             .try_for_each(|node| lab.set_arguments(&node.name, &flags))
     })?;
-    arguments.settings.finish(&lab, measure(&lab, &arguments, seed))
+    arguments.settings.finish(&lab, measure(&lab, &arguments, footage, seed))
 }
 
-fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
+fn measure(
+    lab: &Lab,
+    arguments: &Arguments,
+    pictures: Option<Manifest>,
+    seed: u64,
+) -> Result<Report> {
     let mut random = StdRng::seed_from_u64(seed);
     let room = lab.workstations(ROOM)?;
     let mut publish = |project: &str, size_bytes: u64, frames: u32| {
@@ -111,24 +125,58 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
         add_lateness(&mut report, name, &viewing);
     }
 
-    let warm = publish("warm", arguments.warm_bytes(), arguments.frames)?;
+    pictures.iter().for_each(|footage| pictures::describe(&mut report, footage));
+    let (size_bytes, frames) = (arguments.warm_bytes(), arguments.frames.into());
+    let sequence: Box<dyn Source> = match pictures {
+        Some(footage) => Box::new(footage),
+        None => Box::new(Sequence { seed: random.random(), size_bytes, frames }),
+    };
+    eprintln!("saving warm");
+    let warm = Footage::publish(lab, "warm", sequence)?;
+    catch_up(lab, &room)?;
     lab.artist("warm", &warm.folder(&room[PLAYERS]), &[])?;
     let (before, load) = (lab.traffic(ROOM)?, MachineLoad::now()?);
     let cpu_seconds = meters::cpu_seconds(&room[0])?;
-    let flat_out = Viewer::default().view(&warm.sequence, &warm.folder(&room[0]))?;
+    let flat_out = Viewer::default().view(&*warm.sequence, &warm.folder(&room[0]))?;
     let cpu_seconds = meters::cpu_seconds(&room[0])? - cpu_seconds;
-    report.add("warm_frame_bytes", arguments.frame_bytes);
+    report.add("warm_frame_bytes", flat_out.bytes / warm.sequence.file_count());
     report.add("warm_gb_per_second", flat_out.gigabytes_per_second());
     report.add("warm_cpu_seconds_per_gb", cpu_seconds / (flat_out.bytes as f64 / 1e9));
+    let confined =
+        on_few_cores(&room[3], || Viewer::default().view(&*warm.sequence, &warm.folder(&room[3])))?;
+    report.add("warm_four_cores_gb_per_second", confined.gigabytes_per_second());
     for (name, viewer, player) in
         [("warm_forwards", forwards, &room[1]), ("warm_backwards", backwards, &room[2])]
     {
-        let viewing = viewer.view(&warm.sequence, &warm.folder(player))?;
+        let viewing = viewer.view(&*warm.sequence, &warm.folder(player))?;
         add_lateness(&mut report, name, &viewing);
     }
     report.add("warm_uplink_bytes", (lab.traffic(ROOM)? - before).rx_bytes);
     report.add("machine_busy_fraction", load.busy_fraction_since()?);
     Ok(report)
+}
+
+/// Confines a workstation's process, and a thread that does `work`, to the same few cores.
+fn on_few_cores<T: Send>(node: &Node, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    let (allowed, mut cores) = (sched_getaffinity(None)?, CpuSet::new());
+    // Neighbouring numbers are often two threads of one core.
+    let usable = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+    let step = (allowed.count() as usize / FEW_CORES).clamp(1, 2);
+    usable.step_by(step).take(FEW_CORES).for_each(|core| cores.set(core));
+    let pid = node.pid.context("the player is not running")?;
+    for task in std::fs::read_dir(format!("/proc/{pid}/task"))? {
+        let thread = Pid::from_raw(task?.file_name().to_string_lossy().parse()?);
+        match sched_setaffinity(thread, &cores) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    std::thread::scope(|scope| {
+        parallel::join(scope.spawn(|| {
+            sched_setaffinity(None, &cores)?;
+            work()
+        }))
+    })
 }
 
 fn add_lateness(report: &mut Report, pass: &str, viewing: &Viewing) {

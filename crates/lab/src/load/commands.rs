@@ -1,14 +1,13 @@
-//! `rushes lab write` and `rushes lab read`: seeded footage on any folder, on any machine.
+//! `rushes lab write` and `rushes lab read`: footage on any folder, on any machine.
 
 use std::path::PathBuf;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
-use jiff::Timestamp;
 
-use super::{Sequence, Viewer};
+use super::start::Start;
+use super::{Manifest, Sequence, Source, Viewer};
 use crate::units::show_size;
 
 #[derive(clap::Args)]
@@ -16,7 +15,7 @@ pub struct Write {
     /// Where the sequence goes
     folder: PathBuf,
     #[command(flatten)]
-    sequence: Sequence,
+    footage: Choice,
     #[arg(long)]
     json: bool,
 }
@@ -26,27 +25,38 @@ pub struct Read {
     /// Where `rushes lab write` put the sequence
     folder: PathBuf,
     #[command(flatten)]
-    sequence: Sequence,
+    footage: Choice,
     #[command(flatten)]
     viewer: Viewer,
-    /// Wait for this moment and count from it: Unix seconds, or as 2027-01-04T09:00:00Z
-    #[arg(long, value_parser = parse_moment, value_name = "TIME")]
-    start_at: Option<Timestamp>,
+    #[command(flatten)]
+    start: Start,
     #[arg(long)]
     json: bool,
 }
 
-fn parse_moment(text: &str) -> Result<Timestamp, jiff::Error> {
-    match text.parse::<f64>() {
-        Ok(seconds) => Timestamp::from_microsecond((seconds * 1e6) as i64),
-        Err(_) => text.parse(),
+#[derive(clap::Args)]
+struct Choice {
+    #[command(flatten)]
+    sequence: Sequence,
+    /// Use what `rushes lab footage` made in this folder; a reader needs only its manifest.json
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["seed", "size_bytes", "frames"])]
+    footage: Option<PathBuf>,
+}
+
+impl Choice {
+    fn open(self) -> Result<Box<dyn Source>> {
+        Ok(match self.footage {
+            Some(folder) => Box::new(Manifest::open(&folder)?),
+            None => Box::new(self.sequence.checked()?),
+        })
     }
 }
 
-pub fn write(Write { folder, sequence, json }: Write) -> Result<()> {
+pub fn write(Write { folder, footage, json }: Write) -> Result<()> {
+    let sequence = footage.open()?;
     let began = Instant::now();
-    sequence.write(&folder)?;
-    let (bytes, seconds) = (sequence.size_bytes, began.elapsed().as_secs_f64());
+    sequence.copy_to(&folder)?;
+    let (bytes, seconds) = (sequence.total_bytes(), began.elapsed().as_secs_f64());
     if json {
         println!("{}", serde_json::json!({ "bytes": bytes, "seconds": seconds }));
     } else {
@@ -55,19 +65,11 @@ pub fn write(Write { folder, sequence, json }: Write) -> Result<()> {
     Ok(())
 }
 
-pub fn read(Read { folder, sequence, viewer, start_at, json }: Read) -> Result<()> {
-    let mut began = Instant::now();
-    if let Some(moment) = start_at {
-        // A reader that starts late is charged for it, or a crowd could seem faster than it was.
-        let ahead = Timestamp::now().duration_until(moment);
-        thread::sleep(Duration::try_from(ahead).unwrap_or_default());
-        began = match ahead.is_negative() {
-            true => began.checked_sub(ahead.unsigned_abs()).context("--start-at is long past")?,
-            false => began + ahead.unsigned_abs(),
-        };
-    }
-    let bar = if json { ProgressBar::hidden() } else { byte_bar(sequence.size_bytes)? };
-    let viewing = viewer.view_since(began, &sequence, &folder, |count| bar.inc(count))?;
+pub fn read(Read { folder, footage, viewer, start, json }: Read) -> Result<()> {
+    let sequence = footage.open()?;
+    let began = start.wait()?;
+    let bar = if json { ProgressBar::hidden() } else { byte_bar(sequence.total_bytes())? };
+    let viewing = viewer.view_since(began, &*sequence, &folder, |count| bar.inc(count))?;
     bar.finish_and_clear();
     if json {
         println!("{}", serde_json::to_string(&viewing)?);

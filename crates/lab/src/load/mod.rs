@@ -2,15 +2,19 @@
 
 pub(crate) mod commands;
 pub mod content;
+mod manifest;
 pub mod program;
 pub mod room;
 pub mod save;
 mod sequence;
+mod source;
 mod start;
 mod viewer;
 
 pub use content::Content;
+pub use manifest::{MANIFEST, Manifest};
 pub use program::Program;
 pub use save::SaveStyle;
 pub use sequence::{Frame, Sequence};
+pub use source::Source;
 pub use viewer::{Viewer, Viewing};

@@ -1,18 +1,16 @@
 //! Seeded footage: one large file or a run of numbered frames, and a writer for it.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use super::Content;
-use super::save::close;
-use crate::units::{MIB, parse_size};
+use super::source::{Checker, Filler, Source};
+use crate::units::parse_size;
 
 const FIRST_FRAME_NUMBER: u64 = 1001;
 const MAX_FRAMES: u64 = 10_000_000;
-const WRITE_BYTES: u64 = MIB;
 /// Each cut between frames moves by up to this part of a frame, so that sizes differ.
 const UNEVENNESS: u64 = 8;
 
@@ -73,34 +71,64 @@ impl Sequence {
 
     /// Writes every frame into `folder`, and returns when the last `close` has.
     pub fn write(&self, folder: &Path) -> Result<()> {
-        ensure!(self.size_bytes >= self.frames, "a sequence needs a byte for each frame at least");
-        fs::create_dir_all(folder)
-            .with_context(|| format!("cannot create {}", folder.display()))?;
-        // Page-aligned, like a viewer's.
-        let mut buffer = memmap2::MmapMut::map_anon(WRITE_BYTES as usize)?;
-        (0..self.frames).map(|index| self.frame(folder, index)).try_for_each(|frame| {
-            frame
-                .write(&mut buffer)
-                .with_context(|| format!("cannot write {}", frame.path.display()))
-        })
+        self.checked()?.copy_to(folder)
     }
 
-    /// The flags that describe this sequence to `rushes lab read` and `rushes lab write`.
-    pub fn flags(&self) -> [String; 3] {
+    pub fn checked(self) -> Result<Sequence> {
+        ensure!(self.size_bytes >= self.frames, "a sequence needs a byte for each frame at least");
+        Ok(self)
+    }
+}
+
+impl Source for Sequence {
+    fn total_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    fn file_count(&self) -> u64 {
+        self.frames
+    }
+
+    fn file(&self, folder: &Path, index: u64) -> (PathBuf, u64) {
+        let frame = self.frame(folder, index);
+        (frame.path, frame.size_bytes)
+    }
+
+    fn filler(&self, index: u64) -> Result<Filler> {
+        let content = self.frame(Path::new(""), index).content;
+        Ok(Box::new(move |offset, buffer| {
+            content.fill(offset, buffer);
+            Ok(())
+        }))
+    }
+
+    fn checker(&self, index: u64) -> Checker {
+        let frame = self.frame(Path::new(""), index);
+        Box::new(move |offset, bytes| frame.check(offset, bytes))
+    }
+
+    fn flags(&self) -> Vec<OsString> {
         let Sequence { seed, size_bytes, frames } = self;
         [format!("--seed={seed}"), format!("--size={size_bytes}"), format!("--frames={frames}")]
+            .map(OsString::from)
+            .into()
+    }
+}
+
+impl AsRef<dyn Source> for Sequence {
+    fn as_ref(&self) -> &(dyn Source + 'static) {
+        self
     }
 }
 
 impl Frame {
-    fn write(&self, buffer: &mut [u8]) -> std::io::Result<()> {
-        let mut file = File::create(&self.path)?;
-        for offset in (0..self.size_bytes).step_by(buffer.len()) {
-            let length = (self.size_bytes - offset).min(buffer.len() as u64) as usize;
-            self.content.fill(offset, &mut buffer[..length]);
-            file.write_all(&buffer[..length])?;
+    pub fn check(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        match self.content.first_difference(offset, bytes) {
+            Some(at) => {
+                bail!("byte {at} is wrong (or --seed, --size or --frames differ from the writer's)")
+            }
+            None => Ok(()),
         }
-        close(file)
     }
 }
 

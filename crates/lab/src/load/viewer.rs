@@ -1,4 +1,4 @@
-//! A reader that plays a [`Sequence`] through ordinary calls, checks every byte and times itself.
+//! A reader that plays a [`Source`] through ordinary calls, checks every byte and times itself.
 
 use std::fs::File;
 use std::io::Read;
@@ -7,15 +7,14 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use memmap2::MmapMut;
 use serde::{Deserialize, Serialize};
 
-use super::sequence::{Frame, Sequence};
-use crate::units::{KIB, MIB, parse_duration, parse_size};
+use super::sequence::Frame;
+use super::source::{Checker, HEADER_BYTES, Source};
+use crate::units::{MIB, parse_duration, parse_size};
 
-/// What a decoder reads before it asks for the picture.
-const HEADER_BYTES: u64 = 4 * KIB;
 const MAX_READ_BYTES: u64 = 1024 * MIB;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -64,7 +63,7 @@ impl Viewing {
 }
 
 impl Viewer {
-    pub fn view(&self, sequence: &Sequence, folder: &Path) -> Result<Viewing> {
+    pub fn view(&self, sequence: &dyn Source, folder: &Path) -> Result<Viewing> {
         self.view_since(Instant::now(), sequence, folder, |_| ())
     }
 
@@ -72,7 +71,7 @@ impl Viewer {
     pub fn view_since(
         &self,
         began: Instant,
-        sequence: &Sequence,
+        sequence: &dyn Source,
         folder: &Path,
         progress: impl Fn(u64),
     ) -> Result<Viewing> {
@@ -83,9 +82,9 @@ impl Viewer {
         let mut viewing = Viewing::default();
         // Page-aligned, as in `dd` and `cp`. The kernel cuts an unaligned MiB into two requests.
         let mut buffer = MmapMut::map_anon(self.read_bytes as usize)?;
-        for step in 0..sequence.frames {
-            let index = if self.backwards { sequence.frames - 1 - step } else { step };
-            let frame = sequence.frame(folder, index);
+        for step in 0..sequence.file_count() {
+            let index = if self.backwards { sequence.file_count() - 1 - step } else { step };
+            let (path, size_bytes) = sequence.file(folder, index);
             let asked_for = self.fps.map(|fps| began + Duration::from_secs(step) / fps);
             thread::sleep(
                 asked_for.map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now())),
@@ -101,8 +100,8 @@ impl Viewer {
                 viewing.bytes += count;
                 progress(count);
             };
-            self.read_frame(&frame, &mut buffer, on_read)
-                .with_context(|| format!("reading {}", frame.path.display()))?;
+            self.read_frame(&path, size_bytes, sequence.checker(index), &mut buffer, on_read)
+                .with_context(|| format!("reading {}", path.display()))?;
             let took = asked_for.map_or(Duration::ZERO, |at| at.elapsed());
             viewing.late_frames += u64::from(took > self.buffer);
             viewing.slowest_frame_seconds = viewing.slowest_frame_seconds.max(took.as_secs_f64());
@@ -113,11 +112,13 @@ impl Viewer {
 
     fn read_frame(
         &self,
-        frame: &Frame,
+        path: &Path,
+        size_bytes: u64,
+        mut check: Checker,
         buffer: &mut [u8],
         mut on_read: impl FnMut(u64),
     ) -> Result<()> {
-        let mut file = File::open(&frame.path)?;
+        let mut file = File::open(path)?;
         let mut offset = 0;
         loop {
             let aligned = self.read_bytes - offset % self.read_bytes;
@@ -126,28 +127,19 @@ impl Viewer {
             if count == 0 {
                 break;
             }
-            frame.check(offset, &buffer[..count])?;
+            check(offset, &buffer[..count])?;
             offset += count as u64;
             on_read(count as u64);
             if self.headers {
                 return Ok(());
             }
         }
-        ensure!(offset == frame.size_bytes, "it has {offset} bytes, not {}", frame.size_bytes);
+        ensure!(offset == size_bytes, "it has {offset} bytes, not {size_bytes}");
         Ok(())
     }
 }
 
 impl Frame {
-    fn check(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        match self.content.first_difference(offset, bytes) {
-            Some(at) => {
-                bail!("byte {at} is wrong (or --seed, --size or --frames differ from the writer's)")
-            }
-            None => Ok(()),
-        }
-    }
-
     /// Opens the frame, reads one range and checks it. Returns how long that took.
     pub fn sample(&self, offset: u64, length_bytes: u64) -> Result<Duration> {
         let mut bytes = vec![0; length_bytes as usize];
@@ -166,6 +158,7 @@ mod tests {
     use std::fs;
 
     use super::*;
+    use crate::load::Sequence;
 
     #[test]
     fn only_the_right_bytes_pass() {

@@ -3,6 +3,7 @@
 use clap::ValueEnum;
 
 use super::outage::Outage;
+use crate::pictures::Revision;
 
 #[derive(Clone, Debug, Default)]
 pub struct Case {
@@ -15,6 +16,8 @@ pub struct Case {
     pub failover: bool,
     pub download: bool,
     pub outage: Option<Outage>,
+    /// The room reads a second version, with the first in the office.
+    pub revision: Option<Revision>,
 }
 
 impl std::str::FromStr for Case {
@@ -32,6 +35,11 @@ impl std::str::FromStr for Case {
                 "warm" => case.warm = true,
                 "failover" => case.failover = true,
                 "download" => case.download = true,
+                _ if let Ok(revision) = Revision::from_str(word, false) => {
+                    if case.revision.replace(revision).is_some() {
+                        return Err("a case can have one second version at most".into());
+                    }
+                }
                 _ => {
                     let unknown = |_| format!("{word:?} is no part of a case; --help lists them");
                     if case

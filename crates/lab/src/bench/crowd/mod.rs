@@ -2,6 +2,7 @@
 
 mod bystander;
 mod case;
+mod material;
 mod outage;
 mod round;
 
@@ -12,6 +13,7 @@ use anyhow::{Result, ensure};
 use rand::{SeedableRng, rngs::StdRng};
 
 use self::case::Case;
+use self::material::Material;
 use self::outage::Outage;
 use self::round::Round;
 use super::footage::{ELSEWHERE, ROOM};
@@ -19,7 +21,7 @@ use super::{Report, Settings, meters};
 use crate::studio::check_memory;
 use crate::studio::s3::{Proxy, S3};
 use crate::units::{MIB, Rate, parse_duration, parse_size};
-use crate::{Lab, Links, Role, Spec, TemporaryLab, Wiring};
+use crate::{Lab, Links, Role, Spec, TemporaryLab, Wiring, pictures};
 
 /// What a workstation's disk holds besides its cache.
 const DISK_OVERHEAD_BYTES: u64 = 128 * MIB;
@@ -34,9 +36,9 @@ pub struct Arguments {
     /// Further workstations in the office, which read nothing. Slow ports go to these first
     #[arg(long, default_value_t = 0, value_name = "N")]
     idle: usize,
-    /// The size of the sequence
-    #[arg(long = "size", default_value = "1GiB", value_parser = parse_size, value_name = "SIZE")]
-    size_bytes: u64,
+    /// The size of the sequence [default: 1GiB, or all of ready footage]
+    #[arg(long = "size", value_parser = parse_size, value_name = "SIZE")]
+    size_bytes: Option<u64>,
     /// The mean size of a frame
     #[arg(long = "frame-size", default_value = "12MB", value_parser = parse_size, value_name = "SIZE")]
     frame_bytes: u64,
@@ -46,11 +48,13 @@ pub struct Arguments {
     /// the same size starts beside the crowd); and one outage: restart (of the stores), uplink (cut),
     /// throttle (the bucket; needs `minio`), store-lost or store-frozen (one of two), or for a quarter
     /// of the readers cables (cut), starved (frozen) or congested (ports a hundredth as fast)
-    #[arg(
-        long = "case",
-        value_delimiter = ',',
-        default_value = "file,frames,frames+staggered,file+bystander"
-    )]
+    ///
+    /// With --pictures, their format decides between file and frames, and one more word has the room
+    /// read a second version, with the first in the office: v2-shot (one in ten is changed), v2-trim,
+    /// v2-title (a longer header), v2-faststart, or v2-given (see --second-version)
+    ///
+    /// [default: file,frames,frames+staggered,file+bystander; with --pictures, frames or file]
+    #[arg(long = "case", value_delimiter = ',')]
     cases: Vec<Case>,
     /// How long an outage lasts
     #[arg(long, default_value = "2s", value_parser = parse_duration, value_name = "TIME")]
@@ -75,9 +79,50 @@ pub struct Arguments {
     wiring: Wiring,
     #[command(flatten)]
     settings: Settings,
+    #[command(flatten)]
+    pictures: pictures::Arguments,
 }
 
-pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
+pub fn run(mut arguments: Arguments, seed: u64) -> Result<Report> {
+    let pictures = arguments.pictures.open(seed)?;
+    let material = Material::prepare(pictures.as_ref(), &arguments)?;
+    if arguments.cases.is_empty() {
+        arguments.cases = material.default_cases();
+    }
+    let rounds_of = |case| (1..=arguments.rounds).map(move |round| (case, round));
+    let turns: Vec<Turn> = arguments.cases.iter().flat_map(rounds_of).collect();
+    // Equal bytes are equal blocks in any project, so pictures are cold only once in a lab.
+    let turns_per_lab = if matches!(material, Material::Noise { .. }) { turns.len() } else { 1 };
+    let mut random = StdRng::seed_from_u64(seed);
+    let (mut first, mut rounds) = (None, Vec::new());
+    for turns in turns.chunks(turns_per_lab) {
+        let conditions = in_one_lab(&arguments, &material, turns, &mut random, &mut rounds)?;
+        if conditions.has_failed() {
+            return Ok(conditions);
+        }
+        first.get_or_insert(conditions);
+    }
+    let mut report = first.unwrap_or_default();
+    for case in &arguments.cases {
+        let mut section = Report::default();
+        section.add_rounds(rounds.drain(..usize::from(arguments.rounds)).collect());
+        report.add_section(&case.name, section);
+    }
+    Ok(report)
+}
+
+/// A case, and which of its rounds.
+type Turn<'a> = (&'a Case, u16);
+
+/// Adds each turn's figures to `rounds`, and returns the conditions that they were measured in.
+fn in_one_lab(
+    arguments: &Arguments,
+    material: &Material,
+    turns: &[Turn],
+    random: &mut StdRng,
+    rounds: &mut Vec<Report>,
+) -> Result<Report> {
+    let size_bytes = material.size_bytes(None);
     let churn = arguments.cases.iter().any(|case| case.churn);
     ensure!(arguments.readers > usize::from(churn), "too few --readers: none would be left");
     let with_bystander = arguments.cases.iter().any(|case| case.bystander);
@@ -89,9 +134,7 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     let stores = 1 + usize::from(outages().any(Outage::needs_second_store));
     let mut spec = arguments.settings.apply(Spec {
         stores,
-        cache_bytes: arguments
-            .cache_bytes
-            .unwrap_or(arguments.size_bytes.saturating_add(arguments.size_bytes / 4)),
+        cache_bytes: arguments.cache_bytes.unwrap_or(size_bytes.saturating_add(size_bytes / 4)),
         links: Links {
             uplink: Some(arguments.uplink),
             lan: Some(arguments.lan),
@@ -103,10 +146,10 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     });
 
     let disk_bytes = spec.cache_bytes.saturating_add(DISK_OVERHEAD_BYTES);
-    let round_bytes =
-        arguments.size_bytes.saturating_add(bystander::DATA_BYTES * u64::from(with_bystander));
-    let written_bytes =
-        round_bytes.saturating_mul(arguments.cases.len() as u64 * u64::from(arguments.rounds));
+    let round_bytes = size_bytes
+        .saturating_mul(material.versions())
+        .saturating_add(bystander::DATA_BYTES * u64::from(with_bystander));
+    let written_bytes = round_bytes.saturating_mul(turns.len() as u64);
     let disks = if arguments.tmpfs { 2 } else { machines as u64 + 2 };
     meters::check_disk(
         disk_bytes.min(written_bytes).saturating_mul(disks).saturating_add(written_bytes),
@@ -128,7 +171,16 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     })?;
     let started =
         bucket.map_or(Ok(()), |bucket| (0..stores).try_for_each(|_| add_store(&lab, bucket)));
-    let report = started.and_then(|()| measure(&lab, &arguments, &spec, bucket, seed));
+    let report = started.and_then(|()| {
+        let (conditions, floor) = conditions(&lab, arguments, material, &spec, turns[0].0)?;
+        for (number, &(case, round)) in turns.iter().enumerate() {
+            eprintln!("{}, round {round} of {}", case.name, arguments.rounds);
+            let (lab, project) = (&*lab, format!("crowd-{number}"));
+            let round = Round { lab, arguments, material, case, bucket, floor, project };
+            rounds.push(round.run(random)?);
+        }
+        Ok(conditions)
+    });
     arguments.settings.finish(&lab, report)
 }
 
@@ -139,20 +191,22 @@ fn add_store(lab: &Lab, bucket: &Proxy) -> Result<()> {
     lab.start(&[store])
 }
 
-fn measure(
+fn conditions(
     lab: &Lab,
     arguments: &Arguments,
+    material: &Material,
     spec: &Spec,
-    bucket: Option<&Proxy>,
-    seed: u64,
-) -> Result<Report> {
+    case: &Case,
+) -> Result<(Report, meters::Floor)> {
     let room = lab.workstations(ROOM)?;
     meters::wait_for_quiet_uplink(lab, ROOM)?;
-    let floor = meters::floor(lab, &room[0], arguments.size_bytes)?;
+    let size_bytes = material.size_bytes(case.revision);
+    let floor = meters::floor(lab, &room[0], size_bytes)?;
     let mut report = Report::default();
     report.add("readers", arguments.readers);
     report.add("idle_machines", arguments.idle);
-    report.add("size_bytes", arguments.size_bytes);
+    report.add("size_bytes", size_bytes);
+    material.describe(&mut report);
     report.add("cache_bytes", spec.cache_bytes);
     report.add("caches_in_memory", arguments.tmpfs);
     report.add("uplink", arguments.uplink.to_string());
@@ -160,20 +214,7 @@ fn measure(
     report.add("rtt_ms", arguments.rtt.unwrap_or_default().as_millis());
     report.add("floor_seconds", floor.seconds);
     // Headers take 4%. Much less than that, and the floor is too kind.
-    let wire_seconds = arguments.size_bytes as f64 * 8.0 / arguments.uplink.bits_per_second as f64;
+    let wire_seconds = size_bytes as f64 * 8.0 / arguments.uplink.bits_per_second as f64;
     report.add("floor_share_of_uplink", wire_seconds / floor.seconds);
-
-    let mut random = StdRng::seed_from_u64(seed);
-    for (number, case) in arguments.cases.iter().enumerate() {
-        let mut rounds = Vec::new();
-        for round in 1..=arguments.rounds {
-            eprintln!("{}, round {round} of {}", case.name, arguments.rounds);
-            let project = format!("crowd-{number}-{round}");
-            rounds.push(Round { lab, arguments, case, bucket, floor, project }.run(&mut random)?);
-        }
-        let mut section = Report::default();
-        section.add_rounds(rounds);
-        report.add_section(&case.name, section);
-    }
-    Ok(report)
+    Ok((report, floor))
 }

@@ -12,11 +12,12 @@ use rand::{Rng, rngs::StdRng};
 use super::Arguments;
 use super::bystander::Bystander;
 use super::case::Case;
+use super::material::Material;
 use super::outage::{Outage, Targets};
 use crate::bench::Report;
-use crate::bench::footage::{self, Footage, ROOM, Reader};
+use crate::bench::footage::{self, ELSEWHERE, Footage, ROOM, Reader};
 use crate::bench::meters::{self, Floor, MachineLoad};
-use crate::load::{Sequence, Viewing};
+use crate::load::Viewing;
 use crate::parallel::{self, sleep_until};
 use crate::studio::Traffic;
 use crate::studio::s3::Proxy;
@@ -37,6 +38,7 @@ enum Fault {
 pub struct Round<'a> {
     pub lab: &'a Lab,
     pub arguments: &'a Arguments,
+    pub material: &'a Material,
     pub case: &'a Case,
     pub bucket: Option<&'a Proxy>,
     pub floor: Floor,
@@ -55,13 +57,15 @@ struct Counters {
 impl Round<'_> {
     pub fn run(&self, random: &mut StdRng) -> Result<Report> {
         let Round { lab, arguments, case, .. } = *self;
-        let sequence = match case.frames {
-            true => {
-                Sequence::of_frames(random.random(), arguments.size_bytes, arguments.frame_bytes)
-            }
-            false => Sequence::movie(random.random(), arguments.size_bytes),
-        };
-        let footage = Footage::publish(lab, &self.project, sequence)?;
+        let mut folder = self.project.clone();
+        if case.revision.is_some() {
+            self.warm_first_version(random)?;
+            folder += "/v002";
+        }
+        let sent_before = lab.traffic(ELSEWHERE)?.tx_bytes;
+        let sequence = self.material.source(case.frames, case.revision, random);
+        let footage = Footage::publish(lab, &folder, sequence)?;
+        let uploaded_bytes = lab.traffic(ELSEWHERE)?.tx_bytes - sent_before;
         let bystander =
             case.bystander.then(|| Bystander::prepare(lab, &self.project, random)).transpose()?;
         let mut room = lab.workstations(ROOM)?;
@@ -116,7 +120,7 @@ impl Round<'_> {
             let download = case.download.then(|| {
                 scope.spawn(|| {
                     thread::sleep(self.part_of_floor(FAULT_WINDOW.start));
-                    meters::floor(lab, &staying[0], arguments.size_bytes)
+                    meters::floor(lab, &staying[0], self.size_bytes())
                 })
             });
             let viewings: Vec<Result<Viewing>> =
@@ -131,6 +135,9 @@ impl Round<'_> {
 
         let busy = load.busy_fraction_since()?;
         let mut report = self.report(&viewings, staying, &before)?;
+        report.add("uploaded_bytes", uploaded_bytes);
+        report
+            .add("uploaded_over_one_copy", uploaded_bytes as f64 / self.floor.uplink_bytes as f64);
         report.add("machine_busy_fraction", busy);
         report.extend(aside.unwrap_or_default());
         if let Some(download) = download {
@@ -142,6 +149,20 @@ impl Round<'_> {
         self.recover(&faults, readers)?;
         case.outage.map_or(Ok(()), |outage| outage.recover(lab))?;
         Ok(report)
+    }
+
+    /// The office then holds it, spread over its machines, though nobody has played it.
+    fn warm_first_version(&self, random: &mut StdRng) -> Result<()> {
+        let sequence = self.material.source(self.case.frames, None, random);
+        let first = Footage::publish(self.lab, &format!("{}/v001", self.project), sequence)?;
+        let room = self.lab.workstations(ROOM)?;
+        footage::catch_up(self.lab, &room)?;
+        self.lab.artist("warm", &first.folder(&room[0]), &[])?;
+        meters::wait_for_quiet_uplink(self.lab, ROOM)
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.material.size_bytes(self.case.revision)
     }
 
     fn part_of_floor(&self, fraction: f64) -> Duration {
@@ -210,7 +231,7 @@ impl Round<'_> {
     fn report(&self, viewings: &[Viewing], machines: &[Node], before: &Counters) -> Result<Report> {
         let after = self.counters(machines)?;
         let worst = |figure: fn(&Viewing) -> f64| viewings.iter().map(figure).fold(0.0, f64::max);
-        let size = self.arguments.size_bytes as f64;
+        let size = self.size_bytes() as f64;
         let uploads = after
             .upload_bytes
             .iter()
@@ -227,6 +248,7 @@ impl Round<'_> {
             "mean_seconds",
             viewings.iter().map(|viewing| viewing.seconds).sum::<f64>() / viewings.len() as f64,
         );
+        report.add("floor_seconds", self.floor.seconds);
         report.add("uplink_bytes", uplink_bytes);
         report.add("uplink_over_one_copy", uplink_bytes as f64 / self.floor.uplink_bytes as f64);
         report.add("busiest_upload_over_size", uploads.max().unwrap_or(0) as f64 / size);
