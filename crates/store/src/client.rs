@@ -285,7 +285,8 @@ async fn pull(
     id: BlockId,
     mut urgency: watch::Receiver<Due>,
 ) -> Result<VerifiedBlock, Failure> {
-    let (connection, _load) = connections.least_loaded().await?;
+    let due = *urgency.borrow();
+    let (connection, _load) = connections.choose(due).await?;
     let (transfer, due) = (rand::random(), *urgency.borrow_and_update());
     let tell = |request| connection.notify(request, Bytes::new(), Priority::Waiting);
     let mut call =
@@ -326,7 +327,7 @@ async fn put(
     let (connection, _load) = if is_small {
         (connections.first().clone(), None)
     } else {
-        let (connection, load) = connections.least_loaded().await?;
+        let (connection, load) = connections.choose(due).await?;
         (connection, Some(load))
     };
     // The open offer holds this block's share of the uplink until the block has arrived.

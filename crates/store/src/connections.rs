@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rushes_format::Role;
-use rushes_wire::{Connection, Expect, Identity, Result};
+use rushes_wire::{Connection, Due, Expect, Identity, Result};
 use tokio::sync::Mutex;
 
 use crate::protocol::Store;
@@ -37,8 +37,12 @@ impl Connections {
         &self.first
     }
 
-    pub async fn least_loaded(&self) -> Result<(Connection<Store>, Load)> {
-        let lane = self.lanes.iter().min_by_key(|lane| Arc::strong_count(lane).max(BLOCKS_SHARING));
+    /// What is due now overtakes any load, so it takes the first, which is never cold.
+    pub async fn choose(&self, due: Due) -> Result<(Connection<Store>, Load)> {
+        let choices = if matches!(due, Due::Now { .. }) { 1 } else { MAX_CONNECTIONS };
+        let lane = self.lanes[..choices]
+            .iter()
+            .min_by_key(|lane| Arc::strong_count(lane).max(BLOCKS_SHARING));
         let load = Load(lane.expect("there are lanes").clone());
         let mut lane = load.0.lock().await;
         let connection = match lane.take_if(|open| !open.is_closed()) {

@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::buffer::spare_capacity;
 use socket2::{SockRef, TcpKeepalive};
@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::frame::MAX_CHUNK_BYTES;
-use crate::gauge::Gauge;
+use crate::gauge::{Gauge, RoundTrip};
 
 /// rustls asks for a few KiB at a time; without this buffer each would be a system call.
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -35,6 +35,12 @@ const LAN_CONGESTION_CONTROL: &[u8] = b"reno";
 /// A connection is idle between blocks, after which a loss-based control starts slowly every time.
 /// BBR is open to every user, if the kernel has it loaded.
 const LONG_PATH_CONGESTION_CONTROL: &[u8] = b"bbr";
+/// Every ten seconds BBR holds a busy connection to four packets for 200 ms, to empty the path's
+/// queue. The store's schedule keeps that short already. So BBR is started afresh before then, which
+/// keeps the window, and forgets a low rate that was only this connection's share of a crowd's.
+const BBR_LIFE: Duration = Duration::from_secs(4);
+/// A longer queue is somebody else's, or a new route. BBR is then left to measure the path again.
+const OWN_QUEUE: Duration = Duration::from_millis(20);
 /// Under a millisecond of a LAN, and enough that a sender is seldom woken to go on with a block.
 const MAX_UNSENT_BYTES_ON_LAN: u32 = 512 << 10;
 /// rustls may be holding this much of the promised bytes, as a record that is not yet whole.
@@ -45,6 +51,8 @@ const LISTEN_BACKLOG: u32 = 8192;
 pub(crate) struct Socket {
     stream: Arc<TcpStream>,
     is_lan: bool,
+    /// `None` under any other congestion control.
+    bbr_since: Option<Instant>,
     /// How much must have arrived for the kernel to wake the reader.
     wake_bytes: usize,
     /// Given up whenever the socket runs dry, so that an idle connection holds no buffer.
@@ -93,16 +101,27 @@ impl Socket {
         options.set_tcp_nodelay(true)?;
         options.set_tcp_keepalive(&KEEPALIVE)?;
         options.set_tcp_user_timeout(Some(MAX_UNACKNOWLEDGED))?;
+        let mut bbr_since = None;
         if is_lan {
             options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES_ON_LAN)?;
         } else {
             options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-            if options.set_tcp_congestion(LONG_PATH_CONGESTION_CONTROL).is_err() {
+            if options.set_tcp_congestion(LONG_PATH_CONGESTION_CONTROL).is_ok() {
+                bbr_since = Some(Instant::now());
+            } else {
                 let machines_own = SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?;
                 options.set_tcp_congestion(&machines_own)?;
             }
         }
-        Ok(Self { stream, is_lan, wake_bytes: 1, buffer: Vec::new(), consumed: 0, gauge })
+        Ok(Self {
+            stream,
+            is_lan,
+            bbr_since,
+            wake_bytes: 1,
+            buffer: Vec::new(),
+            consumed: 0,
+            gauge,
+        })
     }
 
     /// Has `runtime` watch the socket from now on. Call it before [`Self::gauge`].
@@ -150,6 +169,20 @@ impl Socket {
                 result => return Poll::Ready(result),
             }
         }
+    }
+
+    fn renew_bbr(&mut self) -> io::Result<()> {
+        let is_short = |path: RoundTrip| path.smoothed < path.minimum + path.minimum.max(OWN_QUEUE);
+        if let Some(since) = self.bbr_since.as_mut().filter(|since| since.elapsed() > BBR_LIFE)
+            && self.gauge.round_trip().is_some_and(is_short)
+        {
+            *since = Instant::now();
+            // The kernel ignores a request for the control that is already in use.
+            let options = SockRef::from(&*self.stream);
+            options.set_tcp_congestion(LAN_CONGESTION_CONTROL)?;
+            options.set_tcp_congestion(LONG_PATH_CONGESTION_CONTROL)?;
+        }
+        Ok(())
     }
 
     /// In the middle of a long message, sleeps until a frame's worth has come and not each packet.
@@ -200,10 +233,11 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.renew_bbr()?;
         loop {
             ready!(self.stream.poll_write_ready(context))?;
             match self.stream.try_write_vectored(slices) {
