@@ -1,6 +1,7 @@
 //! One office's uplink, as the store shares it out among that office's machines.
 
 mod schedule;
+mod sounding;
 #[cfg(test)]
 mod tests;
 mod window;

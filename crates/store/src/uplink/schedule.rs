@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use rushes_wire::{Due, Order, Place, RoundTrip};
 
+use super::sounding::Sounding;
 use super::window::{SHORT_ROUND_TRIP, Window};
 
 const MIN_PIECE_BYTES: u64 = 128 * 1024;
@@ -62,6 +63,7 @@ struct Connection {
 pub struct Schedule {
     grain: Grain,
     window: Window,
+    sounding: Sounding,
     transfers: BTreeMap<Ticket, Transfer>,
     connections: BTreeMap<ConnectionId, Connection>,
     ready: Order<(Ticket, ConnectionId)>,
@@ -82,6 +84,7 @@ impl Schedule {
         Self {
             grain,
             window: Window::new(base_delay),
+            sounding: Sounding::default(),
             transfers: BTreeMap::new(),
             connections: BTreeMap::new(),
             ready: Order::default(),
@@ -152,6 +155,16 @@ impl Schedule {
             std::mem::replace(&mut self.connection(id).resent_bytes, path.resent_bytes);
         let lost_bytes = path.resent_bytes.wrapping_sub(resent_before).into();
         self.window.handle_delivered(now, delivered, lost_bytes, path, backlogged);
+        if let Some(round_trip) = self.sounding.handle_delivered(now, ticket, delivered) {
+            self.window.handle_sounding(round_trip, path.minimum);
+        }
+        if let Some(queue) = self.window.queue_in_doubt(path.minimum)
+            && backlogged
+            && self.grain == Grain::Pieces
+            && self.sounding.poll_start(now)
+        {
+            self.paused_until = Some(now + queue * 5 / 4);
+        }
     }
 
     /// A frozen machine must not hold the window that the rest of its office needs. But silence alone
@@ -207,7 +220,11 @@ impl Schedule {
             Grain::Whole => self.in_flight_bytes < limit + granted,
         };
         let is_due = is_rushed(place) || self.paused_until.is_none_or(|until| until <= now);
+        let in_flight_bytes = transfer.in_flight_bytes;
         (has_room && is_due).then(|| {
+            if !is_rushed(place) {
+                granted = self.sounding.cut(now, ticket, in_flight_bytes, granted);
+            }
             let from = self.paused_until.unwrap_or(now).max(now - MAX_BURST);
             self.paused_until = Some(from + self.window.pause_after(granted));
             if place.is_due_now() && self.grain == Grain::Pieces {

@@ -142,12 +142,16 @@ struct Link {
     loss: f64,
     /// Some program is waiting for a small file all the while.
     has_bystander: bool,
+    /// For its first two seconds the link is this much faster.
+    lost_bytes_per_s: f64,
+    /// After them the route is this much longer.
+    detour: Duration,
 }
 
 impl Link {
     /// Sends 20 s worth of blocks. Returns the share of the link that they used, and its last queue.
     fn run(self) -> (f64, Duration) {
-        let Link { bytes_per_s, minimum, foreign, download, loss, has_bystander } = self;
+        let Link { bytes_per_s, minimum, foreign, download, loss, has_bystander, .. } = self;
         let base = minimum + foreign;
         let mut schedule = Schedule::new(Grain::Pieces, minimum);
         let mut path = RoundTrip { smoothed: base, minimum, window_bytes: 1 << 30, ..WARM };
@@ -160,6 +164,10 @@ impl Link {
         let download_piece = Duration::from_millis(1);
         let mut download_room = if download.is_zero() { download } else { download + base };
         loop {
+            let (bytes_per_s, base) = match now - start < Duration::from_secs(2) {
+                true => (bytes_per_s + self.lost_bytes_per_s, base),
+                false => (bytes_per_s, base + self.detour),
+            };
             let mut send = |ticket, bytes: u64| {
                 queue = link_free.saturating_duration_since(now);
                 link_free = now + queue + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
@@ -246,6 +254,22 @@ fn a_download_that_begins_during_a_crowd_does_not_take_the_whole_link() {
         let link = Link { download: Duration::from_millis(40), ..link };
         let (used, _) = link.run();
         assert!(used > 0.2, "{link:?}: {used}");
+    }
+}
+
+#[test]
+fn a_link_that_becomes_slower_gets_its_short_queue_back() {
+    for link in links(&[12.5e6, 31e6], &[0, 20, 80]) {
+        let (used, queue) = Link { lost_bytes_per_s: 3.0 * link.bytes_per_s, ..link }.run();
+        assert!(used > 1.0 && queue < Duration::from_millis(40), "{link:?}: {used}, {queue:?}");
+    }
+}
+
+#[test]
+fn a_route_that_lengthens_under_load_is_soon_full_again() {
+    for link in links(&[25e6, 125e6], &[1, 20]) {
+        let (used, queue) = Link { detour: Duration::from_millis(60), ..link }.run();
+        assert!(used > 0.9 && queue < Duration::from_millis(40), "{link:?}: {used}, {queue:?}");
     }
 }
 

@@ -16,8 +16,11 @@ const TARGET_QUEUE: Duration = Duration::from_millis(15);
 /// The queue aimed for while a program waits. Its connection has usually been idle, so TCP starts
 /// slowly, and a block goes through the queue seven times.
 const URGENT_QUEUE: Duration = Duration::from_millis(3);
-/// A link that has become slower looks like a shared one, so the longer queue has a bound.
+/// A link that has become slower looks like a shared one until it is sounded, so this has a bound.
 const MAX_TARGET_STRETCH: f64 = 12.0;
+const DOUBTFUL_STRETCH: f64 = 1.5;
+/// A sounding counts both machines' own work, so less delay than this is not put down to others.
+const MIN_FOREIGN_DELAY: Duration = Duration::from_millis(10);
 /// Losing this share counts like a queue at its target. It is all that a full, shallow buffer shows,
 /// and less than this may be a bad line.
 const TARGET_LOSS: f64 = 0.02;
@@ -125,8 +128,30 @@ impl Window {
         Duration::from_secs_f64(bytes as f64 / (self.rate_bytes_per_s * gain))
     }
 
-    /// Delay is put down to others only while this office is idle. Under load it cannot be told from
-    /// the office's own, and a wrong guess would send ever more.
+    /// The whole queue, if the window rests on a belief about others that should be checked.
+    pub fn queue_in_doubt(&self, minimum: Duration) -> Option<Duration> {
+        let foreign = self.base_delay.saturating_sub(minimum);
+        let is_stretched = self.target_queue() > TARGET_QUEUE.mul_f64(DOUBTFUL_STRETCH);
+        (is_stretched || foreign >= MIN_FOREIGN_DELAY).then_some(foreign + self.queue)
+    }
+
+    /// `round_trip` was measured with none of the office's own bytes in the queue.
+    pub fn handle_sounding(&mut self, round_trip: Duration, minimum: Duration) {
+        if round_trip < minimum + MIN_FOREIGN_DELAY {
+            (self.idle_round_trip, self.capacity_bytes_per_s) = (minimum, self.rate_bytes_per_s);
+        } else {
+            if round_trip > self.base_delay + MIN_FOREIGN_DELAY {
+                // The rate was lowered for a queue that was not the office's own.
+                self.has_been_full = false;
+                self.rate_bytes_per_s = self.rate_bytes_per_s.max(self.capacity_bytes_per_s / 2.0);
+            }
+            self.idle_round_trip = round_trip;
+        }
+        tracing::trace!(?round_trip, ?minimum, "sounded");
+    }
+
+    /// Delay is put down to others only while this office is idle, or by a sounding. Under load it
+    /// cannot be told from the office's own, and a wrong guess would send ever more.
     pub fn handle_request(&mut self, now: Instant, path: RoundTrip) {
         if self.sample.is_none_or(|(start, _)| now - start > IDLE_TIME) {
             self.idle_round_trip = path.smoothed;
