@@ -1,6 +1,7 @@
 //! What `rushes status`, `sync`, `reserve` and the other commands ask of the drive.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rushes_ledger::{
     self as ledger, Change, DrivePath, Entry, FileId, Name, OpId, Reservation, Time,
@@ -97,6 +98,7 @@ impl Drive {
     /// Gets every save under a file or folder moving, and returns a mark for `progress`.
     pub fn hurry(&mut self, now: Now, under: FileId) -> u64 {
         self.send_marks_under(now, under);
+        self.give_back_lingering_locks(now, Duration::MAX);
         // Only here: a hurried delay can split a slow program's save in two.
         self.queue.hurry(|op| op.file == under || op.ancestors.contains(&under));
         self.queue.next_turn

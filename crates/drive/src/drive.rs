@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::locks::Locks;
 use crate::hub::listings::Listings;
+use crate::hub::walks::Walks;
 use crate::notices::Notices;
 use crate::state::bases::Bases;
 use crate::state::drafts::Drafts;
@@ -55,6 +56,7 @@ pub struct Drive {
     pub(crate) locks: Locks,
     pub(crate) sweeps: Sweeps,
     pub(crate) listings: Listings,
+    pub(crate) walks: Walks,
     /// When a name in each folder last changed. The hub does not keep that.
     pub(crate) touched_ns: BTreeMap<FileId, i64>,
     pub(crate) kept_folders: BTreeSet<FileId>,
@@ -110,6 +112,7 @@ impl Drive {
             locks: Locks::default(),
             sweeps: Sweeps::default(),
             listings: Listings::default(),
+            walks: Walks::default(),
             touched_ns: BTreeMap::new(),
             kept_folders: BTreeSet::new(),
             next_warning_check: None,
@@ -186,16 +189,14 @@ impl Drive {
 
     /// On the steady clock. It may be in the past.
     pub fn next_timer(&self) -> Option<Duration> {
-        let timers = [self.queue.next_timer(), self.locks.next_renewal, self.next_warning_check];
+        let timers = [self.queue.next_timer(), self.locks.next_timer(), self.next_warning_check];
         timers.into_iter().flatten().chain(self.listings.next_retry()).min()
     }
 
     pub fn handle_timer(&mut self, now: Now) {
         self.queue.run_timers(now.steady);
         self.end_failures(now);
-        if self.locks.next_renewal.is_some_and(|time| time <= now.steady) {
-            self.renew_locks(now);
-        }
+        self.run_lock_timers(now);
         if self.next_warning_check.is_some_and(|time| time <= now.steady) {
             self.warn_of_ending_reservations(now);
         }

@@ -18,6 +18,7 @@ struct Arguments {
 }
 
 #[derive(clap::Subcommand)]
+#[expect(clippy::large_enum_variant, reason = "there is one, for the life of the process")]
 enum Command {
     #[command(flatten)]
     Artist(rushes_artist_cli::Command),

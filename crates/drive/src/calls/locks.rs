@@ -20,6 +20,11 @@ use crate::{
 
 /// Several renewals can be lost before a lease lapses.
 const RENEWAL_INTERVAL: Duration = LOCK_LEASE.checked_div(4).unwrap();
+/// A database reader locks and unlocks for each query, so a shared lock stays on the hub for this
+/// long after an unlock. That is about as long as the unlock would take to get there.
+const LINGER: Duration = Duration::from_millis(20);
+/// A shared lock that is older is given back at once, so that a writer elsewhere finds a gap.
+const MAX_LINGERING_AGE: Duration = Duration::from_millis(250);
 /// Claims outlive their call only if its program is killed while it waits.
 const MAX_CLAIMS: usize = 4096;
 
@@ -31,7 +36,9 @@ pub(crate) struct Locks {
     nodes: BTreeMap<NodeId, FileId>,
     /// Lock files that a process has asked the hub for.
     pub(super) claims: BTreeMap<Spot, Claim>,
-    pub next_renewal: Option<Duration>,
+    /// Nodes that no program has locked any more, with when their shared lock is given back.
+    lingering: BTreeMap<NodeId, Duration>,
+    next_renewal: Option<Duration>,
     renewal: Option<OpId>,
     /// Locks and lock files whose grant has overtaken the feed, with its log index.
     pub ahead_of_feed: BTreeMap<OpId, u64>,
@@ -48,6 +55,7 @@ struct Lock {
     held: Option<LockMode>,
     asking: Option<OpId>,
     granted_by: Option<OpId>,
+    granted_at: Duration,
     /// The last renewal made since the grant. An earlier one may have reached the hub before it.
     renewed_by: Option<OpId>,
     /// The hub's answer, until the caller comes back for it.
@@ -59,6 +67,10 @@ struct Lock {
 impl Locks {
     pub fn is_held(&self, file: FileId) -> bool {
         self.files.get(&file).is_some_and(|lock| lock.held.is_some())
+    }
+
+    pub fn next_timer(&self) -> Option<Duration> {
+        self.lingering.values().copied().chain(self.next_renewal).min()
     }
 
     pub fn note_feed(&mut self, index: u64) {
@@ -86,6 +98,10 @@ impl Drive {
     /// Call it for every lock that the machine's own table would grant. On `Locked`, a waiter tries
     /// again at `Invalidation::Unlocked`, and twice a second, since a lapse is not announced.
     pub fn lock(&mut self, now: Now, node: NodeId, seen: Seen, mode: LockMode) -> Result<(), Stop> {
+        // Two machines that each kept a shared lock would wait for each other.
+        if self.locks.lingering.remove(&node).is_some() && mode == LockMode::Exclusive {
+            self.unlock(now, node);
+        }
         if let Some(&asked) = self.locks.nodes.get(&node)
             && let Some(refusal) = self.locks.files.get_mut(&asked).and_then(|it| it.refusal.take())
         {
@@ -205,8 +221,36 @@ impl Drive {
         }
     }
 
+    /// As [`Self::unlock`], by a program that keeps the file open and so may lock it again.
+    pub fn unlock_for_now(&mut self, now: Now, node: NodeId) {
+        let lock = self.locks.nodes.get(&node).and_then(|file| self.locks.files.get(file));
+        let may_linger = lock.is_some_and(|lock| {
+            (lock.held, lock.asking) == (Some(LockMode::Shared), None)
+                && now.steady < lock.granted_at + MAX_LINGERING_AGE
+        });
+        match may_linger {
+            true => _ = self.locks.lingering.insert(node, now.steady + LINGER),
+            false => self.unlock(now, node),
+        }
+    }
+
+    pub(crate) fn give_back_lingering_locks(&mut self, now: Now, due_by: Duration) {
+        let due = self.locks.lingering.iter().filter(|(_, until)| **until <= due_by);
+        for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
+            self.unlock(now, node);
+        }
+    }
+
+    pub(crate) fn run_lock_timers(&mut self, now: Now) {
+        self.give_back_lingering_locks(now, now.steady);
+        if self.locks.next_renewal.is_some_and(|time| time <= now.steady) {
+            self.renew_locks(now);
+        }
+    }
+
     /// This machine's last lock on the file has gone, or a waiter has given up.
     pub fn unlock(&mut self, now: Now, node: NodeId) {
+        self.locks.lingering.remove(&node);
         for id in self.drafts.ids_of(node) {
             self.send_mark(now, id);
         }
@@ -304,6 +348,7 @@ impl Drive {
                 }
                 Some(_) => {
                     (lock.held, lock.granted_by, lock.renewed_by) = (Some(*mode), Some(id), None);
+                    lock.granted_at = now.steady;
                     self.locks.next_renewal.get_or_insert(now.steady + RENEWAL_INTERVAL);
                 }
                 None if outcome.is_some() => {

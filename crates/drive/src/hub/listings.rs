@@ -152,6 +152,7 @@ impl Drive {
         }
         self.listings.forget(folder);
         self.listings.failed.remove(&folder);
+        self.continue_walks(folder);
         self.evict_folders(folder);
     }
 
@@ -164,6 +165,7 @@ impl Drive {
             return self.ask_for(folder);
         }
         self.listings.failed.insert(folder, Failure { until: now.steady + RETRY_AFTER, is_gone });
+        self.walks.give_up(folder);
         if is_gone {
             let index = self.standing.position.index;
             let files = self.mirror.unconfirmed(folder, u64::MAX).into_iter();
@@ -198,6 +200,7 @@ impl Drive {
 
     pub(super) fn abandon_listings(&mut self) {
         self.listings.failed.clear();
+        self.walks = Default::default();
         for folder in std::mem::take(&mut self.listings.asked).into_keys() {
             if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
                 listing.freshness = Freshness::Stale;

@@ -5,6 +5,7 @@ pub(crate) mod listings;
 mod outcomes;
 mod refused;
 mod stranded;
+pub(crate) mod walks;
 
 use rushes_ledger::{Entry, FileId, Place, Position, Spot, Update};
 
@@ -90,6 +91,7 @@ impl Drive {
         self.mirror.drop_listing(folder);
         self.touched_ns.remove(&folder);
         self.listings.forget(folder);
+        self.walks.give_up(folder);
         self.tasks.push_back(Task::Unwatch(folder));
     }
 }

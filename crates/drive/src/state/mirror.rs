@@ -96,6 +96,12 @@ impl Mirror {
         names.range((Bound::Excluded(&after.key), Bound::Unbounded)).next().map(|(key, _)| key)
     }
 
+    /// In the order in which programs list them.
+    pub fn entries_in(&self, folder: FileId) -> impl Iterator<Item = &Entry> {
+        let files = self.listings.get(&folder).into_iter().flat_map(|it| it.names.values());
+        files.map(|file| &self.entries[file].entry)
+    }
+
     pub fn size(&self) -> usize {
         self.entries.len() + self.listings.len()
     }

@@ -5,6 +5,7 @@ mod bucket;
 mod churn;
 mod crowd;
 pub mod disks;
+mod everyday;
 pub(crate) mod footage;
 mod handoff;
 mod hub;
@@ -44,6 +45,8 @@ enum Benchmark {
     Play(play::Arguments),
     /// One workstation's speed, latency and memory
     Single(single::Arguments),
+    /// Opening a project, copying small files in, a database and a log, over a real uplink
+    Everyday(everyday::Arguments),
     /// Commit rate, failover and latency of a large hub
     Hub(hub::Arguments),
     /// Reads, saves and repair while machines keep leaving
@@ -100,6 +103,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Benchmark::Morning(arguments) => morning::run(arguments, seed),
         Benchmark::Play(arguments) => play::run(arguments, seed),
         Benchmark::Single(arguments) => single::run(arguments, seed),
+        Benchmark::Everyday(arguments) => everyday::run(arguments, seed),
         Benchmark::Hub(arguments) => hub::run(arguments, seed),
         Benchmark::Churn(arguments) => churn::run(arguments, seed),
         Benchmark::Handoff(arguments) => handoff::run(arguments, seed),

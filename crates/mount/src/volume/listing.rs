@@ -31,6 +31,7 @@ impl Volume {
             )?;
             // Some programs take a failed listing for an empty folder; none a failed open.
             locked.drive.list(locked.now, node, None, 1)?;
+            locked.drive.note_folder_opened(locked.now, node);
             Ok(locked.drive.is_being_emptied(node).then_some(node))
         });
         if let Some(node) = emptied.await? {

@@ -55,6 +55,14 @@ enum Attempt {
     HeldElsewhere,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unlocking {
+    Asked,
+    /// By a close, or by a `flock` that changes its kind.
+    Implied,
+    Killed,
+}
+
 impl Locks {
     pub fn wake(&self, node: NodeId) {
         if let Some(file) = self.files.lock().get(&node).and_then(Weak::upgrade) {
@@ -78,6 +86,10 @@ impl Locks {
 }
 
 impl LockRequest {
+    fn range(&self) -> (u64, u64) {
+        (self.first, self.last)
+    }
+
     fn lock(&self) -> Lock {
         let Self { handle, owner, first, last, kind, pid } = *self;
         Lock { owner, first, last, exclusive: kind == LockType::Write, pid, handle: handle.0 }
@@ -102,7 +114,7 @@ impl Volume {
     ) -> Result<()> {
         let handle = self.handle(request.handle)?;
         if request.kind == LockType::Unlock {
-            return self.unlock(&handle, request.owner, request.first, request.last, true).await;
+            return self.unlock(&handle, request.owner, request.range(), Unlocking::Asked).await;
         }
         let file = self.locks.of_file(handle.node);
         let mut has_awaited_release = false;
@@ -118,7 +130,7 @@ impl Volume {
             let attempt = self.try_lock(&handle, &file, request.lock(), given_up).await?;
             if !matches!(attempt, Attempt::Granted) && request.owner.family == Family::Flock {
                 // As on a local disk. Two that kept their shared locks would wait for each other.
-                self.unlock(&handle, request.owner, request.first, request.last, true).await?;
+                self.unlock(&handle, request.owner, request.range(), Unlocking::Implied).await?;
             }
             match (&attempt, &interrupted) {
                 (Attempt::Granted, _) => return Ok(()),
@@ -147,8 +159,8 @@ impl Volume {
         owner: LockOwner,
         killed: bool,
     ) -> Result<()> {
-        self.unlock(handle, Owner { family: Family::Posix, id: owner.0 }, 0, u64::MAX, !killed)
-            .await
+        let how = if killed { Unlocking::Killed } else { Unlocking::Implied };
+        self.unlock(handle, Owner { family: Family::Posix, id: owner.0 }, (0, u64::MAX), how).await
     }
 
     pub(super) async fn unlock_on_release(&self, node: NodeId, handle: FileHandle) {
@@ -208,23 +220,27 @@ impl Volume {
         }
     }
 
-    /// With `publish`, whoever locks next finds what was written under this lock.
+    /// Unless the program was killed, whoever locks next finds what was written under this lock.
     async fn unlock(
         &self,
         handle: &Handle,
         owner: Owner,
-        first: u64,
-        last: u64,
-        publish: bool,
+        (first, last): (u64, u64),
+        how: Unlocking,
     ) -> Result<()> {
         let Some(file) = self.locks.if_held(handle.node) else { return Ok(()) };
         let mut table = file.table.lock().await;
         if !table.is_held_by(owner) {
             return Ok(());
         }
-        let published = if publish { self.publish(handle).await } else { Ok(()) };
+        let published = if how == Unlocking::Killed { Ok(()) } else { self.publish(handle).await };
         table.unlock(owner, first, last);
-        self.leave_if_unlocked(handle.node, &table);
+        if how == Unlocking::Asked && table.is_empty() {
+            self.locks.held.lock().remove(&handle.node);
+            self.workstation.with_drive(|drive, now| drive.unlock_for_now(now, handle.node));
+        } else {
+            self.leave_if_unlocked(handle.node, &table);
+        }
         file.freed.notify_waiters();
         published
     }

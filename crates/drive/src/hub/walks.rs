@@ -1,0 +1,187 @@
+//! Listing ahead of a program that walks a tree, so that it does not wait a round trip a folder.
+//!
+//! A walk is seen when a folder is opened just after its parent. From then on, folders are asked
+//! for in the order in which `find` would reach them, and no deeper than the program has gone, so a
+//! file browser that counts the items in each subfolder costs nothing extra. They are ordinary
+//! listings: the hub checks access, and the feed keeps them current.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rushes_ledger::FileId;
+
+use crate::state::mirror::Freshness;
+use crate::{Drive, NodeId, Now};
+
+/// A person takes longer than this to open a folder's subfolder.
+const MAX_FIRST_STEP: Duration = Duration::from_millis(500);
+/// A program that copies reads a folder's files before it goes on.
+const MAX_PAUSE: Duration = Duration::from_secs(30);
+const MAX_WALKS: usize = 8;
+/// Each time that a walk has found this many folders, it forgets those behind the program.
+const MAX_NEW_ROUTES: usize = 16_384;
+
+/// Entries listed ahead of the program: at first, for each that it has passed, and at most.
+const FIRST_LEAD: usize = 4096;
+const LEAD_PER_ENTRY: usize = 16;
+const MAX_LEAD: usize = 32_768;
+
+/// Nothing says how large a folder is before it is listed, so listings in flight start few.
+const FIRST_IN_FLIGHT: usize = 8;
+const IN_FLIGHT_PER_ARRIVAL: usize = 4;
+/// A listing that someone waits for queues behind these.
+const MAX_IN_FLIGHT: usize = 512;
+
+/// From the top of a walk, each folder's rank among its siblings. Routes sort depth first.
+type Route = Vec<u32>;
+
+/// Most recently advanced last.
+#[derive(Default)]
+pub(crate) struct Walks(Vec<Walk>);
+
+#[derive(Default)]
+struct Walk {
+    routes: BTreeMap<FileId, Route>,
+    last_step: Duration,
+    /// The length of the longest route that the program has taken.
+    depth: usize,
+    /// Found and not asked for, by the length of their routes.
+    found: Vec<BTreeMap<Route, FileId>>,
+    asked: BTreeMap<FileId, Route>,
+    /// The sizes of the listed folders that the program has not passed, and their sum.
+    lead: BTreeMap<Route, usize>,
+    lead_entries: usize,
+    passed_entries: usize,
+    listed_folders: usize,
+    /// The size of `routes` when it was last thinned.
+    kept_routes: usize,
+}
+
+impl Walks {
+    /// The folder's listing will not come.
+    pub(super) fn give_up(&mut self, folder: FileId) {
+        self.0.iter_mut().for_each(|walk| _ = walk.asked.remove(&folder));
+    }
+}
+
+impl Drive {
+    /// A program has opened the folder to list it.
+    pub fn note_folder_opened(&mut self, now: Now, folder: NodeId) {
+        let Some(folder) = self.nodes.file(folder).filter(|_| self.online) else { return };
+        let walks = &mut self.walks.0;
+        walks.retain(|walk| !walk.has_ended(now));
+        let parent = self.mirror.entry(folder).map(|entry| entry.parent);
+        let joined = parent.and_then(|it| walks.iter().rposition(|walk| walk.has_met(it)));
+        let mut walk = match joined.map(|index| walks.remove(index)) {
+            Some(walk) => self.step_into(walk, folder),
+            None => Walk { routes: [(folder, Route::new())].into(), ..Walk::default() },
+        };
+        walk.last_step = now.steady;
+        if self.walks.0.len() == MAX_WALKS {
+            self.walks.0.remove(0);
+        }
+        self.walks.0.push(walk);
+    }
+
+    fn step_into(&mut self, mut walk: Walk, folder: FileId) -> Walk {
+        if walk.listed_folders == 0
+            && let Some((&top, _)) = walk.routes.first_key_value()
+        {
+            self.look_inside(&mut walk, top, Route::new());
+        }
+        if let Some(route) = walk.routes.get(&folder).cloned() {
+            // It may have got there first.
+            if walk.found.get_mut(route.len()).and_then(|it| it.remove(&route)).is_some() {
+                self.look_inside(&mut walk, folder, route.clone());
+            }
+            walk.reach(&route);
+            self.list_ahead(&mut walk);
+        }
+        walk
+    }
+
+    /// The folder's listing has arrived.
+    pub(super) fn continue_walks(&mut self, folder: FileId) {
+        let mut walks = std::mem::take(&mut self.walks);
+        for walk in &mut walks.0 {
+            if let Some(route) = walk.asked.remove(&folder) {
+                self.look_inside(walk, folder, route);
+                self.list_ahead(walk);
+            }
+        }
+        self.walks = walks;
+    }
+
+    fn list_ahead(&mut self, walk: &mut Walk) {
+        while walk.has_room()
+            && let Some((route, folder)) = walk.take_next()
+        {
+            let listing = self.mirror.listings.get(&folder);
+            if listing.is_some_and(|it| it.freshness != Freshness::Stale) {
+                self.look_inside(walk, folder, route);
+            } else if self.mirror.entries.contains_key(&folder) {
+                self.ask_for(folder);
+                walk.asked.insert(folder, route);
+            }
+        }
+    }
+
+    fn look_inside(&self, walk: &mut Walk, folder: FileId, route: Route) {
+        let (mut size, mut rank) = (1, 0);
+        for entry in self.mirror.entries_in(folder) {
+            size += 1;
+            if entry.is_folder() {
+                walk.add(entry.id, [&route[..], &[rank]].concat());
+                rank += 1;
+            }
+        }
+        walk.listed_folders += 1;
+        walk.lead_entries += size;
+        walk.lead_entries -= walk.lead.insert(route, size).unwrap_or(0);
+    }
+}
+
+impl Walk {
+    fn has_met(&self, folder: FileId) -> bool {
+        self.routes.contains_key(&folder)
+    }
+
+    fn has_ended(&self, now: Now) -> bool {
+        now.steady > self.last_step + if self.depth == 0 { MAX_FIRST_STEP } else { MAX_PAUSE }
+    }
+
+    fn add(&mut self, folder: FileId, route: Route) {
+        self.found.resize_with(self.found.len().max(route.len() + 1), BTreeMap::new);
+        self.found[route.len()].insert(route.clone(), folder);
+        self.routes.insert(folder, route);
+    }
+
+    /// What lies before `route` is behind the program, whether it went there or not.
+    fn reach(&mut self, route: &Route) {
+        self.depth = self.depth.max(route.len());
+        while let Some(first) = self.lead.first_entry().filter(|it| it.key() <= route) {
+            let size = first.remove();
+            self.lead_entries -= size;
+            self.passed_entries += size;
+        }
+        if self.routes.len() > self.kept_routes + MAX_NEW_ROUTES {
+            self.routes.retain(|_, it| *it > *route || route.starts_with(it));
+            self.found.iter_mut().for_each(|level| *level = level.split_off(route));
+            self.kept_routes = self.routes.len();
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        let mean_size = (self.lead_entries + self.passed_entries) / self.listed_folders.max(1);
+        let lead = MAX_LEAD.min(FIRST_LEAD + LEAD_PER_ENTRY * self.passed_entries);
+        let in_flight = FIRST_IN_FLIGHT + IN_FLIGHT_PER_ARRIVAL * self.listed_folders;
+        self.asked.len() < in_flight.min(MAX_IN_FLIGHT)
+            && self.lead_entries + self.asked.len() * mean_size < lead
+    }
+
+    fn take_next(&mut self) -> Option<(Route, FileId)> {
+        let reached = self.found.iter_mut().take(self.depth + 1);
+        let firsts = reached.filter_map(|level| level.first_entry());
+        Some(firsts.min_by(|a, b| a.key().cmp(b.key()))?.remove_entry())
+    }
+}
