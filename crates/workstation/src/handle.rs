@@ -5,11 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
-use rushes_drive::{Content, DraftId, Drive, Need, NodeId, Now, Opened, SnapshotTicket};
+use rushes_drive::{Content, DraftId, Drive, Need, NodeId, Now, Opened, SnapshotTicket, Stat};
 use rushes_reader::Readers;
 use rushes_staging::{Draft, Snapshot, Spooling};
 
 use crate::journal::Claim;
+use crate::neighbours::SmallRead;
 use crate::{Invalidations, Parts, space};
 
 /// A running workstation. Cheap to clone, and usable from any thread.
@@ -124,6 +125,13 @@ impl Workstation {
             && let Some(folder) = self.0.local.peek(|drive| drive.file_id(folder))
         {
             automatic.note_read(folder);
+        }
+    }
+
+    /// A program is about to read the end of this file, so it may want the files around it next.
+    pub fn note_read_to_end(&self, stat: &Stat) {
+        if let Some(read) = SmallRead::of(&self.0, stat) {
+            let _ = self.0.small_reads.try_send(read);
         }
     }
 

@@ -14,6 +14,7 @@ mod handle;
 mod journal;
 mod lifecycle;
 mod local;
+mod neighbours;
 mod network;
 mod publish;
 mod report;
@@ -42,6 +43,7 @@ struct Parts {
     following: follow::Following,
     swarm: rushes_swarm::Swarm,
     readers: rushes_reader::Readers,
+    small_reads: tokio::sync::mpsc::Sender<neighbours::SmallRead>,
     publisher: publish::Publisher,
     archive: publish::archive::Archive,
     scopes: scopes::Scopes,

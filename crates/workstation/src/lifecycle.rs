@@ -20,7 +20,7 @@ use crate::local::{Errand, Local};
 use crate::publish::archive::{self, Archive};
 use crate::publish::{self, Publisher};
 use crate::scopes::{self, Scopes};
-use crate::{Parts, Workstation, control, desktop, network, report, space, submit};
+use crate::{Parts, Workstation, control, desktop, neighbours, network, report, space, submit};
 
 /// In the data folder. The process that is using the folder holds it locked.
 pub const LOCK_FILE: &str = "lock";
@@ -59,6 +59,7 @@ impl Workstation {
 
         let watched_hub = hub.clone();
         let hub_answers = Box::new(move || watched_hub.offline_reason().is_none());
+        let (small_reads, small_read_receiver) = mpsc::channel(neighbours::MAX_WAITING_READS);
         let parts = Arc::new(Parts {
             member: enrolment.member.clone(),
             mount: config.mount.clone(),
@@ -69,6 +70,7 @@ impl Workstation {
             following: Following::new(&feed),
             readers: Readers::new(swarm.clone(), hub_answers),
             swarm,
+            small_reads,
             publisher: Publisher::new(Sealer::new(enrolment.secrets.studio.clone())),
             archive,
             scopes: Scopes::new(config.auto_warm),
@@ -80,6 +82,7 @@ impl Workstation {
         scopes::start(&parts)?;
         parts.spawn(run_tasks(parts.clone(), tasks, notices));
         parts.spawn(follow::run(parts.clone(), feed));
+        parts.spawn(neighbours::run(parts.clone(), small_read_receiver));
         parts.spawn(submit::run(parts.clone()));
         parts.spawn(publish::early::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));

@@ -18,6 +18,7 @@ use crate::units::{MIB, Rate, parse_duration};
 use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
 
 const FILES_PER_FOLDER: usize = 10;
+const PROJECT_FILES_READ: usize = 2_000;
 const SMALL_FILES: usize = 300;
 const QUERIES: usize = 100;
 const LOG_BYTES: usize = 1_500_000;
@@ -148,8 +149,8 @@ impl Bench<'_> {
             self.report.add(name, seconds);
         }
         let began = Instant::now();
-        read(&there, &tree)?;
-        self.report.add("cold_read_of_project_seconds", began.elapsed().as_secs_f64());
+        read(&there, &tree[..tree.len().min(PROJECT_FILES_READ)])?;
+        self.report.add("cold_read_of_2000_files_seconds", began.elapsed().as_secs_f64());
         Ok(())
     }
 
@@ -244,7 +245,7 @@ fn write(top: &Path, tree: &Tree) -> Result<()> {
     parallel::each(&shares, |share| share.iter().try_for_each(write_one)).map(drop)
 }
 
-fn read(top: &Path, tree: &Tree) -> Result<()> {
+fn read(top: &Path, tree: &[(PathBuf, Vec<u8>)]) -> Result<()> {
     for (path, bytes) in tree {
         ensure!(fs::read(top.join(path))? == *bytes, "{} has wrong bytes", path.display());
     }

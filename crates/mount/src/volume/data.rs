@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, INodeNo};
-use rushes_drive::ProcessId;
+use rushes_drive::{ProcessId, Stat};
 
 use super::{Handle, Volume, Writer};
 use crate::failure::{Result, disk_errno};
@@ -19,6 +19,11 @@ impl Volume {
     pub async fn read(&self, handle: FileHandle, offset: u64, len: u32) -> Result<Vec<Bytes>> {
         let handle = self.handle(handle)?;
         self.note_read(&handle);
+        let end = offset.saturating_add(len.into());
+        let ends = |stat: &mut Stat| stat.content().is_some_and(|it| it.size() <= end);
+        if let Some(stat) = handle.unfinished_read.lock().take_if(ends) {
+            self.workstation.note_read_to_end(&stat);
+        }
         if let Some(reads) = handle.direct_reads.get() {
             self.read_modes.note_read(reads, len);
         }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::{Mutex, RwLock};
-use rushes_drive::{Caller, DraftId, Drive, HandleId, NodeId, Now, ProcessId};
+use rushes_drive::{Caller, DraftId, Drive, HandleId, NodeId, Now, ProcessId, Stat};
 use rushes_ledger::OpId;
 use rushes_workstation::Workstation;
 use tokio::sync::Notify;
@@ -68,6 +68,8 @@ struct Handle {
     direct_reads: OnceLock<DirectReads>,
     /// Who opened which version to read, until the drive has been told.
     unnoted_read: Mutex<Option<(Arc<Caller>, OpId)>>,
+    /// The version that was opened to read, until a read has reached its end.
+    unfinished_read: Mutex<Option<Stat>>,
     has_been_closed: AtomicBool,
 }
 

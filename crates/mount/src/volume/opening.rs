@@ -112,6 +112,7 @@ impl Volume {
             if !is_samba || stat.content() == Some(&Content::Empty) {
                 self.note_read(&handle);
             }
+            *handle.unfinished_read.lock() = Some(stat);
         }
         let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
         flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
@@ -372,6 +373,7 @@ impl Volume {
             writer,
             direct_reads: OnceLock::new(),
             unnoted_read: Default::default(),
+            unfinished_read: Default::default(),
             has_been_closed: false.into(),
         };
         let number = self.new_handle_number();
