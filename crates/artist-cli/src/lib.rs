@@ -3,6 +3,7 @@
 //! This crate parses and prints. The running workstation does the work, behind its control socket.
 
 mod doctor;
+mod estimate;
 mod everyday;
 mod export;
 mod import;
@@ -24,6 +25,8 @@ pub enum Command {
     Everyday(everyday::Command),
     /// Copy an existing tree into the drive, verifying every file. Run it again to resume
     Import(import::Import),
+    /// Say how much of a folder the drive would store and send. Needs no mount
+    Estimate(estimate::Estimate),
     /// Write a stopped workstation's unsent saves out as files, as after it was revoked
     ExportQueue(export::ExportQueue),
     /// Check this workstation's set-up, and name what is wrong
@@ -36,6 +39,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Peer(node) => node.run(None),
         Command::Everyday(command) => command.run(),
         Command::Import(import) => import.run(),
+        Command::Estimate(estimate) => estimate.run(),
         Command::ExportQueue(export) => export.run(),
         Command::Doctor(doctor) => doctor.run(),
     }

@@ -29,6 +29,7 @@ mod networks;
 mod offline;
 mod old_kernels;
 mod outages;
+mod pictures;
 mod posix_suites;
 mod power_cuts;
 mod programs;
