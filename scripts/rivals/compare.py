@@ -20,7 +20,8 @@ MIB = 1 << 20
 
 
 def measure(setup: Setup, readers: int, rivals: list[str]) -> Iterator[Run]:
-    flags = [f"--readers={readers}", "--case=file", *setup.link_flags(), *setup.sequence_flags()]
+    flags = [f"--readers={readers}", "--case=file", *setup.link_flags()]
+    flags += [f"--pictures={setup.pictures}"] if setup.pictures else setup.sequence_flags()
     report = json.loads(run(setup.rushes, "lab", "bench", "crowd", "--json", *flags))
     floor_seconds: float = report["floor_seconds"]
 
@@ -36,6 +37,15 @@ def measure(setup: Setup, readers: int, rivals: list[str]) -> Iterator[Run]:
             yield result(rival, seconds, lab.uplink_bytes() - before)
 
 
+def with_pictures(setup: Setup, source: Path, movie_format: str, folder: Path) -> Setup:
+    flags = [f"--pictures={source}", f"--format={movie_format}", f"--size={setup.size_bytes}"]
+    run(setup.rushes, "lab", "footage", folder, *flags)
+    setup = replace(setup, pictures=folder)
+    if sum(path.is_file() for path in folder.rglob("*")) != 2 or "/" in setup.movie:
+        raise SystemExit("the rivals read one file: name one movie, or stills and a movie's format")
+    return replace(setup, size_bytes=(folder / setup.movie).stat().st_size)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
@@ -44,6 +54,8 @@ def main() -> None:
     parser.add_argument("--readers", type=int, nargs="+", default=[1, 4, 16, 40, 80], help="crowds")
     parser.add_argument("--rivals", nargs="*", choices=RIVALS, default=[*RIVALS], help="to run")
     parser.add_argument("--size-mib", type=int, default=128, help="the size of the movie")
+    parser.add_argument("--pictures", type=Path, help="stills or a movie, in place of noise")
+    parser.add_argument("--format", default="v210", help="to make from stills; as-is for a movie")
     parser.add_argument("--uplink", default="250mbit", help="the office's uplink")
     parser.add_argument("--lan", default="2.5gbit", help="each machine's port")
     parser.add_argument("--rounds", type=int, default=1, help="runs of each system and crowd")
@@ -52,6 +64,9 @@ def main() -> None:
     options = parser.parse_args()
 
     setup = Setup(options.rushes.resolve(), options.size_mib * MIB, options.uplink, options.lan, 0)
+    made = tempfile.TemporaryDirectory(prefix="rushes-pictures-")
+    if options.pictures:
+        setup = with_pictures(setup, options.pictures, options.format, Path(made.name))
     if (max(options.readers) + 4) * setup.size_bytes > shutil.disk_usage(
         tempfile.gettempdir()
     ).free:
@@ -64,7 +79,7 @@ def main() -> None:
                 print(json.dumps(asdict(result)), flush=True)
                 runs.append(result)
     links = f"{options.uplink}/s uplink, {options.lan}/s ports"
-    draw(runs, f"A room reads one cold {options.size_mib} MiB movie ({links})", options.plot)
+    draw(runs, f"A room reads one cold {setup.size_bytes // MIB} MiB movie ({links})", options.plot)
 
 
 if __name__ == "__main__":

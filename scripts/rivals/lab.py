@@ -24,11 +24,21 @@ class Setup:
     uplink: str
     lan: str
     seed: int
+    pictures: Path | None = None
+    """A folder from `rushes lab footage`, with one movie. Without it, the movie is noise."""
 
     def link_flags(self) -> list[str]:
         return [f"--uplink={self.uplink}", f"--lan={self.lan}"]
 
+    @property
+    def movie(self) -> str:
+        if not self.pictures:
+            return "shot.mov"
+        return str(json.loads((self.pictures / "manifest.json").read_text())["files"][0]["name"])
+
     def sequence_flags(self) -> list[str]:
+        if self.pictures:
+            return [f"--footage={self.pictures}"]
         return [f"--size={self.size_bytes}", f"--seed={self.seed}"]
 
 

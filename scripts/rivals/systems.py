@@ -6,6 +6,7 @@ Every reader's bytes are checked by `rushes lab read`. Each function returns the
 import json
 import secrets
 import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -15,7 +16,6 @@ from lab import Argument, Lab, Process, wait_until
 PORT = 8000
 DEBIAN_PYTHON = "/usr/bin/python3"
 """The one that can import Debian's libtorrent."""
-MOVIE = "shot.mov"
 
 
 def program(name: str) -> str:
@@ -55,10 +55,15 @@ def rclone_mount(lab: Lab) -> float:
         "RCLONE_S3_ACCESS_KEY_ID": user,
         "RCLONE_S3_SECRET_ACCESS_KEY": password,
     }
-    lab.output(lab.spawn(lab.origin, *rclone, "copy", lab.footage, ":s3:film", environment=remote))
+    film = ":s3:film"
+    if lab.setup.pictures:
+        remote |= {"RCLONE_COMPRESS_REMOTE": film, "RCLONE_COMPRESS_MODE": "gzip"}
+        remote |= {"RCLONE_COMPRESS_LEVEL": "-1"}
+        film = ":compress:"
+    lab.output(lab.spawn(lab.origin, *rclone, "copy", lab.footage, film, environment=remote))
     for reader in lab.readers:
         cache = ["--vfs-cache-mode=full", f"--cache-dir={reader.disk}"]
-        lab.spawn(reader, *rclone, "mount", ":s3:film", reader.mount, *cache, environment=remote)
+        lab.spawn(reader, *rclone, "mount", film, reader.mount, *cache, environment=remote)
     wait_until("rclone mounts", lambda: all(reader.mount.is_mount() for reader in lab.readers))
     start = starting_time(lab)
     reads = [lab.spawn(reader, *read_command(lab, reader.mount, start)) for reader in lab.readers]
@@ -68,7 +73,14 @@ def rclone_mount(lab: Lab) -> float:
 def cache_box(lab: Lab) -> float:
     """One Varnish in the office, caching in memory, on a port like any other. Plain HTTP."""
     origin = f"{lab.origin.ip}:{PORT}"
-    serve: list[Argument] = ["--config=/dev/null", "serve", "http", lab.footage, "--addr", origin]
+    served, name, unzip = lab.footage, lab.setup.movie, ""
+    if lab.setup.pictures:
+        # Compressed beforehand, so that it crosses the uplink and the box's port that way.
+        served, name, unzip = lab.origin.disk / "zipped", "movie.gz", "| pigz -d"
+        served.mkdir()
+        with (served / name).open("wb") as zipped:
+            subprocess.run(["pigz", "-c", lab.footage / lab.setup.movie], stdout=zipped, check=True)
+    serve: list[Argument] = ["--config=/dev/null", "serve", "http", served, "--addr", origin]
     lab.spawn(lab.origin, program("rclone"), *serve)
     box = f"{lab.box.ip}:{PORT}"
     cache = ["-s", f"malloc,{2 * lab.setup.size_bytes}", "-t", "3600", "-n", str(lab.box.disk)]
@@ -76,11 +88,11 @@ def cache_box(lab: Lab) -> float:
     lab.wait_for_port(lab.origin, PORT)
     lab.output(lab.spawn(lab.box, program("varnishadm"), "-t", 60, "-n", lab.box.disk, "status"))
 
-    (lab.folder / MOVIE).symlink_to("/dev/stdin")
+    (lab.folder / lab.setup.movie).symlink_to("/dev/stdin")
     start = starting_time(lab) + 2
     reads = []
     for reader in lab.readers:
-        fetch = f'sleep {start - time.time()}; curl -fsS http://{box}/{MOVIE} | "$@"'
+        fetch = f'sleep {start - time.time()}; curl -fsS http://{box}/{name} {unzip} | "$@"'
         reads.append(
             lab.spawn(reader, "sh", "-c", fetch, "sh", *read_command(lab, lab.folder, start))
         )
@@ -91,7 +103,7 @@ def torrent(lab: Lab) -> float:
     """One seed and a full mesh. The file arrives out of order, and is checked once it is whole."""
     peer: list[Argument] = [DEBIAN_PYTHON, Path(__file__).with_name("torrent_peer.py")]
     metadata = lab.folder / "footage.torrent"
-    lab.output(lab.spawn(lab.origin, *peer, "describe", metadata, lab.footage / MOVIE))
+    lab.output(lab.spawn(lab.origin, *peer, "describe", metadata, lab.footage / lab.setup.movie))
     peers: list[Process] = []
     earlier: list[str] = []
     for machine in [lab.origin, *lab.readers]:
