@@ -47,7 +47,7 @@ fn decode_image(
             for (units, predictor) in spans[plane.index].parts(plane) {
                 window.predict(processor, predictor, &units, &mut predictions);
                 let [samples, errors] = window.samples_and_errors(plane.index, &units);
-                residuals.take(errors, history.of(plane.index, &units))?;
+                residuals.take(errors, history.of(plane.index, index, &units))?;
                 if predictor.is_chained {
                     let mut sum = 0i16;
                     for error in errors.iter_mut() {

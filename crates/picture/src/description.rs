@@ -84,7 +84,7 @@ pub(crate) fn write(images: &[Image]) -> Vec<u8> {
         for plane in &image.planes {
             put_number(&mut out, plane.index);
             write_predictor(&mut out, &plane.top);
-            write_predictor(&mut out, &plane.inner);
+            plane.inner.iter().for_each(|inner| write_predictor(&mut out, inner));
         }
         put_number(&mut out, image.phase);
         put_number(&mut out, image.pieces.len());
@@ -132,7 +132,8 @@ fn read_image(input: &mut Input, block_bytes: usize) -> Option<Image> {
     let mut is_coded = vec![false; layout.fields().count()];
     let planes = (0..is_coded.len()).map(|_| {
         let index = input.number(is_coded.len() - 1).filter(|&index| !is_coded[index])?;
-        let (top, inner) = (read_predictor(input, &is_coded)?, read_predictor(input, &is_coded)?);
+        let mut predictor = || read_predictor(input, &is_coded);
+let (top, inner) = (predictor()?, [predictor()?, predictor()?]);
         is_coded[index] = true;
         Some(Plane { index, top, inner })
     });

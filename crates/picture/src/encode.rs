@@ -80,7 +80,7 @@ fn encode_image(processor: Processor, image: &Image, block: &[u8], residuals: &m
             for (units, predictor) in spans[plane.index].parts(plane) {
                 let missed =
                     miss(processor, &mut window, plane.index, predictor, &units, &mut scratch);
-                residuals.put(missed, history.of(plane.index, &units));
+                residuals.put(missed, history.of(plane.index, index, &units));
             }
             window.finish_plane(plane.index, &spans[plane.index]);
         }

@@ -12,16 +12,14 @@ use crate::packing::Packer;
 use crate::predict::{Plane, Predictor, SLACK, Source, Tap, WEIGHT_BITS, Window};
 use crate::processor::Processor;
 use crate::residuals::fold;
+use crate::weights::{Candidates, ONE, PATCH, best_taps};
 
-/// Units in a patch. Its first and last have the wrong neighbours, and do not count.
-const PATCH: usize = 32;
-const MAX_PATCHES: usize = 96;
+const MAX_PATCHES: usize = 32;
 const MIN_PATCHES: usize = 8;
-const ONE: i16 = 1 << WEIGHT_BITS;
 const HALF: i32 = 1 << (WEIGHT_BITS - 1);
 
 /// Across and up from a sample, the most useful first.
-const NEIGHBOURS: [(isize, usize); 15] = [
+const NEIGHBOURS: [(isize, usize); 16] = [(0, 0),
     (-1, 0),
     (0, 1),
     (1, 0),
@@ -59,27 +57,24 @@ pub(crate) fn fit(processor: Processor, block: &[u8], mut image: Image) -> Optio
     processor.run(
         #[inline(always)]
         || {
-            let mut patches = Patches::take(processor, block, &image.layout, &rows);
-            if patches.are_noise(&image.layout) {
-                return None;
-            }
-            if let Some(layout) = patches.without_unused_bits(&image.layout) {
-                patches = Patches::take(processor, block, &layout, &rows);
-                image.layout = layout;
-            }
-            let fields: Vec<Field> = image.layout.fields().copied().collect();
-            let order = coding_order(&fields);
-            let mut predictors = [Vec::new(), Vec::new()];
-            for (rows_above, predictors) in [0, 2].into_iter().zip(&mut predictors) {
-                let rows_above = if patches.has_rows_above { rows_above } else { 0 };
-                for (position, &plane) in order.iter().enumerate() {
-                    predictors.push(patches.choose(&fields, plane, &order[..position], rows_above));
-                }
-            }
-            let [top, inner] = predictors;
-            let planes = order.into_iter().zip(top).zip(inner);
-            image.planes =
-                planes.map(|((index, top), inner)| Plane { index, top, inner }).collect();
+let mut even = Patches::take(processor, block, &image.layout, &rows, 0);
+if even.are_noise(&image.layout) { return None; }
+if let Some(layout) = even.without_unused_bits(&image.layout) {
+    even = Patches::take(processor, block, &layout, &rows, 0);
+    image.layout = layout;
+}
+let mut odd = Patches::take(processor, block, &image.layout, &rows, knob("PARITY", 1));
+let fields: Vec<Field> = image.layout.fields().copied().collect();
+let order = coding_order(&fields);
+for &index in &order {
+    let top = even.choose(&fields, index, false);
+    image.planes.push(Plane { index, top, inner: Default::default() });
+}
+for (parity, patches) in [&mut even, &mut odd].into_iter().enumerate() {
+    for plane in &mut image.planes {
+        plane.inner[parity] = patches.choose(&fields, plane.index, patches.has_rows_above);
+    }
+}
             Some(image)
         },
     )
@@ -103,55 +98,58 @@ fn planes_of(fields: &[Field], wanted: usize) -> Vec<usize> {
     planes
 }
 
-/// What the `x`th sample of a channel may be predicted from, its nearest neighbour first.
-fn candidates(
-    fields: &[Field],
-    channel: usize,
-    x: usize,
-    coded: &[usize],
-    rows_above: usize,
-) -> Vec<Tap> {
-    let own = planes_of(fields, channel);
+/// The taps for a channel around its `x`th sample, when those before `known` are coded in this row.
+fn around(own: &[usize], x: usize, known: usize, looks_up: bool) -> impl Iterator<Item = Tap> {
     let width = own.len() as isize;
-    let neighbours = NEIGHBOURS.iter().filter_map(|&(across, up)| {
+    NEIGHBOURS.iter().filter_map(move |&(across, up)| {
         let place = x as isize + across;
-        let (plane, step) = (own[place.rem_euclid(width) as usize], place.div_euclid(width));
-        let is_known = if up == 0 { coded.contains(&plane) } else { up <= rows_above };
-        (is_known && step.abs() <= 1).then_some(Tap {
-            plane,
-            source: Source::ALL[up],
-            step,
-            weight: 0,
-        })
-    });
-    // An error sums up all that another channel knows and this one's neighbours do not.
-    let earlier = (channel.saturating_sub(2)..channel).map(|channel| planes_of(fields, channel));
-    let errors: Vec<Tap> = earlier
-        .filter(|planes| planes.len() == own.len())
-        .map(|planes| Tap { plane: planes[x], source: Source::Error, step: 0, weight: 0 })
-        .collect();
-    neighbours.take(knob("TAPS", 8) - errors.len()).chain(errors).collect()
+        let (index, step) = (place.rem_euclid(width) as usize, place.div_euclid(width));
+        let is_known = if up == 0 { index < known } else { looks_up };
+        let tap = Tap { plane: own[index], source: Source::ALL[up], step, weight: 0 };
+        (is_known && step.abs() <= 1).then_some(tap)
+    })
+}
+
+/// What the `x`th sample of a channel may be predicted from.
+fn candidates(fields: &[Field], channel: usize, x: usize, looks_up: bool) -> Candidates {
+    let own = planes_of(fields, channel);
+    let (mut others, mut errors) = (Vec::new(), Vec::new());
+    let near = [-1, -2, 1, 2].into_iter().filter_map(|step| channel.checked_add_signed(step));
+    let alike = near.map(|other| (other, planes_of(fields, other))).filter(|(_, planes)| planes.len() == own.len());
+    for (other, planes) in alike.take(2) {
+        if other < channel {
+            // An error sums up what another channel knows and this one's neighbours do not.
+            errors.push(Tap { plane: planes[x], source: Source::Error, step: 0, weight: 0 });
+            others.push(around(&planes, x, own.len(), looks_up).take(knob("CROSS", 10)).collect());
+        } else {
+            others.push(around(&planes, x, 0, looks_up).take(knob("LATER", 6)).collect());
+        }
+    }
+    Candidates { own: around(&own, x, x, looks_up).take(knob("TAPS", 10)).collect(), others, errors }
 }
 
 impl Patches {
     #[inline(always)]
-    fn take(processor: Processor, block: &[u8], layout: &Layout, rows: &[Row]) -> Self {
-        let whole: Vec<&Row> =
-            rows.iter().filter(|row| row.present.len() == layout.row_bytes()).collect();
-        let has_rows_above = whole.len() > 1;
-        let rows = if has_rows_above { whole } else { rows.iter().collect() };
+    fn take(processor: Processor, block: &[u8], layout: &Layout, rows: &[Row], parity: usize) -> Self {
+let is_whole = |row: &Row| row.present.len() == layout.row_bytes();
+let has_above = |&row: &usize| row > 0 && rows[row - 1..=row].iter().all(is_whole);
+let mut chosen: Vec<usize> = (parity..rows.len()).step_by(2).filter(has_above).collect();
+let has_rows_above = !chosen.is_empty();
+if !has_rows_above {
+    chosen.extend(0..rows.len());
+}
         let (units, width) = (layout.units(), layout.units().min(PATCH));
         let count =
             (rows.len() * units / (32 * PATCH)).clamp(MIN_PATCHES, knob("PATCHES", MAX_PATCHES));
         let mut window = Window::new(layout.fields().count(), count * PATCH);
         let mut packer = Packer::new(layout);
         for patch in 0..count {
-            let first = usize::from(has_rows_above);
-            let row = first + patch * (rows.len() - first) / count;
+            let row = chosen[patch * chosen.len() / count];
             // Steps of the golden ratio spread any number of patches evenly.
             let start = (patch * 633 + 300) % 1024 * (units - width + 1) / 1024;
             for (up, source) in Source::ALL[..3].iter().enumerate() {
-                let row = rows[row.saturating_sub(up)];
+                let above = rows[row.saturating_sub(up)..row].iter().find(|row| is_whole(row));
+let row = above.unwrap_or(&rows[row]);
                 packer.unpack(
                     block,
                     row,
@@ -218,42 +216,26 @@ impl Patches {
         &mut self,
         fields: &[Field],
         plane: usize,
-        coded: &[usize],
-        rows_above: usize,
-    ) -> Predictor {
+        looks_up: bool) -> Predictor {
         let first = self.window.row(Source::Current, plane, 1)[0];
         let constant = Predictor { bias: i32::from(first) << WEIGHT_BITS, ..Predictor::default() };
         let tap = |plane, source, weight| vec![Tap { plane, source, step: 0, weight }];
         let mut choices = Vec::new();
         match fields[plane].role {
             Role::Sample { channel, x } => {
-                let taps = candidates(fields, channel, x, coded, rows_above);
-                let has_neighbour = taps.first().is_some_and(|tap| tap.source != Source::Error);
-                if knob("QUICK", 0) == 1 {
-                    let mut taps = taps;
-                    let error = taps.last().copied().filter(|tap| tap.source == Source::Error);
-                    taps.truncate(has_neighbour.into());
-                    taps.extend(error);
-                    taps.iter_mut().for_each(|tap| tap.weight = ONE);
-                    choices.push(Predictor { taps, bias: 0, is_chained: !has_neighbour });
-                } else {
-                    if has_neighbour {
-                        choices.push(Predictor {
-                            taps: vec![Tap { weight: ONE, ..taps[0] }],
-                            ..Predictor::default()
-                        });
-                    }
-                    if x == 0 && has_neighbour && knob("CHAIN", 0) == 1 {
-                        choices.push(self.least_squares(plane, taps.clone(), true));
-                    }
-                    choices.push(self.least_squares(plane, taps, !has_neighbour));
-                }
-            }
+let taps = candidates(fields, channel, x, looks_up);
+if let Some(&nearest) = taps.own.first() {
+    choices.push(Predictor { taps: vec![Tap { weight: ONE, ..nearest }], ..Predictor::default() });
+    if x == 0 && knob("CHAIN", 0) == 1 {
+        choices.push(self.fitted(plane, &taps, true));
+    }
+}
+choices.push(self.fitted(plane, &taps, taps.own.is_empty()));
+}
             Role::Filler => {
                 choices.push(constant);
-                choices.push(match rows_above {
-                    0 => Predictor { is_chained: true, ..Predictor::default() },
-                    _ => Predictor { taps: tap(plane, Source::Above, ONE), ..Predictor::default() },
+                choices.push(match looks_up { false => Predictor { is_chained: true, ..Predictor::default() },
+                    true =>  Predictor { taps: tap(plane, Source::Above, ONE), ..Predictor::default() },
                 });
                 let (low, high) = (fields[plane].bits, fields.get(plane + 1));
                 if let Some(high) = high.filter(|high| {
@@ -307,98 +289,11 @@ impl Patches {
         sums.iter().sum::<u32>().div_ceil(256)
     }
 
-    /// Weights for the taps. Those of samples add up to one, so that flat areas are exact.
     #[inline(always)]
-    fn least_squares(&self, plane: usize, mut taps: Vec<Tap>, is_chained: bool) -> Predictor {
-        const LANES: usize = 8;
-        let base = taps.first().copied().filter(|tap| tap.source != Source::Error);
-        let target = Tap { plane, source: Source::Current, step: 0, weight: 0 };
-        let terms: Vec<Tap> =
-            taps[usize::from(base.is_some())..].iter().copied().chain([target]).collect();
-        let count = terms.len();
+    fn fitted(&self, plane: usize, candidates: &Candidates, is_chained: bool) -> Predictor {
         let mut counts = [0.0; PATCH];
         counts[self.inside.clone()].fill(1.0);
-
-        let mut sums = vec![[0f32; LANES]; count * count];
-        let mut values = vec![[0f32; PATCH]; count];
-        for start in (0..self.count).map(|patch| patch * PATCH) {
-            let read = |tap: &Tap| -> &[i16; PATCH] {
-                self.window.tapped(tap, start).first_chunk().expect("there is slack")
-            };
-            let mut energy = [0f32; PATCH];
-            for (term, values) in terms.iter().zip(&mut values) {
-                let own = read(term);
-                let less = base
-                    .as_ref()
-                    .filter(|_| term.source != Source::Error)
-                    .map_or(&[0; PATCH], read);
-                let mut term = [0f32; PATCH + 1];
-                for at in 0..PATCH {
-                    term[at + 1] = f32::from(own[at]) - f32::from(less[at]);
-                }
-                let chain = f32::from(u8::from(is_chained));
-                for at in 0..PATCH {
-                    values[at] = (term[at + 1] - chain * term[at]) * counts[at];
-                    energy[at] += values[at] * values[at];
-                }
-            }
-            // Bits go with the logarithm of an error, so a quiet place matters as much as a busy one.
-            let floor = count as f32 + energy.iter().sum::<f32>() / (2 * PATCH) as f32;
-            for energy in &mut energy {
-                *energy = 1.0 / (floor + *energy).sqrt();
-            }
-            for values in &mut values {
-                (0..PATCH).for_each(|at| values[at] *= energy[at]);
-            }
-            for (row, first) in values.iter().enumerate() {
-                for (sum, second) in sums[row * count..].iter_mut().zip(&values[..=row]) {
-                    let mut lanes = *sum;
-                    for at in 0..PATCH {
-                        lanes[at % LANES] += first[at] * second[at];
-                    }
-                    *sum = lanes;
-                }
-            }
-        }
-        let sum = |row: usize, column: usize| {
-            sums[row.max(column) * count + row.min(column)]
-                .iter()
-                .map(|&lane| f64::from(lane))
-                .sum()
-        };
-        let equations =
-            (0..count - 1).map(|row| (0..count).map(|column| sum(row, column)).collect());
-        for (tap, weight) in taps.iter_mut().rev().zip(solve(equations.collect()).into_iter().rev())
-        {
-            // A weight too small to matter is not worth a reader's time.
-            tap.weight = if weight.abs() < 0.004 { 0 } else { (weight * f64::from(ONE)) as i16 };
-        }
-        if base.is_some() {
-            let samples = taps[1..].iter().filter(|tap| tap.source != Source::Error);
-            taps[0].weight = samples.fold(ONE, |left, tap| left.wrapping_sub(tap.weight));
-        }
-        taps.retain(|tap| tap.weight != 0);
+        let taps = best_taps(&self.window, self.count, &counts, plane, candidates, is_chained);
         Predictor { taps, bias: HALF, is_chained }
     }
-}
-
-/// Solves normal equations, each of which ends with its right-hand side.
-fn solve(mut equations: Vec<Vec<f64>>) -> Vec<f64> {
-    let count = equations.len();
-    for (index, equation) in equations.iter_mut().enumerate() {
-        // Keeps taps that say the same thing, or nothing, from getting huge weights.
-        equation[index] = equation[index] * 1.0001 + 0.01;
-    }
-    for pivot in 0..count {
-        let known = equations[pivot].clone();
-        for (_, equation) in equations.iter_mut().enumerate().filter(|(index, _)| *index != pivot) {
-            let factor = equation[pivot] / known[pivot];
-            equation.iter_mut().zip(&known).for_each(|(value, known)| *value -= factor * known);
-        }
-    }
-    equations
-        .iter()
-        .enumerate()
-        .map(|(index, equation)| equation[count] / equation[index])
-        .collect()
 }

@@ -15,6 +15,7 @@ mod predict;
 mod processor;
 mod residuals;
 mod streams;
+mod weights;
 
 pub use formats::{Picture, Read, Recognised, recognise};
 pub use layout::Hint;

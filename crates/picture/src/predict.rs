@@ -21,7 +21,8 @@ pub(crate) struct Plane {
     pub index: usize,
     /// For samples that have none above them.
     pub top: Predictor,
-    pub inner: Predictor,
+    /// For even rows and for odd ones, which differ in a picture from a camera's colour mosaic.
+pub inner: [Predictor; 2],
 }
 
 #[derive(Clone, Debug, Default)]
@@ -32,7 +33,7 @@ pub(crate) struct Predictor {
     pub is_chained: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Tap {
     pub plane: usize,
     pub source: Source,
@@ -69,6 +70,7 @@ pub(crate) struct Span {
     pub units: Range<usize>,
     /// Those before this have no sample above them.
     top_end: usize,
+parity: usize,
 }
 
 impl Span {
@@ -90,7 +92,7 @@ impl Span {
                 1 => segment.units_of(&first).end.clamp(units.start, units.end),
                 _ => units.start,
             };
-            spans.extend(std::iter::repeat_n(Self { units, top_end }, segment.fields.len()));
+            spans.extend(std::iter::repeat_n(Self { units, top_end, parity: index % 2 }, segment.fields.len()));
         }
     }
 
@@ -99,7 +101,7 @@ impl Span {
         &self,
         plane: &'a Plane,
     ) -> impl Iterator<Item = (Range<usize>, &'a Predictor)> {
-        [(self.units.start..self.top_end, &plane.top), (self.top_end..self.units.end, &plane.inner)]
+        [(self.units.start..self.top_end, &plane.top), (self.top_end..self.units.end, &plane.inner[self.parity])]
             .into_iter()
             .filter(|(units, _)| !units.is_empty())
     }

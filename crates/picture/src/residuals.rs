@@ -32,22 +32,22 @@ pub(crate) struct History {
 impl History {
     pub fn new(planes: usize, units: usize) -> Self {
         let runs = units.div_ceil(RUN);
-        Self { classes: vec![0; planes * runs], runs }
+        Self { classes: vec![0; 2 * planes * runs], runs }
     }
 
-    pub fn of(&mut self, plane: usize, units: &Range<usize>) -> &mut [u8] {
-        &mut self.classes[plane * self.runs + units.start / RUN..][..units.len().div_ceil(RUN)]
+    pub fn of(&mut self, plane: usize, row: usize, units: &Range<usize>) -> &mut [u8] {
+        &mut self.classes[(2 * plane + row % 2) * self.runs + units.start / RUN..][..units.len().div_ceil(RUN)]
     }
 }
 
 pub(crate) struct Writer {
     changes: Vec<u8>,
-    values: [Vec<u16>; CLASSES],
+    values: [Vec<u16>; CLASSES], stick: usize,
 }
 
 impl Writer {
     pub fn new() -> Self {
-        Self { changes: Vec::new(), values: [const { Vec::new() }; CLASSES] }
+        Self { stick: crate::fit::knob("STICK", 0), changes: Vec::new(), values: [const { Vec::new() }; CLASSES] }
     }
 
     #[inline(always)]
@@ -59,7 +59,7 @@ impl Writer {
                 Ok(run) => (0..RUN).for_each(|at| values[at] = fold(run[at])),
                 Err(_) => (0..run.len()).for_each(|at| values[at] = fold(run[at])),
             }
-            let class = classify(&values, run.len());
+            let class = classify(&values, run.len(), usize::from(*last), self.stick);
             self.changes.push((class as u8).wrapping_sub(*last) % CLASSES as u8);
             *last = class as u8;
             if class != ZEROS {
@@ -125,14 +125,18 @@ fn unfold(value: u16) -> i16 {
 
 /// Two classes to each doubling of the run's sum.
 #[inline(always)]
-fn classify(values: &[u16; RUN], count: usize) -> usize {
+fn classify(values: &[u16; RUN], count: usize, last: usize, stick: usize) -> usize {
     let mut sum: u32 = values.iter().map(|&value| u32::from(value)).sum();
     if sum == 0 {
         return ZEROS;
     } else if count < RUN {
         sum = sum * RUN as u32 / count as u32;
     }
-    let class = ((u64::from(sum) * u64::from(sum)).ilog2() as usize + 1).max(FIRST_NOISY - 4);
+    // In sixteenths of a class: a float's bits rise as its logarithm does.
+    let size = ((sum as f32).to_bits() - 1f32.to_bits()) as usize / (1 << 18) + 16;
+    // A change costs bits, so the last class stays while it is nearly the best.
+    let is_near = size.abs_diff(last * 16 + 8) < 8 + stick;
+    let class = if is_near { last } else { size / 16 }.max(FIRST_NOISY - 4);
     let zeros =
         values.iter().map(|&value| u16::from(value == 0)).sum::<u16>() as usize - (RUN - count);
     let bits = values.iter().fold(0, |bits, value| bits | value);

@@ -1,0 +1,138 @@
+//! Choosing a few taps from many, and their weights, by least squares.
+//!
+//! Floating point is used only in a fixed order of basic operations, so that equal blocks get equal
+//! bytes on every machine.
+
+use crate::fit::knob;
+use crate::predict::{MAX_TAPS, Source, Tap, WEIGHT_BITS, Window};
+
+/// Units in a patch.
+pub(crate) const PATCH: usize = 32;
+pub(crate) const ONE: i16 = 1 << WEIGHT_BITS;
+const LANES: usize = 8;
+/// Patches whose products are summed at once, while their terms are in the nearest cache.
+const BATCH: usize = 4;
+
+/// The taps that a plane may be predicted from.
+pub(crate) struct Candidates {
+    /// Of its own channel, the nearest first. Their weights add up to one, so flat areas are exact.
+    pub own: Vec<Tap>,
+    /// Of each other channel. The weights of each add up to zero.
+    pub others: Vec<Vec<Tap>>,
+    pub errors: Vec<Tap>,
+}
+
+/// A tap less the first of its channel, which gets the opposite weight.
+type Term = (Tap, Option<Tap>);
+
+/// `counts` is 1 for each unit of a patch that counts, and 0 for the others.
+#[inline(always)]
+pub(crate) fn best_taps(window: &Window, patches: usize, counts: &[f32; PATCH], plane: usize, candidates: &Candidates, is_chained: bool) -> Vec<Tap> {
+    let groups = || std::iter::once(&candidates.own).chain(&candidates.others);
+    let nearest = candidates.own.first().copied();
+    let terms: Vec<Term> = groups()
+        .flat_map(|group| group.iter().skip(1).map(|&tap| (tap, Some(group[0]))))
+        .chain(candidates.errors.iter().map(|&tap| (tap, None)))
+        .chain([(Tap { plane, source: Source::Current, step: 0, weight: 0 }, nearest)])
+        .collect();
+    let products = products(window, patches, counts, &terms, is_chained);
+
+    let mut taps: Vec<Tap> = nearest.map(|tap| Tap { weight: ONE, ..tap }).into_iter().collect();
+    let mut add = |tap: Tap, weight: i16| {
+        match taps.iter_mut().find(|other| Tap { weight: tap.weight, ..**other } == tap) {
+            Some(known) => known.weight = known.weight.wrapping_add(weight),
+            None => taps.push(Tap { weight, ..tap }),
+        }
+    };
+    for (index, weight) in select(products, (MAX_TAPS - groups().count()).min(knob("KEEP", 99))) {
+        let (weight, (tap, less)) = ((weight * f32::from(ONE)) as i16, terms[index]);
+        add(tap, weight);
+        less.into_iter().for_each(|less| add(less, weight.wrapping_neg()));
+    }
+    taps.retain(|tap| tap.weight != 0);
+    taps
+}
+
+/// The sum over the patches of each term times each other.
+#[inline(always)]
+fn products(window: &Window, patches: usize, counts: &[f32; PATCH], terms: &[Term], is_chained: bool) -> Vec<Vec<f32>> {
+    let count = terms.len();
+    let mut sums = vec![[0f32; LANES]; count * count];
+    let mut batch = vec![[[0f32; PATCH]; BATCH]; count];
+    for first in (0..patches).step_by(BATCH) {
+        for slot in 0..BATCH {
+            let start = (first + slot).min(patches - 1) * PATCH;
+            let mut energy = [0f32; PATCH];
+            for ((tap, less), values) in terms.iter().zip(&mut batch) {
+                let values = &mut values[slot];
+                let own = &window.tapped(tap, start)[..PATCH];
+                let less = match less {
+                    Some(less) => &window.tapped(less, start)[..PATCH],
+                    None => &[0; PATCH],
+                };
+                for at in 0..PATCH {
+                    values[at] = (i32::from(own[at]) - i32::from(less[at])) as f32;
+                }
+                if is_chained {
+                    (1..PATCH).rev().for_each(|at| values[at] -= values[at - 1]);
+                }
+                for at in 0..PATCH {
+                    energy[at] += values[at] * values[at];
+                }
+            }
+            // Bits go with the logarithm of an error, so a quiet place matters as much as a busy one.
+            let mut scale = [0f32; PATCH];
+            for at in 0..PATCH {
+                scale[at] = counts[at] / (count as f32 + energy[at]).sqrt();
+            }
+            for values in &mut batch {
+                for at in 0..PATCH {
+                    values[slot][at] *= scale[at];
+                }
+            }
+        }
+        for (row, first) in batch.iter().enumerate() {
+            for (sum, second) in sums[row * count..].iter_mut().zip(&batch[..=row]) {
+                let mut part = [0f32; PATCH];
+                for (first, second) in first.iter().zip(second) {
+                    for at in 0..PATCH {
+                        part[at] += first[at] * second[at];
+                    }
+                }
+                let [a, b, c, d] = part.as_chunks::<LANES>().0 else { unreachable!() };
+                for at in 0..LANES {
+                    sum[at] += (a[at] + b[at]) + (c[at] + d[at]);
+                }
+            }
+        }
+    }
+    let sum = |row: usize, column: usize| sums[row.max(column) * count + row.min(column)].iter().sum();
+    (0..count).map(|row| (0..count).map(|column| sum(row, column)).collect()).collect()
+}
+
+/// Takes the term that explains most of the last one, again and again while that is worth a
+/// reader's time. Gives those terms and their weights.
+#[inline(always)]
+fn select(mut rows: Vec<Vec<f32>>, max_terms: usize) -> Vec<(usize, f32)> {
+    let target = rows.len() - 1;
+    for (index, row) in rows.iter_mut().enumerate() {
+        // Keeps terms that say the same thing, or nothing, from getting huge weights.
+        row[index] = row[index] * 1.0005 + 0.001;
+    }
+    let mut taken: Vec<usize> = Vec::new();
+    while taken.len() < max_terms {
+        let gain = |index: usize| rows[index][target] * rows[index][target] / rows[index][index];
+        let left = (0..target).filter(|index| !taken.contains(index));
+        let best = left.map(|index| (index, gain(index))).max_by(|a, b| a.1.total_cmp(&b.1));
+        let Some((pivot, _)) = best.filter(|best| best.1 > rows[target][target] * knob("GAIN", 3) as f32 / 1000.0) else {
+            break;
+        };
+        let known = rows[pivot].clone();
+        for (_, row) in rows.iter_mut().enumerate().filter(|(index, _)| *index != pivot) {
+            let factor = row[pivot] / known[pivot];
+            row.iter_mut().zip(&known).for_each(|(value, known)| *value -= factor * known);
+        }
+        taken.push(pivot);
+    }
+    taken.into_iter().map(|index| (index, rows[index][target] / rows[index][index])).collect()
+}
