@@ -133,7 +133,7 @@ fn read_image(input: &mut Input, block_bytes: usize) -> Option<Image> {
     let planes = (0..is_coded.len()).map(|_| {
         let index = input.number(is_coded.len() - 1).filter(|&index| !is_coded[index])?;
         let mut predictor = || read_predictor(input, &is_coded);
-let (top, inner) = (predictor()?, [predictor()?, predictor()?]);
+        let (top, inner) = (predictor()?, [predictor()?, predictor()?]);
         is_coded[index] = true;
         Some(Plane { index, top, inner })
     });

@@ -19,7 +19,8 @@ const MIN_PATCHES: usize = 8;
 const HALF: i32 = 1 << (WEIGHT_BITS - 1);
 
 /// Across and up from a sample, the most useful first.
-const NEIGHBOURS: [(isize, usize); 16] = [(0, 0),
+const NEIGHBOURS: [(isize, usize); 16] = [
+    (0, 0),
     (-1, 0),
     (0, 1),
     (1, 0),
@@ -57,24 +58,27 @@ pub(crate) fn fit(processor: Processor, block: &[u8], mut image: Image) -> Optio
     processor.run(
         #[inline(always)]
         || {
-let mut even = Patches::take(processor, block, &image.layout, &rows, 0);
-if even.are_noise(&image.layout) { return None; }
-if let Some(layout) = even.without_unused_bits(&image.layout) {
-    even = Patches::take(processor, block, &layout, &rows, 0);
-    image.layout = layout;
-}
-let mut odd = Patches::take(processor, block, &image.layout, &rows, knob("PARITY", 1));
-let fields: Vec<Field> = image.layout.fields().copied().collect();
-let order = coding_order(&fields);
-for &index in &order {
-    let top = even.choose(&fields, index, false);
-    image.planes.push(Plane { index, top, inner: Default::default() });
-}
-for (parity, patches) in [&mut even, &mut odd].into_iter().enumerate() {
-    for plane in &mut image.planes {
-        plane.inner[parity] = patches.choose(&fields, plane.index, patches.has_rows_above);
-    }
-}
+            let mut even = Patches::take(processor, block, &image.layout, &rows, 0);
+            if even.are_noise(&image.layout) {
+                return None;
+            }
+            if let Some(layout) = even.without_unused_bits(&image.layout) {
+                even = Patches::take(processor, block, &layout, &rows, 0);
+                image.layout = layout;
+            }
+            let mut odd = Patches::take(processor, block, &image.layout, &rows, knob("PARITY", 1));
+            let fields: Vec<Field> = image.layout.fields().copied().collect();
+            let order = coding_order(&fields);
+            for &index in &order {
+                let top = even.choose(&fields, index, false);
+                image.planes.push(Plane { index, top, inner: Default::default() });
+            }
+            for (parity, patches) in [&mut even, &mut odd].into_iter().enumerate() {
+                for plane in &mut image.planes {
+                    plane.inner[parity] =
+                        patches.choose(&fields, plane.index, patches.has_rows_above);
+                }
+            }
             Some(image)
         },
     )
@@ -115,7 +119,9 @@ fn candidates(fields: &[Field], channel: usize, x: usize, looks_up: bool) -> Can
     let own = planes_of(fields, channel);
     let (mut others, mut errors) = (Vec::new(), Vec::new());
     let near = [-1, -2, 1, 2].into_iter().filter_map(|step| channel.checked_add_signed(step));
-    let alike = near.map(|other| (other, planes_of(fields, other))).filter(|(_, planes)| planes.len() == own.len());
+    let alike = near
+        .map(|other| (other, planes_of(fields, other)))
+        .filter(|(_, planes)| planes.len() == own.len());
     for (other, planes) in alike.take(2) {
         if other < channel {
             // An error sums up what another channel knows and this one's neighbours do not.
@@ -125,19 +131,29 @@ fn candidates(fields: &[Field], channel: usize, x: usize, looks_up: bool) -> Can
             others.push(around(&planes, x, 0, looks_up).take(knob("LATER", 6)).collect());
         }
     }
-    Candidates { own: around(&own, x, x, looks_up).take(knob("TAPS", 10)).collect(), others, errors }
+    Candidates {
+        own: around(&own, x, x, looks_up).take(knob("TAPS", 10)).collect(),
+        others,
+        errors,
+    }
 }
 
 impl Patches {
     #[inline(always)]
-    fn take(processor: Processor, block: &[u8], layout: &Layout, rows: &[Row], parity: usize) -> Self {
-let is_whole = |row: &Row| row.present.len() == layout.row_bytes();
-let has_above = |&row: &usize| row > 0 && rows[row - 1..=row].iter().all(is_whole);
-let mut chosen: Vec<usize> = (parity..rows.len()).step_by(2).filter(has_above).collect();
-let has_rows_above = !chosen.is_empty();
-if !has_rows_above {
-    chosen.extend(0..rows.len());
-}
+    fn take(
+        processor: Processor,
+        block: &[u8],
+        layout: &Layout,
+        rows: &[Row],
+        parity: usize,
+    ) -> Self {
+        let is_whole = |row: &Row| row.present.len() == layout.row_bytes();
+        let has_above = |&row: &usize| row > 0 && rows[row - 1..=row].iter().all(is_whole);
+        let mut chosen: Vec<usize> = (parity..rows.len()).step_by(2).filter(has_above).collect();
+        let has_rows_above = !chosen.is_empty();
+        if !has_rows_above {
+            chosen.extend(0..rows.len());
+        }
         let (units, width) = (layout.units(), layout.units().min(PATCH));
         let count =
             (rows.len() * units / (32 * PATCH)).clamp(MIN_PATCHES, knob("PATCHES", MAX_PATCHES));
@@ -149,7 +165,7 @@ if !has_rows_above {
             let start = (patch * 633 + 300) % 1024 * (units - width + 1) / 1024;
             for (up, source) in Source::ALL[..3].iter().enumerate() {
                 let above = rows[row.saturating_sub(up)..row].iter().find(|row| is_whole(row));
-let row = above.unwrap_or(&rows[row]);
+                let row = above.unwrap_or(&rows[row]);
                 packer.unpack(
                     block,
                     row,
@@ -212,30 +228,41 @@ let row = above.unwrap_or(&rows[row]);
 
     /// The best predictor for a plane, whose errors it leaves in the window for later planes.
     #[inline(always)]
-    fn choose(
-        &mut self,
-        fields: &[Field],
-        plane: usize,
-        looks_up: bool) -> Predictor {
+    fn choose(&mut self, fields: &[Field], plane: usize, looks_up: bool) -> Predictor {
         let first = self.window.row(Source::Current, plane, 1)[0];
         let constant = Predictor { bias: i32::from(first) << WEIGHT_BITS, ..Predictor::default() };
         let tap = |plane, source, weight| vec![Tap { plane, source, step: 0, weight }];
         let mut choices = Vec::new();
         match fields[plane].role {
             Role::Sample { channel, x } => {
-let taps = candidates(fields, channel, x, looks_up);
-if let Some(&nearest) = taps.own.first() {
-    choices.push(Predictor { taps: vec![Tap { weight: ONE, ..nearest }], ..Predictor::default() });
-    if x == 0 && knob("CHAIN", 0) == 1 {
-        choices.push(self.fitted(plane, &taps, true));
-    }
-}
-choices.push(self.fitted(plane, &taps, taps.own.is_empty()));
-}
+                let taps = candidates(fields, channel, x, looks_up);
+                if knob("QUICK", 0) == 1 {
+                    let is_chained = taps.own.is_empty();
+                    let taps = taps.own.iter().take(1).chain(taps.errors.last());
+                    return Predictor {
+                        taps: taps.map(|&tap| Tap { weight: ONE, ..tap }).collect(),
+                        bias: 0,
+                        is_chained,
+                    };
+                }
+                if let Some(&nearest) = taps.own.first() {
+                    choices.push(Predictor {
+                        taps: vec![Tap { weight: ONE, ..nearest }],
+                        ..Predictor::default()
+                    });
+                    if x == 0 && knob("CHAIN", 0) == 1 {
+                        choices.push(self.fitted(plane, &taps, true));
+                    }
+                }
+                choices.push(self.fitted(plane, &taps, taps.own.is_empty()));
+            }
             Role::Filler => {
                 choices.push(constant);
-                choices.push(match looks_up { false => Predictor { is_chained: true, ..Predictor::default() },
-                    true =>  Predictor { taps: tap(plane, Source::Above, ONE), ..Predictor::default() },
+                choices.push(match looks_up {
+                    false => Predictor { is_chained: true, ..Predictor::default() },
+                    true => {
+                        Predictor { taps: tap(plane, Source::Above, ONE), ..Predictor::default() }
+                    }
                 });
                 let (low, high) = (fields[plane].bits, fields.get(plane + 1));
                 if let Some(high) = high.filter(|high| {

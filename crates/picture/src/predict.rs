@@ -22,7 +22,7 @@ pub(crate) struct Plane {
     /// For samples that have none above them.
     pub top: Predictor,
     /// For even rows and for odd ones, which differ in a picture from a camera's colour mosaic.
-pub inner: [Predictor; 2],
+    pub inner: [Predictor; 2],
 }
 
 #[derive(Clone, Debug, Default)]
@@ -70,7 +70,7 @@ pub(crate) struct Span {
     pub units: Range<usize>,
     /// Those before this have no sample above them.
     top_end: usize,
-parity: usize,
+    parity: usize,
 }
 
 impl Span {
@@ -92,7 +92,10 @@ impl Span {
                 1 => segment.units_of(&first).end.clamp(units.start, units.end),
                 _ => units.start,
             };
-            spans.extend(std::iter::repeat_n(Self { units, top_end, parity: index % 2 }, segment.fields.len()));
+            spans.extend(std::iter::repeat_n(
+                Self { units, top_end, parity: index % 2 },
+                segment.fields.len(),
+            ));
         }
     }
 
@@ -101,9 +104,12 @@ impl Span {
         &self,
         plane: &'a Plane,
     ) -> impl Iterator<Item = (Range<usize>, &'a Predictor)> {
-        [(self.units.start..self.top_end, &plane.top), (self.top_end..self.units.end, &plane.inner[self.parity])]
-            .into_iter()
-            .filter(|(units, _)| !units.is_empty())
+        [
+            (self.units.start..self.top_end, &plane.top),
+            (self.top_end..self.units.end, &plane.inner[self.parity]),
+        ]
+        .into_iter()
+        .filter(|(units, _)| !units.is_empty())
     }
 }
 

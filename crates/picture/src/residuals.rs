@@ -36,18 +36,24 @@ impl History {
     }
 
     pub fn of(&mut self, plane: usize, row: usize, units: &Range<usize>) -> &mut [u8] {
-        &mut self.classes[(2 * plane + row % 2) * self.runs + units.start / RUN..][..units.len().div_ceil(RUN)]
+        &mut self.classes[(2 * plane + row % 2) * self.runs + units.start / RUN..]
+            [..units.len().div_ceil(RUN)]
     }
 }
 
 pub(crate) struct Writer {
     changes: Vec<u8>,
-    values: [Vec<u16>; CLASSES], stick: usize,
+    values: [Vec<u16>; CLASSES],
+    stick: usize,
 }
 
 impl Writer {
     pub fn new() -> Self {
-        Self { stick: crate::fit::knob("STICK", 0), changes: Vec::new(), values: [const { Vec::new() }; CLASSES] }
+        Self {
+            stick: crate::fit::knob("STICK", 8),
+            changes: Vec::new(),
+            values: [const { Vec::new() }; CLASSES],
+        }
     }
 
     #[inline(always)]
@@ -153,7 +159,7 @@ fn classify(values: &[u16; RUN], count: usize, last: usize, stick: usize) -> usi
 /// have 11 bits at most and so waste room on each rare symbol.
 #[inline(always)]
 fn shift_of(class: usize) -> usize {
-    (class.saturating_sub(17) / 2).min(8)
+    (class.saturating_sub(15) / 2).min(8)
 }
 
 /// The low bits are stored in slices of 1, 2, 4 or 8: each slice's first bit, and its width.

@@ -27,7 +27,14 @@ type Term = (Tap, Option<Tap>);
 
 /// `counts` is 1 for each unit of a patch that counts, and 0 for the others.
 #[inline(always)]
-pub(crate) fn best_taps(window: &Window, patches: usize, counts: &[f32; PATCH], plane: usize, candidates: &Candidates, is_chained: bool) -> Vec<Tap> {
+pub(crate) fn best_taps(
+    window: &Window,
+    patches: usize,
+    counts: &[f32; PATCH],
+    plane: usize,
+    candidates: &Candidates,
+    is_chained: bool,
+) -> Vec<Tap> {
     let groups = || std::iter::once(&candidates.own).chain(&candidates.others);
     let nearest = candidates.own.first().copied();
     let terms: Vec<Term> = groups()
@@ -38,11 +45,12 @@ pub(crate) fn best_taps(window: &Window, patches: usize, counts: &[f32; PATCH], 
     let products = products(window, patches, counts, &terms, is_chained);
 
     let mut taps: Vec<Tap> = nearest.map(|tap| Tap { weight: ONE, ..tap }).into_iter().collect();
-    let mut add = |tap: Tap, weight: i16| {
-        match taps.iter_mut().find(|other| Tap { weight: tap.weight, ..**other } == tap) {
-            Some(known) => known.weight = known.weight.wrapping_add(weight),
-            None => taps.push(Tap { weight, ..tap }),
-        }
+    let mut add = |tap: Tap, weight: i16| match taps
+        .iter_mut()
+        .find(|other| Tap { weight: tap.weight, ..**other } == tap)
+    {
+        Some(known) => known.weight = known.weight.wrapping_add(weight),
+        None => taps.push(Tap { weight, ..tap }),
     };
     for (index, weight) in select(products, (MAX_TAPS - groups().count()).min(knob("KEEP", 99))) {
         let (weight, (tap, less)) = ((weight * f32::from(ONE)) as i16, terms[index]);
@@ -55,7 +63,13 @@ pub(crate) fn best_taps(window: &Window, patches: usize, counts: &[f32; PATCH], 
 
 /// The sum over the patches of each term times each other.
 #[inline(always)]
-fn products(window: &Window, patches: usize, counts: &[f32; PATCH], terms: &[Term], is_chained: bool) -> Vec<Vec<f32>> {
+fn products(
+    window: &Window,
+    patches: usize,
+    counts: &[f32; PATCH],
+    terms: &[Term],
+    is_chained: bool,
+) -> Vec<Vec<f32>> {
     let count = terms.len();
     let mut sums = vec![[0f32; LANES]; count * count];
     let mut batch = vec![[[0f32; PATCH]; BATCH]; count];
@@ -83,7 +97,8 @@ fn products(window: &Window, patches: usize, counts: &[f32; PATCH], terms: &[Ter
             // Bits go with the logarithm of an error, so a quiet place matters as much as a busy one.
             let mut scale = [0f32; PATCH];
             for at in 0..PATCH {
-                scale[at] = counts[at] / (count as f32 + energy[at]).sqrt();
+                let target = batch[count - 1][slot][at];
+                scale[at] = counts[at] / (count as f32 + energy[at] + 4.0 * target * target).sqrt();
             }
             for values in &mut batch {
                 for at in 0..PATCH {
@@ -106,7 +121,8 @@ fn products(window: &Window, patches: usize, counts: &[f32; PATCH], terms: &[Ter
             }
         }
     }
-    let sum = |row: usize, column: usize| sums[row.max(column) * count + row.min(column)].iter().sum();
+    let sum =
+        |row: usize, column: usize| sums[row.max(column) * count + row.min(column)].iter().sum();
     (0..count).map(|row| (0..count).map(|column| sum(row, column)).collect()).collect()
 }
 
@@ -124,7 +140,9 @@ fn select(mut rows: Vec<Vec<f32>>, max_terms: usize) -> Vec<(usize, f32)> {
         let gain = |index: usize| rows[index][target] * rows[index][target] / rows[index][index];
         let left = (0..target).filter(|index| !taken.contains(index));
         let best = left.map(|index| (index, gain(index))).max_by(|a, b| a.1.total_cmp(&b.1));
-        let Some((pivot, _)) = best.filter(|best| best.1 > rows[target][target] * knob("GAIN", 3) as f32 / 1000.0) else {
+        let Some((pivot, _)) =
+            best.filter(|best| best.1 > rows[target][target] * knob("GAIN", 3) as f32 / 1000.0)
+        else {
             break;
         };
         let known = rows[pivot].clone();
