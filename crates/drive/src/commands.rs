@@ -141,7 +141,7 @@ impl Drive {
         is_under && !draft.is_local
     }
 
-    /// Queues a `Resolve`, `Restore`, `Reserve` or `Release` behind this machine's earlier
+    /// Queues a `Resolve`, `Restore`, `Clear`, `Reserve` or `Release` behind this machine's earlier
     /// changes to its file. [`crate::Task::Answer`] brings the outcome; going offline forgets it.
     pub fn request(&mut self, now: Now, change: Change) -> Result<OpId, Stop> {
         if !self.online {
@@ -153,6 +153,10 @@ impl Drive {
             Change::Resolve { file, .. }
             | Change::Restore { file, .. }
             | Change::Reserve { scope: file, .. } => file,
+            // A restore to an earlier time deletes what is newer.
+            Change::Clear(ref seen) => {
+                self.mirror.at(&seen.at.spot()).unwrap_or_else(|| self.new_file_id())
+            }
             Change::Release { reservation } => {
                 let known = self.reservations.active.get(&reservation);
                 known.ok_or_else(|| Errno::NotFound.because("that reservation has ended"))?.scope
@@ -177,7 +181,9 @@ impl Drive {
             }
         }
         let mut op = self.new_op(now, file, Action::Request(change));
-        if let Action::Request(Change::Resolve { .. } | Change::Restore { .. }) = op.action {
+        if let Action::Request(Change::Resolve { .. } | Change::Restore { .. } | Change::Clear(_)) =
+            op.action
+        {
             op.reservation = self.own_reservation_over(&self.lineage(file));
         }
         let id = op.id;

@@ -34,7 +34,8 @@ pub(crate) async fn run(parts: Arc<Parts>) {
             if let Some(wait) = wait {
                 sleep(wait).await;
             }
-            let batch = parts.local.with_drive(|drive, now| drive.poll_batch(now));
+            let (batch, position) =
+                parts.local.with_drive(|drive, now| (drive.poll_batch(now), drive.position()));
             if batch.is_empty() {
                 break;
             }
@@ -45,7 +46,7 @@ pub(crate) async fn run(parts: Arc<Parts>) {
             paid_until = paid_until.max(Instant::now()) + rest;
             // In a stream the next `close` syncs the journal, and would queue behind a sync made here.
             let patience = wait.map_or(Duration::ZERO, |_| MAX_SYNC_PATIENCE);
-            in_flight.spawn(send(parts.clone(), batch, patience));
+            in_flight.spawn(send(parts.clone(), batch, position, patience));
         }
         tokio::select! {
             Some(_) = in_flight.join_next() => {}
@@ -54,12 +55,18 @@ pub(crate) async fn run(parts: Arc<Parts>) {
     }
 }
 
-async fn send(parts: Arc<Parts>, batch: Vec<Submission>, patience: Duration) {
+/// `position` is the drive's when it gave out the batch. A hub that has been restored since then
+/// refuses it, so the batch cannot overtake the earlier changes that are sent again.
+async fn send(
+    parts: Arc<Parts>,
+    batch: Vec<Submission>,
+    position: rushes_ledger::Position,
+    patience: Duration,
+) {
     let Parts { local, hub, following, .. } = &*parts;
     // An operation that the hub may have seen must come back unaltered after a crash.
     local.journal.durable_within(local.journal.mark(), patience).await;
-    let submit =
-        |part: &[Submission]| hub.submit(part.to_vec(), local.peek(|drive| drive.position()));
+    let submit = |part: &[Submission]| hub.submit(part.to_vec(), position);
     let deliver = |part: &[Submission], answered: Answered<Vec<Outcome>>| {
         metrics::counter!("rushes_operations_submitted_total").increment(part.len() as u64);
         following.expect(answered.position);

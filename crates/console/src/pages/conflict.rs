@@ -25,7 +25,7 @@ pub fn form(visitor: &Visitor, entry: &Entry) -> Markup {
                 section.card {
                     h2 { "Current version" }
                     @if entry.has_version() {
-                        (facts(entry.version, Some(&entry.content), &entry.author, entry.committed, &entry.name))
+                        (facts(entry.version, Some(&entry.content), &entry.author, entry.saved_at(), &entry.name))
                     } @else {
                         p { "Nothing has been committed under this name." }
                     }
@@ -34,7 +34,7 @@ pub fn form(visitor: &Visitor, entry: &Entry) -> Markup {
                 @for (place, side) in entry.sides.iter().enumerate() {
                     section.card {
                         h2.sentence { (side.reason.to_string()) }
-                        (facts(side.version, side.content.as_ref(), &side.author, side.committed, &side_name(entry, side)))
+                        (facts(side.version, side.content.as_ref(), &side.author, side.saved_at(), &side_name(entry, side)))
                         (keep(&place.to_string(), side.content.is_some()))
                     }
                 }

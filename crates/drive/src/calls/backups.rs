@@ -53,16 +53,14 @@ impl Drive {
         let mut op = self.new_op(now, file, Action::Put(put));
         delay(&mut op, now);
         op.progress.base_as_backup = Some(Base::Nothing);
-        self.replace_version(now, &spot, from.version, Some(op.id));
+        self.replace_version(&spot, from.version, op.id);
         self.move_drafts(node, file, &to, Some((from.version, op.id)));
         self.queue.insert(turn, op.into());
     }
 
     /// A backup may be dropped if it collides, so a name that a person chose must not pass for one.
     pub(super) fn is_backup_name(&self, name: &Name, of: &Name) -> bool {
-        let stem = |name: &Name| name.as_bytes().split(|&byte| byte == b'.').next().map(Vec::from);
-        let is_alike = extends(name, of) || stem(name) == stem(of);
-        self.settings.is_temporary(name) || (is_alike && !is_same_sort(name, of))
+        self.settings.is_temporary(name) || (is_alike(name, of) && !is_same_sort(name, of))
     }
 
     /// Whether renaming `from` onto `to` finishes a save, as opposed to moving a file of its own.
@@ -71,7 +69,12 @@ impl Drive {
     }
 }
 
-fn extends(long: &Name, short: &Name) -> bool {
+pub(super) fn is_alike(name: &Name, of: &Name) -> bool {
+    let stem = |name: &Name| name.as_bytes().split(|&byte| byte == b'.').next().map(Vec::from);
+    extends(name, of) || stem(name) == stem(of)
+}
+
+pub(super) fn extends(long: &Name, short: &Name) -> bool {
     let (long, short) = (long.as_bytes(), short.as_bytes());
     long.len() > short.len() && long.windows(short.len()).any(|part| part == short)
 }

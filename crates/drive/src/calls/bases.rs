@@ -187,7 +187,7 @@ impl Drive {
         let (owners, base, family) =
             (self.owners(author), Base::Edited(saved.version), family(author));
         self.bases.update(&saved.at.spot(), &family, |memory| {
-            memory.note_filled();
+            memory.note_filled(Some(saved.version));
             let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
             let ancestors: Vec<_> = ancestors.filter(|it| memory.of(*it, now).is_some()).collect();
             owners.chain(ancestors).for_each(|owner| memory.learn(owner, base, Origin::Saving));
@@ -195,10 +195,10 @@ impl Drive {
     }
 
     /// The caller has put something there that it has not written, so what it knew no longer applies.
-    pub(super) fn note_placed(&mut self, caller: &Caller, spot: &Spot) {
+    pub(super) fn note_placed(&mut self, caller: &Caller, spot: &Spot, version: Option<OpId>) {
         let family = family(caller);
         self.bases.update(spot, &family, |memory| {
-            memory.note_filled();
+            memory.note_filled(version);
             memory.records.retain(|record| match record.owner {
                 Owner::Process(process) => !family.contains(&process),
                 Owner::User(uid) => uid != caller.uid,
@@ -235,20 +235,32 @@ impl Drive {
         });
     }
 
-    /// `is_checked` is false for a move, which carries whatever the hub has.
-    pub(super) fn note_emptied(&mut self, now: Now, left: &Shown, is_checked: bool) {
+    /// `is_finished` says that the file was deleted, or was the scratch file of a save. Any other
+    /// rename may be the first half of a save at the name that it empties.
+    pub(super) fn note_emptied(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        left: &Shown,
+        is_finished: bool,
+    ) {
         let Some(version) = left.version().filter(|_| left.purpose != Purpose::Placeholder) else {
             return;
         };
         let entry = self.mirror.entry(left.file).filter(|it| it.made_by == version);
         let is_colleagues = entry.is_some_and(|it| it.author.machine != self.machine);
-        self.bases.update(&left.place.spot(), &[], |memory| {
+        let family = family(caller);
+        let is_callers = |it: &&mut Record| match it.owner {
+            Owner::Process(process) => family.contains(&process),
+            Owner::User(_) => true,
+        };
+        self.bases.update(&left.place.spot(), &family, |memory| {
             memory.outlast_file(now.wall_ns);
-            // Whoever had that very version has missed nothing, and may simply start a new file.
-            for record in memory.records.iter_mut().filter(|_| is_checked) {
+            // Whoever removes the very version that they had may simply start a new file.
+            for record in memory.records.iter_mut().filter(|it| is_finished && is_callers(it)) {
                 record.outlasts_file = record.base != Base::Edited(version);
             }
-            let version = (is_colleagues || !is_checked).then_some(version);
+            let version = (is_colleagues || !is_finished).then_some(version);
             let (wall_ns, was_render) = (now.wall_ns, left.purpose == Purpose::Render);
             let is_needed = version.is_some() || !memory.records.is_empty();
             memory.departure =
@@ -256,27 +268,54 @@ impl Drive {
         });
     }
 
-    /// Undoes [`Self::note_emptied`], and forgets the misses since, which were of no real absence.
-    pub(super) fn note_taken_back(&mut self, spot: &Spot) {
-        self.bases.update(spot, &[], |memory| {
+    /// Undoes [`Self::note_emptied`]: `version` is back. The caller's miss since was only a step of its
+    /// save, and any other process's is as if this workstation had filled the name.
+    pub(super) fn note_taken_back(&mut self, caller: &Caller, spot: &Spot, version: OpId) {
+        let family = family(caller);
+        self.bases.update(spot, &family, |memory| {
             (memory.departure, memory.misses) = (None, Vec::new());
-            memory.records.retain(|record| record.base != Base::Nothing);
+            let is_callers = |it: &Record| family.iter().any(|id| it.owner == Owner::Process(*id));
+            memory.records.retain(|record| record.base != Base::Nothing || !is_callers(record));
             for record in &mut memory.records {
+                if record.base == Base::Nothing {
+                    record.base = Base::Edited(version);
+                }
                 record.outlasts_file = has_loaded(record.owner, record.origin);
                 record.until_ns = None;
             }
         });
     }
 
-    /// The hub will never hear of `old` at that name. Whoever had it has `new`, or else has a miss.
-    pub(super) fn replace_version(&mut self, now: Now, spot: &Spot, old: OpId, new: Option<OpId>) {
+    /// The hub will know `old` as `new` at that name.
+    pub(super) fn replace_version(&mut self, spot: &Spot, old: OpId, new: OpId) {
         self.bases.update(spot, &[], |memory| {
-            let records = memory.records.extract_if(.., |it| it.base.version() == Some(old));
-            for record in records.collect::<Vec<_>>() {
-                match (new, record.owner) {
-                    (Some(new), _) => memory.set(Record { base: Base::Edited(new), ..record }),
-                    (None, Owner::User(uid)) => memory.note_users_miss(uid, now),
-                    (None, owner) => memory.set(Record::new(owner, Base::Nothing, Origin::Missing)),
+            let records = memory.records.iter_mut().filter(|it| it.base.version() == Some(old));
+            records.for_each(|record| record.base = Base::Edited(new));
+        });
+    }
+
+    /// The hub will never hear of `versions` at that name, which the caller has emptied. It has a miss
+    /// again, and any other process that had one of them is left as by a deletion.
+    pub(super) fn note_withdrawn(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        spot: &Spot,
+        versions: &[OpId],
+    ) {
+        let family = family(caller);
+        self.bases.update(spot, &family, |memory| {
+            let had_one =
+                |it: &mut Record| it.base.version().is_some_and(|it| versions.contains(&it));
+            for record in memory.records.extract_if(.., had_one).collect::<Vec<_>>() {
+                match record.owner {
+                    Owner::User(uid) => memory.note_users_miss(uid, now),
+                    Owner::Process(it)
+                        if record.origin != Origin::Missing && !family.contains(&it) =>
+                    {
+                        memory.set(Record { outlasts_file: false, ..record })
+                    }
+                    owner => memory.set(Record::new(owner, Base::Nothing, Origin::Missing)),
                 }
             }
         });

@@ -162,10 +162,9 @@ impl Drive {
         let Some(version) = self.take_save_id(id, changes) else { return };
         let draft = &self.drafts.all[&id];
         let (place, is_shown) = (draft.place.clone(), self.shown_as(draft.node).is_some());
-        let is_placeholder = content == Content::Empty
-            && draft.is_new()
-            && draft.basis.knows_no_file()
-            && !self.settings.is_lock(&place.name);
+        let is_claim = (draft.is_new() && draft.basis.knows_no_file()) || draft.live.claims_frame;
+        let is_placeholder =
+            content == Content::Empty && is_claim && !self.settings.is_lock(&place.name);
         let purpose = if is_placeholder { Purpose::Placeholder } else { draft.basis.purpose };
         let modified_ns = draft.attributes.modified_ns;
         // After a restart, only the user is known.
@@ -177,7 +176,9 @@ impl Drive {
         let saved = Seen { at: place.clone(), version };
         if draft.is_new() && draft.live.killed.is_some() {
             // Nobody will go on from half a file, such as the scratch file of a save.
-            authors.iter().for_each(|author| self.note_placed(author, &place.spot()));
+            authors
+                .iter()
+                .for_each(|author| self.note_placed(author, &place.spot(), Some(version)));
         } else if !draft.is_local {
             authors.iter().for_each(|author| self.note_save(now, author, &saved, purpose));
         }
@@ -193,6 +194,7 @@ impl Drive {
                 drive.queue.uploads.let_go(&superseded.saved.content);
             }
             (draft.live.grown_from, draft.live.closing_until) = (Some(version), None);
+            draft.live.claims_frame = false;
             if !draft.dirty {
                 draft.live.authors.clear();
             }

@@ -11,7 +11,7 @@ use rushes_ledger::{Base, Place, Purpose, Spot};
 use super::bases::Target;
 use crate::state::queue::{Action, Op, Turn};
 use crate::view::same_spelling;
-use crate::{Drive, Now};
+use crate::{Caller, Drive, Now};
 
 /// How long a step that may be part of a larger save stays unsent.
 const JOIN_WINDOW: Duration = Duration::from_secs(2);
@@ -66,14 +66,14 @@ impl Drive {
     }
 
     /// Takes back the operation that emptied `place`, so that its file is there to be replaced.
-    pub(super) fn rejoin(&mut self, now: Now, place: &Place) -> Option<Target> {
+    pub(super) fn rejoin(&mut self, now: Now, caller: &Caller, place: &Place) -> Option<Target> {
         let (turn, spot) = (self.joinable(now, place)?, place.spot());
         let version = self.queue.ops[&turn].taken()?.version;
         match self.queue.ops[&turn].action {
             Action::Clear(_) => drop(self.queue.remove(turn)),
             _ => self.leave_copy(now, turn, place),
         }
-        self.note_taken_back(&spot);
+        self.note_taken_back(caller, &spot, version);
         // A colleague may have changed the name meanwhile, which is for the hub to judge.
         let beneath = self.shown_at(&spot).filter(|it| !it.is_folder());
         let file = beneath.as_ref().map_or_else(|| self.new_file_id(), |it| it.file);
@@ -82,7 +82,7 @@ impl Drive {
     }
 
     /// A program whose save fails puts the old file back, and then nothing has happened.
-    pub(super) fn undo_move(&mut self, now: Now, from: &Spot, to: &Place) -> bool {
+    pub(super) fn undo_move(&mut self, now: Now, caller: &Caller, from: &Spot, to: &Place) -> bool {
         let is_last = |turn: &Turn| self.queue.index.names.last(from) == Some(*turn);
         let Some(turn) = self.joinable(now, to).filter(is_last) else { return false };
         let Action::Move { from: seen, filling, .. } = &self.queue.ops[&turn].action else {
@@ -93,8 +93,8 @@ impl Drive {
             return false;
         }
         self.queue.remove(turn);
-        self.note_taken_back(&to.spot());
-        self.replace_version(now, from, version, None);
+        self.note_taken_back(caller, &to.spot(), version);
+        self.note_withdrawn(now, caller, from, &[version]);
         self.show_beneath(to, node);
         true
     }
@@ -116,10 +116,10 @@ impl Drive {
     }
 
     /// Takes the saves that [`Self::unsent_creation`] found out of the queue.
-    pub(super) fn withdraw(&mut self, now: Now, spot: &Spot, turns: Vec<Turn>) {
-        for op in turns.into_iter().filter_map(|it| self.queue.remove(it)).collect::<Vec<_>>() {
-            self.replace_version(now, spot, op.id, None);
-        }
+    pub(super) fn withdraw(&mut self, now: Now, caller: &Caller, spot: &Spot, turns: Vec<Turn>) {
+        let versions =
+            Vec::from_iter(turns.into_iter().filter_map(|it| Some(self.queue.remove(it)?.id)));
+        self.note_withdrawn(now, caller, spot, &versions);
     }
 }
 

@@ -6,7 +6,7 @@ use rushes_ledger::{Attributes, Name, Place, Purpose, SaveKind};
 use super::joining::is_delayed;
 use super::reading::not_found;
 use super::renaming::{put_over, unread_basis};
-use crate::state::bases::Memory;
+
 use crate::state::queue::{Action, Filling, Turn};
 use crate::state::start_of;
 use crate::view::{Shown, same_spelling};
@@ -34,7 +34,7 @@ impl Drive {
             return Err(Errno::NameTooLong.because("folders are nested too deeply there"));
         }
         self.touch(place.folder, now.wall_ns);
-        self.bases.update(&place.spot(), &[], Memory::note_filled);
+        self.bases.update(&place.spot(), &[], |memory| memory.note_filled(None));
         let (spot, file, attributes) =
             (place.spot(), self.new_file_id(), new_attributes(now, mode));
         let op = self.new_op(now, file, Action::MakeFolder { place, attributes });
@@ -54,11 +54,11 @@ impl Drive {
             return Err(Errno::NameTooLong.because("the link's target is too long"));
         }
         let place = self.free_place(now, folder, name)?;
-        let replaced = self.rejoin(now, &place);
+        let replaced = self.rejoin(now, caller, &place);
         if replaced.is_none() {
             self.check(now, &place, None)?;
         }
-        self.note_placed(caller, &place.spot());
+
         self.touch(place.folder, now.wall_ns);
         let (new, content) = (self.new_file_id(), Content::Symlink(target.to_vec().into()));
         let attributes = new_attributes(now, 0o777);
@@ -66,6 +66,7 @@ impl Drive {
         let is_local = replaced.is_none() && self.settings.is_local(name);
         let put = put_over(&place, filling, unread_basis(replaced), replaced, is_local);
         let op = self.new_op(now, replaced.map_or(new, |it| it.file), Action::Put(put));
+        self.note_placed(caller, &place.spot(), Some(op.id));
         self.queue_put(now, op);
         self.stat_at(&place.spot()).ok_or_else(not_found)
     }
@@ -150,14 +151,14 @@ impl Drive {
         self.detach_drafts(now, caller, shown, shown.saved.is_none() || unsent.is_some());
         self.touch(shown.place.folder, now.wall_ns);
         match unsent {
-            Some(turns) => self.withdraw(now, &spot, turns),
-            None => self.clear(now, shown),
+            Some(turns) => self.withdraw(now, caller, &spot, turns),
+            None => self.clear(now, caller, shown),
         }
     }
 
-    pub(super) fn clear(&mut self, now: Now, shown: &Shown) {
+    pub(super) fn clear(&mut self, now: Now, caller: &Caller, shown: &Shown) {
         if let Some(seen) = shown.seen() {
-            self.note_emptied(now, shown, true);
+            self.note_emptied(now, caller, shown, true);
             let op = self.new_op(now, shown.file, Action::Clear(seen));
             self.vacate(now, op, &shown.place, true);
         }

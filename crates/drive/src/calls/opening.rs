@@ -91,7 +91,7 @@ impl Drive {
         if self.changeable_occupant(&place)?.is_some() {
             return Err(exists());
         }
-        let target = self.rejoin(now, &place);
+        let target = self.rejoin(now, caller, &place);
         if target.is_none() {
             self.check(now, &place, None)?;
         }
@@ -122,6 +122,8 @@ impl Drive {
         };
         let mut draft = self.new_draft(now, caller, &blank);
         (draft.basis, draft.live.replacing) = (basis, has_lost_file);
+        draft.live.claims_frame = basis.purpose == Purpose::Render
+            && target.is_some_and(|it| basis.base.version().is_none_or(|base| base == it.version));
         match target.and_then(|_| self.show_beneath(&place, node)) {
             Some(replaced) => replaced.attach(&mut draft),
             None => draft.attachment = Attachment::Introduces { has_lost_file },
@@ -314,7 +316,7 @@ impl Drive {
                 Errno::Busy.because("the hub is holding changes there; see `rushes status`")
             );
         }
-        self.note_placed(caller, &spot);
+        self.note_placed(caller, &spot, Some(version));
         let draft = self.new_draft(now, caller, &shown);
         let draft = self.add_draft(draft);
         let handle = self.add_handle(caller, draft, None);

@@ -2,6 +2,7 @@
 
 use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, SaveKind, Seen};
 
+use super::backups::{extends, is_alike};
 use super::bases::Target;
 use super::names::exists;
 use crate::state::drafts::Basis;
@@ -51,14 +52,14 @@ impl Drive {
         self.touch(source.place.folder, now.wall_ns);
         self.touch(to.folder, now.wall_ns);
         self.send_marks(now, &source.place.spot());
-        if occupant.is_none() && self.undo_move(now, &source.place.spot(), &to) {
+        if occupant.is_none() && self.undo_move(now, caller, &source.place.spot(), &to) {
             self.move_drafts(source.node, source.file, &to, None);
             return Ok(());
         }
         let target = match occupant {
             Some(occupant) => self.displace(now, caller, &occupant),
             None if is_respelt => None,
-            None => self.rejoin(now, &to),
+            None => self.rejoin(now, caller, &to),
         };
         // Taking a step back can give the source another version.
         let source = self.shown_at(&source.place.spot()).unwrap_or(source);
@@ -86,7 +87,7 @@ impl Drive {
         self.send_marks_under(now, folder);
         self.queue_successions(now, caller, folder, &to);
         self.note_folder_left(&from.spot(), folder, Some(now.wall_ns));
-        self.note_placed(caller, &to.spot());
+        self.note_placed(caller, &to.spot(), None);
         self.touch(from.folder, now.wall_ns);
         self.touch(to.folder, now.wall_ns);
         let op = self.new_op(now, folder, Action::MoveFolder { from, to, attributes });
@@ -127,7 +128,11 @@ impl Drive {
         let purpose = filling.purpose;
 
         let is_scratch = self.is_scratch_for(&left.at.name, &to.name);
-        let is_backup = !is_scratch && self.is_backup_name(&to.name, &left.at.name);
+        // A backup may replace the last one unread. A name that merely looks temporary is anyone's.
+        let is_unclaimed = target.is_none() && basis.base == Base::Nothing;
+        let is_backup = !is_scratch
+            && self.is_backup_name(&to.name, &left.at.name)
+            && (is_unclaimed || is_alike(&to.name, &left.at.name));
         let is_local = target.is_none() && self.settings.is_local(&to.name);
         let unsent = self.unsent_scratch(&left.at, &to).filter(|_| !is_respelt || source.is_local);
         // A file that comes back to its name as it left is no new version of anything.
@@ -158,7 +163,7 @@ impl Drive {
 
         if !is_respelt && !is_local {
             match is_move || is_backup {
-                true => self.note_placed(caller, &to.spot()),
+                true => self.note_placed(caller, &to.spot(), Some(version)),
                 false => self.note_save(now, caller, &arrived, purpose),
             }
             if source.purpose != Purpose::Placeholder {
@@ -166,16 +171,16 @@ impl Drive {
             }
         }
         if let Some(turns) = unsent {
-            self.withdraw(now, &left.at.spot(), turns);
+            self.withdraw(now, caller, &left.at.spot(), turns);
             self.queue_put(now, op);
         } else if is_respelt {
             self.queue.push(op);
         } else if is_local {
             // To everyone else it has been deleted.
-            self.clear(now, &source);
+            self.clear(now, caller, &source);
             self.queue.push(op);
         } else {
-            self.note_emptied(now, &source, !is_move || is_scratch);
+            self.note_emptied(now, caller, &source, extends(&left.at.name, &to.name));
             self.vacate(now, op, &left.at, !is_scratch);
         }
         self.move_drafts(source.node, file, &to, Some((left.version, version)));

@@ -36,6 +36,7 @@ impl Drive {
     }
 
     /// Several batches may be in flight. Each ends in `handle_outcomes` or `handle_unanswered`.
+    /// Send it only to a hub that knows the [`Self::position`] of this moment.
     pub fn poll_batch(&mut self, now: Now) -> Vec<Submission> {
         if self.online { self.queue.take_batch(now.steady) } else { Vec::new() }
     }

@@ -99,9 +99,14 @@ impl Memory {
         }
     }
 
-    /// This workstation has filled the name, so nobody here is missing a colleague's file.
-    pub fn note_filled(&mut self) {
-        self.records.retain(|record| record.origin != Origin::Missing);
+    /// This workstation has put a `version` at the name, or a folder. A miss is about colleagues'
+    /// files, so a process that had one may replace this version, and still no other.
+    pub fn note_filled(&mut self, version: Option<OpId>) {
+        self.records.retain(|record| version.is_some() || record.origin != Origin::Missing);
+        for record in self.records.iter_mut().filter(|it| it.origin == Origin::Missing) {
+            *record =
+                Record::new(record.owner, version.map_or(record.base, Base::Edited), record.origin);
+        }
         self.misses.clear();
         self.departure.take_if(|it| matches!(it, Departure::File { .. }));
     }

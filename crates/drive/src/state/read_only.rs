@@ -93,13 +93,13 @@ impl ReadOnlyFiles {
 /// The time is UTC, so that every workstation gives the same name, and has no colons, which Windows
 /// forbids.
 pub fn side_name(entry: &Entry, side: &Side) -> Name {
-    let second = |side: &Side| side.committed.0 / 1000;
+    let second = |side: &Side| side.saved_at().0 / 1000;
     let has_twin = entry.sides.iter().any(|other| {
         other.version < side.version
             && other.author.user == side.author.user
             && second(other) == second(side)
     });
     let number = if has_twin { format!(" #{}", side.version) } else { String::new() };
-    let time = side.committed.timestamp().strftime("%Y-%m-%d %H.%M.%S");
+    let time = side.saved_at().timestamp().strftime("%Y-%m-%d %H.%M.%S");
     entry.name.with_note(&format!("conflict, {}, {time}{number}", side.author.user))
 }

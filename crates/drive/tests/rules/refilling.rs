@@ -392,7 +392,7 @@ fn c2_a_new_file_that_leaves_a_name_unsaved_does_not_erase_what_was_read_there()
             false => a.unlink("p/f").unwrap(),
         }
         a.write(&editor, "p/f", "ann");
-        assert_eq!(hub.history("p/f"), ["bob", "side:ann"], "{renames} {is_own}");
+        assert_eq!(hub.history("p/f"), ["v1", "deleted", "bob", "side:ann"], "{renames} {is_own}");
     }
 }
 

@@ -5,6 +5,7 @@ use rushes_format::Receipt;
 
 use super::conflicts::{objection, shown_again};
 use super::folders::Site;
+use super::replacing::is_news;
 use super::spots::Last;
 use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_SYMLINK_BYTES;
@@ -134,8 +135,10 @@ impl<T: TablesMut> Step<'_, T> {
             return missed.map_or(Target::Free(None), |last| Target::Contested(last, None));
         }
         let Some(last) = last else { return Target::Free(None) };
-        let follows = !matches!(put.base, Base::Refilled(_)) && put.kind != SaveKind::Backup;
-        let is_deleted_unseen = !last.file.is_live() && !last.is_emptied_by(op);
+        let follows = !matches!(put.base, Base::Refilled(_))
+            && put.kind != SaveKind::Backup
+            && put.purpose != Purpose::Placeholder;
+        let is_deleted_unseen = self.deletion_of(&last).is_some() && !last.is_emptied_by(op);
         if follows && last.file.is_live() && !last.is_emptied_by(op) {
             Target::Followed(last)
         } else if base == last.version.op && !is_deleted_unseen && !op.is_late {
@@ -207,6 +210,12 @@ impl<T: TablesMut> Step<'_, T> {
             let replaced = Version { purpose: entry.purpose, ..replaced };
             self.tell_of_replacement(op, entry, &replaced, &item);
         }
+        // It stands for a deletion and a creation that their workstation has joined.
+        if item.purpose == Purpose::Placeholder && entry.purpose != Purpose::Placeholder {
+            self.vacate(op, old);
+            let deletion = self.item(op, VersionKind::Deleted, None, &Attributes::default());
+            self.add_version(&mut node, deletion);
+        }
         self.add_version(&mut node, item);
         self.store(Some(old), &node);
         Verdict::Committed { file: entry.id }
@@ -227,11 +236,18 @@ impl<T: TablesMut> Step<'_, T> {
             self.settle(op, old.as_ref(), &mut node, folder);
             return self.add_side(op, &node, None, item, ConflictReason::ReservationEnded);
         }
-        if let (Base::Unread(_), Some(last)) = (put.base, &last) {
-            self.tell_of_replacement(op, &last.file.entry, &last.version, &item);
+        let is_unread =
+            |it: &Version| matches!(put.base, Base::Unread(_)) && is_news(op, it, &item);
+        let mut replaced = last.map(|last| last.version).filter(is_unread);
+        // Its author will look for it at this name, and its history has left with a rename.
+        if let Some(replaced) = replaced.as_mut().filter(|_| old.is_none()) {
+            replaced.number = self.record(&mut node, shown_again(replaced.clone())).number;
         }
-        self.add_version(&mut node, item);
+        self.add_version(&mut node, item.clone());
         self.settle(op, old.as_ref(), &mut node, folder);
+        if let Some(replaced) = replaced {
+            self.tell_of_replacement(op, &node.entry, &replaced, &item);
+        }
         Verdict::Committed { file: node.entry.id }
     }
 
@@ -250,7 +266,7 @@ impl<T: TablesMut> Step<'_, T> {
             Some(node) => (Some((*node).clone()), *node),
             None => self.heir(op, site, put, Some(&last)),
         };
-        let deletion = last.file.deleted.clone().filter(|_| !last.is_emptied_by(op));
+        let deletion = self.deletion_of(&last).filter(|_| !last.is_emptied_by(op));
         let reason = match deletion {
             _ if op.is_late => ConflictReason::ReservationEnded,
             Some(_) => ConflictReason::EditedAndDeleted,

@@ -15,6 +15,13 @@ use crate::{
 /// A render that goes on for longer than this is announced again.
 const RERENDER_NOTICE_LIFE: Duration = Duration::from_secs(24 * 3600);
 
+/// Whether the author of `old` needs to hear that `new` has replaced it unread.
+pub(super) fn is_news(op: &Op, old: &Version, new: &Version) -> bool {
+    old.author.machine != op.caller.author.machine
+        && old.content != Some(Content::Empty)
+        && new.content != old.content
+}
+
 impl<T: TablesMut> Step<'_, T> {
     /// The last version of `name` in a folder that the sender has replaced, if `content` would bury
     /// it unseen.
@@ -82,14 +89,11 @@ impl<T: TablesMut> Step<'_, T> {
         new: &Version,
     ) {
         let (by, user) = (&op.caller.author, &old.author.user);
-        if old.author.machine == by.machine
-            || old.content == Some(Content::Empty)
-            || new.content == old.content
-        {
+        if !is_news(op, old, new) {
             return;
         }
         let folder = self.tables.node(file.parent);
-        let is_rerender = [old.purpose, new.purpose] == [Purpose::Render; 2];
+        let is_rerender = old.purpose == Purpose::Render && new.purpose != Purpose::Edit;
         let Some(folder) = folder.filter(|_| is_rerender) else {
             let kind = NoticeKind::ReplacedUnread { version: old.number };
             return self.notify(by, &[user], file, kind);

@@ -7,7 +7,7 @@ use super::folders::Site;
 use super::{Op, Step};
 use crate::rows::RowsMut;
 use crate::tree::{Departed, Node, Tree};
-use crate::{Content, FileId, Name, OpId, Place, Purpose, TablesMut, Version, keys};
+use crate::{Content, Deletion, FileId, Name, OpId, Place, Purpose, TablesMut, Version, keys};
 
 /// What an empty name remembers.
 pub(super) struct Last {
@@ -50,6 +50,18 @@ impl<T: TablesMut> Step<'_, T> {
             file: self.tables.node(leads_to.unwrap_or(file))?,
             emptied_by,
         })
+    }
+
+    /// How the name's file was deleted, even if a placeholder has since taken over its history.
+    pub(super) fn deletion_of(&self, last: &Last) -> Option<Deletion> {
+        if last.file.entry.purpose != Purpose::Placeholder || !last.file.is_live() {
+            return last.file.deleted.clone();
+        }
+        let mut history =
+            self.tables.history_backwards(&last.file).filter(|it| it.kind.took_effect());
+        let Version { op, number: version, author, committed, content, .. } =
+            history.find(|it| it.purpose != Purpose::Placeholder)?;
+        content.is_none().then_some(Deletion { op, version, author, committed, since: None })
     }
 
     /// The file that has, or last had, the name, and its version that `seen` made.

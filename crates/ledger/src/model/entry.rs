@@ -58,6 +58,11 @@ impl Entry {
         self.version > 0
     }
 
+    /// When its author saved it, which offline can be long before it committed.
+    pub fn saved_at(&self) -> Time {
+        saved_or_committed(self.saved, self.committed)
+    }
+
     pub fn is_conflicted(&self) -> bool {
         !self.sides.is_empty()
     }
@@ -167,7 +172,17 @@ pub struct Side {
     pub saved: Time,
 }
 
+/// Earlier releases recorded only the second.
+fn saved_or_committed(saved: Time, committed: Time) -> Time {
+    if saved == Time::ZERO { committed } else { saved }
+}
+
 impl Side {
+    /// See [`Entry::saved_at`].
+    pub fn saved_at(&self) -> Time {
+        saved_or_committed(self.saved, self.committed)
+    }
+
     pub(crate) fn of(item: Version, reason: ConflictReason) -> Self {
         let Version { number: version, op, content, author, committed, saved, .. } = item;
         let modified_ns = item.attributes.modified_ns;

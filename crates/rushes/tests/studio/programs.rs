@@ -99,11 +99,16 @@ fn vim_saves_in_turn_make_versions_and_a_stale_save_a_conflict() {
 /// Takes `p/f.wav` to a local disk, changes it there, and has `put_back` replace the original.
 /// Done in turn that makes versions; with B saving in between, a conflict that keeps both.
 fn check_round_trip(put_back: &str) {
+    check_round_trip_against(put_back, put_back);
+}
+
+/// `interruption` is how B saves in between.
+fn check_round_trip_against(put_back: &str, interruption: &str) {
     let (studio, a, b) = pair();
     let local = studio.scratch();
     let take = |on: &Workstation| on.shell(&format!("cp p/f.wav {}/f.wav", local.display()));
     let mut tones = 1..;
-    let mut put = |on: &Workstation| {
+    let mut put = |on: &Workstation, put_back: &str| {
         let (tone, work) = (tones.next().unwrap(), local.display());
         let source = format!("sine=f={tone}00:d={tone}");
         on.shell(&format!("ffmpeg -v error -y -f lavfi -i {source} -bitexact {work}/f.wav"));
@@ -112,10 +117,10 @@ fn check_round_trip(put_back: &str) {
         content
     };
 
-    put(&a);
+    put(&a, put_back);
     for (editor, other) in [(&a, &b), (&b, &a), (&a, &b)] {
         take(editor);
-        let content = put(editor);
+        let content = put(editor, put_back);
         sync(editor, other);
         assert!(other.read("p/f.wav") == content);
     }
@@ -123,9 +128,9 @@ fn check_round_trip(put_back: &str) {
     assert_eq!((b.history("p/f.wav").len(), names_in(b.path("p"))), (4, vec!["f.wav".into()]));
 
     take(&a);
-    let from_b = put(&b);
+    let from_b = put(&b, interruption);
     sync(&b, &a);
-    let from_a = put(&a);
+    let from_a = put(&a, put_back);
     sync(&a, &b);
     assert!(a.read("p/f.wav") == from_b && fs::read(losing_side(&b, "f.wav")).unwrap() == from_a);
 }
@@ -180,7 +185,9 @@ fn tar_loses_no_edit() {
 
 #[test]
 fn ffmpeg_loses_no_edit() {
-    check_round_trip("ffmpeg -v error -y -i $work/f.wav -c copy -bitexact p/f.wav");
+    // One render may replace another (C20), so the edit in between is put there by `cp`.
+    let render = "ffmpeg -v error -y -i $work/f.wav -c copy -bitexact p/f.wav";
+    check_round_trip_against(render, "cp $work/f.wav p/");
 }
 
 #[test]

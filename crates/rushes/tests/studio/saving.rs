@@ -236,12 +236,17 @@ fn check_interrupted_replacement(interrupt: impl Fn(&Studio, &Workstation, Vec<P
         sync(&a, &b);
         assert_eq!(b.text(&file), "the last save", "{file}");
         assert_eq!(story(&b, &file), ["the last save", "unfinished:half of the"], "{file}");
-        wait_until("the author is told", || a.rushes(&["status"]).contains(&format!("{file} ")));
+        let is_told = |path: &std::path::Path, text: &str| {
+            let notices = a.status()["notices"].take();
+            notices.as_array().unwrap().iter().any(|it| {
+                it["path"] == json!(a.path(path)) && it["text"].as_str().unwrap().starts_with(text)
+            })
+        };
+        wait_until("the author is told", || is_told(file.as_ref(), "was left unfinished"));
         // A temporary file had no content, so S5 applies to it as well.
         if written != file {
             assert_eq!(b.text(&written), "half of the", "{file}");
-            let told = format!("{} may be unfinished", written.display());
-            assert!(a.rushes(&["status"]).contains(&told), "{file}");
+            assert!(is_told(&written, "may be unfinished"), "{file}");
         }
         b.write(&file, "not frozen");
         sync(&b, &a);

@@ -139,7 +139,8 @@ impl Scopes {
     /// From the program's side: what it wrote under a reservation, and the hub first hears of after
     /// that has expired, is no version.
     pub fn check_lateness(&mut self, record: &Record, step: &Step) -> Result<(), String> {
-        for turn in &step.turns {
+        // A restore is a person's new choice of something that history already had.
+        for turn in step.turns.iter().filter(|_| step.choice.is_none()) {
             let Some(new) = turn.after.as_ref().filter(|it| !self.heard.contains(&it.bytes)) else {
                 continue;
             };

@@ -19,6 +19,8 @@ pub struct Step {
     /// Set if a person asked for a resolve or a restore.
     pub choice: Option<Choice>,
     pub conflict: Option<ConflictReason>,
+    /// The name that it says a program saved, which a colleague may have taken the file from.
+    pub saved_at: Option<NameKey>,
     /// The version that it says a program unlinked or renamed.
     pub taken: Option<OpId>,
     /// It told someone that their version has been replaced unread.
@@ -157,7 +159,11 @@ impl Names {
             matches!(&event.news, News::Notice(it) if matches!(it.kind, NoticeKind::ReplacedUnread { .. }))
         });
         let (op, time) = (operation.id, applied.time);
-        Step { machine, op, time, choice, conflict, taken, has_told, turns, shown }
+        let saved_at = match &operation.change {
+            Change::Put(put) => Some(put.at.name.key()),
+            _ => None,
+        };
+        Step { machine, op, time, saved_at, choice, conflict, taken, has_told, turns, shown }
     }
 
     fn turn(&self, store: &Store, key: Key, old: Option<Entry>) -> Turn {
@@ -190,8 +196,10 @@ impl Names {
 
     fn remember(&mut self, machine: MachineId, turn: &Turn) {
         let key = (turn.folder, turn.name.clone());
-        if turn.before.as_ref().is_some_and(|old| !old.is_placeholder) && turn.after.is_none() {
-            let is_deletion = !self.places.contains_key(&self.lasts[&key].0);
+        if turn.before.as_ref().is_some_and(|old| !old.is_placeholder)
+            && turn.after.as_ref().is_none_or(|new| new.is_placeholder)
+        {
+            let is_deletion = self.places.get(&self.lasts[&key].0).is_none_or(|it| *it == key);
             self.emptyings.insert(key.clone(), Emptying { by: machine, is_deletion });
         }
         match (self.entries.get(&key), &turn.after) {

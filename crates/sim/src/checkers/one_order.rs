@@ -97,7 +97,8 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
     match (before, after) {
         (_, Some(new)) if shows_both(new) => {}
         (Some(old), Some(new)) if old.bytes != new.bytes => {
-            let (writings, lost) = (writings(new), &old.bytes);
+            let name = step.saved_at.as_ref().unwrap_or(&turn.name);
+            let (writings, lost) = (record.writings(step.machine, &new.bytes, name), &old.bytes);
             let is_allowed = writings.iter().any(|it| may_replace(record, step.machine, it, old));
             require!(is_allowed, "{:?} silently replaced {lost:?}", new.bytes);
             let is_unread = writings.iter().all(|it| it.unread == Some(old.op));
@@ -161,6 +162,12 @@ fn may_refill(writing: &Writing, step: &Step, turn: &Turn) -> bool {
             |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
         match by_colleague {
             _ if own.missed.is_some() => true,
+            // It appends to a placeholder, which is as good as finding no file.
+            _ if turn.before.is_some()
+                && own.contents.as_ref().is_some_and(|it| it.borrow()[0].is_empty()) =>
+            {
+                true
+            }
             // It has no version of theirs loaded, and buries none.
             Some(_) if own.version.is_none() => true,
             // An edit of what they have deleted is a conflict.

@@ -222,17 +222,19 @@ impl Run {
                 run.link.is_sending.set(false);
                 let batch = run.with_drive(|drive, now| drive.poll_batch(now));
                 if !batch.is_empty() {
+                    let era = run.link.era.get();
                     run.all_synced().await;
-                    run.send(batch).await;
+                    run.send(batch, era).await;
                 }
             });
         }
     }
 
-    async fn send(self: Rc<Self>, batch: Vec<Submission>) {
+    /// Only the hub of `era` takes it, as any other does not know the position that it carries.
+    async fn send(self: Rc<Self>, batch: Vec<Submission>, era: Option<u64>) {
         let world = &self.world;
         let ids: Vec<_> = batch.iter().map(|it| it.operation.id).collect();
-        let (reply, era) = (Rc::new(RefCell::new(None)), self.link.era.get());
+        let reply = Rc::new(RefCell::new(None));
         let copies = match self.delivers() {
             true => 1 + usize::from(world.fault(world.faults.message_repeated)),
             false => 0,

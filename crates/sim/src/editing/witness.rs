@@ -408,10 +408,10 @@ impl Process {
         if let Motive::Save(_) = motive {
             self.note_miss(drive, from);
         }
-        let saved = moved
-            .saved
-            .as_ref()
-            .filter(|_| matches!(motive, Motive::Save(_)) && moved.draft.is_none());
+        // The draft outlasts `close` by a moment, and matters only if someone has changed it since.
+        let is_whole = |it: &&Shown| moved.draft.as_ref().is_none_or(|draft| *draft == it.bytes);
+        let saved =
+            moved.saved.as_ref().filter(|it| matches!(motive, Motive::Save(_)) && is_whole(it));
         let save =
             |it: &Shown| self.note_save(drive, to, only(&it.bytes), arrived, Standing::InPlace);
         (removal, saved.map(save))

@@ -51,7 +51,7 @@ fn describe(context: &Context<'_>, path: &DrivePath, entry: &Entry) -> Conflict 
     let side = |side: &ledger::Side| Side {
         user: side.author.user.clone(),
         workstation: side.author.workstation.clone(),
-        time: side.committed.timestamp(),
+        time: side.saved_at().timestamp(),
         version: side.version,
         size: side.content.as_ref().map_or(0, ledger::Content::size),
         deleted: side.content.is_none(),
@@ -60,7 +60,7 @@ fn describe(context: &Context<'_>, path: &DrivePath, entry: &Entry) -> Conflict 
     let current = Side {
         user: entry.author.user.clone(),
         workstation: entry.author.workstation.clone(),
-        time: entry.committed.timestamp(),
+        time: entry.saved_at().timestamp(),
         version: entry.version,
         size: entry.content.size(),
         deleted: !entry.has_version(),
