@@ -39,13 +39,16 @@ impl Drive {
     fn turn_move_into_put(&mut self, now: Now, turn: Turn) {
         let Action::Move { from, to, .. } = self.queue.ops[&turn].action.clone() else { return };
         let spot = to.spot();
-        let filling = self.shown_before(&spot, Turn::MAX).and_then(|it| it.filling());
+        let later = Vec::from_iter(self.queue.index.names.all(&spot).filter(|it| *it > turn));
+        let next_save =
+            later.iter().copied().find(|it| self.queue.ops[it].is_shown()).unwrap_or(Turn::MAX);
+        let filling = self.shown_before(&spot, next_save).and_then(|it| it.filling());
         let Some(filling) = filling else { return };
         // Samba sets an attribute after every rename. Those are in the filling now.
         let is_patch =
             |it: &Turn| matches!(self.queue.ops[it].action, Action::SetAttributes { .. });
-        let later = self.queue.index.names.all(&spot).filter(|later| *later > turn);
-        for obsolete in later.filter(is_patch).chain([turn]).collect::<Vec<_>>() {
+        let earlier = later.iter().copied().filter(|it| *it < next_save);
+        for obsolete in earlier.filter(is_patch).chain([turn]).collect::<Vec<_>>() {
             self.queue.remove(obsolete);
         }
         let (file, node) = (self.new_file_id(), filling.node);
@@ -53,6 +56,16 @@ impl Drive {
         let mut op = self.new_op(now, file, Action::Put(put));
         delay(&mut op, now);
         op.progress.base_as_backup = Some(Base::Nothing);
+        for turn in later {
+            self.queue.rewrite(turn, |later| {
+                later.file = file;
+                if let Action::Put(put) = &mut later.action
+                    && put.base.version() == Some(from.version)
+                {
+                    put.base = Base::Refilled(op.id);
+                }
+            });
+        }
         self.replace_version(&spot, from.version, op.id);
         self.move_drafts(node, file, &to, Some((from.version, op.id)));
         self.queue.insert(turn, op.into());

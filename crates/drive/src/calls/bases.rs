@@ -247,8 +247,7 @@ impl Drive {
         let Some(version) = left.version().filter(|_| left.purpose != Purpose::Placeholder) else {
             return;
         };
-        let entry = self.mirror.entry(left.file).filter(|it| it.made_by == version);
-        let is_colleagues = entry.is_some_and(|it| it.author.machine != self.machine);
+        let is_colleagues = self.is_colleagues(left.file, version);
         let family = family(caller);
         let is_callers = |it: &&mut Record| match it.owner {
             Owner::Process(process) => family.contains(&process),
@@ -266,6 +265,11 @@ impl Drive {
             memory.departure =
                 is_needed.then_some(Departure::File { wall_ns, version, was_render });
         });
+    }
+
+    pub(super) fn is_colleagues(&self, file: FileId, version: OpId) -> bool {
+        let entry = self.mirror.entry(file).filter(|it| it.made_by == version);
+        entry.is_some_and(|it| it.author.machine != self.machine)
     }
 
     /// Undoes [`Self::note_emptied`]: `version` is back. The caller's miss since was only a step of its

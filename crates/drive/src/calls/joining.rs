@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{Base, Place, Purpose, Spot};
+use rushes_ledger::{Base, Place, Purpose, Seen, Spot};
 
 use super::bases::Target;
 use crate::state::queue::{Action, Op, Turn};
@@ -54,7 +54,12 @@ impl Drive {
         // A lock file's removal has no delay. Until it leaves, the lock is still this workstation's.
         let is_waiting =
             op.progress.not_before.map_or(op.progress.never_sent, |it| now.steady < it);
-        let is_built_on = matches!(&op.action, Action::Move { to, .. } if self.queue.last_at(&to.spot()) != Some(turn));
+        // Saves at the new name can go on from a copy, but the file itself may have left again.
+        let has_left = |to: &Place| {
+            let mut later = self.queue.index.names.all(&to.spot()).filter(|it| *it > turn);
+            later.any(|it| self.queue.ops[&it].taken().is_some())
+        };
+        let is_built_on = matches!(&op.action, Action::Move { to, .. } if has_left(to));
         let is_joinable = op.awaits_refill
             && is_waiting
             && !is_built_on
@@ -85,15 +90,18 @@ impl Drive {
     pub(super) fn undo_move(&mut self, now: Now, caller: &Caller, from: &Spot, to: &Place) -> bool {
         let is_last = |turn: &Turn| self.queue.index.names.last(from) == Some(*turn);
         let Some(turn) = self.joinable(now, to).filter(is_last) else { return false };
-        let Action::Move { from: seen, filling, .. } = &self.queue.ops[&turn].action else {
+        let Action::Move { from: seen, to: moved_to, filling } = &self.queue.ops[&turn].action
+        else {
             return false;
         };
-        let (version, node) = (seen.version, filling.node);
+        let (back, node) = (seen.clone(), filling.node);
+        let (version, left) = (back.version, Seen { at: moved_to.clone(), ..back });
         if self.shown_at(from).is_none_or(|it| it.node != node) {
             return false;
         }
         self.queue.remove(turn);
         self.note_taken_back(caller, &to.spot(), version);
+        self.carry_bases(now, caller, &left, &back, false);
         self.note_withdrawn(now, caller, from, &[version]);
         self.show_beneath(to, node);
         true

@@ -162,8 +162,11 @@ impl Drive {
         let arrived = Seen { at: to.clone(), version };
 
         if !is_respelt && !is_local {
+            // Whoever found the name missing has not seen a colleague's file that moves there.
+            let placed =
+                if self.is_colleagues(source.file, version) { OpId::NONE } else { version };
             match is_move || is_backup {
-                true => self.note_placed(caller, &to.spot(), Some(version)),
+                true => self.note_placed(caller, &to.spot(), Some(placed)),
                 false => self.note_save(now, caller, &arrived, purpose),
             }
             if source.purpose != Purpose::Placeholder {

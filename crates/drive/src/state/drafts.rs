@@ -119,7 +119,8 @@ impl Draft {
 
     /// What it holds can become a version: it has a name, and no writer died while replacing it.
     pub fn can_be_saved(&self) -> bool {
-        !self.is_detached() && !(self.live.killed.is_some() && self.live.replacing)
+        let is_spoilt = self.live.killed.is_some() && self.live.replacing;
+        !self.is_detached() && !is_spoilt
     }
 
     pub fn has_history(&self) -> bool {

@@ -54,6 +54,8 @@ pub struct Turn {
 pub struct Emptying {
     pub by: MachineId,
     pub is_deletion: bool,
+    /// By a resolve, and not by a program.
+    pub is_chosen: bool,
 }
 
 pub struct Shown {
@@ -138,7 +140,8 @@ impl Names {
         let shown = shown.filter_map(|content| store.open(content)).collect();
         let turns: Vec<_> =
             before.into_iter().map(|(key, old)| self.turn(store, key, old)).collect();
-        turns.iter().for_each(|turn| self.remember(machine, turn));
+        let is_chosen = matches!(operation.change, Change::Resolve { .. });
+        turns.iter().for_each(|turn| self.remember(machine, turn, is_chosen));
         let choice = match &operation.change {
             Change::Resolve { current, seen, .. } => {
                 Some(Choice { current: Some(*current), seen: seen.clone() })
@@ -194,13 +197,13 @@ impl Names {
         }
     }
 
-    fn remember(&mut self, machine: MachineId, turn: &Turn) {
+    fn remember(&mut self, machine: MachineId, turn: &Turn, is_chosen: bool) {
         let key = (turn.folder, turn.name.clone());
         if turn.before.as_ref().is_some_and(|old| !old.is_placeholder)
             && turn.after.as_ref().is_none_or(|new| new.is_placeholder)
         {
             let is_deletion = self.places.get(&self.lasts[&key].0).is_none_or(|it| *it == key);
-            self.emptyings.insert(key.clone(), Emptying { by: machine, is_deletion });
+            self.emptyings.insert(key.clone(), Emptying { by: machine, is_deletion, is_chosen });
         }
         match (self.entries.get(&key), &turn.after) {
             (Some(entry), Some(new)) if !new.is_placeholder => {

@@ -170,6 +170,7 @@ fn may_refill(writing: &Writing, step: &Step, turn: &Turn) -> bool {
             }
             // It has no version of theirs loaded, and buries none.
             Some(_) if own.version.is_none() => true,
+            None if own.version.is_none() && turn.emptied.is_some_and(|it| it.is_chosen) => true,
             // An edit of what they have deleted is a conflict.
             Some(emptying) if emptying.is_deletion && step.conflict.is_none() => false,
             _ => own.contents.as_ref().is_none_or(is_last) || own.follows.contains(&turn.last[0]),

@@ -5,12 +5,12 @@ use std::rc::Rc;
 use rushes_drive::{Errno, OpenFlags};
 
 use super::mount::Process;
-use super::saving::Style;
+use super::saving::{Ending, Style};
 use super::workstation::Run;
 
 pub async fn work(run: Rc<Run>) {
     let world = run.world.clone();
-    let process = Process::new(run, "database");
+    let mut process = Process::new(run, "database");
     while !world.is_calm.get() {
         world.pause_ms(5..600).await;
         _ = match world.chance(0.5) {
@@ -39,7 +39,7 @@ impl Process {
     }
 
     /// As Avid does.
-    async fn save_under_lock_file(&self) -> Result<(), Errno> {
+    async fn save_under_lock_file(&mut self) -> Result<(), Errno> {
         let bin = self.locate("/locked/bin").await?;
         let lock = bin.beside(".lck");
         self.abandon(self.create(&lock).await?, false).await;
@@ -49,7 +49,10 @@ impl Process {
         if self.read(&bin.beside("@")).await.is_ok() {
             _ = self.unlink(&bin.beside("@")).await;
         }
-        _ = self.save(&bin, *self.world.pick(&Style::ALL), self.world.next_number()).await;
+        let ending = self.save(&bin, *self.world.pick(&Style::ALL), self.world.next_number()).await;
+        if let Ok(Ending::Killed) = ending {
+            *self = Self::new(self.run.clone(), "database");
+        }
         self.unlink(&lock).await.map(drop)
     }
 }

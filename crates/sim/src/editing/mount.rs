@@ -258,6 +258,13 @@ impl Process {
                 let is_committed = matches!(stat.content(), Some(Content::Blocks(_)))
                     && drive.queued_saves().iter().all(|it| it.id != shown.version);
                 let read = drive.file_id(stat.node).filter(|_| is_committed).and_then(|file| {
+                    // A queued rename shows what was renamed, whatever another name has shown since.
+                    let is_renamed_here = |it: &rushes_drive::QueuedChange| {
+                        it.action == "rename" && it.path.0.last() == Some(&stat.name)
+                    };
+                    if drive.status(file).changes.iter().any(is_renamed_here) {
+                        return None;
+                    }
                     let hub = self.world.hub.borrow();
                     let numbers = hub.order.numbers(file, shown.version)?;
                     Some(self.world.record.borrow().seen.begin(self.run.machine.id, file, numbers))
