@@ -95,7 +95,7 @@ pub(crate) struct Inodes {
     /// Kernels before 6.2 can only drop a cached name, which takes their paths away from the open
     /// files and working folders at it. So they may cache only that a name is missing.
     pub can_expire_names: bool,
-    by_number: HashMap<INodeNo, Inode>,
+    by_number: HashMap<INodeNo, Box<Inode>>,
     by_node: HashMap<NodeId, Vec<INodeNo>>,
     /// The names that the kernel may have cached in each folder.
     cached_names: HashMap<NodeId, HashMap<Name, bool>>,
@@ -118,7 +118,7 @@ impl Inodes {
     }
 
     pub fn get(&mut self, number: INodeNo) -> Result<&mut Inode> {
-        self.by_number.get_mut(&number).ok_or(Errno::ESTALE)
+        self.by_number.get_mut(&number).map(Box::as_mut).ok_or(Errno::ESTALE)
     }
 
     pub fn node(&mut self, number: INodeNo) -> Result<NodeId> {
@@ -140,14 +140,16 @@ impl Inodes {
             self.by_node.entry(node).or_default().push(number);
             number
         });
-        let inode = self.by_number.entry(number).or_insert(Inode {
-            node,
-            shows,
-            attributes,
-            body: None,
-            lookups: 0,
-            handles: 0,
-            awaited: 0,
+        let inode = self.by_number.entry(number).or_insert_with(|| {
+            Box::new(Inode {
+                node,
+                shows,
+                attributes,
+                body: None,
+                lookups: 0,
+                handles: 0,
+                awaited: 0,
+            })
         });
         inode.lookups += 1;
         inode.attributes = attributes;

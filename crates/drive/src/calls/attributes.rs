@@ -65,6 +65,10 @@ impl Drive {
         drafts.into_iter().try_for_each(|id| self.patch_draft(now, id, patch))
     }
 
+    pub fn has_temporary_name(&self, node: NodeId) -> bool {
+        self.shown_as(node).is_some_and(|it| self.settings.is_temporary(&it.place.name))
+    }
+
     fn patch_draft(&mut self, now: Now, id: DraftId, patch: &AttributePatch) -> Result<(), Stop> {
         let draft = self.drafts.all.edit(&id).ok_or_else(not_found)?;
         draft.attributes = patched(&draft.attributes, patch)?;

@@ -24,7 +24,7 @@ const MAX_NEW_ROUTES: usize = 16_384;
 /// Entries listed ahead of the program: at first, for each that it has passed, and at most.
 const FIRST_LEAD: usize = 4096;
 const LEAD_PER_ENTRY: usize = 16;
-const MAX_LEAD: usize = 32_768;
+const MAX_LEAD: usize = 16_384;
 
 /// Nothing says how large a folder is before it is listed, so listings in flight start few.
 const FIRST_IN_FLIGHT: usize = 8;

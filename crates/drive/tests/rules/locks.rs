@@ -194,3 +194,34 @@ fn s7_an_old_disk_that_repeats_a_lost_claim_leaves_no_refused_file() {
     a.sync();
     assert_eq!(a.names("p"), ["db"]);
 }
+
+#[test]
+fn a_shared_lock_outlasts_a_short_pause_between_queries_but_not_a_long_run_of_them() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (anns, bobs) = (open(&mut a, "p/f"), open(&mut b, "p/f"));
+    let mut query = |pause: Duration| {
+        assert_eq!(lock(&mut a, &anns, LockMode::Shared), Ok(()));
+        a.drive.unlock_for_now(a.now(), anns.node);
+        hub.pass(pause);
+        a.run();
+        let taken = lock(&mut b, &bobs, LockMode::Exclusive);
+        unlock(&mut b, &bobs);
+        taken
+    };
+    assert_eq!(query(Duration::from_millis(1)), Err(Errno::Locked));
+    assert_eq!(query(Duration::from_millis(50)), Ok(()));
+    assert!((0..30).any(|_| query(Duration::from_millis(10)).is_ok()), "a writer is starved");
+}
+
+#[test]
+fn two_machines_whose_shared_locks_linger_do_not_wait_for_each_other() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (anns, bobs) = (open(&mut a, "p/f"), open(&mut b, "p/f"));
+    for (station, opened) in [(&mut a, &anns), (&mut b, &bobs)] {
+        assert_eq!(lock(station, opened, LockMode::Shared), Ok(()));
+        station.drive.unlock_for_now(station.now(), opened.node);
+    }
+    assert_eq!(lock(&mut a, &anns, LockMode::Exclusive), Err(Errno::Locked));
+    hub.pass(Duration::from_millis(1));
+    assert_eq!(lock(&mut b, &bobs, LockMode::Exclusive), Ok(()));
+}

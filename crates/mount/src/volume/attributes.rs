@@ -229,7 +229,7 @@ impl Volume {
         patch: &AttributePatch,
         check: impl Fn(&Attributes) -> Result<()>,
     ) -> Result<()> {
-        let (node, draft) = self
+        let (node, draft, is_scratch) = self
             .ask(|locked| {
                 check(&current_attributes(locked, number)?)?;
                 self.workstation.check_room_to_change()?;
@@ -244,13 +244,13 @@ impl Volume {
                 if let Some(modified) = patch.modified_ns.map(time_from_ns) {
                     (inode.attributes.mtime, inode.attributes.atime) = (modified, modified);
                 }
-                Ok((inode.node, draft))
+                Ok((inode.node, draft, locked.drive.has_temporary_name(inode.node)))
             })
             .await?;
         self.drop_attributes(node, Some(number));
-        // The coming `close` syncs a draft that has unsaved bytes.
+        // The coming `close` syncs a draft that has unsaved bytes, and the rename a scratch file.
         let draft = draft.and_then(|id| self.drafts.lock().get(&id).cloned());
-        if draft.is_none_or(|draft| draft.version().is_some()) {
+        if !is_scratch && draft.is_none_or(|draft| draft.version().is_some()) {
             self.durable().await?;
         }
         Ok(())

@@ -28,6 +28,7 @@ mod names;
 mod networks;
 mod offline;
 mod old_kernels;
+mod opening_projects;
 mod outages;
 mod pictures;
 mod posix_suites;

@@ -64,7 +64,8 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         user: member.user.clone().unwrap_or_default(),
         office: member.office.clone().unwrap_or_default(),
         mount: parts.mount.to_string_lossy().into_owned(),
-        online: queue.online,
+        // The drive starts as if online, while the hub is still being dialled.
+        online: queue.online && parts.hub.is_online(),
         offline_reason: parts
             .hub
             .offline_reason()
