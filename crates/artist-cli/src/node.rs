@@ -93,9 +93,11 @@ fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Co
         cache_bytes: settings.cache.unwrap_or(disk.f_blocks * disk.f_frsize / CACHE_SHARE_DIVISOR),
         cache_folder,
         weight: settings.weight,
+        switch: settings.switch,
         auto_warm: settings.auto_warm.unwrap_or(true),
         drive: settings.drive,
         swarm: rushes_swarm::Settings {
+            is_weight_fixed: settings.weight.is_some(),
             lan_first: settings.lan_first.unwrap_or(true),
             upload_bytes_per_second: bytes_per_second(settings.upload_limit),
             background_bytes_per_second: bytes_per_second(settings.background_limit),

@@ -34,6 +34,9 @@ pub struct Settings {
     #[arg(long)]
     #[serde(deserialize_with = "number_in_file")]
     pub weight: Option<u32>,
+    /// Any name that the machines on this one's network switch share [default: learnt from transfers]
+    #[arg(long, value_name = "NAME")]
+    pub switch: Option<String>,
     /// Fetch new versions in folders lately read from, on idle uplink [default: on]
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     #[serde(deserialize_with = "switch_in_file")]
@@ -77,6 +80,7 @@ impl Settings {
             ("cache", self.cache.map(size)),
             ("cache-folder", self.cache_folder.as_ref().map(|folder| folder.display().to_string())),
             ("weight", self.weight.map(|weight| weight.to_string())),
+            ("switch", self.switch.clone()),
             ("auto-warm", self.auto_warm.map(switch)),
             ("lan-first", self.lan_first.map(switch)),
             ("upload-limit", self.upload_limit.map(rate)),
@@ -99,6 +103,7 @@ impl Settings {
             cache: self.cache.or(file.cache),
             cache_folder: self.cache_folder.or(file.cache_folder.map(|folder| data.join(folder))),
             weight: self.weight.or(file.weight),
+            switch: self.switch.or(file.switch),
             auto_warm: self.auto_warm.or(file.auto_warm),
             lan_first: self.lan_first.or(file.lan_first),
             upload_limit: self.upload_limit.or(file.upload_limit),

@@ -2,18 +2,21 @@
 //!
 //! The body is postcard, as foca's own is: field names would triple the datagrams that a roll takes.
 
+use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
 
 use crate::Member;
+use crate::nearness::Sounding;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Fits an ordinary Ethernet frame, even through a tunnel.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 1400;
 pub(crate) const MAX_SWIM_BYTES: usize = 1300;
 
 /// With IPv6 addresses and the longest numbers, this many still fit a datagram.
-pub(crate) const MEMBERS_PER_ROLL: usize = 20;
+pub(crate) const MEMBERS_PER_ROLL: usize = 16;
+pub(crate) const MACHINES_PER_FINDING: usize = 128;
 
 pub(crate) type Record = foca::Member<Member>;
 
@@ -31,6 +34,7 @@ pub(crate) enum Datagram {
         member_count: usize,
         records: Vec<Record>,
     },
+    Sounding(MachineId, Sounding),
 }
 
 /// Lets in only the enrolled machines of one office.
@@ -56,7 +60,7 @@ impl OfficeKey {
 
 #[cfg(test)]
 mod tests {
-    use rushes_format::{DiskId, MachineId};
+    use rushes_format::DiskId;
 
     use super::*;
 
@@ -68,6 +72,8 @@ mod tests {
             weight: u32::MAX,
             disk: DiskId(u64::MAX),
             generation: u64::MAX,
+            is_slow: true,
+            switch: Some(crate::Switch::named("a")),
         };
         let records = vec![Record::new(from, u16::MAX, foca::State::Down); MEMBERS_PER_ROLL];
         let key = OfficeKey::new(&[1; 32], "soho");

@@ -1,20 +1,25 @@
-//! The thread that gives [`Membership`] its socket and its clock, and publishes the roster.
+//! The thread that gives [`Membership`] and [`Nearness`] a socket and a clock, and publishes the roster.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::time::TimeSpec;
 use rushes_format::MachineId;
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use crate::datagram::{MAX_DATAGRAM_BYTES, OfficeKey};
+use crate::datagram::{Datagram, MAX_DATAGRAM_BYTES, OfficeKey};
 use crate::membership::Membership;
+use crate::nearness::{Nearness, Switches};
 use crate::{
     Command, Enrolled, MAX_QUEUED_COMMANDS, Member, Office, OfficeConfig, Roster, remembered,
 };
@@ -30,6 +35,9 @@ const MAX_REMEMBERED_ABSENT: usize = 256;
 
 struct Gossip {
     membership: Membership,
+    nearness: Nearness,
+    switches: watch::Sender<Arc<Switches>>,
+    awaiting_survey: Vec<oneshot::Sender<Vec<MachineId>>>,
     socket: UdpSocket,
     key: OfficeKey,
     started: Instant,
@@ -44,21 +52,26 @@ struct Gossip {
 }
 
 pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Result<Office> {
-    let OfficeConfig { id, advertise: address, weight, disk, .. } = config;
-    let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let me = Member { id, address, weight, disk, generation };
+    let OfficeConfig { id, advertise: address, weight, disk, switch, .. } = config;
+    let generation = wall_clock().as_millis() as u64;
+    let me = Member { id, address, weight, disk, generation, is_slow: false, switch };
+    let (switches, switches_receiver) = watch::channel(Arc::default());
     let (roster, roster_receiver) = watch::channel(Arc::new(Roster::new(vec![me])));
     let (enrolled_sender, enrolled) = watch::channel(Enrolled::default());
     let (commands, command_receiver) = mpsc::channel(MAX_QUEUED_COMMANDS);
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     socket.set_nonblocking(true)?;
+    setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
     let socket = {
         let _context = runtime.enter();
         UdpSocket::from_std(socket)?
     };
     let gossip = Gossip {
         membership: Membership::new(me, rand::random(), Duration::ZERO),
+        nearness: Nearness::new(id, rand::random()),
+        switches,
+        awaiting_survey: Vec::new(),
         socket,
         key: OfficeKey::new(&config.gossip_key, &config.office),
         started: Instant::now(),
@@ -78,10 +91,28 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
     Ok(Office {
         id,
         roster: roster_receiver,
+        switches: switches_receiver,
         enrolled: enrolled_sender,
         commands,
         remembered_others,
     })
+}
+
+/// The clock by which the kernel stamps arrivals.
+fn wall_clock() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Returns a datagram's length and when it reached this machine, however late this thread has run.
+fn receive_stamped(socket: &UdpSocket, buffer: &mut [u8]) -> io::Result<(usize, Duration)> {
+    let (mut parts, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeSpec));
+    let message =
+        recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut control), MsgFlags::empty())?;
+    let arrived_at = match message.cmsgs()?.next() {
+        Some(ControlMessageOwned::ScmTimestampns(time)) => time.into(),
+        _ => wall_clock(),
+    };
+    Ok((message.bytes, arrived_at))
 }
 
 impl Gossip {
@@ -91,11 +122,14 @@ impl Gossip {
             // Answers that arrived while this thread was not running count before any timeout.
             self.receive();
             self.membership.handle_timeout(self.started.elapsed());
+            self.nearness.handle_timeout(self.started.elapsed());
             self.transmit().await;
             self.publish_roster();
+            self.publish_nearness();
             self.save_remembered();
 
             let mut wake = self.started + self.membership.next_timeout();
+            wake = self.nearness.next_timeout().map_or(wake, |at| wake.min(self.started + at));
             if self.roster_is_stale {
                 wake = wake.min(self.roster_due);
             }
@@ -109,7 +143,16 @@ impl Gossip {
                 command = commands.recv() => match command {
                     Some(Command::Suspect(id)) => self.membership.handle_suspicion(id, self.started.elapsed()),
                     Some(Command::CallRoll) => self.membership.call_roll(),
-                    Some(Command::Move(address)) => self.membership.handle_move(address, self.started.elapsed()),
+                    Some(Command::Move(address)) => {
+                        tracing::info!(%address, "this machine has a new address; rejoining the office");
+                        self.change(Member { address, ..self.membership.me() });
+                    }
+                    Some(Command::SetSlow(is_slow)) => self.change(Member { is_slow, ..self.membership.me() }),
+                    Some(Command::SlowTransfers) => self.nearness.handle_slow_transfers(self.peers(), self.started.elapsed()),
+                    Some(Command::Survey(report)) => {
+                        self.awaiting_survey.push(report);
+                        self.nearness.begin_survey(self.peers(), self.started.elapsed());
+                    }
                     Some(Command::Leave) => {
                         self.membership.handle_leave();
                         self.transmit().await;
@@ -123,11 +166,28 @@ impl Gossip {
         drop(self);
     }
 
+    fn change(&mut self, me: Member) {
+        if me != self.membership.me() {
+            self.membership.handle_change(me, self.started.elapsed());
+        }
+    }
+
+    fn peers(&self) -> Vec<MachineId> {
+        let me = self.membership.me().id;
+        self.roster.borrow().members().iter().map(|peer| peer.id).filter(|id| *id != me).collect()
+    }
+
     fn receive(&mut self) {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         for _ in 0..MAX_DATAGRAMS_PER_TURN {
-            let Ok(length) = self.socket.try_recv(&mut buffer) else { break };
+            let receive = || receive_stamped(&self.socket, &mut buffer);
+            let Ok((length, arrived_at)) = self.socket.try_io(Interest::READABLE, receive) else {
+                break;
+            };
             match self.key.open(&buffer[..length]) {
+                Some(Datagram::Sounding(from, sounding)) => {
+                    self.nearness.handle(from, sounding, arrived_at, self.started.elapsed());
+                }
                 Some(datagram) => self.membership.handle_datagram(datagram, self.started.elapsed()),
                 None => metrics::counter!("rushes_gossip_refused_total").increment(1),
             }
@@ -135,7 +195,7 @@ impl Gossip {
     }
 
     async fn transmit(&mut self) {
-        while let Some((address, datagram)) = self.membership.poll_transmit() {
+        while let Some((address, datagram)) = self.next_datagram() {
             // Datagrams for a machine that has left the network wait in the socket's buffer for
             // its address to resolve. Waiting for room behind them would silence this one too.
             let bytes = self.key.seal(&datagram);
@@ -143,6 +203,25 @@ impl Gossip {
             if !matches!(sent.await, Ok(Ok(_))) {
                 metrics::counter!("rushes_gossip_unsent_total").increment(1);
             }
+        }
+    }
+
+    fn next_datagram(&mut self) -> Option<(SocketAddr, Datagram)> {
+        while let Some((peer, sounding)) = self.nearness.poll_transmit() {
+            if let Some(peer) = self.roster.borrow().member(peer) {
+                let stamped = sounding.stamped(wall_clock());
+                return Some((peer.address, Datagram::Sounding(self.membership.me().id, stamped)));
+            }
+        }
+        self.membership.poll_transmit()
+    }
+
+    fn publish_nearness(&mut self) {
+        if let Some(switches) = self.nearness.poll_switches() {
+            self.switches.send_replace(Arc::new(switches));
+        }
+        if let Some(findings) = self.nearness.poll_findings() {
+            self.awaiting_survey.drain(..).for_each(|report| _ = report.send(findings.clone()));
         }
     }
 
@@ -163,6 +242,7 @@ impl Gossip {
         metrics::gauge!("rushes_office_members").set(members.len() as f64);
         let roster = Arc::new(old.with_members(members).with_suspects(suspects));
         self.remember(&roster);
+        self.nearness.keep_only(|id| roster.member(id).is_some());
         self.roster.send_replace(roster);
         self.roster_due = Instant::now() + MIN_ROSTER_GAP;
     }

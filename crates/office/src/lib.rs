@@ -1,4 +1,4 @@
-//! Who is in this office now, and which of them should hold each block.
+//! Who is in this office now, who is near, and which of them should hold each block.
 //!
 //! The office decides this by itself, by gossip, so it works with the hub gone or the uplink full.
 //! A wrong answer here may cost time or traffic, nothing else. This crate knows no block's content
@@ -7,6 +7,7 @@
 mod datagram;
 mod gossip;
 mod membership;
+mod nearness;
 mod remembered;
 mod roster;
 
@@ -17,8 +18,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use rushes_format::{DiskId, MachineId};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
+pub use nearness::{Switch, Switches};
 pub use roster::{MAX_MEMBERS, Member, RANKED_COUNT, Roster, SLOT_COUNT, Slot, weight_for_cache};
 
 pub struct OfficeConfig {
@@ -30,6 +32,7 @@ pub struct OfficeConfig {
     /// Where other machines reach both, until [`Office::set_address`].
     pub advertise: SocketAddr,
     pub weight: u32,
+    pub switch: Option<Switch>,
     pub disk: DiskId,
     pub gossip_key: [u8; 32],
     /// A file of the peers last seen, so that a restart with no hub finds them again.
@@ -54,6 +57,9 @@ enum Command {
     Suspect(MachineId),
     CallRoll,
     Move(SocketAddr),
+    SetSlow(bool),
+    SlowTransfers,
+    Survey(oneshot::Sender<Vec<MachineId>>),
     Leave,
 }
 
@@ -65,6 +71,7 @@ const MAX_QUEUED_COMMANDS: usize = 256;
 pub struct Office {
     id: MachineId,
     roster: watch::Receiver<Arc<Roster>>,
+    switches: watch::Receiver<Arc<Switches>>,
     enrolled: watch::Sender<Enrolled>,
     commands: mpsc::Sender<Command>,
     remembered_others: bool,
@@ -106,6 +113,28 @@ impl Office {
         if self.roster().member(self.id).is_some_and(|me| me.address != address) {
             let _ = self.commands.send(Command::Move(address)).await;
         }
+    }
+
+    /// Says whether this machine's port is far slower than the others'. If that is news, it rejoins.
+    pub async fn set_slow(&self, is_slow: bool) {
+        let _ = self.commands.send(Command::SetSlow(is_slow)).await;
+    }
+
+    /// Which machines have been found to be near each other. Empty until a trunk has filled.
+    pub fn learnt_switches(&self) -> Arc<Switches> {
+        self.switches.borrow().clone()
+    }
+
+    /// Transfers are taking far longer than they can, so a trunk may be full.
+    pub fn report_slow_transfers(&self) {
+        let _ = self.commands.try_send(Command::SlowTransfers);
+    }
+
+    /// The peers that answer now, those behind the shortest queues first. Takes a tenth of a second.
+    pub async fn promptest_peers(&self) -> Vec<MachineId> {
+        let (report, findings) = oneshot::channel();
+        let _ = self.commands.send(Command::Survey(report)).await;
+        findings.await.unwrap_or_default()
     }
 
     /// Reports a reset connection or a silence. The machine is checked at once. Only if it does not

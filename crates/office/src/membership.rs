@@ -71,7 +71,7 @@ impl foca::Identity for Member {
     }
 
     fn win_addr_conflict(&self, other: &Self) -> bool {
-        let order = |m: &Self| (m.generation, m.disk, m.address, m.weight);
+        let order = |m: &Self| (m.generation, m.disk, m.address, m.weight, m.is_slow, m.switch);
         order(self) > order(other)
     }
 }
@@ -174,11 +174,10 @@ impl Membership {
         self.settle();
     }
 
-    /// This machine has another address.
-    pub fn handle_move(&mut self, address: SocketAddr, now: Duration) {
-        tracing::info!(%address, "this machine has a new address; rejoining the office");
+    /// This machine has another address or speed.
+    pub fn handle_change(&mut self, me: Member, now: Duration) {
         self.agenda.now = now;
-        self.be_reborn_at(address, self.me().generation);
+        self.be_reborn_as(me);
         self.settle();
     }
 
@@ -210,6 +209,7 @@ impl Membership {
             Datagram::Roll { from, member_count, records } => {
                 self.take_roll(from, member_count, records)
             }
+            Datagram::Sounding(..) => {}
         }
         self.settle();
     }
@@ -342,11 +342,11 @@ impl Membership {
 
     fn be_reborn(&mut self, after_generation: u64) {
         tracing::info!("the office had given this machine up for dead; rejoining");
-        self.be_reborn_at(self.me().address, after_generation);
+        self.be_reborn_as(Member { generation: after_generation, ..self.me() });
     }
 
-    fn be_reborn_at(&mut self, address: SocketAddr, after_generation: u64) {
-        let me = Member { address, generation: after_generation.saturating_add(1), ..self.me() };
+    fn be_reborn_as(&mut self, me: Member) {
+        let me = Member { generation: me.generation.saturating_add(1), ..me };
         let alive = |r: &Record| Record::new(*r.id(), r.incarnation(), State::Alive);
         let members: Vec<Record> = self.foca.iter_members().map(alive).collect();
         let (contacts, outbox) =

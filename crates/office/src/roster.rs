@@ -10,6 +10,8 @@ use std::ops::RangeInclusive;
 use rushes_format::{BlockId, DiskId, MachineId};
 use serde::{Deserialize, Serialize};
 
+use crate::Switch;
+
 pub const SLOT_COUNT: usize = 4096;
 
 /// How far down each slot's ranking is known: its holders, and stand-ins for full or silent ones.
@@ -17,6 +19,10 @@ pub const RANKED_COUNT: usize = 8;
 
 /// Members are numbered with 16 bits. Any beyond this many are left out.
 pub const MAX_MEMBERS: usize = 16_384;
+
+/// A slow machine is then hardly ever a keeper, and holds copies only where the office is too small
+/// to do without it.
+const SLOW_SHARE_DIVISOR: f64 = 1024.0;
 
 /// A share of all block ids: those with the same first 12 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,6 +68,16 @@ pub struct Member {
     /// Rises when it restarts, or returns after being given up for dead. Whatever others told it,
     /// or it told them, must then be told again.
     pub generation: u64,
+    /// Its port is far slower than the office's others, so it keeps few slots and serves last.
+    pub is_slow: bool,
+    /// The switch that its operator named, if any.
+    pub switch: Option<Switch>,
+}
+
+impl Member {
+    fn share(&self) -> f64 {
+        f64::from(self.weight) / if self.is_slow { SLOW_SHARE_DIVISOR } else { 1.0 }
+    }
 }
 
 /// The weight of a machine whose operator chose none: its cache, in units of 64 MiB.
@@ -93,7 +109,7 @@ impl Roster {
         members.dedup_by_key(|member| member.id);
         members.truncate(MAX_MEMBERS);
         let same_in = |list: &[Member], member: &Member| {
-            position(list, member.id).filter(|&at| list[at].weight == member.weight)
+            position(list, member.id).filter(|&at| list[at].share() == member.share())
         };
         let moved_to: Vec<_> = self.members.iter().map(|old| same_in(&members, old)).collect();
         let everyone: Vec<usize> =
@@ -136,6 +152,10 @@ impl Roster {
     /// The best [`RANKED_COUNT`] machines for a slot, best first. None has weight 0.
     pub fn ranked(&self, slot: Slot) -> impl Iterator<Item = &Member> + Clone {
         positions(&self.rankings[slot.index()]).map(|at| &self.members[at])
+    }
+
+    pub fn is_slow(&self, id: MachineId) -> bool {
+        self.member(id).is_some_and(|member| member.is_slow)
     }
 
     pub fn keeper(&self, slot: Slot) -> Option<&Member> {
@@ -188,7 +208,7 @@ fn admit(mut ranking: Ranking, candidates: &[usize], members: &[Member], slot: S
 fn wait(member: &Member, slot: Slot) -> f64 {
     let bits = split_mix(split_mix(member.id.0) ^ u64::from(slot.0));
     let uniform = ((bits >> 11) + 1) as f64 / (1u64 << 53) as f64;
-    -uniform.ln() / f64::from(member.weight)
+    -uniform.ln() / member.share()
 }
 
 pub(crate) fn split_mix(seed: u64) -> u64 {
@@ -204,7 +224,8 @@ pub(crate) mod tests {
 
     pub fn member(number: u64, weight: u32) -> Member {
         let address = SocketAddr::from(([127, 0, 0, 1], number as u16));
-        Member { id: MachineId(number), address, weight, disk: DiskId(number), generation: 1 }
+        let (id, disk) = (MachineId(number), DiskId(number));
+        Member { id, address, weight, disk, generation: 1, is_slow: false, switch: None }
     }
 
     fn slots_kept(roster: &Roster, number: u64) -> usize {

@@ -19,6 +19,7 @@ fn start(dir: &Path, number: u64, address: SocketAddr) -> Office {
         listen: address,
         advertise: address,
         weight: 1,
+        switch: None,
         disk: DiskId(number),
         gossip_key: [1; 32],
         peers_file: dir.join(number.to_string()),

@@ -95,7 +95,9 @@ impl<'a> Finder<'a> {
         let mut listed: Vec<Contact> =
             holders.filter_map(|holder| roster.member(holder)).map(Contact::from).collect();
         let shunned = swarm.0.links.shunned();
-        listed.sort_by_key(|holder| (shunned.contains(&holder.id), lot(id, holder.id)));
+        listed.sort_by_key(|holder| {
+            (shunned.contains(&holder.id), roster.is_slow(holder.id), lot(id, holder.id))
+        });
 
         let ids = |contacts: &[Contact]| contacts.iter().map(|contact| contact.id).collect();
         let is_settled = swarm.0.tenure.is_settled(slot, me);
@@ -200,6 +202,12 @@ impl<'a> Finder<'a> {
             tracing::debug!(id = ?self.id, ?slow, "hedging");
             if let Attempt::Get(peer) | Attempt::Ask(peer) = slow {
                 links.shun(peer);
+            }
+            if let Attempt::Get(peer) = slow
+                && links.silence(peer, None) <= SLOW_SILENCE
+                && let Some((began, _)) = self.steps.iter().rfind(|(_, it)| *it == slow)
+            {
+                self.swarm.handle_slow_source(peer, began.elapsed());
             }
         }
         // Machines often go together. Finding out one after another would add up the waits.
@@ -329,12 +337,13 @@ async fn get(
 ) -> Finding {
     let (links, transfers, started) = (&swarm.0.links, &swarm.0.transfers, Instant::now());
     let _turn = transfers.patient_turns.enter(&mut urgency, Due::is_pressing).await;
-    let request = Request::Get { id, due: *urgency.borrow() };
+    let (request, sent_at) = (Request::Get { id, due: *urgency.borrow() }, Instant::now());
     match links.ask(source, request, Bytes::new(), Priority::Waiting).await {
         Ok(reply) if matches!(reply.head, Response::No) => return Finding::Nothing,
         Ok(reply) => match VerifiedBlock::verify(id, reply.payload) {
             Ok(block) => {
                 transfers.record(started.elapsed());
+                swarm.time_transfer(block.bytes().len(), sent_at.elapsed());
                 return Finding::Block(block);
             }
             Err(error) => tracing::warn!(peer = %source.id, %error, "a peer sent wrong bytes"),

@@ -1,21 +1,21 @@
 //! Answers `Ask`: runs a [`Spread`] for each block that the office is asking this machine about.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId};
+use rushes_office::{Roster, Switches};
 use rushes_wire::{Due, Priority, Responder};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Swarm;
 use crate::protocol::{Peers, Response};
-use crate::rules::spread::{Spread, Step};
+use crate::rules::spread::{Seat, Spread, Step};
 
-/// How long a reader may occupy its source before the source is offered to another.
-const LEASE: Duration = Duration::from_millis(40);
 /// Finished rounds are remembered so that latecomers go to whoever has served least.
 const MAX_IDLE_ROUNDS: usize = 2048;
 
@@ -29,12 +29,30 @@ struct Rounds {
     prune_at: usize,
 }
 
+type Reply = oneshot::Sender<(Response, Duration)>;
+
+/// One moment's view of the office's network.
+struct Seating {
+    roster: Arc<Roster>,
+    switches: Arc<Switches>,
+}
+
+impl Seating {
+    fn of(&self, machine: MachineId) -> Seat {
+        let named = self.roster.member(machine).and_then(|member| member.switch);
+        let switch = named.or_else(|| self.switches.get(&machine).copied());
+        Seat { switch, is_slow: self.roster.is_slow(machine) }
+    }
+}
+
 struct Round {
     spread: Spread,
     due: Due,
     last_ask: u64,
-    /// Each reader's latest ask, and where its answer goes.
-    asks: HashMap<MachineId, (u64, Option<oneshot::Sender<Response>>)>,
+    /// Those by which the spread's seats were last brought up to date.
+    switches: Arc<Switches>,
+    /// Each reader's latest ask, and where its answer and the length of its lease go.
+    asks: HashMap<MachineId, (u64, Option<Reply>)>,
     obtaining: Option<AbortOnDropHandle<()>>,
 }
 
@@ -46,9 +64,9 @@ impl Swarm {
         (id, due, tried): (BlockId, Due, Vec<MachineId>),
         responder: Responder<Peers>,
     ) -> impl Future<Output = ()> + use<> {
-        let mut holders: std::collections::BTreeSet<_> =
-            self.0.upkeep.holders(id).into_iter().collect();
+        let (mut holders, seating) = (self.0.upkeep.holders(id), self.seating());
         holders.extend(self.has(id).then(|| self.id()));
+        let holders = holders.into_iter().map(|holder| (holder, seating.of(holder))).collect();
         let (reply, answer) = oneshot::channel();
         let ask = {
             let mut keeper = self.0.keeper.0.lock();
@@ -56,7 +74,7 @@ impl Swarm {
             round.due = if round.spread.is_idle() { due } else { round.due.min(due) };
             round.asks.insert(reader, (ask, Some(reply)));
             round.spread.handle_listed(Instant::now(), holders);
-            round.spread.handle_ask(reader, tried);
+            round.spread.handle_ask(reader, seating.of(reader), tried);
             self.advance(id, round);
             ask
         };
@@ -66,15 +84,18 @@ impl Swarm {
             tokio::select! {
                 answer = answer => {
                     // A later ask displaces this one, but may be a stale one from an old connection.
-                    responder.finish(answer.unwrap_or(Response::No), Bytes::new(), Priority::Waiting);
-                    tokio::time::sleep(LEASE).await;
+                    let (answer, lease) = answer.unwrap_or((Response::No, Duration::ZERO));
+                    responder.finish(answer, Bytes::new(), Priority::Waiting);
+                    tokio::time::sleep(lease).await;
                 }
                 () = responder.cancelled() => {}
             }
             swarm.update_round(id, |round| {
                 if round.asks.get(&reader).is_some_and(|(latest, _)| *latest == ask) {
                     round.asks.remove(&reader);
-                    round.spread.handle_gone(reader);
+                    if round.spread.handle_lease_ended(reader) == Some(swarm.id()) {
+                        swarm.0.port.doubt();
+                    }
                 }
             });
         }
@@ -88,8 +109,13 @@ impl Swarm {
         self.update_round(id, |round| {
             // It waits no longer, yet an ask of its own may be open: that of a newer search.
             round.answer(holder, Response::No);
-            round.spread.handle_got(Instant::now(), holder, block_bytes);
+            let seat = self.seating().of(holder);
+            round.spread.handle_got(Instant::now(), holder, seat, block_bytes);
         });
+    }
+
+    fn seating(&self) -> Seating {
+        Seating { roster: self.0.office.roster(), switches: self.0.office.learnt_switches() }
     }
 
     fn update_round(&self, id: BlockId, change: impl FnOnce(&mut Round)) {
@@ -100,15 +126,20 @@ impl Swarm {
     }
 
     fn advance(&self, id: BlockId, round: &mut Round) {
+        let seating = self.seating();
+        if !Arc::ptr_eq(&round.switches, &seating.switches) {
+            round.switches = seating.switches.clone();
+            round.spread.handle_switches(|machine| seating.of(machine).switch);
+        }
         while let Some(step) = round.spread.poll_step() {
             match step {
-                Step::Pair { reader, source } => match self.0.office.roster().member(source) {
+                Step::Pair { reader, source } => match seating.roster.member(source) {
                     Some(source) => {
                         let was_pulled = self.0.traffic.was_just_pulled(id);
                         round.answer(reader, Response::naming(source.into(), was_pulled))
                     }
                     // Gossip has not heard of this source yet, or has just lost it.
-                    None => round.spread.handle_ask(reader, vec![source]),
+                    None => round.spread.handle_ask(reader, seating.of(reader), vec![source]),
                 },
                 Step::Refuse(reader) => round.answer(reader, Response::No),
                 Step::Obtain => round.obtaining = Some(self.obtain(id, round.due)),
@@ -146,6 +177,7 @@ impl Rounds {
             spread: Spread::new(id, keeper),
             due: Due::Warming,
             last_ask: 0,
+            switches: Arc::default(),
             asks: HashMap::new(),
             obtaining: None,
         });
@@ -158,7 +190,7 @@ impl Round {
     fn answer(&mut self, reader: MachineId, answer: Response) {
         if let Some(reply) = self.asks.get_mut(&reader).and_then(|(_, reply)| reply.take()) {
             // The reader may have just gone, which its own task reports.
-            let _ = reply.send(answer);
+            let _ = reply.send((answer, self.spread.lease()));
         }
     }
 }

@@ -10,6 +10,7 @@ mod fetch;
 mod find;
 mod keeper;
 mod links;
+mod port;
 mod presence;
 mod protocol;
 mod recent;
@@ -59,6 +60,7 @@ struct Shared {
     shelf: Arc<shelf::Shelf>,
     flights: Arc<fetch::Flights>,
     transfers: transfers::Transfers,
+    port: port::Port,
     intents: canvass::Intents,
     keeper: keeper::Keeper,
     tenure: presence::Tenure,
@@ -73,6 +75,7 @@ impl Swarm {
     pub fn start(parts: Parts) -> Result<Self, rushes_wire::Error> {
         let Parts { identity, listen, cache, office, store, settings } = parts;
         let server = Server::bind(listen, &identity)?;
+        let is_weight_fixed = settings.is_weight_fixed;
         let swarm = Self(Arc::new(Shared {
             links: links::Links::new(identity, office.clone()),
             upkeep: Upkeep::new(&office, settings),
@@ -81,6 +84,7 @@ impl Swarm {
             shelf: shelf::Shelf::new(cache),
             flights: Arc::default(),
             transfers: transfers::Transfers::default(),
+            port: port::Port::default(),
             intents: canvass::Intents::default(),
             keeper: keeper::Keeper::default(),
             tenure: presence::Tenure::default(),
@@ -98,6 +102,9 @@ impl Swarm {
         swarm.spawn(swarm.clone().follow_roster());
         swarm.spawn(swarm.clone().follow_outages());
         swarm.spawn(swarm.clone().follow_stalls());
+        if !is_weight_fixed {
+            swarm.spawn(swarm.clone().follow_port());
+        }
         swarm.start_upkeep();
         Ok(swarm)
     }

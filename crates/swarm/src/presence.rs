@@ -66,8 +66,8 @@ impl Swarm {
         loop {
             let roster = rosters.borrow_and_update().clone();
             let was = std::mem::replace(&mut me, roster.member(self.id()).copied());
-            // The office had given it up for dead.
-            if was.is_some() && was != me {
+            // The office had given it up for dead, unless it has only changed speed.
+            if was.is_some_and(|was| Some(was) != me && was.is_slow == roster.is_slow(was.id)) {
                 self.handle_return(Some(Instant::now()));
             }
             self.0.tenure.current().push_back((Instant::now(), roster.clone()));

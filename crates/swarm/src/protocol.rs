@@ -56,6 +56,8 @@ pub(crate) enum Request {
     Upkeep(upkeep::Request),
     /// The sender has been cut off or stalled, and can be counted on again.
     Back,
+    /// How fast is your port? Any payload is there only to be timed.
+    PortRate,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +78,10 @@ pub(crate) enum Response {
     Upkeep(upkeep::Response),
     /// This machine is pulling the block, or is about to. `Ask` it.
     Coming,
+    /// 0 if it has not been measured.
+    PortRate {
+        bytes_per_s: u64,
+    },
 }
 
 impl Response {

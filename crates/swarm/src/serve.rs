@@ -41,6 +41,9 @@ impl Swarm {
             Request::Got { id, block_bytes } => self.handle_got(id, peer.id, block_bytes),
             Request::Has { id } => answer(responder, self.handle_canvass(peer.id, id)),
             Request::Ping => answer(responder, Response::Yes),
+            Request::PortRate => {
+                answer(responder, Response::PortRate { bytes_per_s: self.0.port.bytes_per_s() });
+            }
             Request::Back => {
                 self.0.links.forgive(peer.id);
                 self.0.transfers.forgive(peer.id);

@@ -65,6 +65,7 @@ impl Rig {
             listen,
             advertise: listen,
             weight: 1,
+            switch: None,
             disk: DiskId(identity.id().0),
             gossip_key: [2; 32],
             peers_file: self.folder.path().join(format!("{}.peers", identity.id())),

@@ -10,7 +10,7 @@ use rushes_format::MachineId;
 use rushes_wire::Gate;
 
 use crate::Swarm;
-use crate::rules::search::is_own_fault;
+use crate::rules::search::{MIN_WITNESSES, is_own_fault};
 
 /// Enough to fill a port. More would only slow the block that a program needs first.
 const PATIENT_GETS_AT_ONCE: usize = 6;
@@ -19,10 +19,29 @@ const PATIENT_GETS_AT_ONCE: usize = 6;
 /// pulling blocks that somebody else must then pull again.
 const PASS_OVER_TIME: Duration = Duration::from_secs(5);
 
+/// A smaller block's time says more of the round trip than of the rate.
+const MIN_TIMED_BYTES: usize = 128 << 10;
+/// Transfers that take this many times the best seen have a queue in their way.
+const CONGESTED_FACTOR: f64 = 5.0;
+const REPORT_INTERVAL: Duration = Duration::from_millis(50);
+/// How long one slow transfer is evidence of a slow LAN.
+const WITNESS_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct Pace {
+    /// In seconds a byte: the least seen, and a moving average.
+    best: Option<f64>,
+    lately: f64,
+    reported_at: Option<Instant>,
+    /// Peers that were slow though not silent: when, and how long they had taken.
+    witnesses: HashMap<MachineId, (Instant, Duration)>,
+}
+
 pub(crate) struct Transfers {
     pub patient_turns: Gate,
     /// A moving average of how long a `Get` takes.
     usual_micros: AtomicU64,
+    pace: Mutex<Pace>,
     overdue_at: Mutex<HashMap<MachineId, Instant>>,
     unheard_since: Mutex<Option<Instant>>,
 }
@@ -32,6 +51,7 @@ impl Default for Transfers {
         Self {
             patient_turns: Gate::new(PATIENT_GETS_AT_ONCE),
             usual_micros: AtomicU64::new(0),
+            pace: Mutex::default(),
             overdue_at: Mutex::default(),
             unheard_since: Mutex::default(),
         }
@@ -39,12 +59,23 @@ impl Default for Transfers {
 }
 
 impl Transfers {
+    /// How long a `Get` takes now. The average alone would learn of a full LAN too late, because
+    /// only finished transfers feed it.
     pub fn usual(&self) -> Duration {
+        let mut pace = self.pace.lock();
+        pace.witnesses.retain(|_, (at, _)| at.elapsed() < WITNESS_TIME);
+        let mut times: Vec<Duration> = pace.witnesses.values().map(|(_, took)| *took).collect();
+        times.sort();
+        let witnessed = times.iter().rev().nth(MIN_WITNESSES - 1);
+        self.average().max(witnessed.copied().unwrap_or_default())
+    }
+
+    fn average(&self) -> Duration {
         Duration::from_micros(self.usual_micros.load(Relaxed))
     }
 
     pub fn record(&self, took: Duration) {
-        self.usual_micros.store(((self.usual() * 7 + took) / 8).as_micros() as u64, Relaxed);
+        self.usual_micros.store(((self.average() * 7 + took) / 8).as_micros() as u64, Relaxed);
     }
 
     pub fn pass_over(&self, peer: MachineId) {
@@ -71,6 +102,35 @@ impl Transfers {
 }
 
 impl Swarm {
+    /// `took` leaves out any wait for a turn.
+    pub(crate) fn time_transfer(&self, bytes: usize, took: Duration) {
+        if bytes >= MIN_TIMED_BYTES {
+            let mut pace = self.0.transfers.pace.lock();
+            let this = took.as_secs_f64() / bytes as f64;
+            let best = *pace.best.get_or_insert(this);
+            (pace.best, pace.lately) = (Some(best.min(this)), (3.0 * pace.lately + this) / 4.0);
+            if pace.lately > CONGESTED_FACTOR * best {
+                self.report_congestion(&mut pace);
+            }
+        }
+    }
+
+    /// A peer that answers probes is taking far longer than usual to send a block.
+    pub(crate) fn handle_slow_source(&self, peer: MachineId, taken: Duration) {
+        if !self.0.office.roster().is_slow(peer) {
+            let mut pace = self.0.transfers.pace.lock();
+            pace.witnesses.insert(peer, (Instant::now(), taken));
+            self.report_congestion(&mut pace);
+        }
+    }
+
+    fn report_congestion(&self, pace: &mut Pace) {
+        if pace.reported_at.is_none_or(|at| at.elapsed() >= REPORT_INTERVAL) {
+            pace.reported_at = Some(Instant::now());
+            self.0.office.report_slow_transfers();
+        }
+    }
+
     /// The keepers that this machine does not count on for now.
     pub(crate) fn passed_over(&self) -> Vec<MachineId> {
         let mut overdue_at = self.0.transfers.overdue_at.lock();

@@ -20,6 +20,7 @@ const RTT_WORD: usize = 17;
 const WINDOW_SEGMENTS_WORD: usize = 20;
 const PACING_RATE_WORD: usize = 26;
 const MIN_RTT_WORD: usize = 37;
+const DELIVERY_RATE_WORD: usize = 40;
 const RESENT_BYTES_WORD: usize = 52;
 const RECEIVER_WINDOW_WORD: usize = 57;
 
@@ -30,6 +31,8 @@ pub struct RoundTrip {
     pub minimum: Duration,
     /// How much TCP will send in one round trip, by both ends' windows and its pacing.
     pub window_bytes: u64,
+    /// The rate at which the other end last acknowledged what this one sent.
+    pub delivered_bytes_per_s: u64,
     /// Since the connection opened. It wraps.
     pub resent_bytes: u32,
 }
@@ -79,6 +82,7 @@ impl Gauge {
         Some(RoundTrip {
             smoothed: micros(RTT_WORD),
             minimum: micros(MIN_RTT_WORD),
+            delivered_bytes_per_s: word(DELIVERY_RATE_WORD) | word(DELIVERY_RATE_WORD + 1) << 32,
             resent_bytes: info[RESENT_BYTES_WORD],
             window_bytes: paced_bytes
                 .min(2 * word(WINDOW_SEGMENTS_WORD) * word(SEGMENT_BYTES_WORD))

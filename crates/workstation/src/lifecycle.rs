@@ -37,6 +37,8 @@ pub struct Config {
     pub cache_folder: PathBuf,
     /// This machine's share of its office's copies. By default it follows the cache's size.
     pub weight: Option<u32>,
+    /// The name of its switch. By default the office learns who is near.
+    pub switch: Option<String>,
     pub auto_warm: bool,
     pub drive: rushes_drive::Settings,
     pub swarm: rushes_swarm::Settings,

@@ -8,7 +8,7 @@ use anyhow::Context;
 use futures::future::join_all;
 use rushes_cache::Cache;
 use rushes_hub_api::{ADDRESS_CHECK_INTERVAL, Contact, Enrolment, Roster};
-use rushes_office::{Office, OfficeConfig, weight_for_cache};
+use rushes_office::{Office, OfficeConfig, Switch, weight_for_cache};
 use rushes_store::StoreClient;
 use rushes_swarm::Swarm;
 use rushes_wire::Identity;
@@ -39,6 +39,7 @@ pub(crate) fn join_swarm(
         // The drive must not wait for DNS, or for a network. `follow_address` puts this right.
         advertise: last_address.unwrap_or(*listen),
         weight: config.weight.unwrap_or_else(|| weight_for_cache(config.cache_bytes)),
+        switch: config.switch.as_deref().map(Switch::named),
         disk: cache.disk_id(),
         gossip_key: secrets.gossip.0,
         peers_file: folder.join("peers"),

@@ -62,7 +62,15 @@ pub fn start(world: &Rc<World>, at: usize) {
     trace!(world, "{id:?} joins");
     machine.id.set(Some(id));
     let (address, generation) = (([127, 0, 0, 1], 1).into(), world.next_number());
-    let me = Member { id, address, weight: machine.weight, disk: DiskId(id.0), generation };
+    let me = Member {
+        id,
+        address,
+        weight: machine.weight,
+        disk: DiskId(id.0),
+        generation,
+        is_slow: false,
+        switch: None,
+    };
     world.change_members(|members| {
         members.retain(|member| member.id != id);
         members.push(me);

@@ -23,12 +23,15 @@ const MIN_SLOW_TRANSFER: Duration = Duration::from_millis(80);
 /// Multiples of this machine's usual transfer time, so that a busy LAN is not taken for a bad peer.
 const SLOW_TRANSFER_FACTOR: u32 = 3;
 const OVERDUE_TRANSFER_FACTOR: u32 = 20;
+/// While transfers usually take longer than this, each silence may last longer in proportion.
+const CALM_TRANSFER: Duration = Duration::from_millis(60);
+const MAX_PATIENCE: f64 = 4.0;
 const PEERS_IN_LINE: usize = 2;
 /// Also bounds the list that an `Ask` carries.
 pub const MAX_SOURCES_TRIED: usize = 16;
 const MAX_CANVASSES: usize = 16;
 /// Fewer machines than this may well fail together by chance.
-const MIN_WITNESSES: usize = 3;
+pub const MIN_WITNESSES: usize = 3;
 
 /// Whether so many of its peers seem silent or slow that the fault is more likely this machine's.
 pub fn is_own_fault(failing_count: usize, peer_count: usize) -> bool {
@@ -185,6 +188,8 @@ impl Search {
         mut silence: impl FnMut(MachineId) -> Duration,
     ) -> Vec<Attempt> {
         let mut slowed = Vec::new();
+        // A full LAN drops packets, and TCP's pauses after that are no fault of the peer's.
+        let patience = usual_transfer.div_duration_f64(CALM_TRANSFER).clamp(1.0, MAX_PATIENCE);
         self.running.retain(|attempt, (started, pace)| {
             let (silent_for, transferring_for) = match *attempt {
                 // A keeper that answers probes is pulling, however long the uplink takes.
@@ -192,6 +197,7 @@ impl Search {
                 Attempt::Get(source) => (silence(source), now - *started),
                 Attempt::Canvass | Attempt::Pull => return true,
             };
+            let silent_for = silent_for.div_f64(patience);
             let exceeds = |silence, factor| {
                 let floor = MIN_SLOW_TRANSFER * factor / SLOW_TRANSFER_FACTOR;
                 silent_for > silence || transferring_for > floor.max(usual_transfer * factor)

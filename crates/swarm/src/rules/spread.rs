@@ -5,12 +5,16 @@
 //! served in a few rounds, and nobody uploads the block more than a few times. Only confirmed
 //! holders are named, so no reader ever waits on another reader's fetch.
 //!
+//! One reader on each switch brings the block over its trunk, and the others there wait for it. A
+//! slow machine is served last, and named only if nobody else has the block.
+//!
 //! Pure. After any `handle_*` call, call `poll_step` until it returns nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rushes_format::{BlockId, MachineId};
+use rushes_office::Switch;
 
 /// Two at once keeps a port busy across the gap between one transfer and the next.
 const MAX_SERVING: u32 = 2;
@@ -20,6 +24,17 @@ const FAIR_SERVES: u32 = 3;
 const SMALL_BLOCK_BYTES: usize = 160 * 1024;
 /// A reader has a block in memory for about this long. After that it counts only if it is listed.
 const UNLISTED_TIME: Duration = Duration::from_secs(2);
+/// How long a reader may occupy its source before the source is offered to another. It doubles
+/// while transfers overrun it, because more of them would only slow a full link further.
+const LEASE: Duration = Duration::from_millis(40);
+const MAX_LEASE_DOUBLINGS: u32 = 4;
+
+/// Where a machine sits in the office's network, as far as the keeper knows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Seat {
+    pub switch: Option<Switch>,
+    pub is_slow: bool,
+}
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
@@ -35,11 +50,21 @@ pub enum Step {
 
 #[derive(Default)]
 struct Source {
+    seat: Seat,
     serving: u32,
     served: u32,
     failed: bool,
     got_at: Option<Instant>,
 }
+
+struct Waiter {
+    seat: Seat,
+    tried: Vec<MachineId>,
+}
+
+/// Slow machines last, and otherwise by lot, not by arrival: the same machines tend to ask first,
+/// and the first served serve most.
+type Turn = (bool, u64, MachineId);
 
 pub struct Spread {
     block: BlockId,
@@ -47,9 +72,10 @@ pub struct Spread {
     small: bool,
     obtaining: bool,
     sources: BTreeMap<MachineId, Source>,
-    /// By lot, not by arrival: the same machines tend to ask first, and the first served serve most.
-    waiting: BTreeMap<(u64, MachineId), Vec<MachineId>>,
-    receiving_from: BTreeMap<MachineId, MachineId>,
+    waiting: BTreeMap<Turn, Waiter>,
+    /// Each reader's source, and its own seat.
+    receiving: BTreeMap<MachineId, (MachineId, Seat)>,
+    overruns: u32,
 }
 
 impl Spread {
@@ -61,77 +87,130 @@ impl Spread {
             obtaining: false,
             sources: BTreeMap::new(),
             waiting: BTreeMap::new(),
-            receiving_from: BTreeMap::new(),
+            receiving: BTreeMap::new(),
+            overruns: 0,
         }
     }
 
     /// Who the directory says holds the block now. Being listed does not clear a failure.
-    pub fn handle_listed(&mut self, now: Instant, holders: BTreeSet<MachineId>) {
+    pub fn handle_listed(&mut self, now: Instant, holders: BTreeMap<MachineId, Seat>) {
         self.sources.retain(|machine, source| {
             let is_fresh = source.got_at.is_some_and(|got_at| now - got_at < UNLISTED_TIME);
-            is_fresh || source.serving > 0 || holders.contains(machine)
+            is_fresh || source.serving > 0 || holders.contains_key(machine)
         });
-        holders.into_iter().for_each(|holder| _ = self.sources.entry(holder).or_default());
+        for (holder, seat) in holders {
+            self.sources.entry(holder).or_default().seat = seat;
+        }
+    }
+
+    /// A reader may have asked long ago, before anyone knew its switch.
+    pub fn handle_switches(&mut self, switch_of: impl Fn(MachineId) -> Option<Switch>) {
+        let sources = self.sources.iter_mut().map(|(id, source)| (id, &mut source.seat));
+        let waiting = self.waiting.iter_mut().map(|((.., id), waiter)| (id, &mut waiter.seat));
+        let receiving = self.receiving.iter_mut().map(|(id, (_, seat))| (id, seat));
+        sources.chain(waiting).chain(receiving).for_each(|(id, seat)| seat.switch = switch_of(*id));
     }
 
     /// `tried` are the sources that have already failed this reader or been slow for it.
-    pub fn handle_ask(&mut self, reader: MachineId, tried: Vec<MachineId>) {
+    pub fn handle_ask(&mut self, reader: MachineId, seat: Seat, tried: Vec<MachineId>) {
         self.handle_gone(reader);
         for machine in tried.iter().chain([&reader]) {
             self.sources.entry(*machine).and_modify(|source| source.failed = true);
         }
-        self.waiting.insert((lot(self.block, reader), reader), tried);
+        self.waiting.insert(self.key(reader, seat.is_slow), Waiter { seat, tried });
     }
 
     /// A machine has just verified the block.
-    pub fn handle_got(&mut self, now: Instant, holder: MachineId, block_bytes: usize) {
+    pub fn handle_got(&mut self, now: Instant, holder: MachineId, seat: Seat, block_bytes: usize) {
         self.handle_gone(holder);
+        self.overruns = self.overruns.saturating_sub(1);
         self.small = block_bytes <= SMALL_BLOCK_BYTES;
         self.obtaining &= holder != self.keeper;
         let source = self.sources.entry(holder).or_default();
-        (source.failed, source.got_at) = (false, Some(now));
+        (source.seat, source.failed, source.got_at) = (seat, false, Some(now));
     }
 
     /// The keeper's own fetch failed. Returns the readers to tell.
     pub fn handle_unobtainable(&mut self) -> Vec<MachineId> {
         self.obtaining = false;
-        std::mem::take(&mut self.waiting).into_keys().map(|(_, reader)| reader).collect()
+        std::mem::take(&mut self.waiting).into_keys().map(|(.., reader)| reader).collect()
     }
 
-    /// The reader has stopped asking, or has taken so long that its source should serve others.
-    pub fn handle_gone(&mut self, reader: MachineId) {
-        self.waiting.remove(&(lot(self.block, reader), reader));
-        if let Some(source) = self.receiving_from.remove(&reader) {
+    /// The reader has stopped asking, or its lease has ended. Returns its source, if it is still receiving.
+    pub fn handle_lease_ended(&mut self, reader: MachineId) -> Option<MachineId> {
+        let source = self.receiving.get(&reader).map(|(source, _)| *source);
+        self.overruns += u32::from(source.is_some());
+        self.handle_gone(reader);
+        source
+    }
+
+    fn handle_gone(&mut self, reader: MachineId) {
+        for is_slow in [false, true] {
+            self.waiting.remove(&self.key(reader, is_slow));
+        }
+        if let Some((source, _)) = self.receiving.remove(&reader) {
             self.sources.entry(source).and_modify(|source| source.serving -= 1);
         }
     }
 
     pub fn poll_step(&mut self) -> Option<Step> {
-        let Some((&key, tried)) = self.waiting.first_key_value() else {
-            self.obtaining = false;
-            return None;
+        self.obtaining &= !self.waiting.is_empty();
+        // Readers of one switch that have tried nobody would all be given the same answer.
+        let mut held_up = Vec::new();
+        let mut waiting = self.waiting.iter();
+        let (key, step) = loop {
+            let (&key, Waiter { seat, tried }) = waiting.next()?;
+            if tried.is_empty() && held_up.contains(&seat.switch) {
+                continue;
+            }
+            match self.choose(key.2, *seat, tried) {
+                Some(Step::Obtain) if self.obtaining => {}
+                Some(step) => break (key, step),
+                None => {}
+            }
+            held_up.extend(tried.is_empty().then_some(seat.switch));
         };
-        let reader = key.1;
-        let usable = || {
-            let sources = self.sources.iter();
-            sources.filter(|(machine, source)| !source.failed && !tried.contains(machine))
-        };
-        let step = if usable().next().is_some() {
-            let (&machine, _) = usable()
-                .filter(|(_, source)| self.is_free(source))
-                .min_by_key(|(machine, source)| (source.served, lot(self.block, **machine)))?;
-            let source = self.sources.entry(machine).or_default();
+        if step == Step::Obtain {
+            self.obtaining = true;
+        } else if let (Some(waiter), Step::Pair { reader, source }) =
+            (self.waiting.remove(&key), &step)
+        {
+            self.receiving.insert(*reader, (*source, waiter.seat));
+            let source = self.sources.entry(*source).or_default();
             source.serving += 1;
             source.served += 1;
-            self.receiving_from.insert(reader, machine);
-            Step::Pair { reader, source: machine }
-        } else if tried.contains(&self.keeper) {
-            Step::Refuse(reader)
-        } else {
-            return (!std::mem::replace(&mut self.obtaining, true)).then_some(Step::Obtain);
-        };
-        self.waiting.remove(&key);
+        }
         Some(step)
+    }
+
+    /// `None` if the reader does better to wait for a transfer that is under way.
+    fn choose(&self, reader: MachineId, seat: Seat, tried: &[MachineId]) -> Option<Step> {
+        let is_near = |other: &Seat| seat.switch.is_some() && other.switch == seat.switch;
+        let drawbacks = |other: &Seat| (other.is_slow, !is_near(other));
+        let usable = self.sources.iter();
+        let usable = usable.filter(|(machine, source)| !source.failed && !tried.contains(machine));
+        let Some(best) = usable.clone().map(|(_, source)| drawbacks(&source.seat)).min() else {
+            let is_refused = tried.contains(&self.keeper);
+            return Some(if is_refused { Step::Refuse(reader) } else { Step::Obtain });
+        };
+        let coming = self.receiving.values().map(|(_, seat)| drawbacks(seat)).min();
+        if coming.is_some_and(|coming| coming < best) {
+            return None;
+        }
+        let is_free = |source: &Source| {
+            let at_once = if source.seat.is_slow { 1 } else { MAX_SERVING };
+            self.small && !source.seat.is_slow
+                || source.serving < at_once && (source.served < FAIR_SERVES || coming != Some(best))
+        };
+        let (&source, _) = usable
+            .filter(|(_, source)| drawbacks(&source.seat) == best && is_free(source))
+            .min_by_key(|(machine, source)| (source.served, lot(self.block, **machine)))?;
+        Some(Step::Pair { reader, source })
+    }
+
+    /// How long a reader that is paired now may occupy its source.
+    pub fn lease(&self) -> Duration {
+        LEASE * (1 << self.overruns.min(MAX_LEASE_DOUBLINGS))
     }
 
     /// Whether anybody still waits for the fetch that `Step::Obtain` asked for.
@@ -140,13 +219,11 @@ impl Spread {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.receiving_from.is_empty()
+        self.waiting.is_empty() && self.receiving.is_empty()
     }
 
-    fn is_free(&self, source: &Source) -> bool {
-        self.small
-            || source.serving < MAX_SERVING
-                && (source.served < FAIR_SERVES || self.receiving_from.is_empty())
+    fn key(&self, reader: MachineId, is_slow: bool) -> Turn {
+        (is_slow, lot(self.block, reader), reader)
     }
 }
 
@@ -162,6 +239,7 @@ mod tests {
     use super::*;
 
     const KEEPER: MachineId = MachineId(1000);
+    const ANY: Seat = Seat { switch: None, is_slow: false };
     const MIB: usize = 1 << 20;
 
     fn block(number: u64) -> BlockId {
@@ -179,16 +257,16 @@ mod tests {
             let keeper = MachineId(number % 80);
             let mut spread = Spread::new(block(number), keeper);
             let readers = (0..80).map(MachineId).filter(|reader| *reader != keeper);
-            readers.for_each(|reader| spread.handle_ask(reader, vec![]));
+            readers.for_each(|reader| spread.handle_ask(reader, ANY, vec![]));
             assert_eq!(steps(&mut spread), [Step::Obtain]);
-            spread.handle_got(now, keeper, MIB);
+            spread.handle_got(now, keeper, ANY, MIB);
             let mut rounds = 0;
             while !spread.is_idle() {
                 rounds += 1;
                 for step in steps(&mut spread) {
                     let Step::Pair { reader, source } = step else { panic!("a source exists") };
                     *uploads.entry(source).or_default() += 1;
-                    spread.handle_got(now, reader, MIB);
+                    spread.handle_got(now, reader, ANY, MIB);
                 }
             }
             assert!(rounds <= 5, "{rounds} rounds");
@@ -200,10 +278,10 @@ mod tests {
     #[test]
     fn a_failed_source_is_not_named_again_though_it_is_listed() {
         let (mut spread, now) = (Spread::new(block(0), KEEPER), Instant::now());
-        spread.handle_listed(now, [MachineId(9)].into());
-        spread.handle_ask(MachineId(1), vec![MachineId(9)]);
-        spread.handle_listed(now, [MachineId(9)].into());
-        spread.handle_ask(MachineId(2), vec![]);
+        spread.handle_listed(now, [(MachineId(9), ANY)].into());
+        spread.handle_ask(MachineId(1), ANY, vec![MachineId(9)]);
+        spread.handle_listed(now, [(MachineId(9), ANY)].into());
+        spread.handle_ask(MachineId(2), ANY, vec![]);
         assert_eq!(steps(&mut spread), [Step::Obtain]);
         assert_eq!(spread.handle_unobtainable().len(), 2);
     }
@@ -211,17 +289,17 @@ mod tests {
     #[test]
     fn a_reader_that_has_evicted_the_block_stops_being_named() {
         let (mut spread, now) = (Spread::new(block(0), KEEPER), Instant::now());
-        spread.handle_got(now, MachineId(1), MIB);
-        spread.handle_listed(now + UNLISTED_TIME, [MachineId(9)].into());
-        spread.handle_ask(MachineId(2), vec![]);
+        spread.handle_got(now, MachineId(1), ANY, MIB);
+        spread.handle_listed(now + UNLISTED_TIME, [(MachineId(9), ANY)].into());
+        spread.handle_ask(MachineId(2), ANY, vec![]);
         assert_eq!(steps(&mut spread), [Step::Pair { reader: MachineId(2), source: MachineId(9) }]);
     }
 
     #[test]
     fn readers_that_vanish_do_not_strand_the_rest() {
         let mut spread = Spread::new(block(0), KEEPER);
-        spread.handle_got(Instant::now(), KEEPER, MIB);
-        (0..20).for_each(|reader| spread.handle_ask(MachineId(reader), vec![]));
+        spread.handle_got(Instant::now(), KEEPER, ANY, MIB);
+        (0..20).for_each(|reader| spread.handle_ask(MachineId(reader), ANY, vec![]));
         let mut paired = 0;
         while !spread.is_idle() {
             let round = steps(&mut spread);

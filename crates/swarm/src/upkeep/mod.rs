@@ -48,6 +48,8 @@ const MAX_HAND_OVER_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
+    /// The operator chose this machine's weight, so a slow port does not lessen it.
+    pub is_weight_fixed: bool,
     /// Whether large saves may commit on the word of three office machines.
     pub lan_first: bool,
     /// For saves and archiving, over the uplink.

@@ -38,7 +38,15 @@ impl Office {
     fn start(&mut self, number: u64, weight: u32, held: BTreeMap<BlockId, Standing>) {
         let (id, generation) = (MachineId(number), self.now.as_millis() as u64);
         let address = ([127, 0, 0, 1], 1).into();
-        let me = Member { id, address, weight, disk: DiskId(number), generation };
+        let me = Member {
+            id,
+            address,
+            weight,
+            disk: DiskId(number),
+            generation,
+            is_slow: false,
+            switch: None,
+        };
         let alone = Arc::new(Roster::new(vec![me]));
         let directory = Directory::new(id, alone.clone(), self.now);
         let machine =

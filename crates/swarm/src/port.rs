@@ -1,0 +1,122 @@
+//! Finds out whether this machine's port is far slower than the office's others, and says so.
+//!
+//! It times a sample on joining, when a block that it serves is late, and now and then while it is
+//! slow. The kernel does the timing, so a busy processor is not taken for a slow port.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use rand::seq::IteratorRandom;
+use rushes_wire::Priority;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::Swarm;
+use crate::protocol::{Contact, Request, Response};
+
+/// More than a shaper or an access point lets through in one burst.
+static SAMPLE: [u8; 256 << 10] = [0; _];
+/// A slow port need not finish the sample to show its rate.
+const SAMPLE_TIME: Duration = Duration::from_millis(80);
+const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+/// A port that sends a block in 20 ms delays nobody, whatever the others can do.
+const AMPLE_BYTES_PER_S: u64 = 50_000_000;
+/// So that 1 GbE among 10 GbE keeps its share.
+const SLOW_DIVISOR: u64 = 16;
+/// The first sample may have gone to a slow peer, or over a full trunk.
+const SECOND_OPINIONS: usize = 2;
+const PEERS_COMPARED: usize = 7;
+/// The pause after a test doubles for as long as the verdict stays the same.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Port {
+    /// By the last test; 0 before the first.
+    bytes_per_s: AtomicU64,
+    doubted: Notify,
+}
+
+impl Port {
+    pub fn bytes_per_s(&self) -> u64 {
+        self.bytes_per_s.load(Relaxed)
+    }
+
+    pub fn doubt(&self) {
+        self.doubted.notify_one();
+    }
+}
+
+impl Swarm {
+    pub(crate) async fn follow_port(self) {
+        let (mut is_slow, mut pause) = (false, SHORTEST_PAUSE);
+        loop {
+            let _ = self.0.office.watch().wait_for(|roster| roster.members().len() > 1).await;
+            let verdict = self.is_port_slow(is_slow).await;
+            if verdict == Some(!is_slow) {
+                (is_slow, pause) = (!is_slow, SHORTEST_PAUSE);
+                let mbit_per_s = self.0.port.bytes_per_s() * 8 / 1_000_000;
+                tracing::info!(is_slow, mbit_per_s, "this machine's port has changed speed");
+                self.0.office.set_slow(is_slow).await;
+            }
+            sleep(pause).await;
+            let rested_at = Instant::now();
+            if verdict.is_some() && !is_slow {
+                self.0.port.doubted.notified().await;
+            }
+            let is_fresh_doubt = rested_at.elapsed() > pause;
+            pause = if is_fresh_doubt { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(2 * pause) };
+        }
+    }
+
+    /// `None` if too few peers answer to tell.
+    async fn is_port_slow(&self, was_slow: bool) -> Option<bool> {
+        let roster = self.0.office.roster();
+        let peers = self.peers(&roster).choose_multiple(&mut rand::rng(), PEERS_COMPARED);
+        let first = *peers.iter().choose(&mut rand::rng())?;
+        let mut own = self.time_sample(first).await;
+        if own < AMPLE_BYTES_PER_S {
+            let mut others = join_all(peers.iter().map(|peer| self.ask_port_rate(*peer))).await;
+            others.retain(|rate| *rate > 0);
+            others.sort();
+            // Twice as fast to come back, so that a port near the limit does not flap.
+            let limit = others.get(others.len() / 2).map(|usual| usual / SLOW_DIVISOR);
+            let limit = limit.map(|limit| AMPLE_BYTES_PER_S.min(limit << u32::from(was_slow)));
+            if limit.is_some_and(|limit| own < limit) {
+                let promptest = self.0.office.promptest_peers().await;
+                let promptest = promptest.into_iter().filter_map(|peer| roster.member(peer));
+                for peer in promptest.filter(|peer| !peer.is_slow).take(SECOND_OPINIONS) {
+                    own = own.max(self.time_sample(peer.into()).await);
+                }
+            }
+            self.0.port.bytes_per_s.store(own, Relaxed);
+            return limit.filter(|_| own > 0).map(|limit| own < limit);
+        }
+        self.0.port.bytes_per_s.store(own, Relaxed);
+        Some(false)
+    }
+
+    /// In bytes a second; 0 if the peer is silent.
+    async fn time_sample(&self, peer: Contact) -> u64 {
+        let timing = async {
+            let connection = self.0.links.connect(peer).await.ok()?;
+            let ask = |payload| connection.ask(Request::PortRate, payload, Priority::Streaming);
+            // The kernel's figure for a peer that has gone would be that of an older transfer.
+            ask(Bytes::new()).await.ok()?;
+            let _ = timeout(SAMPLE_TIME, ask(Bytes::from_static(&SAMPLE))).await;
+            Some(connection.round_trip()?.delivered_bytes_per_s)
+        };
+        timeout(ANSWER_PATIENCE, timing).await.ok().flatten().unwrap_or(0)
+    }
+
+    async fn ask_port_rate(&self, peer: Contact) -> u64 {
+        let asking = self.0.links.ask(peer, Request::PortRate, Bytes::new(), Priority::Waiting);
+        match timeout(ANSWER_PATIENCE, asking).await.map(|reply| reply.map(|reply| reply.head)) {
+            Ok(Ok(Response::PortRate { bytes_per_s })) => bytes_per_s,
+            _ => 0,
+        }
+    }
+}
