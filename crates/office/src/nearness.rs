@@ -19,9 +19,11 @@ use crate::datagram::MACHINES_PER_FINDING;
 use crate::roster::split_mix;
 
 /// A port is busy for a block at a time, and a full trunk all the time. Several rounds tell which.
-const ROUNDS: usize = 5;
-const ROUND_SPACING: Duration = Duration::from_millis(15);
-const LAST_ECHO_PATIENCE: Duration = Duration::from_millis(60);
+const ROUNDS: usize = 4;
+const ROUND_SPACING: Duration = Duration::from_millis(12);
+/// After the last round, a survey waits up to this many spacings for most peers to be heard.
+const MAX_WAITS: usize = 20;
+const UNHEARD_DIVISOR: usize = 16;
 /// Less than this is no queue: a third of a megabyte at 10 Gbit/s.
 const MIN_QUEUE: Duration = Duration::from_micros(250);
 /// An echo is late if it takes this fraction of the delay that the far machines show.
@@ -29,15 +31,16 @@ const LATE_DIVISOR: u32 = 5;
 /// If less than this fraction of the office is late, it is their own ports that are full.
 const FAR_SHARE_DIVISOR: usize = 7;
 /// How many machines survey, when every machine of an office reports slow transfers once.
-const SURVEYORS: f64 = 8.0;
+const SURVEYORS: f64 = 16.0;
 /// Each survey heard of makes another less likely, until it has faded.
-const SURVEYS_TO_HALVE_CHANCE: f64 = 6.0;
+const SURVEYS_TO_HALVE_CHANCE: f64 = 4.0;
 const SURVEY_HALF_LIFE: Duration = Duration::from_secs(2);
 /// Time for a finding to drain the queues, before slow transfers mean that it was wrong.
 const TRIAL_TIME: Duration = Duration::from_millis(300);
 /// A survey lumps together the switches whose trunks happen not to be full. So a much larger group
-/// replaces a smaller one only when that is this old.
-const FINER_GROUP_TIME: Duration = Duration::from_secs(3);
+/// replaces a smaller one only when that is this old, or this old if confirmed.
+const FINER_GROUP_TIME: Duration = Duration::from_secs(1);
+const CONFIRMED_GROUP_TIME: Duration = Duration::from_secs(10 * 60);
 
 /// Names a group of machines with no narrow link between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -91,18 +94,37 @@ struct Group {
     switch: Switch,
     count: usize,
     found_at: Duration,
+    /// Two surveys in a row found much the same machines, which busy ports and processors do not cause.
+    is_confirmed: bool,
+}
+
+impl Group {
+    fn replaces(&self, standing: &Self) -> bool {
+        let is_much_larger = |this: &Self, that: &Self| 2 * this.count > 3 * that.count;
+        let time = if standing.is_confirmed { CONFIRMED_GROUP_TIME } else { FINER_GROUP_TIME };
+        if is_much_larger(self, standing) {
+            self.is_confirmed && self.found_at >= standing.found_at + time
+        } else {
+            self.is_confirmed || !standing.is_confirmed || is_much_larger(standing, self)
+        }
+    }
+}
+
+fn is_most(part: usize, whole: usize) -> bool {
+    5 * part >= 4 * whole
 }
 
 struct Survey {
-    began: Duration,
-    rounds_sent: usize,
+    due: Duration,
+    rounds: usize,
     round_trips: BTreeMap<MachineId, [Option<Duration>; ROUNDS]>,
 }
 
 pub(crate) struct Nearness {
     me: MachineId,
     rng: SmallRng,
-    groups: BTreeMap<MachineId, Group>,
+    /// Each machine's group, and the last that it was found in.
+    groups: BTreeMap<MachineId, (Group, Group)>,
     has_changed: bool,
     survey: Option<Survey>,
     findings: Option<Vec<MachineId>>,
@@ -128,7 +150,7 @@ impl Nearness {
 
     /// Every machine's switch, if any has changed since this was last asked.
     pub fn poll_switches(&mut self) -> Option<Switches> {
-        let switches = self.groups.iter().map(|(machine, group)| (*machine, group.switch));
+        let switches = self.groups.iter().map(|(machine, (group, _))| (*machine, group.switch));
         std::mem::take(&mut self.has_changed).then(|| switches.collect())
     }
 
@@ -137,11 +159,7 @@ impl Nearness {
     }
 
     pub fn next_timeout(&self) -> Option<Duration> {
-        let Survey { began, rounds_sent, .. } = self.survey.as_ref()?;
-        Some(match *rounds_sent {
-            ROUNDS => *began + ROUND_SPACING * (ROUNDS as u32 - 1) + LAST_ECHO_PATIENCE,
-            sent => *began + ROUND_SPACING * sent as u32,
-        })
+        self.survey.as_ref().map(|survey| survey.due)
     }
 
     /// Each must be [`Sounding::stamped`] as it leaves.
@@ -159,7 +177,7 @@ impl Nearness {
         let damping = 1.0 + self.surveys_heard(now) / SURVEYS_TO_HALVE_CHANCE;
         let chance = SURVEYORS / damping / peers.len().max(1) as f64;
         let is_on_trial =
-            self.groups.get(&self.me).is_some_and(|it| now < it.found_at + TRIAL_TIME);
+            self.groups.get(&self.me).is_some_and(|(it, _)| now < it.found_at + TRIAL_TIME);
         if !is_on_trial && self.rng.random_bool(chance.min(1.0 / damping)) {
             self.begin_survey(peers, now);
         }
@@ -168,7 +186,7 @@ impl Nearness {
     pub fn begin_survey(&mut self, peers: Vec<MachineId>, now: Duration) {
         if self.survey.is_none() {
             let round_trips = peers.into_iter().map(|peer| (peer, [None; ROUNDS])).collect();
-            self.survey = Some(Survey { began: now, rounds_sent: 0, round_trips });
+            self.survey = Some(Survey { due: now, rounds: 0, round_trips });
             self.surveys_heard = (self.surveys_heard(now) + 1.0, now);
         }
     }
@@ -193,25 +211,27 @@ impl Nearness {
                 }
             }
             Sounding::Found { switch, count, machines } => {
-                self.join(&machines, Group { switch, count, found_at: now });
+                self.join(&machines, switch, count, now);
             }
         }
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
-        let Some(due) = self.next_timeout().filter(|due| *due <= now) else { return };
-        let Some(mut survey) = self.survey.take() else { return };
-        if survey.rounds_sent < ROUNDS {
-            let probe =
-                Sounding::Probe { round: survey.rounds_sent as u8, sent_at: Duration::ZERO };
+        let Some(mut survey) = self.survey.take_if(|survey| survey.due <= now) else { return };
+        if survey.rounds < ROUNDS {
+            let probe = Sounding::Probe { round: survey.rounds as u8, sent_at: Duration::ZERO };
             self.outbox.extend(survey.round_trips.keys().map(|peer| (*peer, probe.clone())));
-            // A round that is late must not bunch up with the next.
-            survey.began += now - due;
-            survey.rounds_sent += 1;
-            self.survey = Some(survey);
-            return;
+        } else if survey.has_heard_most() || survey.rounds >= ROUNDS + MAX_WAITS {
+            return self.conclude(&survey, now);
         }
+        (survey.due, survey.rounds) = (now + ROUND_SPACING, survey.rounds + 1);
+        self.survey = Some(survey);
+    }
+
+    fn conclude(&mut self, survey: &Survey, now: Duration) {
         let delays = survey.standing_delays();
+        let micros = || delays.iter().map(|(delay, _)| delay.as_micros()).collect::<Vec<_>>();
+        tracing::trace!(micros = ?micros(), "surveyed");
         if let Some(near) = near_side(&delays) {
             let near: Vec<_> = near.iter().map(|(_, peer)| *peer).chain([self.me]).collect();
             let switch = Switch(near.iter().fold(0, |sum, id| sum ^ split_mix(id.0)));
@@ -221,21 +241,28 @@ impl Nearness {
                 let found = Sounding::Found { switch, count, machines: machines.to_vec() };
                 self.outbox.extend(survey.round_trips.keys().map(|peer| (*peer, found.clone())));
             }
-            self.join(&near, Group { switch, count, found_at: now });
+            self.join(&near, switch, count, now);
         }
         self.findings = Some(delays.iter().map(|(_, peer)| *peer).collect());
     }
 
-    fn join(&mut self, machines: &[MachineId], group: Group) {
-        let is_finer = |known: &Group| {
-            known.count < group.count / 3 * 2 && group.found_at < known.found_at + FINER_GROUP_TIME
-        };
+    /// `machines` may be only some of the `count`.
+    fn join(&mut self, machines: &[MachineId], switch: Switch, count: usize, now: Duration) {
+        let mut votes = BTreeMap::<Switch, usize>::new();
+        for (_, last) in machines.iter().filter_map(|machine| self.groups.get(machine)) {
+            let is_alike = is_most(last.count.min(count), last.count.max(count));
+            *votes.entry(last.switch).or_default() += usize::from(is_alike);
+        }
+        let is_confirmed = votes.values().any(|votes| is_most(*votes, machines.len()));
+        let found = Group { switch, count, found_at: now, is_confirmed };
         for machine in machines {
-            if !self.groups.get(machine).is_some_and(is_finer) {
-                self.groups.insert(*machine, group);
-                self.has_changed = true;
+            let (standing, last) = self.groups.entry(*machine).or_insert((found, found));
+            *last = found;
+            if found.replaces(standing) {
+                *standing = found;
             }
         }
+        self.has_changed = true;
     }
 
     fn surveys_heard(&self, now: Duration) -> f64 {
@@ -245,6 +272,13 @@ impl Nearness {
 }
 
 impl Survey {
+    /// Nearly all, because a peer whose processor is busy may be near. One that is dead is waited for
+    /// in vain, which costs only time.
+    fn has_heard_most(&self) -> bool {
+        let unheard = self.round_trips.values().filter(|trips| trips.iter().flatten().count() < 2);
+        unheard.count() <= self.round_trips.len() / UNHEARD_DIVISOR
+    }
+
     /// For each peer that answered, the delay that all but one of its echoes had at least; in order.
     /// It is counted from each round's best, because this machine's own port delays them all alike.
     fn standing_delays(&self) -> Vec<(Duration, MachineId)> {

@@ -18,16 +18,16 @@ use crate::Swarm;
 use crate::protocol::{Contact, Request, Response};
 
 /// More than a shaper or an access point lets through in one burst.
-static SAMPLE: [u8; 256 << 10] = [0; _];
+static SAMPLE: [u8; 512 << 10] = [0; _];
 /// A slow port need not finish the sample to show its rate.
 const SAMPLE_TIME: Duration = Duration::from_millis(80);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
-/// A port that sends a block in 20 ms delays nobody, whatever the others can do.
-const AMPLE_BYTES_PER_S: u64 = 50_000_000;
+/// A port that sends a block in 35 ms delays nobody, whatever the others can do.
+const AMPLE_BYTES_PER_S: u64 = 30_000_000;
 /// So that 1 GbE among 10 GbE keeps its share.
 const SLOW_DIVISOR: u64 = 16;
 /// The first sample may have gone to a slow peer, or over a full trunk.
-const SECOND_OPINIONS: usize = 2;
+const SECOND_OPINIONS: usize = 3;
 const PEERS_COMPARED: usize = 7;
 /// The pause after a test doubles for as long as the verdict stays the same.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
@@ -56,9 +56,10 @@ impl Swarm {
         loop {
             let _ = self.0.office.watch().wait_for(|roster| roster.members().len() > 1).await;
             let verdict = self.is_port_slow(is_slow).await;
+            let mbit_per_s = self.0.port.bytes_per_s() * 8 / 1_000_000;
+            tracing::debug!(?verdict, mbit_per_s, "timed this machine's port");
             if verdict == Some(!is_slow) {
                 (is_slow, pause) = (!is_slow, SHORTEST_PAUSE);
-                let mbit_per_s = self.0.port.bytes_per_s() * 8 / 1_000_000;
                 tracing::info!(is_slow, mbit_per_s, "this machine's port has changed speed");
                 self.0.office.set_slow(is_slow).await;
             }
