@@ -305,3 +305,6 @@ fn near_side(delays: &[(Duration, MachineId)]) -> Option<&[(Duration, MachineId)
     let near = &delays[..delays.partition_point(|(delay, _)| *delay < limit)];
     (far_delay >= 2 * MIN_QUEUE && !near.is_empty()).then_some(near)
 }
+
+#[cfg(test)]
+mod tests;

@@ -84,7 +84,7 @@ impl Swarm {
             others.retain(|rate| *rate > 0);
             others.sort();
             // Twice as fast to come back, so that a port near the limit does not flap.
-            let limit = others.get(others.len() / 2).map(|usual| usual / SLOW_DIVISOR);
+            let limit = others.get(others.len() / 3).map(|usual| usual / SLOW_DIVISOR);
             let limit = limit.map(|limit| AMPLE_BYTES_PER_S.min(limit << u32::from(was_slow)));
             if limit.is_some_and(|limit| own < limit) {
                 let promptest = self.0.office.promptest_peers().await;

@@ -276,6 +276,29 @@ mod tests {
     }
 
     #[test]
+    fn a_block_enters_each_switch_once_and_a_slow_machine_passes_it_to_nobody() {
+        let seat = |MachineId(number)| Seat {
+            switch: Some(Switch::named(&(number % 4).to_string())),
+            is_slow: number < 8,
+        };
+        for number in 0..64 {
+            let (mut spread, now) = (Spread::new(block(number), KEEPER), Instant::now());
+            (0..80).map(MachineId).for_each(|it| spread.handle_ask(it, seat(it), vec![]));
+            spread.handle_got(now, KEEPER, seat(KEEPER), MIB);
+            let mut crossings = 0;
+            while !spread.is_idle() {
+                for step in steps(&mut spread) {
+                    let Step::Pair { reader, source } = step else { panic!("a source exists") };
+                    assert!(!seat(source).is_slow);
+                    crossings += u32::from(seat(source).switch != seat(reader).switch);
+                    spread.handle_got(now, reader, seat(reader), MIB);
+                }
+            }
+            assert_eq!(crossings, 3);
+        }
+    }
+
+    #[test]
     fn a_failed_source_is_not_named_again_though_it_is_listed() {
         let (mut spread, now) = (Spread::new(block(0), KEEPER), Instant::now());
         spread.handle_listed(now, [(MachineId(9), ANY)].into());
