@@ -45,4 +45,5 @@ mod smb;
 mod stores;
 mod unseen;
 mod vacated;
+mod versions;
 mod warming;
