@@ -7,8 +7,17 @@ use mincdc::{MinCdcHash4, SliceChunker};
 use rushes_format::{Sealer, StudioSecret, VerifiedBlock};
 
 const KIB: usize = 1024;
-const WAYS: [&str; 7] =
-    ["fixed", "fastcdc256", "fastcdc640", "mincdc256", "mincdc512", "mincdc640", "structure"];
+const WAYS: [&str; 9] = [
+    "fixed",
+    "fastcdc256",
+    "fastcdc384",
+    "fastcdc512",
+    "fastcdc640",
+    "mincdc256",
+    "mincdc512",
+    "mincdc640",
+    "structure",
+];
 
 fn lengths(way: &str, bytes: &[u8]) -> Vec<usize> {
     let fast = |min, mean| {
@@ -23,6 +32,8 @@ fn lengths(way: &str, bytes: &[u8]) -> Vec<usize> {
     };
     match way {
         "fastcdc256" => fast(256, 512),
+        "fastcdc384" => fast(384, 512),
+        "fastcdc512" => fast(512, 512),
         "fastcdc640" => fast(640, 640),
         "mincdc256" => least(256),
         "mincdc512" => least(512),
@@ -48,6 +59,21 @@ fn blocks(way: &str, mut bytes: &[u8]) -> (Vec<VerifiedBlock>, f64) {
     (blocks, seconds)
 }
 
+/// How far from an edit the cuts agree again, as a mean over many places, in MiB and up to 16.
+fn until_in_step(way: &str, bytes: &[u8]) -> f64 {
+    let cuts = |from: usize, to: usize| {
+        let lengths = lengths(way, &bytes[from..to]).into_iter();
+        lengths.scan(from, |at, length| Some(*at + length).inspect(|next| *at = *next))
+    };
+    let known: HashSet<usize> = cuts(0, bytes.len()).collect();
+    let (reach, places) = (16 << 20, 100);
+    let distances = (1..=places).map(|place| {
+        let from = (bytes.len() - reach) / places * place + 1;
+        cuts(from, from + reach).find(|cut| known.contains(cut)).map_or(reach, |cut| cut - from)
+    });
+    (distances.sum::<usize>() / places) as f64 / 1048576.0
+}
+
 fn main() {
     let paths: Vec<String> = std::env::args().skip(1).collect();
     let files: Vec<Vec<u8>> = paths.iter().map(|path| std::fs::read(path).unwrap()).collect();
@@ -59,6 +85,9 @@ fn main() {
         let stored: usize = first.iter().map(|block| block.bytes().len()).sum();
         print!("{way:11} {:5.0} KiB a block", size / 1024.0 / first.len() as f64);
         print!(" {:.3} s/GB, {:.3} stored; new:", seconds / size * 1e9, stored as f64 / size);
+        if files.len() == 1 && way != "structure" {
+            print!(" {:.2} MiB until cuts agree", until_in_step(way, &files[0]));
+        }
         for later in &files[1..] {
             let new = blocks(way, later).0.into_iter().filter(|it| !known.contains(&it.id()));
             let bytes: usize = new.map(|block| block.bytes().len()).sum();

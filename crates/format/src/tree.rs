@@ -102,7 +102,13 @@ impl TreeBuilder {
 
     /// Appends a few bytes that the index itself will hold.
     pub fn push_inline(&mut self, bytes: &[u8]) {
-        if !self.inline.is_empty() && self.inline.len() + bytes.len() > MAX_INLINE_ENTRY_BYTES {
+        let is_full = self.inline.len() + bytes.len() > MAX_INLINE_ENTRY_BYTES;
+        // Now and then a node ends early, where the block before says so. A trimmed movie's nodes
+        // then fall into step with the original's, and its sound is not stored again.
+        let last_block = self.levels.first().and_then(|entries| entries.last()?.child());
+        let chance = bytes.len() * 256 / (2 * MAX_INLINE_ENTRY_BYTES);
+        let is_chosen = last_block.is_some_and(|block| usize::from(block.id.0[0]) < chance);
+        if !self.inline.is_empty() && (is_full || is_chosen) {
             self.close(0);
         }
         let target = Target::Inline { at: self.inline.len() as u32 };

@@ -70,7 +70,7 @@ fn revised_reels_move_little(codec: &str, first: &str, rewrapped: &str) {
     for (options, name) in [
         (format!("-ss 0.2 {copy}"), format!("trimmed-{first}")),
         (format!("{copy} -metadata title=Final -movflags +faststart"), "faststart.mov".into()),
-        (copy.clone(), rewrapped.into()),
+        (format!("{copy} -r 25"), rewrapped.into()),
     ] {
         let share = offices.share_moved(&options, &name);
         assert!(share < 0.05, "{share} of {name} moved");
@@ -95,8 +95,8 @@ fn a_frame_with_a_longer_header_moves_only_its_root() {
         let pattern = "--pattern noise:type=uniform 1280x720 3 -d half";
         let render = format!("oiiotool {pattern} --compression {compression} -o {first}");
         assert!(offices.moved_by(&render, &first) > MIB);
-        let moved =
-            offices.moved_by(&format!("oiiotool {first} --attrib note Approved -o {second}"), &second);
+        let moved = offices
+            .moved_by(&format!("oiiotool {first} --attrib note Approved -o {second}"), &second);
         assert!(moved < 128 * KIB, "{moved} bytes of {second} moved");
     }
 }
