@@ -5,6 +5,8 @@
 //! Readers accept any cutting: a header that lies costs sharing, never a byte.
 
 mod frames;
+#[cfg(test)]
+mod tests;
 mod whole;
 
 use std::io;
@@ -19,7 +21,7 @@ pub use whole::{seal_file, seal_source};
 
 /// A cut by content leaves a block at least this long. Blocks cost CPU by their number, but with
 /// less room to choose in, cuts take longer to fall into step again after an edit.
-pub const MIN_CONTENT_BYTES: u64 = 640 << 10;
+pub const MIN_CONTENT_BYTES: u64 = 512 << 10;
 
 /// One cut looks no further ahead than this.
 pub const REACH_BYTES: u64 = DATA_BLOCK_BYTES + frames::SIGNATURE_BYTES;

@@ -18,12 +18,13 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 8] = [
     targets::messages::FRAMES,
     targets::messages::REPLIES,
     targets::messages::TOKENS,
     targets::commands::COMMANDS,
     targets::blocks::BLOCKS,
+    targets::cuts::CUTS,
     targets::journal::QUEUE,
     targets::journal::SNAPSHOTS,
 ];

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rushes_cutter::MIN_CONTENT_BYTES;
-use rushes_format::cut::{DATA_BLOCK_BYTES, HEAD_BYTES, MAX_INLINE_BYTES};
+use rushes_format::cut::{ALWAYS_INLINE_BYTES, DATA_BLOCK_BYTES, HEAD_BYTES, MAX_INLINE_BYTES};
 use rushes_format::{IndexEntry, Target};
 
 use crate::extents::{Extents, Source};
@@ -38,7 +38,8 @@ impl Plan {
     ) -> io::Result<Self> {
         let size = extents.len();
         let mut plan = Self { parts: Vec::new(), is_append: false, position: 0, size };
-        if size <= MAX_INLINE_BYTES {
+        let appended = appended(extents).filter(|_| size > ALWAYS_INLINE_BYTES);
+        if size <= MAX_INLINE_BYTES && appended.is_none() {
             plan.parts.push(Part::Fresh(0..size));
             return Ok(plan);
         }
@@ -75,7 +76,7 @@ impl Plan {
             }
         }
         plan.hole(covered..size);
-        if let Some(appended) = appended(extents) {
+        if let Some(appended) = appended {
             plan.cut_appended(appended, extents);
         }
         plan.fresh_until(size);
@@ -87,7 +88,7 @@ impl Plan {
         self.is_append = true;
         let follows_stored =
             extents.within(start - 1..start).any(|it| matches!(it.source, Source::Stored { .. }));
-        if !follows_stored {
+        if !follows_stored || self.position == 0 {
             self.fresh_until(start);
         }
         let added = self.size - start;
@@ -126,7 +127,8 @@ fn appended(extents: &Extents) -> Option<u64> {
         }
         start = extent.start;
     }
-    (1..extents.len()).contains(&start).then_some(start)
+    let is_adjoining = start > 0 && extents.within(start - 1..start).next().is_some();
+    (is_adjoining && start < extents.len()).then_some(start)
 }
 
 /// Drops the last entries of a stored file while they are shorter than what now follows them, so
@@ -137,8 +139,9 @@ fn reopen_tail(found: &mut Vec<Found>, mut following_bytes: u64) {
             && entry.length < MIN_CONTENT_BYTES
             && entry.length <= following_bytes.max(MIN_APPENDED_BLOCK_BYTES - 1)
     };
-    let limit = following_bytes + DATA_BLOCK_BYTES;
-    while (1..limit - MIN_CONTENT_BYTES).contains(&following_bytes)
+    // Whatever is dropped must be fetched.
+    let limit = following_bytes + MIN_CONTENT_BYTES;
+    while (1..limit).contains(&following_bytes)
         && let Some(last) = found.pop_if(|last| is_sliver(&last.entry, following_bytes))
     {
         following_bytes += last.entry.length;

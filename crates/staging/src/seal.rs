@@ -68,7 +68,7 @@ impl Snapshot {
             revision: self.revision,
         };
         let (mut tree, mut head) = (TreeBuilder::new(sealer.clone()), Bytes::new());
-        let cutter = if content.head.len() as u64 == self.len() {
+        let cutter = if content.head.len() as u64 == self.len() && !is_append {
             head = content.head;
             Cutter::open(&&head[..], self.len())?
         } else {

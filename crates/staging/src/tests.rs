@@ -236,6 +236,80 @@ async fn blocks_sealed_while_writing_are_not_sealed_again_unless_they_change() {
     assert!(store.traffic().0 < MIB * 9 / 4, "the patched block, the last one and the root");
 }
 
+/// A MOV as ffmpeg writes it: a length to be patched, then frames with sound between them.
+fn movie(rng: &mut StdRng) -> Vec<u8> {
+    let mut movie = b"\0\0\0\x08wide\0\0\0\0mdat".to_vec();
+    for _ in 0..40 {
+        let len = rng.random_range(50_000..3 * MIB / 2);
+        movie.extend((len as u32 + 12).to_be_bytes());
+        movie.extend(b"icpf\0\x94\0\0");
+        let sound = [0, 6000, 40_000][rng.random_range(0..3)];
+        movie.extend(noise(rng, len + sound));
+    }
+    movie
+}
+
+#[tokio::test]
+async fn the_same_bytes_give_the_same_blocks_however_they_are_written() {
+    for seed in 0..8 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let ((_folder, staging), mut store) = (started(), Store::default());
+        let mut content = if seed % 2 == 0 { movie(rng) } else { noise(rng, 30 * MIB) };
+        let draft = staging.draft(1, &Snapshot::default());
+        while let start = draft.len() as usize
+            && start < content.len()
+        {
+            let end = content.len().min(start + size(rng) as usize);
+            draft.write(start as u64, &content[start..end]).unwrap();
+            while draft.seal_settled(draft.revision(), &sealer(), &mut store).await.unwrap() {}
+        }
+        let early = store.traffic().0;
+        assert!(early > content.len() as u64 - 3 * MIB, "seed {seed}: {early} bytes went early");
+
+        draft.write(8, b"size").unwrap();
+        overwrite(&mut content, 8, b"size");
+        let file = store.seal(&draft.snapshot().unwrap()).await;
+        assert!(store.traffic().0 < 3 * MIB, "seed {seed}");
+        assert_eq!(file, seal_at_once(&content), "seed {seed}");
+
+        let (at, patch) = (rng.random_range(0..content.len() as u64 - 4096), noise(rng, 4096));
+        let edit = staging.draft(2, &Snapshot::stored(file));
+        edit.write(at, &patch).unwrap();
+        overwrite(&mut content, at, &patch);
+        let edited = store.seal(&edit.snapshot().unwrap()).await;
+        let (added, fetched) = store.traffic();
+        assert!(added.max(fetched) < MIB * 5 / 4, "seed {seed}: {added} added, {fetched} fetched");
+        assert!(store.content(&Snapshot::stored(edited)).await == content, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn appended_lines_store_little_whether_or_not_their_base_has_been_sealed() {
+    for (first_bytes, sealed_every) in
+        [(1_500_000, 1), (1_500_000, 300), (100_000, 1), (100_000, 7)]
+    {
+        let rng = &mut StdRng::seed_from_u64(7);
+        let ((_folder, staging), store) = (started(), Store::default());
+        let mut log = noise(rng, first_bytes);
+        let (file, blocks) = sealer().seal_file(&log);
+        store.blocks.lock().extend(blocks.into_iter().map(|block| (block.id(), block)));
+        let stored = || store.blocks.lock().values().map(|it| it.bytes().len()).sum::<usize>();
+        let (before, mut base) = (stored(), Snapshot::stored(file));
+        for number in 1..=300 {
+            let (draft, line) = (staging.draft(number, &base), noise(rng, 80));
+            draft.write(draft.len(), &line).unwrap();
+            log.extend(line);
+            base = draft.snapshot().unwrap();
+            let sealed = Snapshot::stored(store.seal(&base).await);
+            if number % sealed_every == 0 {
+                base = sealed;
+            }
+        }
+        assert!(stored() - before < 1_500_000, "{first_bytes}: {} stored", stored() - before);
+        assert!(store.content(&base).await == log);
+    }
+}
+
 /// The save in `record` seals as it is, and not with a bit flipped at any one of `offsets`.
 async fn assert_damage_is_noticed(folder: &TempDir, record: &[u8], offsets: &[u64]) {
     let (store, path) = (Store::default(), folder.path().join("1-0.spool"));

@@ -17,6 +17,8 @@ use crate::reach::{Choice, Reach, Stores};
 
 /// A block this small is sent at once: asking first would cost more than sending it.
 const MAX_UNOFFERED_BYTES: usize = 160 << 10;
+/// One packet, which an offer would take too.
+const MAX_UNOFFERED_AGAIN_BYTES: usize = 1400;
 /// Every request is safe to repeat, and is repeated if its connection breaks or its bytes are wrong.
 const MAX_TRIES: usize = 3;
 /// An upload waits out an outage this long, because its failure would start a whole save again.
@@ -139,7 +141,13 @@ impl StoreClient {
     /// Returns once the store holds a sound, synced copy. A large block that it already has is not
     /// sent again, and one that it lacks waits for its turn on the office's uplink.
     pub async fn put(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
-        let upload = |connections| put(connections, block, due);
+        let upload = |connections| put(connections, block, due, MAX_UNOFFERED_BYTES);
+        self.exchange_within(UPLOAD_PATIENCE, upload).await
+    }
+
+    /// As [`Self::put`], for a block that the store is likely to have.
+    pub async fn put_again(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
+        let upload = |connections| put(connections, block, due, MAX_UNOFFERED_AGAIN_BYTES);
         self.exchange_within(UPLOAD_PATIENCE, upload).await
     }
 
@@ -320,10 +328,11 @@ async fn put(
     connections: Arc<Connections>,
     block: &VerifiedBlock,
     due: Due,
+    max_unoffered_bytes: usize,
 ) -> Result<(), Failure> {
     let (transfer, id, bytes) = (rand::random(), block.id(), block.bytes().len());
     let offer = Request::Offer { transfer, id, bytes: bytes as u64, due };
-    let is_small = bytes <= MAX_UNOFFERED_BYTES;
+    let is_small = bytes <= max_unoffered_bytes;
     let (connection, _load) = if is_small {
         (connections.first().clone(), None)
     } else {

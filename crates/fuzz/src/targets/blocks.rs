@@ -41,8 +41,10 @@ pub fn seal(input: &[u8]) -> VerifiedBlock {
 fn seeds() -> Vec<Vec<u8>> {
     let entry = |tag: u8, rest: &[u8]| [&[tag][..], &4096_u64.to_le_bytes(), rest].concat();
     let subtree = [KEY.0.as_slice(), &[1]].concat();
+    let inline = [&[3][..], &5_u64.to_le_bytes(), b"sound"].concat();
     let index =
-        [b"\x04\0\0\0head".into(), entry(0, &[]), entry(1, &KEY.0), entry(2, &subtree)].concat();
+        [b"\x04\0\0\0head".into(), entry(0, &[]), entry(1, &KEY.0), entry(2, &subtree), inline]
+            .concat();
     let blocks = [
         (BlockKind::Index, index, vec![BlockKind::Data, BlockKind::Index]),
         (BlockKind::Data, b"frame ".repeat(40), Vec::new()),
@@ -72,5 +74,8 @@ fn opens(input: &[u8]) -> bool {
     let needed: Vec<_> = index.entries.iter().filter_map(|entry| entry.child()).collect();
     assert_eq!(needed, block.children().unwrap());
     assert!(index.located().all(|(offset, entry)| offset + entry.length <= index.length()));
+    let mut inline =
+        index.entries.iter().filter_map(|it| Some((index.inline_bytes(it)?, it.length)));
+    assert!(inline.all(|(bytes, length)| bytes.len() as u64 == length));
     true
 }

@@ -2,5 +2,6 @@
 
 pub mod blocks;
 pub mod commands;
+pub mod cuts;
 pub mod journal;
 pub mod messages;

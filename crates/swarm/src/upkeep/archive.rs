@@ -83,15 +83,23 @@ impl Swarm {
         self.cache().standing(id).is_some_and(|own| own.protected)
     }
 
-    pub(super) async fn upload(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
+    pub(super) async fn upload(
+        &self,
+        block: &VerifiedBlock,
+        due: Due,
+        is_likely_stored: bool,
+    ) -> Result<(), StoreError> {
         let (pace, bytes) = (&self.0.upkeep.upload_pace, block.bytes().len());
-        if bytes <= SMALL_BLOCK_BYTES {
+        if bytes <= SMALL_BLOCK_BYTES && !is_likely_stored {
             pace.admit(bytes, Due::NOW).await;
         } else if pace.is_limited() && !self.0.store.missing(&[block.id()]).await?.is_empty() {
             // A block that the store has is offered but not sent, so it costs none of the limit.
             pace.admit(bytes, due).await;
         }
-        self.0.store.put(block, due).await?;
+        match is_likely_stored {
+            true => self.0.store.put_again(block, due).await?,
+            false => self.0.store.put(block, due).await?,
+        }
         self.0.upkeep.uploaded_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(())
     }
@@ -214,7 +222,7 @@ impl Swarm {
         loop {
             let due = *urgency.borrow_and_update();
             tokio::select! {
-                stored = self.upload(&block, due) => break stored?,
+                stored = self.upload(&block, due, false) => break stored?,
                 Ok(()) = urgency.changed() => {}
             }
         }
@@ -240,7 +248,7 @@ impl Swarm {
                 }
                 let sources: Vec<_> = copies.into_iter().map(|(machine, _)| machine).collect();
                 if let Some(block) = self.copy_over_lan(id, &sources, WANTED).await
-                    && let Err(error) = self.upload(&block, WANTED).await
+                    && let Err(error) = self.upload(&block, WANTED, false).await
                 {
                     tracing::warn!(%id, %error, "cannot give the store a block that it has lost");
                 }

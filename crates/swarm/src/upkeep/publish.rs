@@ -99,6 +99,8 @@ impl Swarm {
     ) -> Result<Vec<MachineId>, PublishError> {
         let (id, upkeep) = (block.id(), &self.0.upkeep);
         let _loan = self.lend(&block);
+        // Each version of a file has many of the last one's blocks, some too small to be offered.
+        let is_seen = !to_office && self.cache().standing(id).is_some();
         // The author's own copy is a bonus: a full cache must not stop a save.
         let keep = async {
             let (block, class) = (block.clone(), upkeep.class_of_read(id));
@@ -117,7 +119,7 @@ impl Swarm {
                     return Ok(holders);
                 }
             }
-            self.upload(&block, Due::Save).await?;
+            self.upload(&block, Due::Save, is_seen).await?;
             Ok(Vec::new())
         };
         let ((), holders) = tokio::join!(keep, send);

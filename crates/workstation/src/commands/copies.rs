@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Context as _;
 use futures::{StreamExt, TryStreamExt, stream};
-use rushes_format::cut::MAX_INLINE_BYTES;
+use rushes_format::cut::ALWAYS_INLINE_BYTES;
 use rushes_wire::Due;
 
 use super::{Context, sync};
@@ -28,7 +28,7 @@ pub(super) async fn copies(context: &Context<'_>) -> anyhow::Result<Copies> {
     let mut counts = parts.swarm.copies(&blocks).await;
 
     let larger: Vec<_> =
-        contents.files.iter().copied().filter(|file| file.size > MAX_INLINE_BYTES).collect();
+        contents.files.iter().copied().filter(|file| file.size > ALWAYS_INLINE_BYTES).collect();
     let finding = stream::iter(larger).map(|file| parts.readers.blocks(file, Due::Pinning));
     let all: BTreeSet<_> =
         finding.buffered(FILES_AT_ONCE).try_concat().await?.into_iter().collect();
