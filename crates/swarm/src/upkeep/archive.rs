@@ -222,7 +222,7 @@ impl Swarm {
         loop {
             let due = *urgency.borrow_and_update();
             tokio::select! {
-                stored = self.upload(&block, due, false) => break stored?,
+                stored = self.upload(&block, due, true) => break stored?,
                 Ok(()) = urgency.changed() => {}
             }
         }
