@@ -20,16 +20,25 @@ fn blocks_in(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     listing.lines().filter_map(read).collect()
 }
 
+fn plate() -> Vec<u8> {
+    random_bytes(6, 6 * MIB)
+}
+
+fn wait_for_blocks_in(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let count = block_lengths(&plate()).into_iter().filter(|&bytes| bytes > 500 * KIB).count();
+    wait_for("every block is on disk", || {
+        Some(blocks_in(folder)).filter(|blocks| blocks.len() == count)
+    })
+}
+
 /// Flips a bit in some blocks, shortens some, and fills the rest with another block's bytes.
 fn damage(folder: &Path) -> Vec<Vec<u8>> {
-    let blocks = wait_for("six blocks are on disk", || {
-        Some(blocks_in(folder)).filter(|blocks| blocks.len() == 6)
-    });
+    let blocks = wait_for_blocks_in(folder);
     for (number, (path, bytes)) in blocks.iter().enumerate() {
         let mut bytes = bytes.clone();
         match number % 3 {
             0 => bytes[1000] ^= 1,
-            1 => bytes.truncate(600_000),
+            1 => bytes.truncate(bytes.len() / 2),
             _ => bytes.clone_from(&blocks[0].1),
         }
         fs::write(path, bytes).unwrap();
@@ -45,7 +54,7 @@ fn wait_until_mended(folder: &Path, sound: &[Vec<u8>]) {
 }
 
 fn saved(offices: &[(&str, usize)]) -> (Studio, Vec<u8>) {
-    let (studio, content) = (Studio::with_offices(offices), random_bytes(6, 6 * MIB));
+    let (studio, content) = (Studio::with_offices(offices), plate());
     let author = studio.workstation("soho-1");
     author.write(FILE, &content);
     author.rushes(&["sync", ".", "--archived"]);
@@ -111,7 +120,7 @@ fn r6_a_peer_that_sends_wrong_bytes_is_passed_over() {
     studio.stop(&["leith-2"]).unwrap();
     assert!(read_afresh(&studio, "leith-1").unwrap() == content);
     let liar = studio.node("leith-1").unwrap();
-    wait_until("its copies are on disk", || blocks_in(&liar.data).len() == 6);
+    wait_for_blocks_in(&liar.data);
     studio.pause(&[&liar]).unwrap();
     damage_memory(liar.pid.unwrap(), &blocks_in(&liar.data));
     studio.resume(&[&liar]).unwrap();

@@ -34,6 +34,11 @@ fn protection(studio: &Studio) -> Vec<usize> {
     disks::holders(&nodes, |copy| copy.is_protected).into_values().map(|on| on.len()).collect()
 }
 
+fn blocks_of_render() -> usize {
+    let movie = RENDER.frame("".as_ref(), 0);
+    block_lengths(&movie.content.bytes(movie.size_bytes as usize)).len()
+}
+
 #[track_caller]
 fn wait_for_four_protected_copies(studio: &Studio) {
     wait_until("every block is protected four times", || {
@@ -127,9 +132,10 @@ fn holders_that_are_wiped_between_receipt_and_commit_are_not_counted() {
     studio.pause(&["hub-1"]).unwrap();
     author.wait_for_status("online", false);
     RENDER.write(&author.path("shot")).unwrap();
+    let blocks = blocks_of_render();
     wait_until("the render is placed", || {
         let counts = protection(&studio);
-        counts.len() == 41 && counts.iter().all(|&count| count == 4)
+        counts.len() == blocks && counts.iter().all(|&count| count == 4)
     });
     studio.wipe(&["soho-2", "soho-3"]).unwrap();
     // Past the life of any receipt collected while they were there.
@@ -241,7 +247,10 @@ fn machines_hand_over_as_they_shut_down_and_the_last_archive_next_morning() {
     for name in ["soho-1", "soho-2", "soho-3"] {
         studio.stop(&[name]).unwrap();
         let counts = protection(&studio);
-        assert!(counts.len() == 41 && counts.iter().all(|&count| count >= 4), "{name}: {counts:?}");
+        assert!(
+            counts.len() == blocks_of_render() && counts.iter().all(|&count| count >= 4),
+            "{name}: {counts:?}"
+        );
     }
     studio.stop(&["soho-4", "soho-5", "soho-6", "soho-7"]).unwrap();
     studio.start(&["store-1", "soho-7"]).unwrap();

@@ -87,30 +87,31 @@ fn a_long_folder_comes_in_pages_that_fit_a_phone() {
 
 #[test]
 fn a_conflict_shows_when_each_side_was_saved_and_not_when_it_reached_the_hub() {
-let visit = Visit::start();
-let Visit { studio, a, b, .. } = &visit;
-share(a, b, ["film/cut"]);
-studio.go_offline(b);
-b.write("film/cut", "from B");
-// Times are shown to the second.
-std::thread::sleep(std::time::Duration::from_millis(1100));
-a.write("film/cut", "A's");
-a.sync();
-studio.go_online(b);
-converge(b, a);
-let conflict = &a.json(&["conflicts"])[0];
-let time = |side: &serde_json::Value| side["time"].as_str().unwrap()[..19].to_owned();
-let (saved, current) = (time(&conflict["sides"][0]), time(&conflict["current"]));
-assert!(saved < current, "{conflict:#}");
-let clock = &saved[11..];
-assert!(names_in(a.path("film")).iter().any(|name| name.contains(&clock.replace(':', "."))));
-visit.sign_in_from("hub-1");
-visit.open("/conflicts", "/film/cut");
-visit.click("/film/cut");
-assert!(visit.wait_for_text("Opens as").contains(&format!("{clock} UTC")));
+    let visit = Visit::start();
+    let Visit { studio, a, b, .. } = &visit;
+    share(a, b, ["film/cut"]);
+    studio.go_offline(b);
+    b.write("film/cut", "from B");
+    // Times are shown to the second.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    a.write("film/cut", "A's");
+    a.sync();
+    studio.go_online(b);
+    converge(b, a);
+    let conflict = &a.json(&["conflicts"])[0];
+    let time = |side: &serde_json::Value| side["time"].as_str().unwrap()[..19].to_owned();
+    let (saved, current) = (time(&conflict["sides"][0]), time(&conflict["current"]));
+    assert!(saved < current, "{conflict:#}");
+    let clock = &saved[11..];
+    assert!(names_in(a.path("film")).iter().any(|name| name.contains(&clock.replace(':', "."))));
+    visit.sign_in_from("hub-1");
+    visit.open("/conflicts", "/film/cut");
+    visit.click("/film/cut");
+    assert!(visit.wait_for_text("Opens as").contains(&format!("{clock} UTC")));
 }
 
-#[test] fn a_conflict_names_the_file_of_each_side_and_a_double_click_resolves_it_once() {
+#[test]
+fn a_conflict_names_the_file_of_each_side_and_a_double_click_resolves_it_once() {
     let visit = Visit::start();
     let Visit { a, b, .. } = &visit;
     visit.make_conflict("film/cut.otio");

@@ -104,3 +104,12 @@ fn finish(command: &mut Command, should_succeed: bool) -> Output {
     );
     output
 }
+
+/// The length of each block that saving `content` makes, index blocks included.
+pub fn block_lengths(content: &[u8]) -> Vec<u64> {
+    let sealer = rushes_format::Sealer::new(rushes_format::StudioSecret([0; 32]));
+    let mut lengths = Vec::new();
+    let each = |block: rushes_format::VerifiedBlock| lengths.push(block.bytes().len() as u64);
+    rushes_cutter::seal_source(&sealer, &content, content.len() as u64, each).unwrap();
+    lengths
+}
