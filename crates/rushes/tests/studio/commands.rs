@@ -195,7 +195,7 @@ fn warm_makes_three_copies_waits_for_its_time_and_goes_on_without_the_machine_th
     asker.rushes(&["warm", "p/now"]);
     let warmed = copies(&asker, "p/now");
     assert!(warmed["min_copies"].as_u64() >= Some(3) && warmed["archived"] == true, "{warmed}");
-    assert_eq!(warmed["blocks"], 5);
+    assert_eq!(warmed["blocks"], block_lengths(&random_bytes(1, 4 * MIB)).len());
 
     asker.rushes(&["warm", "p/later", "--at", "3s"]);
     studio.stop(&["soho-1"]).unwrap();

@@ -48,13 +48,12 @@ fn r10_a_stall_and_throttling_neither_restart_a_save_nor_fail_a_read() {
 
 #[test]
 fn a_render_that_is_read_while_it_is_archived_is_neither_polled_for_nor_read_back() {
-    const BLOCKS: usize = 48;
     let s3 = S3::start().unwrap();
     let mut spec = Studio::spec(&[("soho", 4), ("leith", 1)]).over_s3(s3.proxy.address);
     spec.mount_arguments.push("--upload-limit=20mbit".into());
     let studio = Studio::up(&spec);
     let (author, reader) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
-    let reel = random_bytes(2, BLOCKS as u64 * MIB);
+    let reel = random_bytes(2, 48 * MIB);
     author.write(REEL, &reel);
     sync(&author, &reader);
     assert_eq!(author.status()["unarchived"], 1);
@@ -63,7 +62,7 @@ fn a_render_that_is_read_while_it_is_archived_is_neither_polled_for_nor_read_bac
 
     let answered = s3.proxy.take_answered();
     let absent = answered.iter().filter(|answer| answer.is_absent).count();
-    assert!(absent <= 4 * BLOCKS, "{absent} requests for what was not there");
+    assert!(absent <= 4 * block_lengths(&reel).len(), "{absent} requests for what was not there");
     // The reader's own copy has to come out of the bucket.
     let bytes: usize = answered.iter().map(|answer| answer.bytes).sum();
     assert!(bytes < reel.len() * 3 / 2, "{bytes} bytes were read from the bucket");
@@ -91,7 +90,7 @@ fn a_huge_files_receipt_is_walked_in_parallel_and_one_changed_byte_costs_few_req
     // Sparse, with enough blocks under each index block for it to be marked, and no two alike.
     for mib in (0..FILE_GIB * KIB).step_by(4) {
         let text = if mib % 256 == 4 { mib.to_string() } else { "x".into() };
-        file.write_all_at(text.as_bytes(), mib * MIB + 100_000).unwrap();
+        file.write_all_at(text.repeat(20_000).as_bytes(), mib * MIB + 100_000).unwrap();
     }
     drop(file);
     author.sync();
