@@ -10,6 +10,9 @@ use crate::Priority;
 const PRESSING_TIME: Duration = Duration::from_millis(100);
 /// A due time that moves by less than this is not worth a message.
 const MIN_HASTENING_TIME: Duration = Duration::from_millis(100);
+/// `behind` falls as a program reads on, which is no news: a link's clock runs too. Only a leap is.
+const HASTENING_FACTOR: u64 = 8;
+const MIN_HASTENED_BYTES: u64 = 16 << 20;
 
 /// Soonest first, so a block that several programs want is due at the least of their values.
 ///
@@ -65,7 +68,10 @@ impl Due {
     pub fn is_much_sooner_than(self, told: Self) -> bool {
         match (self, told) {
             (Self::Now { behind }, Self::Now { behind: told })
-            | (Self::Share { behind }, Self::Share { behind: told }) => behind < told.div_ceil(2),
+            | (Self::Share { behind }, Self::Share { behind: told }) => match behind {
+                0 => told > 0,
+                _ => told >= MIN_HASTENED_BYTES && behind < told / HASTENING_FACTOR,
+            },
             (Self::By(time), Self::By(told)) => time + MIN_HASTENING_TIME < told,
             _ => self < told,
         }

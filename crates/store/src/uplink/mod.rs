@@ -32,8 +32,7 @@ pub struct Uplink {
 pub struct Direction {
     queue: Arc<Mutex<Queue>>,
     /// Acknowledgements wait in the other direction's queue, which must not be taken for this one's.
-    /// Only pulls make the allowance: if both did, each would keep making room for the other.
-    opposite: Option<Arc<Mutex<Queue>>>,
+    opposite: Arc<Mutex<Queue>>,
 }
 
 struct Queue {
@@ -56,10 +55,10 @@ impl Uplink {
             let schedule = Schedule::new(grain, base_delay);
             Arc::new(Mutex::new(Queue { schedule, senders: HashMap::new(), has_timer: false }))
         };
-        let up = queue(Grain::Whole);
+        let (down, up) = (queue(Grain::Pieces), queue(Grain::Whole));
         Self {
-            down: Direction { queue: queue(Grain::Pieces), opposite: Some(up.clone()) },
-            up: Direction { queue: up, opposite: None },
+            down: Direction { queue: down.clone(), opposite: up.clone() },
+            up: Direction { queue: up, opposite: down },
             room_to_prime: Semaphore::new(MAX_PRIMED_AT_ONCE),
             loading: std::array::from_fn(|_| Gate::new(MAX_LOADED_BLOCKS)),
         }
@@ -139,9 +138,7 @@ impl Turn<'_> {
     }
 
     pub fn delivered(&self, bytes: u64, mut delay: RoundTrip) {
-        if let Some(opposite) = &self.direction.opposite {
-            delay.minimum += opposite.lock().schedule.queue();
-        }
+        delay.minimum += self.direction.opposite.lock().schedule.queue();
         let now = Instant::now();
         self.direction.update(|schedule| schedule.handle_delivered(now, self.ticket, bytes, delay));
     }

@@ -109,10 +109,11 @@ impl Window {
         self.base_delay + 2 * self.queue + 2 * TARGET_QUEUE
     }
 
-    /// How long a queue this many bytes in flight make, if the link is full.
+    /// How long a queue this many bytes in flight make, if the link is full. No more than the target
+    /// is believed: the rest may be stuck in a socket, and each direction would make room for the other.
     pub fn queue_made_by(&self, bytes: u64) -> Duration {
         let time = Duration::from_secs_f64(bytes as f64 / self.rate_bytes_per_s);
-        time.saturating_sub(self.base_delay).min(MAX_FOREIGN_DELAY)
+        time.saturating_sub(self.base_delay).min(TARGET_QUEUE)
     }
 
     /// How long to wait after sending `bytes`. Many connections, each paced by TCP as if it were
