@@ -12,6 +12,7 @@ mod console;
 mod copies;
 mod crowd;
 mod damage;
+mod due_times;
 mod enrolment;
 mod farm;
 mod footage;
