@@ -14,25 +14,33 @@ use crate::streams::{Coding, put_stream};
 
 /// Less would not pay for its predictors and Huffman tables.
 const MIN_IMAGE_BYTES: usize = 4 << 10;
+const MIN_PLANE_BYTES: usize = 256;
+/// Narrower rows would take a reader too long for what they hold.
+const MIN_UNITS: usize = 4;
 
 pub(crate) fn encode(processor: Processor, block: &[u8], hint: &Hint) -> Option<Vec<u8>> {
     let found = if hint.pieces.is_empty() { &v210::find(block) } else { hint };
     let images = gather(found, block.len()).into_iter();
     let images: Vec<Image> = images.filter_map(|image| fit::fit(processor, block, image)).collect();
-    if images.is_empty() {
-        return None;
-    }
-    let gaps = description::gaps(&images, block.len())?;
+    if images.is_empty() { None } else { encode_images(processor, block, &images) }
+}
+
+pub(crate) fn encode_images(
+    processor: Processor,
+    block: &[u8],
+    images: &[Image],
+) -> Option<Vec<u8>> {
+    let gaps = description::gaps(images, block.len())?;
     let other: Vec<&[u8]> = gaps.into_iter().map(|gap| &block[gap]).collect();
 
     let mut coded = Vec::with_capacity(block.len());
-    put_stream(&mut coded, &description::write(&images), Coding::Repeats);
+    put_stream(&mut coded, &description::write(images), Coding::Repeats);
     put_stream(&mut coded, &other.concat(), Coding::Repeats);
     processor.run(
         #[inline(always)]
         || {
             let mut residuals = Writer::new();
-            for image in &images {
+            for image in images {
                 encode_image(processor, image, block, &mut residuals);
             }
             residuals.finish(&mut coded);
@@ -62,7 +70,10 @@ fn gather(hint: &Hint, block_bytes: usize) -> Vec<Image> {
             _ => {}
         }
     }
-    images.retain(|image| image.pieces.iter().map(Range::len).sum::<usize>() >= MIN_IMAGE_BYTES);
+    images.retain(|Image { layout, pieces, .. }| {
+        let least = MIN_IMAGE_BYTES.max(MIN_PLANE_BYTES * layout.fields().count());
+        layout.units() >= MIN_UNITS && pieces.iter().map(Range::len).sum::<usize>() >= least
+    });
     images
 }
 

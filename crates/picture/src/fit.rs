@@ -1,7 +1,6 @@
 //! The writer's choice of predictors, from small patches spread over the block.
 //!
-//! The block stores them, so all of this may change. Floating point is used only in a fixed order
-//! of basic operations, so that equal blocks get equal bytes on every machine.
+//! The block stores them, so all of this may change.
 
 use std::ops::Range;
 
@@ -16,37 +15,25 @@ use crate::weights::{Candidates, ONE, PATCH, best_taps};
 
 const MAX_PATCHES: usize = 32;
 const MIN_PATCHES: usize = 8;
+/// Candidates from a channel that is coded later, and so known only above.
+const MAX_LATER_TAPS: usize = 6;
+const MAX_OWN_TAPS: usize = 10;
+const MAX_EARLIER_TAPS: usize = 10;
 const HALF: i32 = 1 << (WEIGHT_BITS - 1);
 
 /// Across and up from a sample, the most useful first.
+#[rustfmt::skip]
 const NEIGHBOURS: [(isize, usize); 16] = [
-    (0, 0),
-    (-1, 0),
-    (0, 1),
-    (1, 0),
-    (-1, 1),
-    (1, 1),
-    (0, 2),
-    (-2, 0),
-    (2, 1),
-    (-2, 1),
-    (2, 0),
-    (-1, 2),
-    (1, 2),
-    (-3, 0),
-    (3, 0),
-    (3, 1),
+    (0, 0), (-1, 0), (0, 1), (1, 0), (-1, 1), (1, 1), (0, 2), (-2, 0),
+    (2, 1), (-2, 1), (2, 0), (-1, 2), (1, 2), (-3, 0), (3, 0), (3, 1),
 ];
 
-pub fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
-
+/// Short stretches of rows of one parity, side by side in a window.
 struct Patches {
     processor: Processor,
     window: Window,
     count: usize,
-    /// The units of each patch that count.
+    /// The units of each patch that count: its first and last have the wrong neighbours.
     inside: Range<usize>,
     has_rows_above: bool,
     scratch: Vec<i16>,
@@ -66,7 +53,7 @@ pub(crate) fn fit(processor: Processor, block: &[u8], mut image: Image) -> Optio
                 even = Patches::take(processor, block, &layout, &rows, 0);
                 image.layout = layout;
             }
-            let mut odd = Patches::take(processor, block, &image.layout, &rows, knob("PARITY", 1));
+            let mut odd = Patches::take(processor, block, &image.layout, &rows, 1);
             let fields: Vec<Field> = image.layout.fields().copied().collect();
             let order = coding_order(&fields);
             for &index in &order {
@@ -75,8 +62,10 @@ pub(crate) fn fit(processor: Processor, block: &[u8], mut image: Image) -> Optio
             }
             for (parity, patches) in [&mut even, &mut odd].into_iter().enumerate() {
                 for plane in &mut image.planes {
-                    plane.inner[parity] =
-                        patches.choose(&fields, plane.index, patches.has_rows_above);
+                    plane.inner[parity] = match patches.has_rows_above {
+                        true => patches.choose(&fields, plane.index, true),
+                        false => plane.top.clone(),
+                    };
                 }
             }
             Some(image)
@@ -126,16 +115,12 @@ fn candidates(fields: &[Field], channel: usize, x: usize, looks_up: bool) -> Can
         if other < channel {
             // An error sums up what another channel knows and this one's neighbours do not.
             errors.push(Tap { plane: planes[x], source: Source::Error, step: 0, weight: 0 });
-            others.push(around(&planes, x, own.len(), looks_up).take(knob("CROSS", 10)).collect());
+            others.push(around(&planes, x, own.len(), looks_up).take(MAX_EARLIER_TAPS).collect());
         } else {
-            others.push(around(&planes, x, 0, looks_up).take(knob("LATER", 6)).collect());
+            others.push(around(&planes, x, 0, looks_up).take(MAX_LATER_TAPS).collect());
         }
     }
-    Candidates {
-        own: around(&own, x, x, looks_up).take(knob("TAPS", 10)).collect(),
-        others,
-        errors,
-    }
+    Candidates { own: around(&own, x, x, looks_up).take(MAX_OWN_TAPS).collect(), others, errors }
 }
 
 impl Patches {
@@ -155,8 +140,7 @@ impl Patches {
             chosen.extend(0..rows.len());
         }
         let (units, width) = (layout.units(), layout.units().min(PATCH));
-        let count =
-            (rows.len() * units / (32 * PATCH)).clamp(MIN_PATCHES, knob("PATCHES", MAX_PATCHES));
+        let count = (rows.len() * units / (32 * PATCH)).clamp(MIN_PATCHES, MAX_PATCHES);
         let mut window = Window::new(layout.fields().count(), count * PATCH);
         let mut packer = Packer::new(layout);
         for patch in 0..count {
@@ -184,14 +168,14 @@ impl Patches {
         patches.flat_map(|patch| patch[self.inside.clone()].iter().copied())
     }
 
-    /// Whether every sample is as far from the one before as a random number would be.
+    /// Whether every sample is about as far from the one before as a random number would be.
     #[inline(always)]
     fn are_noise(&mut self, layout: &Layout) -> bool {
         let chained = Predictor { is_chained: true, ..Predictor::default() };
         for (plane, field) in
             layout.fields().enumerate().filter(|(_, field)| field.role != Role::Filler)
         {
-            let random = (self.count * self.inside.len()) as u32 * (field.bits as u32 * 4 - 6) / 4;
+            let random = (self.count * self.inside.len()) as u32 * (field.bits as u32 - 2);
             if self.cost(plane, &chained) < random {
                 return false;
             }
@@ -236,25 +220,15 @@ impl Patches {
         match fields[plane].role {
             Role::Sample { channel, x } => {
                 let taps = candidates(fields, channel, x, looks_up);
-                if knob("QUICK", 0) == 1 {
-                    let is_chained = taps.own.is_empty();
-                    let taps = taps.own.iter().take(1).chain(taps.errors.last());
-                    return Predictor {
-                        taps: taps.map(|&tap| Tap { weight: ONE, ..tap }).collect(),
-                        bias: 0,
-                        is_chained,
-                    };
+                let nearest = taps.own.first().map(|&tap| vec![Tap { weight: ONE, ..tap }]);
+                let fitted = self.fitted(plane, &taps, nearest.is_none());
+                if let Some(taps) = nearest {
+                    choices.push(Predictor { taps, ..Predictor::default() });
+                    // The first of a unit sees nothing of its own row, which matters in clean pictures.
+                    choices
+                        .extend((x == 0).then(|| Predictor { is_chained: true, ..fitted.clone() }));
                 }
-                if let Some(&nearest) = taps.own.first() {
-                    choices.push(Predictor {
-                        taps: vec![Tap { weight: ONE, ..nearest }],
-                        ..Predictor::default()
-                    });
-                    if x == 0 && knob("CHAIN", 0) == 1 {
-                        choices.push(self.fitted(plane, &taps, true));
-                    }
-                }
-                choices.push(self.fitted(plane, &taps, taps.own.is_empty()));
+                choices.push(fitted);
             }
             Role::Filler => {
                 choices.push(constant);

@@ -39,3 +39,6 @@ pub fn encode(block: &[u8], hint: &Hint) -> Option<Vec<u8>> {
 pub fn decode(coded: &[u8], block: &mut [u8]) -> Result<(), Malformed> {
     decode::decode(Processor::best(), coded, block).ok_or(Malformed)
 }
+
+#[cfg(test)]
+mod tests;

@@ -23,7 +23,8 @@ const SPIKED: usize = CLASSES - 2;
 /// The writer's classes below this hold so many zeros that a bit for each would be too much.
 const FIRST_NOISY: usize = 11;
 
-/// The class last given to each run of each plane. A class is coded as its change from that.
+/// The class last given to each run of each plane, in even rows and in odd ones. A class is coded
+/// as its change from that.
 pub(crate) struct History {
     classes: Vec<u8>,
     runs: usize,
@@ -44,16 +45,11 @@ impl History {
 pub(crate) struct Writer {
     changes: Vec<u8>,
     values: [Vec<u16>; CLASSES],
-    stick: usize,
 }
 
 impl Writer {
     pub fn new() -> Self {
-        Self {
-            stick: crate::fit::knob("STICK", 8),
-            changes: Vec::new(),
-            values: [const { Vec::new() }; CLASSES],
-        }
+        Self { changes: Vec::new(), values: [const { Vec::new() }; CLASSES] }
     }
 
     #[inline(always)]
@@ -65,7 +61,7 @@ impl Writer {
                 Ok(run) => (0..RUN).for_each(|at| values[at] = fold(run[at])),
                 Err(_) => (0..run.len()).for_each(|at| values[at] = fold(run[at])),
             }
-            let class = classify(&values, run.len(), usize::from(*last), self.stick);
+            let class = classify(&values, run.len(), usize::from(*last));
             self.changes.push((class as u8).wrapping_sub(*last) % CLASSES as u8);
             *last = class as u8;
             if class != ZEROS {
@@ -131,7 +127,7 @@ fn unfold(value: u16) -> i16 {
 
 /// Two classes to each doubling of the run's sum.
 #[inline(always)]
-fn classify(values: &[u16; RUN], count: usize, last: usize, stick: usize) -> usize {
+fn classify(values: &[u16; RUN], count: usize, last: usize) -> usize {
     let mut sum: u32 = values.iter().map(|&value| u32::from(value)).sum();
     if sum == 0 {
         return ZEROS;
@@ -141,7 +137,7 @@ fn classify(values: &[u16; RUN], count: usize, last: usize, stick: usize) -> usi
     // In sixteenths of a class: a float's bits rise as its logarithm does.
     let size = ((sum as f32).to_bits() - 1f32.to_bits()) as usize / (1 << 18) + 16;
     // A change costs bits, so the last class stays while it is nearly the best.
-    let is_near = size.abs_diff(last * 16 + 8) < 8 + stick;
+    let is_near = size.abs_diff(last * 16 + 8) < 16;
     let class = if is_near { last } else { size / 16 }.max(FIRST_NOISY - 4);
     let zeros =
         values.iter().map(|&value| u16::from(value == 0)).sum::<u16>() as usize - (RUN - count);

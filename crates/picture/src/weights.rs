@@ -3,12 +3,13 @@
 //! Floating point is used only in a fixed order of basic operations, so that equal blocks get equal
 //! bytes on every machine.
 
-use crate::fit::knob;
 use crate::predict::{MAX_TAPS, Source, Tap, WEIGHT_BITS, Window};
 
 /// Units in a patch.
 pub(crate) const PATCH: usize = 32;
 pub(crate) const ONE: i16 = 1 << WEIGHT_BITS;
+/// The share of the remaining error that a tap must explain.
+const MIN_GAIN: f32 = 0.003;
 const LANES: usize = 8;
 /// Patches whose products are summed at once, while their terms are in the nearest cache.
 const BATCH: usize = 4;
@@ -52,7 +53,7 @@ pub(crate) fn best_taps(
         Some(known) => known.weight = known.weight.wrapping_add(weight),
         None => taps.push(Tap { weight, ..tap }),
     };
-    for (index, weight) in select(products, (MAX_TAPS - groups().count()).min(knob("KEEP", 99))) {
+    for (index, weight) in select(products, MAX_TAPS - groups().count()) {
         let (weight, (tap, less)) = ((weight * f32::from(ONE)) as i16, terms[index]);
         add(tap, weight);
         less.into_iter().for_each(|less| add(less, weight.wrapping_neg()));
@@ -140,9 +141,7 @@ fn select(mut rows: Vec<Vec<f32>>, max_terms: usize) -> Vec<(usize, f32)> {
         let gain = |index: usize| rows[index][target] * rows[index][target] / rows[index][index];
         let left = (0..target).filter(|index| !taken.contains(index));
         let best = left.map(|index| (index, gain(index))).max_by(|a, b| a.1.total_cmp(&b.1));
-        let Some((pivot, _)) =
-            best.filter(|best| best.1 > rows[target][target] * knob("GAIN", 3) as f32 / 1000.0)
-        else {
+        let Some((pivot, _)) = best.filter(|best| best.1 > rows[target][target] * MIN_GAIN) else {
             break;
         };
         let known = rows[pivot].clone();

@@ -1,0 +1,207 @@
+use std::path::Path;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::description::Image;
+use crate::layout::{Field, Layout, Role, Segment, Word};
+use crate::predict::{MAX_TAPS, Plane, Predictor, Source, Tap};
+use crate::processor::Processor;
+use crate::{Hint, Malformed, Recognised, decode, encode, recognise};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures");
+
+fn processors() -> [Processor; 2] {
+    [Processor::Plain, Processor::best()]
+}
+
+fn fixture(name: &str) -> Vec<u8> {
+    std::fs::read(Path::new(FIXTURES).join(name)).unwrap_or_else(|error| panic!("{name}: {error}"))
+}
+
+fn pictures() -> Vec<(String, Vec<u8>)> {
+    let names = std::fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().file_name());
+    let names = names.map(|name| name.into_string().unwrap());
+    let mut names: Vec<_> =
+        names.filter(|name| !name.ends_with(".coded") && !name.ends_with(".md")).collect();
+    names.sort();
+    assert!(names.len() >= 18);
+    names.into_iter().map(|name| (name.clone(), fixture(&name))).collect()
+}
+
+fn recognised(file: &[u8]) -> Recognised {
+    recognise(&mut |at, length| Some(file.get(at as usize..)?.get(..length)?.to_vec()))
+}
+
+fn hint(file: &[u8], start: usize, end: usize) -> Hint {
+    match recognised(file) {
+        Recognised::Picture(picture) => picture.hint(start as u64, &file[start..end]),
+        _ => Hint::default(),
+    }
+}
+
+fn assert_decodes(coded: &[u8], block: &[u8], what: &str) {
+    for processor in processors() {
+        let mut decoded: Vec<u8> = block.iter().map(|byte| !byte).collect();
+        assert_eq!(
+            decode::decode(processor, coded, &mut decoded),
+            Some(()),
+            "{what}, {processor:?}"
+        );
+        assert!(decoded == block, "{what}, {processor:?}");
+    }
+}
+
+/// Without the writer's own check, which would hide a fault by declining the block.
+fn coded_alike_by_all(block: &[u8], hint: &Hint, what: &str) -> Option<Vec<u8>> {
+    let [plain, best] = processors().map(|processor| encode::encode(processor, block, hint));
+    assert!(plain == best, "{what} depends on the processor");
+    plain.inspect(|coded| assert_decodes(coded, block, what))
+}
+
+#[test]
+fn blocks_coded_by_earlier_releases_decode() {
+    for (name, file) in pictures() {
+        let path = Path::new(FIXTURES).join(format!("{name}.coded"));
+        if std::env::var_os("RUSHES_ADD_FIXTURES").is_some() && !path.exists() {
+            std::fs::write(path, encode(&file, &hint(&file, 0, file.len())).unwrap()).unwrap();
+        }
+        assert_decodes(&fixture(&format!("{name}.coded")), &file, &name);
+    }
+}
+
+#[test]
+fn every_kind_of_picture_gains_on_zstandard() {
+    for (name, file) in pictures() {
+        let coded = coded_alike_by_all(&file, &hint(&file, 0, file.len()), &name);
+        let (ours, theirs) =
+            (coded.expect(&name).len(), zstd::bulk::compress(&file, 1).unwrap().len());
+        assert!(ours * 100 < theirs * 90, "{name}: {ours} bytes against {theirs}");
+    }
+}
+
+#[test]
+fn a_block_may_start_and_end_anywhere() {
+    let mut random = StdRng::seed_from_u64(1);
+    for (name, file) in pictures() {
+        let coded = (0..20).filter_map(|_| {
+            let start = random.random_range(0..file.len() / 2);
+            let end = random.random_range(file.len() * 3 / 4..=file.len());
+            let what = format!("{name} from {start} to {end}");
+            coded_alike_by_all(&file[start..end], &hint(&file, start, end), &what)
+        });
+        assert!(coded.count() > 0, "{name}");
+    }
+}
+
+#[test]
+fn a_longer_header_changes_no_block_of_pixels() {
+    for name in ["oiio-half.exr", "oiio-half-tiled.exr", "oiio-parts.exr"] {
+        let short = fixture(name);
+        let long = [&short[..8], b"note\0string\0\x03\0\0\0abc", &short[8..]].concat();
+        let [short, long] = [short, long].map(|file| {
+            let Recognised::Picture(picture) = recognised(&file) else { panic!("{name}") };
+            let first = picture.edges()[0] as usize;
+            assert_eq!(file[first..first + 4], [0; 4], "the first chunk is not at the edge");
+            let start = first + 1001;
+            encode(&file[start..], &hint(&file, start, file.len())).unwrap()
+        });
+        assert!(short == long, "{name}");
+    }
+}
+
+#[test]
+fn a_header_that_is_not_all_written_is_asked_for_again() {
+    for (name, length) in
+        [("ff-10be.dpx", 800), ("oiio-half.exr", 100), ("ff-16.tif", 9000), ("ff-8.dpx", 2)]
+    {
+        assert!(matches!(recognised(&fixture(name)[..length]), Recognised::NotYet), "{name}");
+    }
+    assert!(matches!(recognised(&fixture("ff-v210.mov")), Recognised::Other));
+}
+
+#[test]
+fn noise_is_declined_whatever_its_header_says() {
+    let mut random = StdRng::seed_from_u64(2);
+    for name in ["ff-10be.dpx", "ff-16.tif", "oiio-half.exr", "ff-float.exr", "ff-v210.mov"] {
+        let file = fixture(name);
+        let noise: Vec<u8> = file.iter().map(|_| random.random()).collect();
+        assert_eq!(encode(&noise, &hint(&file, 0, file.len())), None, "{name}");
+    }
+}
+
+#[test]
+fn coded_bytes_of_the_wrong_length_are_refused() {
+    let (coded, mut block) = (fixture("ff-10be.dpx.coded"), fixture("ff-10be.dpx"));
+    for length in 0..coded.len() {
+        assert_eq!(decode(&coded[..length], &mut block), Err(Malformed));
+    }
+    assert_eq!(decode(&[&coded[..], &[0]].concat(), &mut block), Err(Malformed));
+    assert_eq!(decode(&coded, &mut block[1..]), Err(Malformed));
+    block.push(0);
+    assert_eq!(decode(&coded, &mut block), Err(Malformed));
+}
+
+/// Reaches what no writer chooses today: any fields, any order, and weights that overflow.
+#[test]
+fn any_layout_with_any_predictors_is_exact_on_every_processor() {
+    let random = &mut StdRng::seed_from_u64(3);
+    for round in 0..300 {
+        let spread = 255 >> random.random_range(0..8);
+        let block: Vec<u8> = (0..8000).map(|_| random.random_range(0..=spread)).collect();
+        let images = [any_image(random, block.len())];
+        let [plain, best] =
+            processors().map(|processor| encode::encode_images(processor, &block, &images));
+        assert!(plain == best, "round {round}");
+        assert_decodes(&plain.unwrap(), &block, &format!("round {round}"));
+    }
+}
+
+fn any_image(random: &mut StdRng, block_bytes: usize) -> Image {
+    let units = random.random_range(2..150);
+    let segments = (0..random.random_range(1..4)).map(|_| {
+        let word = Word { bytes: 1 << random.random_range(0..3), big_endian: random.random() };
+        let unit_bytes = word.bytes.max(2) * random.random_range(1..6);
+        let (mut fields, mut left) = (Vec::new(), unit_bytes * 8);
+        while left > 0 {
+            let bits = random.random_range(6..24).min(16).min(left);
+            fields.push(Field {
+                bits,
+                is_float: bits == 16 && random.random(),
+                role: Role::Filler,
+            });
+            left -= bits;
+        }
+        Segment { word, fields, bytes: units * unit_bytes - random.random_range(0..unit_bytes) }
+    });
+    let layout = Layout::new(segments.collect()).unwrap();
+    let mut order: Vec<usize> = (0..layout.fields().count()).collect();
+    order.sort_by_cached_key(|_| random.random::<u32>());
+    let planes = (0..order.len()).map(|position| {
+        let [top, even, odd] = [(); 3].map(|()| any_predictor(random, &order, position));
+        Plane { index: order[position], top, inner: [even, odd] }
+    });
+    let planes = planes.collect();
+    let mut edges: Vec<usize> = (0..6).map(|_| random.random_range(0..=block_bytes)).collect();
+    edges.sort();
+    let pieces = edges.chunks(2).map(|pair| pair[0]..pair[1]).filter(|piece| !piece.is_empty());
+    Image {
+        phase: random.random_range(0..layout.row_bytes()),
+        layout,
+        planes,
+        pieces: pieces.collect(),
+    }
+}
+
+fn any_predictor(random: &mut StdRng, order: &[usize], position: usize) -> Predictor {
+    let taps = (0..random.random_range(0..=MAX_TAPS)).map(|_| {
+        let other = random.random_range(0..order.len());
+        let sources = if other < position { 0..4 } else { 1..3 };
+        Tap {
+            plane: order[other],
+            source: Source::ALL[random.random_range(sources)],
+            step: random.random_range(-1..=1i8).into(),
+            weight: [random.random(), i16::MIN, 1][random.random_range(0..3)],
+        }
+    });
+    Predictor { taps: taps.collect(), bias: random.random(), is_chained: random.random() }
+}
