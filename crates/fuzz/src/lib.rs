@@ -18,13 +18,18 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 8] = [
+pub const TARGETS: [Target; 13] = [
     targets::messages::FRAMES,
     targets::messages::REPLIES,
     targets::messages::TOKENS,
     targets::commands::COMMANDS,
     targets::blocks::BLOCKS,
     targets::cuts::CUTS,
+    targets::pictures::DPX,
+    targets::pictures::TIFF,
+    targets::pictures::EXR,
+    targets::pictures::V210,
+    targets::pictures::CODED,
     targets::journal::QUEUE,
     targets::journal::SNAPSHOTS,
 ];

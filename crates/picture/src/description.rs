@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use crate::layout::{Field, Layout, MAX_LAYOUTS, MAX_PLANES, MAX_ROW_BYTES, Role, Segment, Word};
-use crate::predict::{MAX_TAPS, Plane, Predictor, SLACK, Source, Tap};
+use crate::predict::{Plane, Predictor, SLACK, Source, Tap};
 use crate::streams::{Input, put_number};
+use crate::weigh::MAX_TAPS;
 
 /// The rows of a block that share a layout, coded as one picture.
 #[derive(Debug)]
@@ -42,8 +43,8 @@ impl Image {
         })
     }
 
-    /// In proportion to the time that decoding takes, at worst.
-    fn work(&self) -> usize {
+    /// More than its samples, and in proportion to the time that decoding takes at worst.
+    pub fn work(&self) -> usize {
         let row_bytes = self.layout.row_bytes();
         let rows: usize = self.pieces.iter().map(|piece| piece.len() / row_bytes + 2).sum();
         rows.saturating_mul(self.layout.fields().count() * (self.layout.units() + SLACK))

@@ -9,7 +9,7 @@ use crate::layout::{Hint, MAX_LAYOUTS};
 use crate::packing::Packer;
 use crate::predict::{Predictor, SLACK, Source, Span, Window};
 use crate::processor::Processor;
-use crate::residuals::{History, Writer};
+use crate::residuals::{History, RUN, Writer};
 use crate::streams::{Coding, put_stream};
 
 /// Less would not pay for its predictors and Huffman tables.
@@ -39,7 +39,7 @@ pub(crate) fn encode_images(
     processor.run(
         #[inline(always)]
         || {
-            let mut residuals = Writer::new();
+            let mut residuals = Writer::new(images.iter().map(Image::work).sum::<usize>() / RUN);
             for image in images {
                 encode_image(processor, image, block, &mut residuals);
             }

@@ -7,11 +7,12 @@ use std::ops::Range;
 use crate::description::{Image, Row};
 use crate::encode::miss;
 use crate::layout::{Field, Layout, Role};
+use crate::least_squares::{Candidates, ONE, PATCH, best_taps};
 use crate::packing::Packer;
-use crate::predict::{Plane, Predictor, SLACK, Source, Tap, WEIGHT_BITS, Window};
+use crate::predict::{Plane, Predictor, SLACK, Source, Tap, Window};
 use crate::processor::Processor;
 use crate::residuals::fold;
-use crate::weights::{Candidates, ONE, PATCH, best_taps};
+use crate::weigh::WEIGHT_BITS;
 
 const MAX_PATCHES: usize = 32;
 const MIN_PATCHES: usize = 8;
@@ -36,6 +37,9 @@ struct Patches {
     /// The units of each patch that count: its first and last have the wrong neighbours.
     inside: Range<usize>,
     has_rows_above: bool,
+    /// Of the whole image.
+    units: usize,
+    rows: usize,
     scratch: Vec<i16>,
 }
 
@@ -104,7 +108,13 @@ fn around(own: &[usize], x: usize, known: usize, looks_up: bool) -> impl Iterato
 }
 
 /// What the `x`th sample of a channel may be predicted from.
-fn candidates(fields: &[Field], channel: usize, x: usize, looks_up: bool) -> Candidates {
+fn candidates(
+    fields: &[Field],
+    channel: usize,
+    x: usize,
+    looks_up: bool,
+    samples: usize,
+) -> Candidates {
     let own = planes_of(fields, channel);
     let (mut others, mut errors) = (Vec::new(), Vec::new());
     let near = [-1, -2, 1, 2].into_iter().filter_map(|step| channel.checked_add_signed(step));
@@ -120,7 +130,12 @@ fn candidates(fields: &[Field], channel: usize, x: usize, looks_up: bool) -> Can
             others.push(around(&planes, x, 0, looks_up).take(MAX_LATER_TAPS).collect());
         }
     }
-    Candidates { own: around(&own, x, x, looks_up).take(MAX_OWN_TAPS).collect(), others, errors }
+    Candidates {
+        own: around(&own, x, x, looks_up).take(MAX_OWN_TAPS).collect(),
+        others,
+        errors,
+        samples,
+    }
 }
 
 impl Patches {
@@ -160,7 +175,16 @@ impl Patches {
             }
         }
         let scratch = vec![0; count * PATCH + SLACK];
-        Self { processor, window, count, inside: 1..(width - 1).max(1), has_rows_above, scratch }
+        Self {
+            processor,
+            window,
+            count,
+            inside: 1..(width - 1).max(1),
+            has_rows_above,
+            units,
+            rows: rows.len(),
+            scratch,
+        }
     }
 
     fn samples(&self, plane: usize) -> impl Iterator<Item = i16> {
@@ -219,7 +243,8 @@ impl Patches {
         let mut choices = Vec::new();
         match fields[plane].role {
             Role::Sample { channel, x } => {
-                let taps = candidates(fields, channel, x, looks_up);
+                let samples = self.units * if looks_up { self.rows.div_ceil(2) } else { 1 };
+                let taps = candidates(fields, channel, x, looks_up, samples);
                 let nearest = taps.own.first().map(|&tap| vec![Tap { weight: ONE, ..tap }]);
                 let fitted = self.fitted(plane, &taps, nearest.is_none());
                 if let Some(taps) = nearest {

@@ -10,12 +10,13 @@ mod encode;
 mod fit;
 mod formats;
 mod layout;
+mod least_squares;
 mod packing;
 mod predict;
 mod processor;
 mod residuals;
 mod streams;
-mod weights;
+mod weigh;
 
 pub use formats::{Picture, Read, Recognised, recognise};
 pub use layout::Hint;
@@ -32,7 +33,9 @@ pub fn encode(block: &[u8], hint: &Hint) -> Option<Vec<u8>> {
     let coded = encode::encode(Processor::best(), block, hint)?;
     // No byte starts out right, so one that the decoder skipped would show.
     let mut decoded: Vec<u8> = block.iter().map(|byte| !byte).collect();
-    (decode(&coded, &mut decoded).is_ok() && decoded == block).then_some(coded)
+    let is_exact = decode(&coded, &mut decoded).is_ok() && decoded == block;
+    debug_assert!(is_exact, "the codec is wrong");
+    is_exact.then_some(coded)
 }
 
 /// Writes every byte of `block`, or fails. Time and memory are bounded whatever `coded` holds.

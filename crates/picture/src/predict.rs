@@ -7,10 +7,8 @@ use std::ops::Range;
 
 use crate::layout::Layout;
 use crate::processor::Processor;
+use crate::weigh::{LANES, MAX_TAPS, WEIGHT_BITS, weigh};
 
-pub(crate) const MAX_TAPS: usize = 16;
-/// Weights are in units of two to the minus this.
-pub(crate) const WEIGHT_BITS: u32 = 12;
 /// Vector code may run this far past the end of a row.
 pub(crate) const SLACK: usize = 64;
 /// Room for the copy of a row's first sample. It also keeps rows on a vector's boundary.
@@ -202,72 +200,6 @@ impl Window {
         for (slot, tap) in taps.iter_mut().zip(&predictor.taps) {
             *slot = (&self.tapped(tap, units.start).as_chunks().0[..out.len()], tap.weight);
         }
-        let count = predictor.taps.len();
-        match processor {
-            Processor::Plain => weigh(&taps[..count], predictor.bias, out),
-            #[cfg(target_arch = "x86_64")]
-            Processor::Avx2(avx2) => {
-                if count % 2 == 1 {
-                    taps[count] = (taps[0].0, 0);
-                }
-                weigh_avx2(
-                    avx2,
-                    taps[..count.next_multiple_of(2)].as_chunks().0,
-                    predictor.bias,
-                    out,
-                );
-            }
-        }
-    }
-}
-
-const LANES: usize = 32;
-type Lanes = [i16; LANES];
-
-#[inline(always)]
-fn weigh(taps: &[(&[Lanes], i16)], bias: i32, out: &mut [Lanes]) {
-    for (at, out) in out.iter_mut().enumerate() {
-        let mut sums = [bias; LANES];
-        for (values, weight) in taps {
-            for (sum, &value) in sums.iter_mut().zip(&values[at]) {
-                *sum = sum.wrapping_add(i32::from(value) * i32::from(*weight));
-            }
-        }
-        *out = sums.map(|sum| (sum >> WEIGHT_BITS) as i16);
-    }
-}
-
-/// As [`weigh`], with the instruction that multiplies and adds two taps at once, which the compiler
-/// does not find by itself.
-#[cfg(target_arch = "x86_64")]
-#[inline(always)]
-fn weigh_avx2(simd: pulp::x86::V3, pairs: &[[(&[Lanes], i16); 2]], bias: i32, out: &mut [Lanes]) {
-    use std::arch::x86_64::__m256i;
-
-    use pulp::cast;
-    let avx2 = simd.avx2;
-    let mut weights = [cast::<_, __m256i>([0i32; 8]); MAX_TAPS / 2];
-    for (weights, [(_, first), (_, second)]) in weights.iter_mut().zip(pairs) {
-        *weights = cast([[*first, *second]; 8]);
-    }
-    for (at, out) in out.iter_mut().enumerate() {
-        let mut sums: [[__m256i; 2]; 2] = cast([bias; LANES]);
-        for ([(first, _), (second, _)], &weights) in pairs.iter().zip(&weights) {
-            let (first, second): ([__m256i; 2], [__m256i; 2]) = (cast(first[at]), cast(second[at]));
-            for (half, [low, high]) in sums.iter_mut().enumerate() {
-                let both = avx2._mm256_unpacklo_epi16(first[half], second[half]);
-                *low = avx2._mm256_add_epi32(*low, avx2._mm256_madd_epi16(both, weights));
-                let both = avx2._mm256_unpackhi_epi16(first[half], second[half]);
-                *high = avx2._mm256_add_epi32(*high, avx2._mm256_madd_epi16(both, weights));
-            }
-        }
-        // Packing saturates, so each sum is first cut to the 16 bits that are wanted.
-        for sum in sums.as_flattened_mut() {
-            *sum = avx2._mm256_srai_epi32::<16>(
-                avx2._mm256_slli_epi32::<{ 16 - WEIGHT_BITS as i32 }>(*sum),
-            );
-        }
-        let [[a, b], [c, d]] = sums;
-        *out = cast([avx2._mm256_packs_epi32(a, b), avx2._mm256_packs_epi32(c, d)]);
+        weigh(processor, &mut taps, predictor.taps.len(), predictor.bias, out);
     }
 }

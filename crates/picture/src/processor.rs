@@ -1,7 +1,7 @@
 //! The choice of vector instructions, made at run time. Every choice gives the same bytes.
 
 #[cfg(target_arch = "x86_64")]
-use pulp::x86::V3;
+use pulp::x86::{V3, V4};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Processor {
@@ -9,15 +9,21 @@ pub(crate) enum Processor {
     Plain,
     #[cfg(target_arch = "x86_64")]
     Avx2(V3),
+    #[cfg(target_arch = "x86_64")]
+    Avx512(V4),
 }
 
 impl Processor {
-    pub fn best() -> Self {
+    /// All that this machine can run, the fastest last.
+    pub fn all() -> impl Iterator<Item = Self> {
+        let all = std::iter::once(Self::Plain);
         #[cfg(target_arch = "x86_64")]
-        if let Some(avx2) = V3::try_new() {
-            return Self::Avx2(avx2);
-        }
-        Self::Plain
+        let all = all.chain(V3::try_new().map(Self::Avx2)).chain(V4::try_new().map(Self::Avx512));
+        all
+    }
+
+    pub fn best() -> Self {
+        Self::all().last().unwrap_or(Self::Plain)
     }
 
     /// Compiles `work` once for each choice. That reaches only the code that is inlined into it, so
@@ -28,6 +34,8 @@ impl Processor {
             Self::Plain => work(),
             #[cfg(target_arch = "x86_64")]
             Self::Avx2(avx2) => avx2.vectorize(work),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512(avx512) => avx512.vectorize(work),
         }
     }
 }

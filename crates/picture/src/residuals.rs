@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use crate::streams::{Coding, Input, put_number, put_stream};
 
-const RUN: usize = 32;
+pub(crate) const RUN: usize = 32;
 const CLASSES: usize = 64;
 /// The class of a run of zeros, which has no streams.
 const ZEROS: usize = 0;
@@ -44,17 +44,27 @@ impl History {
 
 pub(crate) struct Writer {
     changes: Vec<u8>,
-    values: [Vec<u16>; CLASSES],
+    /// Those that are not all zeros, in order, and for each its class and its length.
+    runs: Vec<[u16; RUN]>,
+    labels: Vec<(u8, u8)>,
 }
 
 impl Writer {
-    pub fn new() -> Self {
-        Self { changes: Vec::new(), values: [const { Vec::new() }; CLASSES] }
+    pub fn new(runs: usize) -> Self {
+        Self {
+            changes: Vec::with_capacity(runs),
+            runs: Vec::with_capacity(runs),
+            labels: Vec::with_capacity(runs),
+        }
     }
 
     #[inline(always)]
     pub fn put(&mut self, residuals: &[i16], history: &mut [u8]) {
         let mut zeros_from = self.changes.len();
+        if residuals.iter().fold(0, |bits, residual| bits | residual) == 0 {
+            history.fill(ZEROS as u8);
+            return self.changes.push(ALL_ZEROS);
+        }
         for (run, last) in residuals.chunks(RUN).zip(history) {
             let mut values = [0; RUN];
             match <&[i16; RUN]>::try_from(run) {
@@ -65,9 +75,8 @@ impl Writer {
             self.changes.push((class as u8).wrapping_sub(*last) % CLASSES as u8);
             *last = class as u8;
             if class != ZEROS {
-                let stream = &mut self.values[class];
-                stream.extend_from_slice(&values);
-                stream.truncate(stream.len() - (RUN - run.len()));
+                self.runs.push(values);
+                self.labels.push((class as u8, run.len() as u8));
                 zeros_from = self.changes.len();
             }
         }
@@ -79,36 +88,54 @@ impl Writer {
 
     #[inline(always)]
     pub fn finish(self, out: &mut Vec<u8>) {
-        let is_flat = self.values[FIRST_NOISY..SPIKED].iter().map(Vec::len).sum::<usize>()
-            < self.changes.len() * RUN / 2;
+        let mut counts = [0; CLASSES];
+        for &(class, length) in &self.labels {
+            counts[usize::from(class)] += usize::from(length);
+        }
+        let is_flat =
+            counts[FIRST_NOISY..SPIKED].iter().sum::<usize>() < self.changes.len() * RUN / 2;
         put_stream(out, &self.changes, if is_flat { Coding::Repeats } else { Coding::Huffman });
-        let used = || self.values.iter().enumerate().filter(|(_, values)| !values.is_empty());
+
+        // Each class has room for a whole run after its last, so that every copy is of one length.
+        let mut total = 0;
+        let mut ends = counts.map(|count| {
+            total += count + RUN;
+            total - count - RUN
+        });
+        let (mut high, mut low) = (vec![0; total], vec![0; total]);
+        for (values, &(class, length)) in self.runs.iter().zip(&self.labels) {
+            let (end, shift) = (&mut ends[usize::from(class)], shift_of(class.into()));
+            let (high, low) = (&mut high[*end..][..RUN], &mut low[*end..][..RUN]);
+            let (mut highs, mut lows) = ([0; RUN], [0; RUN]);
+            for at in 0..RUN {
+                (highs[at], lows[at]) = ((values[at] >> shift) as u8, values[at] as u8);
+            }
+            high.copy_from_slice(&highs);
+            low.copy_from_slice(&lows);
+            *end += usize::from(length);
+        }
+
+        let used = || (0..CLASSES).filter(|&class| counts[class] > 0);
         put_number(out, used().count());
-        let mut bytes = Vec::new();
-        for (class, values) in used() {
-            let shift = shift_of(class);
+        for class in used() {
+            let (range, shift) = (ends[class] - counts[class]..ends[class], shift_of(class));
             let coding = if (FIRST_NOISY..SPARSE).contains(&class) {
                 Coding::Huffman
             } else {
                 Coding::Repeats
             };
             out.extend([class as u8, shift as u8]);
-            bytes.resize(values.len(), 0);
-            bytes
-                .iter_mut()
-                .zip(values)
-                .for_each(|(byte, value)| *byte = (value >> (shift % 16)) as u8);
-            put_stream(out, &bytes, coding);
+            put_stream(out, &high[range.clone()], coding);
             for (bit, width) in slices(shift) {
-                let length = (values.len() * width).div_ceil(8);
-                bytes[..length].fill(0);
-                for (index, part) in values.chunks(length).enumerate() {
+                let packed = &mut high[range.clone()][..(range.len() * width).div_ceil(8)];
+                packed.fill(0);
+                for (index, part) in low[range.clone()].chunks(packed.len()).enumerate() {
                     let (mask, place) = (0xff >> (8 - width), index * width % 8);
-                    for (byte, value) in bytes.iter_mut().zip(part) {
-                        *byte |= ((value >> (bit % 16) & mask) << place) as u8;
+                    for (byte, low) in packed.iter_mut().zip(part) {
+                        *byte |= (low >> (bit % 8) & mask) << place;
                     }
                 }
-                put_stream(out, &bytes[..length], if width == 8 { coding } else { Coding::None });
+                put_stream(out, packed, if width == 8 { coding } else { Coding::None });
             }
         }
     }

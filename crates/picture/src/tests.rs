@@ -4,15 +4,12 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::description::Image;
 use crate::layout::{Field, Layout, Role, Segment, Word};
-use crate::predict::{MAX_TAPS, Plane, Predictor, Source, Tap};
+use crate::predict::{Plane, Predictor, Source, Tap};
 use crate::processor::Processor;
+use crate::weigh::MAX_TAPS;
 use crate::{Hint, Malformed, Recognised, decode, encode, recognise};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures");
-
-fn processors() -> [Processor; 2] {
-    [Processor::Plain, Processor::best()]
-}
 
 fn fixture(name: &str) -> Vec<u8> {
     std::fs::read(Path::new(FIXTURES).join(name)).unwrap_or_else(|error| panic!("{name}: {error}"))
@@ -40,7 +37,7 @@ fn hint(file: &[u8], start: usize, end: usize) -> Hint {
 }
 
 fn assert_decodes(coded: &[u8], block: &[u8], what: &str) {
-    for processor in processors() {
+    for processor in Processor::all() {
         let mut decoded: Vec<u8> = block.iter().map(|byte| !byte).collect();
         assert_eq!(
             decode::decode(processor, coded, &mut decoded),
@@ -53,8 +50,10 @@ fn assert_decodes(coded: &[u8], block: &[u8], what: &str) {
 
 /// Without the writer's own check, which would hide a fault by declining the block.
 fn coded_alike_by_all(block: &[u8], hint: &Hint, what: &str) -> Option<Vec<u8>> {
-    let [plain, best] = processors().map(|processor| encode::encode(processor, block, hint));
-    assert!(plain == best, "{what} depends on the processor");
+    let plain = encode::encode(Processor::Plain, block, hint);
+    for processor in Processor::all() {
+        assert!(encode::encode(processor, block, hint) == plain, "{what}, {processor:?}");
+    }
     plain.inspect(|coded| assert_decodes(coded, block, what))
 }
 
@@ -149,9 +148,10 @@ fn any_layout_with_any_predictors_is_exact_on_every_processor() {
         let spread = 255 >> random.random_range(0..8);
         let block: Vec<u8> = (0..8000).map(|_| random.random_range(0..=spread)).collect();
         let images = [any_image(random, block.len())];
-        let [plain, best] =
-            processors().map(|processor| encode::encode_images(processor, &block, &images));
-        assert!(plain == best, "round {round}");
+        let plain = encode::encode_images(Processor::Plain, &block, &images);
+        for processor in Processor::all() {
+            assert!(encode::encode_images(processor, &block, &images) == plain, "round {round}");
+        }
         assert_decodes(&plain.unwrap(), &block, &format!("round {round}"));
     }
 }

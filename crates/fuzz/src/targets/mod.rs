@@ -5,3 +5,4 @@ pub mod commands;
 pub mod cuts;
 pub mod journal;
 pub mod messages;
+pub mod pictures;

@@ -3,13 +3,16 @@
 //! Floating point is used only in a fixed order of basic operations, so that equal blocks get equal
 //! bytes on every machine.
 
-use crate::predict::{MAX_TAPS, Source, Tap, WEIGHT_BITS, Window};
+use crate::predict::{Source, Tap, Window};
+use crate::weigh::{MAX_TAPS, WEIGHT_BITS};
 
 /// Units in a patch.
 pub(crate) const PATCH: usize = 32;
 pub(crate) const ONE: i16 = 1 << WEIGHT_BITS;
-/// The share of the remaining error that a tap must explain.
+/// The share of the remaining error that a tap must explain to be worth a reader's time.
 const MIN_GAIN: f32 = 0.003;
+/// And to pay for its own bytes, if it served one sample.
+const TAP_COST: f32 = 45.0;
 const LANES: usize = 8;
 /// Patches whose products are summed at once, while their terms are in the nearest cache.
 const BATCH: usize = 4;
@@ -21,6 +24,8 @@ pub(crate) struct Candidates {
     /// Of each other channel. The weights of each add up to zero.
     pub others: Vec<Vec<Tap>>,
     pub errors: Vec<Tap>,
+    /// How many samples the predictor will serve.
+    pub samples: usize,
 }
 
 /// A tap less the first of its channel, which gets the opposite weight.
@@ -43,7 +48,7 @@ pub(crate) fn best_taps(
         .chain(candidates.errors.iter().map(|&tap| (tap, None)))
         .chain([(Tap { plane, source: Source::Current, step: 0, weight: 0 }, nearest)])
         .collect();
-    let products = products(window, patches, counts, &terms, is_chained);
+    let mut products = products(window, patches, counts, &terms, is_chained);
 
     let mut taps: Vec<Tap> = nearest.map(|tap| Tap { weight: ONE, ..tap }).into_iter().collect();
     let mut add = |tap: Tap, weight: i16| match taps
@@ -53,7 +58,10 @@ pub(crate) fn best_taps(
         Some(known) => known.weight = known.weight.wrapping_add(weight),
         None => taps.push(Tap { weight, ..tap }),
     };
-    for (index, weight) in select(products, MAX_TAPS - groups().count()) {
+    let min_gain = MIN_GAIN + TAP_COST / candidates.samples as f32;
+    for (index, weight) in
+        select(products.chunks_mut(terms.len()).collect(), MAX_TAPS - groups().count(), min_gain)
+    {
         let (weight, (tap, less)) = ((weight * f32::from(ONE)) as i16, terms[index]);
         add(tap, weight);
         less.into_iter().for_each(|less| add(less, weight.wrapping_neg()));
@@ -70,7 +78,7 @@ fn products(
     counts: &[f32; PATCH],
     terms: &[Term],
     is_chained: bool,
-) -> Vec<Vec<f32>> {
+) -> Vec<f32> {
     let count = terms.len();
     let mut sums = vec![[0f32; LANES]; count * count];
     let mut batch = vec![[[0f32; PATCH]; BATCH]; count];
@@ -122,15 +130,20 @@ fn products(
             }
         }
     }
-    let sum =
-        |row: usize, column: usize| sums[row.max(column) * count + row.min(column)].iter().sum();
-    (0..count).map(|row| (0..count).map(|column| sum(row, column)).collect()).collect()
+    let mut products = vec![0.0; count * count];
+    for row in 0..count {
+        for column in 0..=row {
+            let sum = sums[row * count + column].iter().sum();
+            (products[row * count + column], products[column * count + row]) = (sum, sum);
+        }
+    }
+    products
 }
 
-/// Takes the term that explains most of the last one, again and again while that is worth a
-/// reader's time. Gives those terms and their weights.
+/// Takes the term that explains most of the last one, again and again while that is enough.
+/// Gives those terms and their weights.
 #[inline(always)]
-fn select(mut rows: Vec<Vec<f32>>, max_terms: usize) -> Vec<(usize, f32)> {
+fn select(mut rows: Vec<&mut [f32]>, max_terms: usize, min_gain: f32) -> Vec<(usize, f32)> {
     let target = rows.len() - 1;
     for (index, row) in rows.iter_mut().enumerate() {
         // Keeps terms that say the same thing, or nothing, from getting huge weights.
@@ -141,10 +154,10 @@ fn select(mut rows: Vec<Vec<f32>>, max_terms: usize) -> Vec<(usize, f32)> {
         let gain = |index: usize| rows[index][target] * rows[index][target] / rows[index][index];
         let left = (0..target).filter(|index| !taken.contains(index));
         let best = left.map(|index| (index, gain(index))).max_by(|a, b| a.1.total_cmp(&b.1));
-        let Some((pivot, _)) = best.filter(|best| best.1 > rows[target][target] * MIN_GAIN) else {
+        let Some((pivot, _)) = best.filter(|best| best.1 > rows[target][target] * min_gain) else {
             break;
         };
-        let known = rows[pivot].clone();
+        let known = rows[pivot].to_vec();
         for (_, row) in rows.iter_mut().enumerate().filter(|(index, _)| *index != pivot) {
             let factor = row[pivot] / known[pivot];
             row.iter_mut().zip(&known).for_each(|(value, known)| *value -= factor * known);
