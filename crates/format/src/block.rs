@@ -28,6 +28,9 @@ pub const MAX_ENTRIES: usize = 1024;
 /// No sealed block is longer: the largest body, with room for the largest header.
 pub const MAX_BLOCK_BYTES: usize = MAX_PLAIN_BYTES + (64 << 10);
 
+/// Decompressing this much takes about as long as handing the work to another thread.
+const MAX_QUICK_BYTES: usize = 128 << 10;
+
 const FIXED_HEADER_BYTES: usize = 9;
 const CHILD_BYTES: usize = 33;
 const TAG_BYTES: usize = 16;
@@ -84,6 +87,13 @@ impl VerifiedBlock {
 
     pub fn kind(&self) -> Result<BlockKind, BlockError> {
         Ok(self.parts()?.kind)
+    }
+
+    /// Whether opening it may take a millisecond, which is too long for a thread that serves others.
+    pub fn is_slow_to_open(&self) -> bool {
+        self.parts().is_ok_and(|parts| {
+            parts.compression != Compression::None && parts.plain_len > MAX_QUICK_BYTES
+        })
     }
 
     /// The blocks that this one names, in file order, repeats included. Needs no key.
