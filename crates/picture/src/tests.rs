@@ -18,8 +18,9 @@ fn fixture(name: &str) -> Vec<u8> {
 fn pictures() -> Vec<(String, Vec<u8>)> {
     let names = std::fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().file_name());
     let names = names.map(|name| name.into_string().unwrap());
-    let mut names: Vec<_> =
-        names.filter(|name| !name.ends_with(".coded") && !name.ends_with(".md")).collect();
+    let mut names: Vec<_> = names
+        .filter(|name| ![".coded", ".md", ".block"].iter().any(|end| name.ends_with(end)))
+        .collect();
     names.sort();
     assert!(names.len() >= 18);
     names.into_iter().map(|name| (name.clone(), fixture(&name))).collect()
@@ -65,6 +66,22 @@ fn blocks_coded_by_earlier_releases_decode() {
             std::fs::write(path, encode(&file, &hint(&file, 0, file.len())).unwrap()).unwrap();
         }
         assert_decodes(&fixture(&format!("{name}.coded")), &file, &name);
+    }
+}
+
+#[test]
+fn blocks_that_use_the_whole_format_decode() {
+    let random = &mut StdRng::seed_from_u64(4);
+    for number in 0..4 {
+        let name = format!("any-{number}.block");
+        let path = Path::new(FIXTURES).join(&name);
+        let block: Vec<u8> = (0..3000).map(|_| random.random::<u8>() >> (2 * number)).collect();
+        let coded = encode::encode_images(Processor::Plain, &block, &[any_image(random, 3000)]);
+        if std::env::var_os("RUSHES_ADD_FIXTURES").is_some() && !path.exists() {
+            std::fs::write(path.with_extension("block.coded"), coded.unwrap()).unwrap();
+            std::fs::write(path, block).unwrap();
+        }
+        assert_decodes(&fixture(&format!("{name}.coded")), &fixture(&name), &name);
     }
 }
 
@@ -157,7 +174,7 @@ fn any_layout_with_any_predictors_is_exact_on_every_processor() {
 }
 
 fn any_image(random: &mut StdRng, block_bytes: usize) -> Image {
-    let units = random.random_range(2..150);
+    let units = random.random_range(2..block_bytes / 50);
     let segments = (0..random.random_range(1..4)).map(|_| {
         let word = Word { bytes: 1 << random.random_range(0..3), big_endian: random.random() };
         let unit_bytes = word.bytes.max(2) * random.random_range(1..6);
