@@ -36,17 +36,12 @@ pub trait Source {
     fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>>;
 }
 
-/// Walks one file from its start, a piece at a time. Cheap to clone.
-#[derive(Clone, Debug)]
+/// Walks one file from its start, a piece at a time. Equal cutters cut and hint equal bytes alike.
+/// Cheap to clone.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Cutter {
     picture: Option<Arc<Picture>>,
     is_header_awaited: bool,
-    pub place: Place,
-}
-
-/// All that a cutter carries from one cut to the next. From equal places, equal bytes are cut alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
     offset: u64,
     /// What the next cut by content is measured from: `offset`, unless the head split a frame.
     anchor: u64,
@@ -84,7 +79,7 @@ impl Cutter {
             }
             _ => (Kind::Plain, None),
         };
-        Ok(Self { picture, is_header_awaited, place: Place { offset: 0, anchor: 0, kind } })
+        Ok(Self { picture, is_header_awaited, offset: 0, anchor: 0, kind })
     }
 
     /// Whether this may be a picture whose header has yet to be written.
@@ -93,13 +88,13 @@ impl Cutter {
     }
 
     pub fn offset(&self) -> u64 {
-        self.place.offset
+        self.offset
     }
 
     /// Passes over bytes that need no cutting.
     pub fn skip_to(&mut self, offset: u64) {
-        if offset != self.place.offset {
-            (self.place.offset, self.place.anchor) = (offset, offset);
+        if offset != self.offset {
+            (self.offset, self.anchor) = (offset, offset);
         }
     }
 
@@ -111,14 +106,14 @@ impl Cutter {
     /// The next piece, of at most one block. A file's first piece is its head. `end` is a cut that
     /// must be made, past [`Self::offset`]; it changes nothing if it is beyond [`REACH_BYTES`].
     pub fn cut(&mut self, source: &impl Source, end: u64) -> io::Result<Range<u64>> {
-        let start = self.place.offset;
+        let start = self.offset;
         if start == 0 {
-            self.place.offset = self.end_of_head(source, end)?;
+            self.offset = self.end_of_head(source, end)?;
         } else {
             let cut = self.end_of_block(source, end)?;
             self.skip_to(cut);
         }
-        Ok(start..self.place.offset)
+        Ok(start..self.offset)
     }
 
     /// The head takes the header and a fixed share of what follows, so that one fetch serves a
@@ -126,26 +121,26 @@ impl Cutter {
     fn end_of_head(&mut self, source: &impl Source, end: u64) -> io::Result<u64> {
         const MAX_HEADER_BYTES: u64 = MAX_INLINE_BYTES - HEAD_BYTES;
         if end <= MAX_INLINE_BYTES {
-            self.place.anchor = end;
+            self.anchor = end;
             return Ok(end);
         }
-        let header_bytes = match self.place.kind {
+        let header_bytes = match self.kind {
             Kind::Plain => None,
             Kind::Picture(pixels) => Some(pixels),
             Kind::Movie { .. } => self.find_frame(source, MAX_HEADER_BYTES, end)?,
         };
-        self.place.anchor = header_bytes.filter(|&bytes| bytes <= MAX_HEADER_BYTES).unwrap_or(0);
-        Ok(self.place.anchor + HEAD_BYTES)
+        self.anchor = header_bytes.filter(|&bytes| bytes <= MAX_HEADER_BYTES).unwrap_or(0);
+        Ok(self.anchor + HEAD_BYTES)
     }
 
     fn end_of_block(&mut self, source: &impl Source, end: u64) -> io::Result<u64> {
-        let offset = self.place.offset;
-        if matches!(self.place.kind, Kind::Movie { frame_end, .. } if frame_end <= offset) {
+        let offset = self.offset;
+        if matches!(self.kind, Kind::Movie { frame_end, .. } if frame_end <= offset) {
             self.find_frame(source, DATA_BLOCK_BYTES, end)?;
         }
         let next_edge =
             |edges: &[u64]| edges.iter().copied().filter(|&edge| edge > offset).fold(end, u64::min);
-        let end = match (self.place.kind, &self.picture) {
+        let end = match (self.kind, &self.picture) {
             (Kind::Picture(pixels), Some(picture)) => {
                 let lead_end = pixels.saturating_add(HEAD_BYTES);
                 let end = next_edge(picture.edges()).min(next_edge(&[lead_end]));
@@ -159,7 +154,7 @@ impl Cutter {
             (Kind::Movie { frame_start, frame_end }, _) => next_edge(&[frame_start, frame_end]),
             _ => end,
         };
-        cut_by_content(source, self.place.anchor..end)
+        cut_by_content(source, self.anchor..end)
     }
 
     /// Enters the first frame that starts within `distance`, and returns its start.
@@ -169,11 +164,11 @@ impl Cutter {
         distance: u64,
         end: u64,
     ) -> io::Result<Option<u64>> {
-        let offset = self.place.offset;
+        let offset = self.offset;
         let Some(frame) = frames::first(source, offset..offset + distance, end)? else {
             return Ok(None);
         };
-        self.place.kind = Kind::Movie { frame_start: frame.start, frame_end: frame.end };
+        self.kind = Kind::Movie { frame_start: frame.start, frame_end: frame.end };
         Ok(Some(frame.start))
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rushes_cutter::{Cutter, REACH_BYTES};
+use rushes_format::cut::MAX_INLINE_BYTES;
 use rushes_format::{IndexEntry, Sealer, VerifiedBlock};
 use tokio::task::spawn_blocking;
 
@@ -67,15 +68,17 @@ impl Content {
     }
 
     fn cut_one(&self, cutter: &mut Cutter, end: u64) -> io::Result<Cut> {
-        let (before, horizon) = (cutter.place, end.min(cutter.offset() + REACH_BYTES));
-        if let Some(cut) =
-            self.memo.as_ref().and_then(|it| it.recall(cutter, horizon, self.revision))
+        let (before, horizon) = (cutter.clone(), end.min(cutter.offset() + REACH_BYTES));
+        // A cut within reach of `head` may have been made with another.
+        if cutter.offset() >= MAX_INLINE_BYTES
+            && let Some(cut) =
+                self.memo.as_ref().and_then(|it| it.recall(cutter, horizon, self.revision))
         {
-            cutter.place = cut.after;
+            *cutter = cut.after.clone();
             return Ok(cut);
         }
         let range = cutter.cut(self, horizon)?;
-        Ok(Cut { range, horizon, before, after: cutter.place, entry: None })
+        Ok(Cut { range, horizon, before, after: cutter.clone(), entry: None })
     }
 
     /// Whether every byte of `range` was written here.

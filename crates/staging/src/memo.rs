@@ -1,11 +1,13 @@
 //! Which of a draft's pieces are already cut and sealed, so that neither a later snapshot nor the
 //! final one reads them again. It lives in memory only.
+//!
+//! It must change no result: a committed save whose blocks are lost is sealed again without it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use rushes_cutter::{Cutter, Place, REACH_BYTES};
+use rushes_cutter::{Cutter, REACH_BYTES};
 use rushes_format::IndexEntry;
 
 /// Changes are tracked this coarsely.
@@ -31,8 +33,8 @@ pub(crate) struct Cut {
     pub range: Range<u64>,
     /// The end of the bytes that could have had a say in it.
     pub horizon: u64,
-    pub before: Place,
-    pub after: Place,
+    pub before: Cutter,
+    pub after: Cutter,
     /// Set once a sink has its block. A piece that goes in the index has none.
     pub entry: Option<IndexEntry>,
 }
@@ -59,7 +61,7 @@ impl Memo {
     pub fn recall(&self, cutter: &Cutter, horizon: u64, revision: u64) -> Option<Cut> {
         let known = self.0.lock();
         let (cut, read_at) = known.pieces.get(&cutter.offset())?;
-        let is_same = (cut.before, cut.horizon) == (cutter.place, horizon);
+        let is_same = cut.before == *cutter && cut.horizon == horizon;
         (is_same && known.is_unchanged(cut, revision.min(*read_at))).then(|| cut.clone())
     }
 

@@ -153,14 +153,14 @@ impl<S: BlockSource> Sealing<'_, S> {
         if range.start == 0 && !self.is_append {
             return Ok(Sealed::Head(self.content.head.slice(..range.end as usize)));
         }
-        if let Some(entry) = cut.entry {
-            return Ok(Sealed::Entry(None, entry));
-        }
         let slice = self.content.slice(&range);
         let scrap_bytes =
             if self.is_append { MIN_APPENDED_BLOCK_BYTES - 1 } else { MAX_SCRAP_BYTES };
         if slice.len() <= scrap_bytes {
             return Ok(Sealed::Inline(read(&slice, self.stored).await?));
+        }
+        if let Some(entry) = cut.entry {
+            return Ok(Sealed::Entry(None, entry));
         }
         let stored_bytes = read_stored(&slice, self.stored).await?;
         let (block, entry) =

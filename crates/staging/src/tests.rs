@@ -180,6 +180,7 @@ async fn check_random_edits(seed: u64) {
         assert!(!decoded.complete_checksums().unwrap(), "seed {seed}: bytes with no checksum");
         let sealed = Snapshot::stored(store.seal(snapshot).await);
         let checked = Snapshot::stored(store.seal(&decoded).await);
+        assert_eq!(sealed.as_stored(), checked.as_stored(), "seed {seed}: it depends on the memo");
         for form in [snapshot, &decoded, &sealed, &checked] {
             assert!(store.content(form).await == *model, "seed {seed}");
         }
@@ -281,6 +282,30 @@ async fn the_same_bytes_give_the_same_blocks_however_they_are_written() {
         assert!(added.max(fetched) < MIB * 5 / 4, "seed {seed}: {added} added, {fetched} fetched");
         assert!(store.content(&Snapshot::stored(edited)).await == content, "seed {seed}");
     }
+}
+
+#[tokio::test]
+async fn pixels_sealed_early_are_sealed_again_if_their_header_changes() {
+    let ((_folder, staging), mut store) = (started(), Store::default());
+    let mut dpx = vec![0; 2048];
+    for (at, field) in [(0, &b"SDPX\0\0\x08\0"[..]), (770, &[0, 1]), (800, &[50, 0, 0, 10, 0, 1])] {
+        overwrite(&mut dpx, at, field);
+    }
+    let raster = |width: u32| [width.to_be_bytes(), ((1 << 20) / width).to_be_bytes()].concat();
+    overwrite(&mut dpx, 772, &raster(512));
+    let grain = noise(&mut StdRng::seed_from_u64(8), MIB).into_iter().map(|it| u32::from(it % 16));
+    let grey = (0_u32..).zip(grain).map(|(at, grain)| at % 512 + grain);
+    dpx.extend(grey.flat_map(|grey| (grey * 0x0040_1004).to_be_bytes()));
+    let (draft, before) = (staging.draft(1, &Snapshot::default()), seal_at_once(&dpx));
+    draft.write(0, &dpx).unwrap();
+    draft.seal_settled(draft.revision(), &sealer(), &mut store).await.unwrap();
+    assert_eq!(store.seal(&draft.snapshot().unwrap()).await, before);
+
+    draft.write(772, &raster(1024)).unwrap();
+    overwrite(&mut dpx, 772, &raster(1024));
+    assert_eq!(store.seal(&draft.snapshot().unwrap()).await, seal_at_once(&dpx));
+    let blocks = store.blocks.lock().len();
+    assert!(blocks >= 10, "only {blocks} blocks, so the header gave no hint");
 }
 
 #[tokio::test]

@@ -18,14 +18,14 @@ const MAX_VALUE_BYTES: usize = 256 << 10;
 const MAX_SIDE: u64 = 1 << 24;
 
 /// The parts of a file whose chunks need not be in order.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Chunks {
     start: u64,
     is_multi_part: bool,
     parts: Vec<Part>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct Part {
     /// Empty if the samples cannot be read: deep, or subsampled.
     channels: Vec<Number>,
@@ -37,7 +37,7 @@ struct Part {
     stated_chunks: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 struct Tiles {
     width: u64,
     height: u64,

@@ -24,13 +24,13 @@ pub enum Recognised {
 }
 
 /// A DPX, TIFF or EXR file, as its header describes it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Picture {
     edges: Vec<u64>,
     pixels: Pixels,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 enum Pixels {
     /// In order of their place in the file. None if the picture is compressed.
     Regions(Vec<Region>),
@@ -39,7 +39,7 @@ enum Pixels {
 }
 
 /// Rows at even steps.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 struct Region {
     bytes: Range<u64>,
     /// Bytes before each row that are not samples.

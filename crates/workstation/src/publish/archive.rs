@@ -189,10 +189,13 @@ async fn upload(parts: &Parts, root: BlockId, missing: &[BlockId]) -> io::Result
                     .and_then(|save| save.snapshots.first().copied());
                 let snapshot = parts.local.staged.snapshot(staged.ok_or(error)?)?;
                 snapshot.forget_sealed();
-                return snapshot
-                    .seal(&parts.publisher.sealer, &fetcher, &mut store)
-                    .await
-                    .map(drop);
+                let sealed = snapshot.seal(&parts.publisher.sealer, &fetcher, &mut store).await?;
+                return match sealed.root == root {
+                    true => Ok(()),
+                    false => Err(io::Error::other(
+                        "an earlier release made its blocks; start the machines that hold them",
+                    )),
+                };
             }
         }
     }

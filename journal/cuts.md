@@ -1,0 +1,92 @@
+# Cuts that survive an edit
+
+## The problem
+
+With cuts every 1 MiB, an edit that shifts a file's bytes shared nothing with the version before. A DNxHR
+reel with one second of eight changed crossed the uplink whole, and 300 lines appended to a 1.5 MB log
+stored 159 MB. [block-size.md](block-size.md) had kept fixed cuts because its cuts by content read a save
+again after `close`, on one core, and let blocks grow to 4 MiB.
+
+## By content alone, against by structure
+
+`crates/cutter/examples/trial.rs` at commit `10396bd` has every way below. The reels pan across a real
+photograph with added grain, have 24-bit stereo noise for sound, and were written by ffmpeg. Figures are
+sealed bytes that are new, over the file's size, with index blocks and heads for "structure" only. Blocks
+are at most 1 MiB, and the two cutters choose from 512 KiB on.
+
+| | Fixed | FastCDC | MinCDC | Structure |
+|---|---|---|---|---|
+| ProRes HQ HD, one shot in ten | 0.61 | 0.124 | 0.114 | 0.097 |
+| ProRes UHD, the same | 0.61 | 0.113 | 0.112 | 0.102 |
+| DNxHR LB HD, the same | 0.13 | 0.167 | 0.210 | 0.107 |
+| Trimmed: ProRes HD, UHD | 1 | 0.018, 0.022 | 0.021, 0.006 | 0.007, 0.009 |
+| Trimmed: DNxHR LB | 1 | 0.130 | 0.062 | 0.014 |
+| `+faststart` and a title: ProRes HD, DNxHR LB | 1 | 0.008, 0.048 | 0.005, 0.042 | 0.000, 0.004 |
+| Rewrapped as MXF: ProRes HD, UHD | 1 | 0.68, 0.28 | 0.59, 0.22 | 0.010, 0.004 |
+| Rewrapped as MXF: DNxHR LB | 1 | 1 | 1 | 0.070 |
+| A 4 MB ZIP EXR with a longer header | 1 | not run | 0.21 | 0.017 |
+| KiB a block: ProRes HD, UHD, DNxHR LB | 1,021 | 744, 735, 712 | 755, 754, 734 | 603, 720, 157 |
+
+Structure wins wherever the bytes between frames change, and on short files. It costs blocks when frames
+are small: DNxHR LB has six times as many as before. Grouping frames would undo the gain, since what lies
+between them is what changes. Frames under 64 KiB are left to the cuts by content. The 0.070 is the sound,
+6% of that file, which the MXF groups differently.
+
+Frames are found by their own first bytes, not from the container. A MOV's index is written last, `+faststart`
+moves it, and lengths are patched at the end; none of that moves a cut.
+
+## Which cutter
+
+| Least block | KiB a block, on noise | CPU, s/GB | MiB until cuts agree after an edit: noise, a program, source text |
+|---|---|---|---|
+| FastCDC, 256 KiB | 718 | 0.24 | 1.3, 1.2, 1.1 |
+| FastCDC, 512 | 757 | 0.12 | 1.9, 2.0, 1.4 |
+| FastCDC, 640 | 842 | 0.10 | 4.0, 3.4, 4.5 |
+| MinCDC, 256 | 673 | 0.06 | 0.8, 0.7, 0.6 |
+| **MinCDC, 512** | 740 | 0.04 | 1.7, 1.4, 4.4 |
+| MinCDC, 640 | 814 | 0.03 | 4.2, 4.3, 8.9 |
+
+MinCDC costs a third of FastCDC, and cutting is the one step that cannot run on several cores. It is worse on
+text, where its four bytes repeat, but text is compressed to a fifth. The first choice was 640 KiB, for
+longer blocks; it took over twice as long to fall into step, for a tenth fewer blocks.
+
+The ceiling is 1 MiB so that a cold 4 KiB read stays under 1.25 MiB with its index blocks. Cuts are no longer
+aligned, so about one such read in 180 lies across a cut and moves two blocks. Avoiding that would take
+blocks of half the size.
+
+Uncompressed pixels never shift within a frame, so cuts by content gain nothing there. They are cut every
+1 MiB from the first pixel, which also suits the codec.
+
+## The head, and the bytes between frames
+
+The root holds the header and then 64 KiB, coded with the picture's hint. A head of the header alone would
+make a scan that reads 4 KiB fetch a whole block. A head of a fixed 64 KiB would move the next cut whenever
+the header grew.
+
+A block for the sound and wrapper bytes after each frame would double a movie's blocks. They go in the index,
+as a new kind of entry, up to 64 KiB a node. Filling nodes greedily stored a trimmed reel's sound again (0.069
+for DNxHR LB), so a node now also ends where the id of its last block says. The price is an index block for
+every five to ten frames of a movie with sound, and the store's walk reads each.
+
+## Cutting while the program writes
+
+A cut depends on the cutter's state and on the next 1 MiB, nothing else. The draft remembers each cut with
+that state, and at `close` the walk starts again from the top and reads only where bytes or state differ. So a
+patched header costs a block or two, and the result is what sealing the finished file would give.
+
+That must hold exactly: a committed save whose holders are lost is sealed again, with nothing remembered, and
+must come out with the same root. The first version remembered the offset and the frame but not the picture's
+header, so pixels sealed under a header that was later changed kept their old coding.
+
+## Appends
+
+Most of the 159 MB was the last block, and the rest the root's head. After a small append the head becomes a
+block, the last 4 KiB stay in the root, and what lies between is in blocks that double in length. Through
+mounts that still sent 24 MB: versions that wait in the queue seal the same short blocks, and short blocks went
+to the store without being offered. A block that the author's cache has seen is now offered first.
+
+## Not done
+
+- v210 in a MOV has no mark at its frames' edges, so it is cut by content. Trimmed, 1% of it is new; with
+  other sound, 16%.
+- A page changed in the middle of a database still stores its whole block.
