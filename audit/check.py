@@ -1,4 +1,4 @@
-"""Checks the five promises, and locks, against a folder of records. Exits 1 if any is broken."""
+"""Checks every promise that a folder of records bears on. Exits 1 if any is broken."""
 
 import argparse
 import json
@@ -6,8 +6,22 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from checks import exclusive_reservations, locks, never_dropped, one_order, two_losses, whole_reads
+from checks import (
+    exclusive_reservations,
+    full_disk,
+    listings,
+    locks,
+    never_dropped,
+    one_order,
+    races,
+    screening,
+    scripted,
+    shared_locks,
+    two_losses,
+    whole_reads,
+)
 from evidence import Evidence
+from trials import Trials
 
 CHECKS = {
     "never-dropped": never_dropped.check,
@@ -17,6 +31,25 @@ CHECKS = {
     "two-losses": two_losses.check,
     "locks": locks.check,
 }
+# With the role whose logs each needs.
+TRIAL_CHECKS = {
+    "listings": ("walker", listings.check),
+    "markers": ("walker", listings.check_markers),
+    "races": ("racer", races.check),
+    "shared-locks": ("tally", shared_locks.check),
+    "cases": ("cases", scripted.check),
+    "pictures": ("footage", screening.check_bytes),
+    "plays-on": ("viewer", screening.check_plays_on),
+    "full-disk": ("full", full_disk.check),
+}
+# What each part of a run must have reached, besides.
+REQUIRED_IN_PART = {
+    "work": ["owner marker", "walker walk", "racer fill", "frames in conflict", "tally append"],
+    "cases": ["cases case"],
+    "screening": ["viewer view", "viewer waited"],
+    "full": ["failed full save", "full final-read-back"],
+}
+LONG_WAIT_S = 1
 MAX_SHOWN = 10
 LARGE_BYTES = 8 << 20
 # A run that reached none of one of these has not tested the promises.
@@ -54,22 +87,57 @@ def coverage(evidence: Evidence) -> Counter[str]:
     return counts
 
 
-def judge(records: Path) -> set[str]:
-    """Prints the verdict, and returns the names of what failed."""
-    evidence = Evidence.load(records)
-    counts, broken = coverage(evidence), violations(evidence)
+def trial_violations(trials: Trials) -> dict[str, list[str]]:
+    return {
+        name: list(check(trials))
+        for name, (role, check) in TRIAL_CHECKS.items()
+        if trials.calls(role)
+    }
+
+
+def trial_coverage(trials: Trials) -> Counter[str]:
+    counts = Counter(
+        f"{'' if call.succeeded else 'failed '}{role} {call.action}"
+        for role in list(trials.logs)
+        for call in trials.calls(role)
+    )
+    views = trials.calls("viewer", "view")
+    counts["viewer waited"] = sum(view.result.get("wait_s", 0) > LONG_WAIT_S for view in views)
+    counts["frames in conflict"] = sum(
+        any(version["kind"] == "side" for version in versions) for versions in trials.races.values()
+    )
+    return +counts
+
+
+def judge(records: Path, parts: list[str]) -> set[str]:
+    """Prints the verdict, and returns the names of what failed. Those parts must be complete."""
+    trials = Trials.load(records)
+    counts, verdicts = trial_coverage(trials), trial_violations(trials)
+    required = [name for part in parts for name in REQUIRED_IN_PART[part]]
+    if "work" in parts or any(records.glob("*.jsonl")) or not verdicts:
+        evidence = Evidence.load(records)
+        counts.update(coverage(evidence))
+        verdicts = {name: [] for name in CHECKS} | violations(evidence) | verdicts
+        required += REQUIRED
     print(json.dumps(counts, sort_keys=True))
-    if unreached := [f"the run has no {name}" for name in REQUIRED if not counts[name]]:
-        broken["coverage"] = unreached
-    for name in CHECKS | broken:
-        found = broken.get(name, [])
+    if unreached := [f"the run has no {name}" for name in required if not counts[name]]:
+        verdicts["coverage"] = unreached
+    for name, found in verdicts.items():
         print(f"{name}: {f'{len(found)} VIOLATIONS' if found else 'holds'}")
         for violation in found[:MAX_SHOWN]:
             print(f"  {violation}")
-    return set(broken)
+    return {name for name, found in verdicts.items() if found}
 
 
 if __name__ == "__main__":
     flags = argparse.ArgumentParser(description=__doc__)
     flags.add_argument("records", type=Path)
-    sys.exit(bool(judge(flags.parse_args().records)))
+    flags.add_argument(
+        "--parts",
+        nargs="+",
+        choices=REQUIRED_IN_PART,
+        default=[],
+        help="fail if one of these is missing or tested nothing",
+    )
+    given = flags.parse_args()
+    sys.exit(bool(judge(given.records, given.parts)))

@@ -26,3 +26,6 @@ def is_partial(content: str) -> bool:
 def author_save(content: str) -> str:
     """The save whose header the content starts with; empty for an empty file."""
     return content.split(":")[1] if is_partial(content) else content
+
+
+EMPTY = identify(b"")

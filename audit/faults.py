@@ -3,10 +3,9 @@
 import random
 import time
 
+from lab import STORES, UNDO, eventually
 from render import commit_render, read_render
-from studio import HUBS, MACHINES, OFFICES, STORE, Studio, eventually, machines_of
-
-UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
+from studio import HUBS, MACHINES, OFFICES, Studio, machines_of
 
 
 def inflict(studio: Studio, seconds: float, chance: random.Random) -> None:
@@ -26,7 +25,7 @@ def _outages(studio: Studio, chance: random.Random) -> None:
     groups = [
         chance.sample(MACHINES, chance.randint(1, 3)),
         chance.sample(HUBS, chance.choice([1, 1, 3])),
-        [STORE],
+        chance.sample(STORES, chance.choice([1, 2, 2])),
     ]
     faults = [(chance.choice(list(UNDO)), nodes) for nodes in groups if chance.random() < 0.6]
     if chance.random() < 0.25 or not faults:
@@ -43,9 +42,9 @@ def _outages(studio: Studio, chance: random.Random) -> None:
 
 
 def _lose_two(studio: Studio, chance: random.Random) -> None:
-    """The store goes first, so that a render is only in the office when its author goes.
+    """The stores go first, so that a render is only in the office when its author goes.
 
-    A neighbour reads it before the store is back, and the other office while it is being uploaded.
+    A neighbour reads it before a store is back, and the other office while it is being uploaded.
     """
     *machines, neighbour = chance.sample(machines_of("soho"), 3)
 
@@ -56,14 +55,14 @@ def _lose_two(studio: Studio, chance: random.Random) -> None:
             studio.start_recorder(machine)
 
     studio.await_hub()
-    studio.lab("kill", STORE)
+    studio.lab("kill", *STORES)
     studio.kill_recorder(machines[0])
     committed = commit_render(studio.project(machines[0]), studio.log(machines[0]))
     studio.wipe(machines)
     read_on(neighbour)
-    studio.lab("start", STORE)
+    studio.lab("start", chance.choice(STORES))
     read_on(chance.choice(machines_of("leith")))
-    eventually(lambda: studio.lab("start", *machines))
+    eventually(lambda: studio.lab("start", *machines, *STORES))
     for machine in machines:
         studio.start_recorder(machine)
 

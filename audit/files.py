@@ -39,6 +39,19 @@ def read_rest(descriptor: int) -> bytes:
     return b"".join(iter(lambda: os.read(descriptor, WRITE_BYTES), b""))
 
 
+def read_in(folder: int, path: str) -> bytes | None:
+    """None if there is no such file. An open folder tells that from a drive that is unmounted."""
+    try:
+        with closing(os.open(path, os.O_RDONLY, dir_fd=folder)) as descriptor:
+            return read_rest(descriptor)
+    except FileNotFoundError:
+        return None
+
+
+def save_at_once(path: Path, style: str, name: str, data: bytes) -> None:
+    save(path, style, name, data, pause_s=0, vacant_s=0, finish=lambda _: None)
+
+
 def save(
     path: Path,
     style: str,
@@ -52,7 +65,7 @@ def save(
 
     The pauses between steps are where a fault can find a save half done.
     """
-    write_bytes = min(WRITE_BYTES, len(data) // 2)
+    write_bytes = min(WRITE_BYTES, max(1, len(data) // 2))
 
     def write(target: Path, flags: int) -> None:
         time.sleep(pause_s)

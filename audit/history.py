@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 # The checker's own kind, for a side that repeats what a slow save had taken from the name.
 RECALLED = "recalled"
+NEVER_CURRENT = ("side", "unfinished", "placeholder", RECALLED)
 
 
 @dataclass(frozen=True)
@@ -20,7 +21,7 @@ class Version:
 
     @property
     def became_current(self) -> bool:
-        return self.kind not in ("side", "unfinished", RECALLED)
+        return self.kind not in NEVER_CURRENT
 
     @property
     def is_landing(self) -> bool:

@@ -6,8 +6,9 @@ Recorders do this too, but by chance, and a short run could miss it.
 import time
 
 import layout
+from flags import parser
 from record import Log
-from recorder import TERM_S, Recorder, parser
+from recorder import TERM_S, Recorder
 
 
 def create_late(recorder: Recorder) -> None:

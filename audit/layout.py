@@ -1,6 +1,6 @@
 """The names that the recorders work on, relative to the project."""
 
-from pathlib import PurePosixPath
+from pathlib import Path, PurePosixPath
 
 SHARED = [f"shared/f{number}.dat" for number in range(6)]
 BOOKED = [f"booked/{folder}/f{number}.dat" for folder in ("a", "a-old") for number in range(2)]
@@ -25,6 +25,16 @@ GUARD = "guard"
 LOCK_FILE = "turn.lock"
 BACKUP_SUFFIX = "~"
 TEMPORARY_SUFFIX = ".tmp"
+
+# These are folders of a second project, which `trials` gives.
+WALKS, RACES, TALLIES, PICTURES, FULL = "walks", "races", "tallies", "pictures", "full"
+CASES, BATONS = "cases", "batons"
+TRIAL_FOLDERS = [WALKS, RACES, TALLIES, PICTURES, FULL, CASES, BATONS]
+
+
+def trials(project: Path) -> Path:
+    """Where every program but the recorder works, out of reach of the survey's changes."""
+    return project.with_name(f"{project.name}-trials")
 
 
 def private(machine: str) -> list[str]:

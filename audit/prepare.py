@@ -1,9 +1,10 @@
-"""Makes the project that the recorders work in."""
+"""Makes the two projects that the scripts work in."""
 
 import argparse
 from pathlib import Path
 
 import layout
+import tallies
 from command import rushes
 
 
@@ -12,7 +13,11 @@ def prepare(project: Path) -> None:
         (project / folder).mkdir(parents=True)
     for path in (layout.LOCKED, *layout.TURNS.values()):
         (project / path).with_name(layout.GUARD).touch()
-    rushes("sync", project)
+    for folder in layout.TRIAL_FOLDERS:
+        (layout.trials(project) / folder).mkdir(parents=True)
+    for name in tallies.FILES:
+        (layout.trials(project) / layout.TALLIES / name).write_text("start\n")
+    rushes("sync", project.parent, "--archived")
 
 
 if __name__ == "__main__":

@@ -42,15 +42,24 @@ class Log:
     def __init__(self, folder: Path, machine: str, disk: int) -> None:
         self.machine, self.disk = machine, disk
         path = folder / f"{machine}.{disk}.jsonl"
+        folder.mkdir(parents=True, exist_ok=True)
         self.file = path.open("a")
+        # The log's name must outlast a power cut too.
+        for parent in (folder, folder.parent, folder.parent.parent):
+            descriptor = os.open(parent, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
         self.calls = len(load(path))
         # Ends a line that a crash cut short.
         self.file.write("\n")
 
+    @property
+    def next_id(self) -> str:
+        return f"{self.machine}.{self.disk}.{self.calls + 1}"
+
     def begin(self, action: str, path: str, **arguments: object) -> Call:
+        call = Call(self.next_id, self.machine, self.disk, action, path, arguments)
         self.calls += 1
-        name = f"{self.machine}.{self.disk}.{self.calls}"
-        call = Call(name, self.machine, self.disk, action, path, arguments)
         call.started_s = time.monotonic()
         self.write(call)
         return call
@@ -76,7 +85,7 @@ class Log:
 def load(path: Path) -> list[Call]:
     """The calls of one log, in the order in which they began."""
     calls: dict[str, Call] = {}
-    for line in path.read_text().splitlines():
+    for line in path.read_text(errors="replace").splitlines():
         try:
             call = Call(**json.loads(line))
         except json.JSONDecodeError:

@@ -4,7 +4,6 @@ It has one thread, so the order of its log is the order of what it saw. It outli
 workstation, and goes on saving from what it had read before, as an editor would.
 """
 
-import argparse
 import os
 import random
 import signal
@@ -18,6 +17,7 @@ import files
 import layout
 import locks
 from command import report, rushes
+from flags import parser
 from record import Call, Log
 
 TERM_S = 4
@@ -246,16 +246,6 @@ class Recorder:
             answer = report(action, self.project / path, *flags, timeout_s=COMMAND_TIMEOUT_S)
             call.result["answer"] = answer
         return call
-
-
-def parser(description: str | None) -> argparse.ArgumentParser:
-    flags = argparse.ArgumentParser(description=description)
-    flags.add_argument("project", type=Path, help="the project's folder in this machine's mount")
-    flags.add_argument("records", type=Path, help="a folder on a disk that no fault touches")
-    flags.add_argument("machine", help="the workstation's name in the studio")
-    flags.add_argument("--disk", type=int, default=0, help="how often its disk has been wiped")
-    flags.add_argument("--seed", default="0")
-    return flags
 
 
 def main() -> None:

@@ -8,8 +8,9 @@ import time
 from pathlib import Path
 
 import layout
+from flags import parser
 from record import Log
-from recorder import Recorder, parser
+from recorder import Recorder
 
 RENDER_BYTES = 24 << 20
 PATIENCE_S = 15

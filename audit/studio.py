@@ -1,24 +1,15 @@
-"""A lab with a recorder on every workstation."""
+"""A lab with a recorder and a crew on every workstation."""
 
 import json
-import signal
 import subprocess
-import sys
-import time
-from collections.abc import Callable
-from pathlib import Path
 
 from command import CommandError, report, rushes
-from prepare import prepare
+from lab import RECOVERY_S, STORES, Lab, eventually
 from record import Log
 from survey import write_survey
-from view import record_view
 
 OFFICES = {"soho": 6, "leith": 3}
 HUBS = ["hub-1", "hub-2", "hub-3"]
-STORE = "store-1"
-PROJECT = "film"
-RECOVERY_S = 120
 
 
 def machines_of(office: str) -> list[str]:
@@ -28,44 +19,17 @@ def machines_of(office: str) -> list[str]:
 MACHINES = [machine for office in OFFICES for machine in machines_of(office)]
 
 
-def eventually(attempt: Callable[[], object]) -> None:
-    """Repeats a command that fails while the studio is still recovering."""
-    deadline_s = time.monotonic() + RECOVERY_S
-    while True:
-        try:
-            attempt()
-            return
-        except CommandError:
-            if time.monotonic() > deadline_s:
-                raise
-            time.sleep(0.5)
-
-
 class Studio:
-    def __init__(self, folder: Path, seed: int) -> None:
-        self.folder, self.seed = folder / "lab", seed
-        self.records = folder / "records"
-        self.records.mkdir(parents=True)
+    def __init__(self, lab: Lab) -> None:
+        self.lab, self.project, self.data, self.host = lab.lab, lab.project, lab.data, lab
         self.disks = dict.fromkeys(MACHINES, 0)
-        self.recorders: dict[str, subprocess.Popen[bytes]] = {}
-
-    def lab(self, verb: str, *arguments: str) -> None:
-        with (self.records / "faults.log").open("a") as log:
-            print(f"{time.monotonic():.3f}", verb, *arguments, file=log)
-        rushes("lab", verb, "--dir", self.folder, *arguments)
-
-    def project(self, machine: str) -> Path:
-        return self.folder / "mounts" / machine / PROJECT
-
-    def data(self, node: str) -> Path:
-        return self.folder / "disks" / node / "data"
+        self.workers: dict[str, list[subprocess.Popen[bytes]]] = {}
 
     def up(self) -> None:
         offices = ",".join(f"{office}={count}" for office, count in OFFICES.items())
-        self.lab("up", "--offices", offices, "--cache", "256MiB")
-        prepare(self.project(MACHINES[0]))
+        self.host.up(offices, "--cache=256MiB", f"--stores={len(STORES)}")
         for machine in MACHINES:
-            rushes("sync", self.project(machine).parent)
+            self.start_recorder(machine)
 
     def await_hub(self) -> None:
         """Waits for a whole hub. Losing a disk while another replica waits needs an operator."""
@@ -82,12 +46,11 @@ class Studio:
 
         eventually(whole)
 
-    def start_recorder(self, machine: str, program: str = "recorder.py") -> None:
-        script = Path(__file__).with_name(program)
-        flags = [f"--disk={self.disks[machine]}", f"--seed={self.seed}"]
-        self.recorders[machine] = subprocess.Popen(
-            [sys.executable, script, self.project(machine), self.records, machine, *flags]
-        )
+    def start(self, script: str, machine: str) -> subprocess.Popen[bytes]:
+        return self.host.start(script, machine, f"--disk={self.disks[machine]}")
+
+    def start_recorder(self, machine: str) -> None:
+        self.workers[machine] = [self.start(each, machine) for each in ("recorder.py", "crew.py")]
 
     def wipe(self, machines: list[str]) -> None:
         self.lab("wipe", *machines)
@@ -96,40 +59,31 @@ class Studio:
             self.disks[machine] += 1
 
     def kill_recorder(self, machine: str) -> None:
-        self.recorders[machine].kill()
-        self.recorders[machine].wait()
+        for worker in self.workers[machine]:
+            worker.kill()
+            worker.wait()
 
     def log(self, machine: str) -> Log:
-        return Log(self.records, machine, self.disks[machine])
+        return Log(self.host.records, machine, self.disks[machine])
 
     def finish(self) -> None:
         """Stops the load, lets every queue drain, and gathers the rest of the evidence."""
-        for recorder in self.recorders.values():
-            recorder.terminate()
-        self.settle()
-        for machine in MACHINES:
-            self.start_recorder(machine, "turns.py")
-        self.settle()
-        self.start_recorder(MACHINES[0], "late.py")
-        self.settle()
-        for machine in MACHINES:
-            record_view(self.project(machine), self.log(machine))
-        write_survey(self.project(MACHINES[-1]), self.records)
+        workers = [worker for machine in MACHINES for worker in self.workers[machine]]
+        for worker in workers:
+            worker.terminate()
+        self.settle(*workers)
+        self.settle(*[self.start("turns.py", machine) for machine in MACHINES])
+        self.settle(self.start("late.py", MACHINES[0]))
+        self.host.wait(*[self.start("view.py", machine) for machine in MACHINES])
+        write_survey(self.project(MACHINES[-1]), self.host.records)
         verification = report("admin", "verify", "--data", self.data(HUBS[0]))
-        (self.records / "verify.json").write_text(json.dumps(verification))
+        (self.host.records / "verify.json").write_text(json.dumps(verification))
 
-    def settle(self) -> None:
-        for machine, recorder in self.recorders.items():
-            # One that has only just been started has no handler yet, and has made no call.
-            if recorder.wait(RECOVERY_S) not in (0, -signal.SIGTERM):
-                raise RuntimeError(f"the recorder on {machine} failed")
+    def settle(self, *scripts: subprocess.Popen[bytes]) -> None:
+        self.host.wait(*scripts, patience_s=RECOVERY_S)
         for machine in MACHINES:
             self.drain(machine)
 
     def drain(self, machine: str) -> None:
-        eventually(lambda: rushes("sync", self.project(machine), "--archived", "--timeout", "20s"))
-
-    def down(self) -> None:
-        for recorder in self.recorders.values():
-            recorder.kill()
-        self.lab("down")
+        mount = self.project(machine).parent
+        eventually(lambda: rushes("sync", mount, "--archived", "--timeout", "20s"))

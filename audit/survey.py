@@ -12,7 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import content
+import layout
 from command import report, rushes
+from racer import raced_names
 from record import Json
 from recorder import TERM_S
 
@@ -54,8 +56,16 @@ def survey(project: Path) -> Json:
     return {"histories": histories, "open_sides": [s for s in sides if not s["deleted"]]}
 
 
+def races(folder: Path) -> Json:
+    rushes("sync", folder)
+    with ThreadPoolExecutor(READERS) as pool:
+        found = pool.map(lambda name: history(folder, folder / name, True), raced_names(folder))
+        return {each["path"]: each["versions"] for each in found}
+
+
 def write_survey(project: Path, records: Path) -> None:
-    (records / "survey.json").write_text(json.dumps(survey(project), indent=1))
+    found = survey(project) | {"races": races(layout.trials(project) / layout.RACES)}
+    (records / "survey.json").write_text(json.dumps(found, indent=1))
 
 
 if __name__ == "__main__":

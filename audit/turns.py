@@ -5,8 +5,10 @@ turns can be held to the promise that locks exclude. Run it on every workstation
 """
 
 import layout
+import tallies
+from flags import parser
 from record import Log
-from recorder import Recorder, parser
+from recorder import Recorder
 
 TURNS_EACH = 3
 PATIENCE_S = 60
@@ -22,3 +24,5 @@ if __name__ == "__main__":
     given = parser(__doc__).parse_args()
     log = Log(given.records, given.machine, given.disk)
     take_turns(Recorder(given.project, log, f"{given.seed} {given.machine}"))
+    log = Log(given.records / tallies.ROLE, given.machine, given.disk)
+    tallies.take_turns(layout.trials(given.project) / layout.TALLIES, log)

@@ -1,0 +1,18 @@
+"""Both desks finished every scripted case, and each call had the outcome that its script gives."""
+
+from collections.abc import Iterator
+
+from cases import ROLE
+from trials import Trials
+
+
+def check(trials: Trials) -> Iterator[str]:
+    played = {(call.path, call.arguments["desk"]) for call in trials.calls(ROLE, "case")}
+    for case in sorted({case for case, desk in played if {(case, "a"), (case, "b")} - played}):
+        yield f"{case} was played at one desk only"
+    for call in trials.calls(ROLE):
+        answer, expected = call.result.get("answer"), call.arguments.get("expected")
+        if not call.succeeded:
+            yield f"{call.id}: {call.action} {call.path} did not finish: {call.error}"
+        elif answer != expected:
+            yield f"{call.id}: {call.action} {call.path} gave {answer!r}, not {expected!r}"

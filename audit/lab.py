@@ -1,0 +1,83 @@
+"""A lab, and the scripts that run on its workstations."""
+
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from command import CommandError, rushes
+from prepare import prepare
+
+PROJECT = "film"
+RECOVERY_S = 120
+STORES = ["store-1", "store-2"]
+UNDO = {"kill": "start", "pause": "resume", "cut": "heal"}
+
+
+def eventually(attempt: Callable[[], object]) -> None:
+    """Repeats a command that fails while the studio is still recovering."""
+    deadline_s = time.monotonic() + RECOVERY_S
+    while True:
+        try:
+            attempt()
+            return
+        except CommandError:
+            if time.monotonic() > deadline_s:
+                raise
+            time.sleep(0.5)
+
+
+class Lab:
+    def __init__(self, folder: Path, seed: int) -> None:
+        self.folder, self.seed = folder / "lab", seed
+        self.records = folder / "records"
+        self.records.mkdir(parents=True)
+        self.scripts: list[subprocess.Popen[bytes]] = []
+
+    def lab(self, verb: str, *arguments: str) -> None:
+        with (self.records / "faults.log").open("a") as log:
+            print(f"{time.monotonic():.3f}", verb, *arguments, file=log)
+        rushes("lab", verb, "--dir", self.folder, *arguments)
+
+    def project(self, machine: str) -> Path:
+        return self.folder / "mounts" / machine / PROJECT
+
+    def data(self, node: str) -> Path:
+        return self.folder / "disks" / node / "data"
+
+    def up(self, offices: str, *flags: str) -> None:
+        self.lab("up", "--offices", offices, *flags)
+        mounts = sorted((self.folder / "mounts").iterdir())
+        prepare(mounts[0] / PROJECT)
+        for mount in mounts:
+            rushes("sync", mount)
+
+    def configure(self, machines: list[str], **drive: list[str]) -> None:
+        """Restarts those workstations with these lists in their `[drive]` settings."""
+        self.lab("stop", *machines)
+        lines = [f"{key.replace('_', '-')} = {value}\n" for key, value in drive.items()]
+        for machine in machines:
+            (self.data(machine) / "settings.toml").write_text("".join(["[drive]\n", *lines]))
+        self.lab("start", *machines)
+
+    def start(self, script: str, machine: str, *flags: str) -> subprocess.Popen[bytes]:
+        where = [self.project(machine), self.records, machine, f"--seed={self.seed}"]
+        words = [sys.executable, Path(__file__).with_name(script), *where, *flags]
+        self.scripts.append(subprocess.Popen(list(map(str, words)), stdout=subprocess.PIPE))
+        return self.scripts[-1]
+
+    def run(self, script: str, machine: str, *flags: str) -> None:
+        self.wait(self.start(script, machine, *flags))
+
+    def wait(self, *scripts: subprocess.Popen[bytes], patience_s: float = 3 * RECOVERY_S) -> None:
+        for script in scripts:
+            # One that has only just been started has no handler yet, and has made no call.
+            if script.wait(patience_s) not in (0, -signal.SIGTERM):
+                raise RuntimeError(f"{script.args!r} failed")
+
+    def down(self) -> None:
+        for script in self.scripts:
+            script.kill()
+        self.lab("down")

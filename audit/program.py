@@ -1,0 +1,111 @@
+"""One program of a scripted case: makes the calls that `cases.py` asks of it, and answers each.
+
+It is a process of its own, under the name that the case gives, because bases go by both.
+"""
+
+import errno
+import fcntl
+import json
+import os
+import shutil
+import sys
+import time
+from pathlib import Path
+
+import files
+from command import CommandError, report, rushes
+from tallies import LOCKS
+
+OPEN_FLAGS = {"read": os.O_RDONLY, "update": os.O_RDWR, "append": os.O_WRONLY | os.O_APPEND}
+LOCK_MODES = {"shared": fcntl.LOCK_SH, "exclusive": fcntl.LOCK_EX, "none": fcntl.LOCK_UN}
+NOTICE_PATIENCE_S = 10
+
+
+class Calls:
+    def __init__(self) -> None:
+        self.descriptor = -1
+
+    def look(self, path: Path) -> None:
+        path.stat()
+
+    def read(self, path: Path) -> str:
+        return path.read_text()
+
+    def save(self, path: Path, text: str, style: str = "") -> None:
+        if not style:
+            path.write_text(text)
+            return
+        files.save_at_once(path, style, "new", text.encode())
+
+    def touch(self, path: Path) -> None:
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644))
+
+    def rename(self, path: Path, name: str) -> None:
+        path.rename(path.with_name(name))
+
+    def delete(self, path: Path) -> None:
+        path.unlink()
+
+    def make_folder(self, path: Path) -> None:
+        path.mkdir()
+
+    def delete_folder(self, path: Path) -> None:
+        shutil.rmtree(path)
+
+    def tree(self, path: Path) -> list[str]:
+        return sorted(str(each.relative_to(path)) for each in path.rglob("*"))
+
+    def save_many(self, path: Path, count: int) -> None:
+        path.mkdir()
+        for number in range(count):
+            (path / f"{number}.txt").write_text(str(number))
+
+    def read_many(self, path: Path) -> int:
+        return sum(each.read_text() == each.stem for each in path.iterdir())
+
+    def open(self, path: Path, purpose: str) -> None:
+        self.descriptor = os.open(path, OPEN_FLAGS[purpose])
+
+    def lock(self, _: Path, kind: str, mode: str) -> None:
+        LOCKS[kind](self.descriptor, LOCK_MODES[mode] | (mode != "none" and fcntl.LOCK_NB))
+
+    def wait_for_lock(self, _: Path, kind: str, mode: str) -> None:
+        LOCKS[kind](self.descriptor, LOCK_MODES[mode])
+
+    def write(self, _: Path, text: str) -> None:
+        os.write(self.descriptor, text.encode())
+
+    def close(self, _: Path) -> None:
+        os.close(self.descriptor)
+
+    def history(self, path: Path) -> list[str]:
+        rushes("sync", path.parent)
+        versions = report("history", path)
+        return [f"{v['kind']} {Path(v['file']).read_text() if v['file'] else ''}" for v in versions]
+
+    def restore(self, path: Path) -> None:
+        rushes("sync", path.parent)
+        rushes("restore", path)
+
+    def notices(self, path: Path) -> int:
+        """How many name this folder, once there is one."""
+        deadline_s = time.monotonic() + NOTICE_PATIENCE_S
+        while True:
+            notices = report("status", path)["notices"]
+            count = sum(path.name in json.dumps(notice) for notice in notices)
+            if count or time.monotonic() > deadline_s:
+                return count
+            time.sleep(0.2)
+
+
+if __name__ == "__main__":
+    calls = Calls()
+    for line in sys.stdin:
+        verb, path, *arguments = json.loads(line)
+        try:
+            answer = getattr(calls, verb)(Path(path), *arguments)
+        except OSError as error:
+            answer = errno.errorcode[error.errno or errno.EIO]
+        except CommandError as error:
+            answer = str(error)
+        print(json.dumps(answer), flush=True)

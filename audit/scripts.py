@@ -1,0 +1,252 @@
+"""Cases for two desks, with the outcome that each call must have. No outcome means plain success.
+
+Each desk has heard of all that the other did before its next call.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from desk import Desk
+from files import STYLES
+from tallies import LOCKS
+
+PROGRAMS = ["editor", "player", "blender", "ffmpeg", "cp", "bash", "thumbnailer"]
+FRAMES = ["shot.1001.exr", "shot.1002.exr", "shot.1003.dpx"]
+MANY_FILES = 300
+OUTDATED = ["saved b1", "saved b2", "side a1"]
+
+
+def _falls_behind(a: Desk, b: Desk, name: str = "f") -> None:
+    b.editor("save", name, "b1")
+    a.editor("read", name, expect="b1")
+    b.editor("save", name, "b2")
+
+
+def another_program_reads_first(a: Desk, b: Desk, style: str) -> None:
+    _falls_behind(a, b)
+    a.run("player")("read", "f", expect="b2")
+    a.editor("save", "f", "a1", style)
+    b.editor("history", "f", expect=OUTDATED)
+
+
+def a_previewer_reads_first(a: Desk, b: Desk) -> None:
+    _falls_behind(a, b)
+    a.run("thumbnailer")("read", "f", expect="b2")
+    a.run("cp")("save", "f", "a1")
+    b.editor("history", "f", expect=OUTDATED)
+
+
+def a_shell_writes_again(a: Desk, b: Desk) -> None:
+    shell = a.run("bash")
+    for name in ("f", "g"):
+        shell("save", name, "a1")
+    for name in ("f", "g"):
+        b.editor("read", name, expect="a1")
+        b.editor("save", name, "b1")
+    a.run("player")("read", "f", expect="b1")
+    for name, kind in (("f", "saved"), ("g", "side")):
+        shell("save", name, "a2")
+        a.editor("history", name, expect=["saved a1", "saved b1", f"{kind} a2"])
+
+
+def many_files_are_read_first(a: Desk, b: Desk) -> None:
+    _falls_behind(a, b)
+    b.editor("save_many", "many", MANY_FILES)
+    a.run("player")("read_many", "many", expect=MANY_FILES)
+    a.editor("save", "f", "a1")
+    b.editor("history", "f", expect=OUTDATED)
+
+
+def the_program_renames_first(a: Desk, b: Desk) -> None:
+    _falls_behind(a, b)
+    a.editor("rename", "f", "g")
+    a.editor("save", "g", "a1")
+    b.editor("history", "g", expect=OUTDATED)
+
+
+def the_name_looks_temporary(a: Desk, b: Desk, name: str) -> None:
+    _falls_behind(a, b, name)
+    a.editor("save", name, "a1")
+    b.editor("history", name, expect=OUTDATED)
+
+
+def replaced_unread(a: Desk, b: Desk, style: str) -> None:
+    b.editor("save", "f", "b1")
+    a.editor("save", "f", "a1", style)
+    b.editor("history", "f", expect=["saved b1", "saved a1"])
+    b.editor("notices", expect=1)
+
+
+def found_missing(a: Desk, b: Desk, style: str) -> None:
+    for name in ("f", "g", "h"):
+        a.editor("look", name, expect="ENOENT")
+    for name in ("f", "g", "h"):
+        b.editor("save", name, "b1")
+    a.editor("save", "f", "a1", style)
+    a.run("cp")("save", "g", "a1", style)
+    a.editor("read", "h", expect="b1")
+    a.editor("save", "h", "a1", style)
+    for name, kind in (("f", "side"), ("g", "side"), ("h", "saved")):
+        b.editor("history", name, expect=["saved b1", f"{kind} a1"])
+
+
+def a_miss_leaves_a_rename_a_rename(a: Desk, b: Desk) -> None:
+    b.editor("save", "f", "b1")
+    a.editor("look", "g", expect="ENOENT")
+    a.editor("rename", "f", "g")
+    b.editor("history", "g", expect=["saved b1"])
+
+
+def _render(desk: Desk, text: str, program: str = "blender", style: str = "") -> None:
+    renderer = desk.run(program)
+    for frame in FRAMES:
+        renderer("save", frame, text, style)
+
+
+def rendered_in_turn(a: Desk, b: Desk, style: str) -> None:
+    _render(a, "a1")
+    a.run("player")("read", FRAMES[0], expect="a1")
+    _render(b, "b1", "ffmpeg", style)
+    _render(a, "a2", "blender", style)
+    for frame in FRAMES:
+        b.editor("history", frame, expect=["saved a1", "saved b1", "saved a2"])
+    b.editor("notices", expect=1)
+
+
+def rendered_over_a_painted_frame(a: Desk, b: Desk) -> None:
+    _render(a, "a1")
+    b.editor("read", FRAMES[0], expect="a1")
+    b.editor("save", FRAMES[0], "b1")
+    b.run("cp")("save", FRAMES[1], "b1")
+    compositor = b.run("blender")
+    compositor("read", FRAMES[2], expect="a1")
+    compositor("save", FRAMES[2], "b1")
+    _render(a, "a2")
+    for frame in FRAMES:
+        b.editor("history", frame, expect=["saved a1", "saved b1", "side a2"])
+
+
+def no_render_over_a_render(a: Desk, b: Desk) -> None:
+    names = ["scene.blend", *FRAMES[:2]]
+    first, second, compositor = a.run("blender"), b.run("blender"), a.run("blender")
+    for name in names:
+        first("save", name, "a1")
+    compositor("read", names[2], expect="a1")
+    for name in names:
+        second("save", name, "b1")
+    for program, name in zip((a.run("blender"), a.run("cp"), compositor), names, strict=True):
+        program("save", name, "a2")
+    for name in names:
+        b.editor("history", name, expect=["saved a1", "saved b1", "side a2"])
+
+
+def placeholders_give_way(a: Desk, b: Desk) -> None:
+    ours, theirs = a.run("blender"), b.run("blender")
+    for program in (ours, theirs):
+        for frame in FRAMES:
+            program("look", frame, expect="ENOENT")
+    for program in (ours, theirs):
+        for frame in FRAMES[:2]:
+            program("touch", frame)
+    for frame in FRAMES:
+        theirs("save", frame, "b1")
+    ours("save", FRAMES[1], "a1")
+    ours("save", FRAMES[2], "")
+    for frame, refusal in zip(FRAMES, (None, "EBUSY", None), strict=True):
+        b.editor("read", frame, expect="b1")
+        b.editor("touch", frame, expect=refusal)
+
+
+def emptying_is_an_edit(a: Desk, b: Desk) -> None:
+    b.editor("save", "f", "b1")
+    a.editor("read", "f", expect="b1")
+    a.editor("save", "f", "")
+    b.editor("save", "f", "b2")
+    a.editor("history", "f", expect=["saved b1", "saved ", "side b2"])
+
+
+def a_folder_comes_back_as_it_was(a: Desk, b: Desk) -> None:
+    for folder in ("d", "d/kept", "d/old"):
+        a.editor("make_folder", folder)
+    for name in ("d/f", "d/early", "d/earlier", "d/kept/f", "d/kept/early", "d/old/f"):
+        a.editor("save", name, name)
+    a.editor("delete", "d/earlier")
+    a.editor("delete_folder", "d/old")
+    b.editor("delete", "d/early")
+    b.editor("delete", "d/kept/early")
+    a.run("editor")("delete_folder", "d")
+    b.editor("restore", "d")
+    a.editor("tree", "d", expect=["f", "kept", "kept/f"])
+    a.editor("read", "d/kept/f", expect="d/kept/f")
+
+
+def open_lock_append(a: Desk, b: Desk, kind: str) -> None:
+    b.editor("save", "f", "b1")
+    updater, early = a.run("editor"), a.run("editor")
+    a.editor("open", "f", "append")
+    updater("open", "f", "update")
+    early("open", "f", "read")
+    b.editor("save", "f", "b2")
+    updater("lock", "f", kind, "exclusive", expect="ESTALE")
+    early("lock", "f", kind, "shared", expect="ESTALE")
+    updater("close", "f")
+    a.editor("lock", "f", kind, "exclusive")
+    a.editor("write", "f", "a1")
+    a.editor("close", "f")
+    b.editor("history", "f", expect=["saved b1", "saved b2", "saved b2a1"])
+
+
+def shared_locks(a: Desk, b: Desk, kind: str) -> None:
+    a.editor("save", "f", "a1")
+    writer = b.run("editor")
+    for reader in (a.editor, b.editor):
+        reader("open", "f", "read")
+        reader("lock", "f", kind, "shared")
+    b.editor("close", "f")
+    writer("open", "f", "update")
+    writer("lock", "f", kind, "exclusive", expect="EAGAIN")
+    # A lock that is taken again must count, however the last one was let go.
+    a.editor("lock", "f", kind, "none")
+    a.editor("lock", "f", kind, "shared")
+    writer("lock", "f", kind, "exclusive", expect="EAGAIN")
+    a.editor("lock", "f", kind, "none")
+    writer("wait_for_lock", "f", kind, "exclusive")
+    a.editor("lock", "f", kind, "shared", expect="EAGAIN")
+    writer("write", "f", "b1")
+    writer("close", "f")
+    a.editor("wait_for_lock", "f", kind, "shared", expect="ESTALE")
+
+
+_PLAIN = [
+    many_files_are_read_first,
+    a_previewer_reads_first,
+    a_shell_writes_again,
+    the_program_renames_first,
+    a_miss_leaves_a_rename_a_rename,
+    rendered_over_a_painted_frame,
+    no_render_over_a_render,
+    placeholders_give_way,
+    emptying_is_an_edit,
+    a_folder_comes_back_as_it_was,
+]
+_VARIED: dict[Callable[[Desk, Desk, str], None], list[str]] = {
+    another_program_reads_first: STYLES,
+    replaced_unread: STYLES,
+    found_missing: STYLES,
+    rendered_in_turn: STYLES,
+    the_name_looks_temporary: ["f.tmp", "f~"],
+    open_lock_append: list(LOCKS),
+    shared_locks: list(LOCKS),
+}
+
+
+def _with(script: Callable[[Desk, Desk, str], None], variant: str, a: Desk, b: Desk) -> None:
+    script(a, b, variant)
+
+
+SCRIPTS: dict[str, Callable[[Desk, Desk], None]] = {script.__name__: script for script in _PLAIN}
+SCRIPTS |= {
+    f"{script.__name__}-{variant}-case": partial(_with, script, variant)
+    for script, variants in _VARIED.items()
+    for variant in variants
+}
