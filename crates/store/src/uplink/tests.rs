@@ -9,6 +9,7 @@ const WARM: RoundTrip = RoundTrip {
     smoothed: Duration::ZERO,
     minimum: Duration::ZERO,
     window_bytes: MIB,
+    delivered_bytes_per_s: 0,
     resent_bytes: 0,
 };
 
