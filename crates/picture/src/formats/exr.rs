@@ -186,7 +186,9 @@ impl Part {
     }
 
     fn layout(&self, width: u64) -> Option<Arc<Layout>> {
-        let segments = self.channels.iter().enumerate().map(|(channel, &number)| {
+        let segments = self.channels.iter().enumerate().map(|(index, &number)| {
+            // Names are sorted, so this codes blue, the noisiest, last and with most help.
+            let channel = self.channels.len() - 1 - index;
             Segment::of_numbers(number, &[channel], width as usize * number.word.bytes)
         });
         Layout::new(segments.collect()).map(Arc::new)
