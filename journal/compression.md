@@ -59,3 +59,25 @@ that is short of uplink and rich in cores would choose otherwise; the format all
 - The first timings counted the page faults of holding a whole file's blocks, which doubled the cost
   of plain sealing. The table's are with `MALLOC_MMAP_MAX_=0 MALLOC_TRIM_THRESHOLD_=4000000000`.
 - Nothing here was timed through a mount: the lab's footage is incompressible by design.
+
+## Pictures, and what caches hold
+
+Uncompressed pictures now go through [their own codec](picture-codec.md) first. It follows the same rule of an eighth.
+
+That makes every read of a cached picture cost a decode, so a cache might do better to hold blocks decoded. Commit `0772a6e`
+tries both in `crates/cache/examples/decoded.rs`, and `b0330f4` removes it. It uses the real cache, but not a mount. A decoded
+block is sealed again, since a cache's disk must stay encrypted and checked. The footage is 516 MiB of the lab's 10-bit DPX, in
+memory, on a busy machine; three runs each.
+
+| | Coded | Decoded |
+|---|---|---|
+| Plain bytes held for each byte of disk | 2.08 | 1.00 |
+| Filling, CPU s/GB | 0.25 | 1.89 |
+| Reading, CPU s/GB | 0.93 to 0.99 | 0.30 to 0.39 |
+| One thread, GB/s | 0.98 to 1.04 | 2.5 to 3.1 |
+| Four threads, GB/s | 2.5 to 3.2 | 7.7 to 8.3 |
+
+**Caches hold coded blocks.** Decoded ones repay their filling only at the third read, and a file that is read that often is
+usually in the kernel's page cache, decoded already. Coded reads are well above the 0.85 GB/s of 4K playback, and halve what
+a real disk must deliver. Above all, a cache also feeds its office, and a decoded block has another id: it would have to be coded again for each peer, by a
+machine that may hold no key.
