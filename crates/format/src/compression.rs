@@ -94,3 +94,31 @@ pub(crate) fn decompress(compression: Compression, body: Bytes, plain_len: usize
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rushes_picture::{Recognised, recognise};
+
+    use super::*;
+
+    const DPX: &[u8] = include_bytes!("../../picture/fixtures/ff-10be.dpx");
+    const HEADER_BYTES: usize = 1664;
+
+    fn chosen_for(file: &[u8]) -> Compression {
+        let read = &mut |at, length| Some(DPX.get(at as usize..)?.get(..length)?.to_vec());
+        let Recognised::Picture(picture) = recognise(read) else { panic!("it is a DPX") };
+        let (compression, body) = compress_if_it_pays(file, &picture.hint(0, file));
+        assert!(decompress(compression, body.into_owned().into(), file.len()).unwrap() == file);
+        compression
+    }
+
+    #[test]
+    fn each_block_gets_what_suits_it_whatever_its_hint() {
+        assert_eq!(chosen_for(DPX), Compression::Picture);
+        let pattern = DPX[HEADER_BYTES..][..100].repeat(DPX.len() / 100);
+        assert_eq!(chosen_for(&pattern), Compression::Zstandard);
+        let mut noise = vec![0; DPX.len()];
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        assert_eq!(chosen_for(&noise), Compression::None);
+    }
+}
