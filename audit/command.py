@@ -9,8 +9,9 @@ class CommandError(Exception):
     pass
 
 
-def rushes(*arguments: object, timeout_s: float = 120) -> str:
-    words = ["rushes", *map(str, arguments)]
+def rushes(*arguments: object, timeout_s: float = 120, netns: str | None = None) -> str:
+    inside = ["nsenter", f"--net=/run/netns/{netns}"] if netns else []
+    words = [*inside, "rushes", *map(str, arguments)]
     try:
         done = subprocess.run(words, capture_output=True, text=True, timeout=timeout_s)
     except subprocess.TimeoutExpired as error:

@@ -1,7 +1,9 @@
 """The logs and the survey of one run, indexed for the checks."""
 
 import json
+import math
 from collections import defaultdict
+from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
 
@@ -20,7 +22,10 @@ def hub_seconds(text: str) -> float:
 
 
 class Evidence:
-    def __init__(self, logs: list[list[Call]], survey: Json, verification: Json) -> None:
+    def __init__(
+        self, logs: list[list[Call]], survey: Json, verification: Json, losses: Sequence[Json] = ()
+    ) -> None:
+        self.losses = {(loss["machine"], loss["disk"]): loss for loss in losses}
         self.logs = [log for log in logs if log]
         self.calls = [call for log in logs for call in log]
         self.saves = {call.id: call for call in self.calls if call.action == "save"}
@@ -38,11 +43,31 @@ class Evidence:
     def load(cls, records: Path) -> "Evidence":
         logs = [record.load(path) for path in sorted(records.glob("*.jsonl"))]
         survey = json.loads((records / "survey.json").read_text())
-        return cls(logs, survey, json.loads((records / "verify.json").read_text()))
+        verification = json.loads((records / "verify.json").read_text())
+        losses = [
+            loss for path in records.glob("losses.json") for loss in json.loads(path.read_text())
+        ]
+        return cls(logs, survey, verification, losses)
 
-    def was_wiped(self, log: list[Call]) -> bool:
-        first = log[0]
-        return any(o[0].machine == first.machine and o[0].disk > first.disk for o in self.logs)
+    def last_disk(self, machine: str) -> int:
+        logged = [log[0].disk for log in self.logs if log[0].machine == machine]
+        return max(logged + [disk + 1 for name, disk in self.losses if name == machine])
+
+    def kept_s(self, call: Call, disk: int) -> float:
+        """That disk of its machine has what the call's own disk had before this time."""
+        lost = (self.losses.get((call.machine, each), {}) for each in range(call.disk, disk))
+        return float(min((loss.get("kept_s", 0) for loss in lost), default=math.inf))
+
+    def lost_s(self, call: Call) -> float:
+        """The time until which the call's disk was surely in use."""
+        if call.disk == self.last_disk(call.machine):
+            return math.inf
+        return float(self.losses.get((call.machine, call.disk), {}).get("lost_s", 0))
+
+    def is_own(self, save: Call, later: Call) -> bool:
+        """Whether the save may be in the queue on the later call's disk."""
+        same = save.machine == later.machine and save.disk <= later.disk
+        return same and save.started_s < self.kept_s(save, later.disk)
 
 
 def _history(found: Json, saves: dict[str, Call]) -> History:

@@ -1,5 +1,6 @@
 """A lab, and the scripts that run on its workstations."""
 
+import json
 import signal
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from pathlib import Path
 
 from command import CommandError, rushes
 from prepare import prepare
+from record import Json
 
 PROJECT = "film"
 RECOVERY_S = 120
@@ -46,6 +48,12 @@ class Lab:
 
     def data(self, node: str) -> Path:
         return self.folder / "disks" / node / "data"
+
+    def admin(self, hub: str, *arguments: str) -> Json:
+        nodes = json.loads((self.folder / "lab.json").read_text())["nodes"]
+        netns = next(node["netns"] for node in nodes if node["name"] == hub)
+        answer = rushes("admin", *arguments, "--data", self.data(hub), "--json", netns=netns)
+        return dict(json.loads(answer))
 
     def up(self, offices: str, *flags: str) -> None:
         self.lab("up", "--offices", offices, *flags)

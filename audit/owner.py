@@ -1,7 +1,7 @@
 """Changes a tree that nobody else writes in, and logs what each change leaves at each name.
 
-No name is used twice, and a tree is left alone after a failed call. So whatever a colleague finds
-at a name tells how far along this log they are.
+No emptied name is used again, and a tree is left alone after a failed call. So whatever a colleague
+finds at a name tells how far along this log they are.
 """
 
 import random
@@ -16,7 +16,7 @@ from record import Log
 FOLDER = "folder"
 # Says that `rushes sync` had returned for every earlier change.
 SYNCED_SUFFIX = ".synced"
-CHANGES_EACH_TREE = 50
+CHANGES_EACH_TREE = 120
 # A large frame commits long after a marker could.
 SIZES = {(100, 4_000): 85, (100_000, 2 << 20): 13, (9 << 20, 10 << 20): 2}
 
@@ -43,6 +43,7 @@ class Owner:
             lambda: self.make_folder(self.new_name("")): 2,
             self.remove_folder: 1,
             self.announce_sync: 0.5,
+            self.unpack: 0.3,
         }
         if self.files:
             steps |= {self.rewrite: 4, self.delete: 2, self.rename: 2}
@@ -80,7 +81,16 @@ class Owner:
 
     def create(self, folder: str = "") -> None:
         self.files.append(self.new_name(".dat", folder))
-        self.save("save", self.files[-1], files.CREATE, self.any_size())
+        style = self.random.choice([files.CREATE, "rename-over"])
+        self.save("save", self.files[-1], style, self.any_size())
+
+    def unpack(self) -> None:
+        """Makes folders of small files at once, for walkers to list and fetch ahead."""
+        for _ in range(8):
+            self.make_folder(folder := self.new_name(""))
+            for _ in range(self.random.randint(0, 6)):
+                self.files.append(self.new_name(".dat", folder))
+                self.save("save", self.files[-1], files.CREATE, 200)
 
     def rewrite(self) -> None:
         style = self.random.choice([s for s in files.STYLES if s not in files.VACATING_STYLES])
@@ -95,10 +105,12 @@ class Owner:
             folder = str(PurePosixPath(folder).parent)
         markers = [(self.new_name(s, folder), 100) for s in (".done", ".mhl")]
         markers.append((self.new_name("-ready", folder), 0))
-        if f"{folder}/DONE" not in self.used:
-            markers.append((f"{folder}/DONE", self.random.choice([0, 100])))
+        again = f"{folder}/DONE" in self.used
+        markers.append((f"{folder}/DONE", 100 if again else self.random.choice([0, 100])))
         path, size = self.random.choice(markers)
-        self.save("marker", path, files.CREATE, size)
+        styles = ["truncate" if path in self.used else files.CREATE, "rename-over"]
+        listed = not path.endswith("-ready")
+        self.save("marker", path, self.random.choice(styles) if listed else files.CREATE, size)
 
     def delete(self) -> None:
         path = self.files.pop(self.random.randrange(len(self.files)))

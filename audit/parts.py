@@ -4,6 +4,7 @@ import random
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 import faults
 import footage
@@ -23,7 +24,7 @@ IDLE = "soho-7"
 # Slow enough that the footage is still cold at the last outage.
 UPLINK = "40mbit"
 DEFAULT_SECONDS = 30
-MAX_OUTAGE_S = 25
+MIN_OUTAGE_S, MAX_OUTAGE_S = 1.5, 16
 
 
 def work(lab: Lab, seconds: float, inflict: Callable[[Studio, float], None] | None = None) -> None:
@@ -64,11 +65,12 @@ def _screen_both_takes(lab: Lab, seconds: float) -> None:
             (chance.choice(list(UNDO)), STORES),
             (chance.choice(list(UNDO)), [IDLE, "hub-1"][: chance.randint(1, 2)]),
         ]
-        # They may run into each other, and together they must stay under the limit.
-        longest_s = min(seconds / 10, MAX_OUTAGE_S / len(each))
-        for verb, nodes in chance.sample(each, len(each)):
+        # They may run into each other, so together they stay under the limit. One often has most.
+        shares = [chance.random() ** 3 for _ in each]
+        total_s = min(seconds / 4, MAX_OUTAGE_S)
+        for (verb, nodes), share in zip(chance.sample(each, len(each)), shares, strict=True):
             lab.lab(verb, *nodes)
-            time.sleep(chance.uniform(longest_s / 3, longest_s))
+            time.sleep(MIN_OUTAGE_S + total_s * share / sum(shares))
             lab.lab(UNDO[verb], *nodes)
             time.sleep(chance.uniform(0, 0.5))
         lab.lab(*lost)
@@ -84,8 +86,12 @@ def _screen_both_takes(lab: Lab, seconds: float) -> None:
 def screening(
     lab: Lab, seconds: float, screen: Callable[[Lab, float], None] = _screen_both_takes
 ) -> None:
+    # The smaller cache cannot hold a reel.
+    cache = random.Random(lab.seed).choice(["16MiB", "512MiB"])
     offices = f"soho={len(VIEWERS) + 1},leith=1"
-    lab.up(offices, f"--stores={len(STORES)}", f"--uplink={UPLINK}", "--rtt=20ms", "--cache=512MiB")
+    lab.up(
+        offices, f"--stores={len(STORES)}", f"--uplink={UPLINK}", "--rtt=20ms", f"--cache={cache}"
+    )
     lab.run(
         "footage.py",
         AUTHOR,
@@ -94,7 +100,7 @@ def screening(
     screen(lab, seconds)
 
 
-def full(lab: Lab, _: float, frees: bool = True) -> None:
+def full(lab: Lab, _: float, free: Callable[[Path], None] = Path.unlink) -> None:
     """One workstation's queue fills its disk, and another program fills the next one's."""
     queued, crowded, colleague = "soho-1", "soho-2", "leith-1"
     ballast = lab.data(crowded).with_name("ballast")
@@ -112,8 +118,7 @@ def full(lab: Lab, _: float, frees: bool = True) -> None:
     lab.lab("start", STORES[0])
     lab.run("full.py", queued, "--freed")
     overfill(crowded, f"--ballast={ballast}")
-    if frees:
-        ballast.unlink()
+    free(ballast)
     lab.run("full.py", crowded, "--freed")
     lab.run("full.py", colleague, "--read")
 

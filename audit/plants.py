@@ -1,12 +1,14 @@
 """Ways to make a real studio break a promise from outside. Each replaces a part's faults."""
 
 import shutil
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import full
 import layout
 import parts
 from command import CommandError, rushes
@@ -115,6 +117,21 @@ def outlast_patience(lab: Lab, _: float) -> None:
     parts.screen_take(lab, 1, outage)
 
 
+def keep_ballast(lab: Lab, seconds: float) -> None:
+    """Goes on taking whatever space comes free, as a queue that never gave it back would."""
+
+    def keep_filling(ballast: Path) -> None:
+        last = len(lab.scripts) + 1
+        while len(lab.scripts) <= last:
+            full.fill(ballast)
+            time.sleep(0.01)
+
+    def free(ballast: Path) -> None:
+        threading.Thread(target=keep_filling, args=[ballast], daemon=True).start()
+
+    parts.full(lab, seconds, free)
+
+
 def _at_work(plant: Callable[[Studio, float], None]) -> Callable[[Lab, float], None]:
     return partial(parts.work, inflict=plant)
 
@@ -135,5 +152,5 @@ PLANTS: dict[str, tuple[str, Callable[[Lab, float], None], str]] = {
         partial(parts.screening, screen=outlast_patience),
         "plays-on",
     ),
-    "keep-ballast": ("full", partial(parts.full, frees=False), "full-disk"),
+    "keep-ballast": ("full", keep_ballast, "full-disk"),
 }

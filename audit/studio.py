@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from command import CommandError, report, rushes
+from command import CommandError, rushes
 from lab import RECOVERY_S, STORES, Lab, eventually
 from record import Log
 from survey import write_survey
@@ -27,7 +27,9 @@ class Studio:
 
     def up(self) -> None:
         offices = ",".join(f"{office}={count}" for office, count in OFFICES.items())
-        self.host.up(offices, "--cache=256MiB", f"--stores={len(STORES)}")
+        # A far hub leaves room for a change to cross an answer that is on its way.
+        links = ["--rtt=40ms"] if self.host.seed % 2 == 0 else []
+        self.host.up(offices, "--cache=256MiB", f"--stores={len(STORES)}", *links)
         for machine in MACHINES:
             self.start_recorder(machine)
 
@@ -36,7 +38,7 @@ class Studio:
 
         def whole() -> None:
             for hub in HUBS:
-                status = report("admin", "status", "--data", self.data(hub))
+                status = self.host.admin(hub, "status")
                 if (
                     not status["leader"]
                     or status["waiting_for"]
@@ -76,7 +78,7 @@ class Studio:
         self.settle(self.start("late.py", MACHINES[0]))
         self.host.wait(*[self.start("view.py", machine) for machine in MACHINES])
         write_survey(self.project(MACHINES[-1]), self.host.records)
-        verification = report("admin", "verify", "--data", self.data(HUBS[0]))
+        verification = self.host.admin(HUBS[0], "verify")
         (self.host.records / "verify.json").write_text(json.dumps(verification))
 
     def settle(self, *scripts: subprocess.Popen[bytes]) -> None:

@@ -27,6 +27,7 @@ class DoctoredRecords(unittest.TestCase):
         self.logs: dict[tuple[str, int], list[Call]] = {}
         self.versions: list[Json] = []
         self.path, self.live = PATH, True
+        self.losses: list[Json] = []
         self.earlier_files: list[Json] = []
         self.verification = {"unarchived": 0, "damaged": 0}
         self.first = self.commit(self.save("ann", None), "saved", 10)
@@ -109,7 +110,9 @@ class DoctoredRecords(unittest.TestCase):
 
     def expect(self, *promises: str) -> None:
         survey = {"histories": [*self.earlier_files, self.history()], "open_sides": []}
-        found = violations(Evidence(list(self.logs.values()), survey, self.verification))
+        found = violations(
+            Evidence(list(self.logs.values()), survey, self.verification, self.losses)
+        )
         self.assertEqual(set(found), set(promises), found)
 
     def test_the_correct_record_passes(self) -> None:
@@ -172,6 +175,42 @@ class DoctoredRecords(unittest.TestCase):
         self.expect()
         self.call("ann", "sync")
         self.expect("never-dropped")
+
+    def test_a_disk_that_is_put_back_owes_what_its_copy_had(self) -> None:
+        self.save("ann", self.second).ended_s = 5
+        self.losses = [{"machine": "ann", "disk": 0, "kept_s": 4, "lost_s": 9}]
+        self.expect()
+        self.losses[0]["kept_s"] = 6
+        self.expect("never-dropped")
+        self.call("ann", "sync", disk=2)
+        self.expect()
+
+    def test_only_a_disk_that_was_put_back_shows_its_earlier_queue(self) -> None:
+        self.call("ben", "read", disk=1).result["content"] = self.side
+        self.expect("whole-reads")
+        self.losses = [{"machine": "ben", "disk": 0, "kept_s": 4, "lost_s": 9}]
+        self.expect()
+
+    def test_a_reservation_that_ended_before_its_disk_was_lost(self) -> None:
+        self.reserve("ben", "booked", 1, 15)
+        self.losses = [{"machine": "ben", "disk": 0, "kept_s": 0, "lost_s": 9}]
+        self.expect()
+        self.losses[0]["lost_s"] = 12
+        self.expect("exclusive-reservations")
+
+    def test_a_full_disk_cuts_short_only_a_save_at_the_name_itself(self) -> None:
+        save = self.save("ann", self.second)
+        self.commit_half(save, "saved", 40)
+        save.ended_s, save.error = 0, "ENOSPC"
+        self.expect()
+        save.arguments["style"] = "rename-over"
+        self.expect("whole-reads")
+        save.arguments["style"] = "truncate"
+        part = self.versions.pop()["content"]
+        self.read("ann", part)
+        self.expect()
+        self.read("ben", part)
+        self.expect("whole-reads")
 
     def test_a_silent_overwrite(self) -> None:
         self.commit(self.save("cat", self.first), "saved", 40)

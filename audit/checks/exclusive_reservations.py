@@ -48,7 +48,7 @@ def holds(evidence: Evidence, log: list[Call]) -> list[Hold]:
     found: dict[int, Hold] = {}
     latest: Hold | None = None
     # A release that got no answer may still happen, and replacing a machine ends what it holds.
-    may_end_unseen = evidence.was_wiped(log)
+    may_end_unseen, lost_s = False, evidence.lost_s(log[0])
     for call in log:
         unanswered = not call.succeeded and not any(r in (call.error or "") for r in REFUSALS)
         if call.action == "reserve" and call.succeeded:
@@ -56,7 +56,9 @@ def holds(evidence: Evidence, log: list[Call]) -> list[Hold]:
             fresh = Hold(answer["number"], call.machine, call.path, hub_seconds(answer["since"]))
             latest = found.setdefault(fresh.number, fresh)
             latest.until_s, latest.granted_s = hub_seconds(answer["until"]), _granted_s(call)
-            latest.certain_until_s = latest.granted_s if may_end_unseen else latest.until_s
+            outlived = (call.ended_s or 0) + call.arguments["term_s"] + END_MARGIN_S < lost_s
+            is_certain = outlived and not may_end_unseen
+            latest.certain_until_s = latest.until_s if is_certain else latest.granted_s
             latest.local_end_s = call.started_s + call.arguments["term_s"]
         elif call.action == "reserve" and latest:
             latest.maybe_extended |= unanswered

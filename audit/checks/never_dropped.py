@@ -1,5 +1,6 @@
 """A save that returned is a version or a side, unless its disk was wiped before it had synced."""
 
+import math
 from collections.abc import Iterator
 from pathlib import PurePosixPath
 
@@ -10,13 +11,16 @@ from record import Call
 
 def owed(evidence: Evidence, log: list[Call]) -> list[Call]:
     """The saves whose close or fsync returned, and that a later sync or the disk made safe."""
-    safe_scopes = set() if evidence.was_wiped(log) else {""}
+    kept_s = evidence.kept_s(log[0], evidence.last_disk(log[0].machine))
+    safe_scopes = set()
     saves = []
     for call in reversed(log):
         if call.succeeded and call.action == "sync":
             safe_scopes.add(call.path)
         if call.action == "save" and (call.succeeded or call.result.get("synced")):
-            saves += [call] if any(within(call.path, scope) for scope in safe_scopes) else []
+            on_disk = kept_s == math.inf or (call.ended_s is not None and call.ended_s < kept_s)
+            if on_disk or any(within(call.path, scope) for scope in safe_scopes):
+                saves.append(call)
     return saves
 
 

@@ -119,7 +119,7 @@ def _backups(evidence: Evidence, history: History) -> Iterator[str]:
         known = {*history.contents, *(save.arguments["base"] for save in saves)}
         for kept in [version for version in moved if version.became_current][-1:]:
             source = evidence.saves.get(content.author_save(kept.content or ""))
-            own = source and (source.machine, source.disk) == (refill.machine, refill.disk)
+            own = source and evidence.is_own(source, refill)
             if not own and kept.content not in known:
                 yield f"{kept} is only in the backup of {refill.id}, which had not read it"
 

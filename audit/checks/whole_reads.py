@@ -28,6 +28,22 @@ def _emptied_since(evidence: Evidence, path: str, seen: Version) -> bool:
     )
 
 
+def _is_cut_short(save: Call) -> bool:
+    """A program that was refused a write, and closed its file, has saved what it had written."""
+    return save.error == "ENOSPC" and save.arguments["style"] != "rename-over"
+
+
+def _is_own_part(evidence: Evidence, read: Call, found: str) -> bool:
+    """Whether that is what the reader's own save left when the disk filled, and it never won."""
+    won = any(v.kind == "saved" and v.path == read.path for v in evidence.versions_with[found])
+    return not won and any(
+        (save.path, content.author_save(found) or save.id) == (read.path, save.id)
+        and _is_cut_short(save)
+        and evidence.is_own(save, read)
+        for save in evidence.saves.values()
+    )
+
+
 def _partial_versions(evidence: Evidence) -> Iterator[str]:
     """Only an interrupted save that overwrote in place, or made a new file, may land in part."""
     interrupted = [save for save in evidence.saves.values() if not save.succeeded]
@@ -53,7 +69,8 @@ def _partial_versions(evidence: Evidence) -> Iterator[str]:
                 # A slow refill wrote at an empty name, whatever its conflict then restored there.
                 name_was_empty = not had_content or version in refills
                 name_was_empty |= slow and version.kind == "side"
-                if not (styles if name_was_empty else styles & {"overwrite", files.CREATE}):
+                in_place = styles if name_was_empty else styles & {"overwrite", files.CREATE}
+                if not in_place and not any(map(_is_cut_short, saves)):
                     yield f"{version} is not a whole save"
             if version.became_current:
                 had_content = bool(content.author_save(found))
@@ -92,9 +109,11 @@ def _reads(evidence: Evidence, log: list[Call], vacated: set[str]) -> Iterator[s
         # A slow refill's conflict restores a content, which makes it no newer than it was.
         current = (v for v in versions if v.became_current and v.kind != "restored")
         places = sorted(current, key=lambda v: v.place)
-        own = save is not None and (save.machine, save.disk) == (call.machine, call.disk)
+        own = save is not None and evidence.is_own(save, call)
         if save and save.path != call.path:
             yield f"{call.id}: {call.path} gave {found}, a save of {save.path}"
+        elif content.is_partial(found) and _is_own_part(evidence, call, found):
+            continue
         elif content.is_partial(found) and not any(v.kind != "unfinished" for v in versions):
             yield f"{call.id}: {call.path} gave {found}, which is no whole version"
         elif own and not any(version.kind == "saved" for version in versions):
