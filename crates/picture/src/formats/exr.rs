@@ -233,7 +233,7 @@ impl Chunks {
     pub fn add_to(&self, hint: &mut Hint, range: &Range<u64>, block: &[u8]) {
         let from = self.start.saturating_sub(range.start).min(block.len() as u64) as usize;
         // If the block does not start within a plain chunk, a longer search would be wasted.
-        let reach = self.parts.iter().map(|part| {
+        let reach = self.parts.iter().filter(|part| part.is_plain()).map(|part| {
             let pixels = part.tiles.map_or(part.width, |tiles| tiles.width * tiles.height);
             pixels * part.pixel_bytes() + 24
         });
