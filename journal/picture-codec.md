@@ -87,7 +87,9 @@ Fewer allocations and AVX-512 then took it to 370 / 1,400 MB/s. Coding an EXR's 
 ## What is left
 
 - **Sealing takes about 2.8 CPU seconds a GB,** against 0.4 to 1.9 before. The check is over a quarter of that, Huffman coding
-  a sixth and fitting a seventh. It shows when a writer has fewer than four cores to spare and a link faster than 2 Gbit/s.
+  a sixth and fitting a seventh. It shows when a writer has few cores to spare and a fast link.
+  In one run each of `bench handoff --pictures` with 512 MiB, on a machine with no idle core, `close` returned after 2.2 s against
+  8cbe9d0's 1.5, and a colleague had read it after 3.4 s against 2.5. Another office had read it after 4.6 s against 6.4.
 - Half floats are predicted as integers, which is roughly their logarithm. That suits a camera's noise
   badly near black. A class for each sample, chosen by its prediction, would help, and would need a new compression code.
 - A 32-bit float is predicted in its top 16 bits only, so smooth depth and position passes gain less than they could.
