@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use hashlink::LinkedHashMap;
 use rushes_format::BlockId;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,15 @@ const READ_SHARE_DIVISOR: u64 = 8;
 
 /// Protected copies take at most this share, so a store outage does not stop all caching.
 const PROTECTED_PERCENT: u64 = 80;
+
+/// Copies that are passing through keep one part in this many of their queue, up to a limit. That
+/// is room for read-ahead, which would otherwise be evicted before it was read.
+const PASSING_SHARE_DIVISOR: u64 = 4;
+const MAX_PASSING_BYTES: u64 = 2 << 30;
+/// Longer than read-ahead runs in front of a program.
+const PASSING_TIME: Duration = Duration::from_secs(20);
+/// A loop is noticed if it is longer than the cache by fewer blocks than this.
+const MAX_EVICTIONS_REMEMBERED: usize = 1 << 16;
 
 /// A file takes whole disk blocks.
 const DISK_BLOCK_BYTES: u64 = 4096;
@@ -71,6 +81,17 @@ const PROTECTED: usize = 5;
 struct Queue {
     by_use: BTreeSet<(u64, BlockId)>,
     bytes: u64,
+    /// Those of `by_use` that are passing through.
+    passing: BTreeSet<(u64, BlockId)>,
+    passing_bytes: u64,
+}
+
+impl Queue {
+    fn next_out(&self) -> Option<(u64, BlockId)> {
+        let share = MAX_PASSING_BYTES.min(self.bytes / PASSING_SHARE_DIVISOR);
+        let passing = self.passing.first().filter(|_| self.passing_bytes > share);
+        passing.or(self.by_use.first()).copied()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +99,9 @@ struct Copy {
     label: Label,
     used_micros: u64,
     queue: u8,
+    /// It was evicted and wanted again, and all that is here was used in between: it belongs to a loop
+    /// that is longer than the cache. It goes early, so that the rest of the loop can stay.
+    is_passing: bool,
 }
 
 #[derive(Default)]
@@ -86,6 +110,8 @@ pub(crate) struct Inventory {
     queues: [Queue; 6],
     pin_lists: BTreeMap<PinOwner, Vec<BlockId>>,
     pin_counts: HashMap<BlockId, u32>,
+    /// When evicted copies were last used, by the start of their ids. Oldest eviction first.
+    evicted: LinkedHashMap<u64, u64>,
     reserved_bytes: u64,
     reserved_protected_bytes: u64,
 }
@@ -120,7 +146,18 @@ impl Inventory {
         }
     }
 
+    pub fn room_for_reads_bytes(&self, capacity: u64) -> u64 {
+        let fixed = self.queues[PINNED].bytes + self.queues[PROTECTED].bytes;
+        // In a small office every read is one of the office's copies, and displaces an older one.
+        let kept = match self.queues[Class::Read as usize].bytes {
+            0 => fixed,
+            read => self.usage().bytes - read,
+        };
+        capacity.saturating_sub(kept).max(capacity.saturating_sub(fixed) / READ_SHARE_DIVISOR)
+    }
+
     pub fn insert(&mut self, id: BlockId, label: Label, used: Duration) {
+        let was_passing = self.copies.get(&id).is_some_and(|copy| copy.is_passing);
         self.remove(id);
         let queue = match label.standing {
             Standing { protected: true, .. } => PROTECTED,
@@ -128,9 +165,16 @@ impl Inventory {
             Standing { class, .. } => class as usize,
         };
         let used_micros = used.as_micros() as u64;
-        self.queues[queue].by_use.insert((used_micros, id));
-        self.queues[queue].bytes += footprint(label.length);
-        self.copies.insert(id, Copy { label, used_micros, queue: queue as u8 });
+        let (place, queue) = (queue as u8, &mut self.queues[queue]);
+        let is_older_than_all = |used| queue.by_use.first().is_some_and(|first| used <= first.0);
+        let is_passing = was_passing || self.evicted.remove(&short(id)).is_some_and(is_older_than_all);
+        queue.by_use.insert((used_micros, id));
+        queue.bytes += footprint(label.length);
+        if is_passing {
+            queue.passing.insert((used_micros, id));
+            queue.passing_bytes += footprint(label.length);
+        }
+        self.copies.insert(id, Copy { label, used_micros, queue: place, is_passing });
     }
 
     pub fn remove(&mut self, id: BlockId) -> Option<Label> {
@@ -138,12 +182,20 @@ impl Inventory {
         let queue = &mut self.queues[usize::from(copy.queue)];
         queue.by_use.remove(&(copy.used_micros, id));
         queue.bytes -= footprint(copy.label.length);
+        if queue.passing.remove(&(copy.used_micros, id)) {
+            queue.passing_bytes -= footprint(copy.label.length);
+        }
         Some(copy.label)
     }
 
     /// Removes a copy, unless it was pinned or protected since it was chosen.
     pub fn evict(&mut self, id: BlockId) -> Option<Label> {
-        if usize::from(self.copies.get(&id)?.queue) < PINNED { self.remove(id) } else { None }
+        let copy = self.copies.get(&id).filter(|copy| usize::from(copy.queue) < PINNED)?;
+        self.evicted.insert(short(id), copy.used_micros);
+        if self.evicted.len() > MAX_EVICTIONS_REMEMBERED {
+            self.evicted.pop_front();
+        }
+        self.remove(id)
     }
 
     pub fn relabel(&mut self, id: BlockId, label: Label) {
@@ -153,9 +205,13 @@ impl Inventory {
     }
 
     pub fn touch(&mut self, id: BlockId, now: Duration) -> Option<Label> {
-        let label = self.label(id)?;
+        let Copy { label, is_passing, used_micros, .. } = *self.copies.get(&id)?;
         // Protected copies stay in the order that they came, which is the order they are archived.
-        if !label.standing.protected {
+        // A passing copy keeps its place when it is first read, or it would outlast its read-ahead.
+        let is_first_read = is_passing && now < Duration::from_micros(used_micros) + PASSING_TIME;
+        if !label.standing.protected && !is_first_read {
+            // One that has lasted until another use is no longer passing.
+            self.remove(id);
             self.insert(id, label, now);
         }
         Some(label)
@@ -229,13 +285,18 @@ impl Inventory {
             _ => *class <= incoming,
         };
 
-        let read = oldest(Class::Read);
+        let next_out = |class: Class| self.queues[class as usize].next_out();
+        let read = next_out(Class::Read);
         read.filter(|_| reads_have_their_share)
             .or_else(|| KEPT.into_iter().filter_map(oldest).min().filter(|c| c.0 < stale_before))
-            .or_else(|| KEPT.into_iter().filter(may_displace).find_map(oldest))
+            .or_else(|| KEPT.into_iter().filter(may_displace).find_map(next_out))
             .or(read.filter(|_| matches!(incoming, Class::Read | Class::Last)))
             .map(|(_, id)| id)
     }
+}
+
+fn short(id: BlockId) -> u64 {
+    u64::from_le_bytes(*id.0.first_chunk().expect("an id is longer"))
 }
 
 /// What a block of this length counts for in [`Usage`].
@@ -261,5 +322,33 @@ mod tests {
         };
         assert_eq!(victim_at(WORKING_SET_AGE / 2), fresh);
         assert_eq!(victim_at(later), old);
+    }
+
+    /// Reads the blocks through a cache of 256, and returns how many were not there.
+    fn misses(inventory: &mut Inventory, now: &mut Duration, blocks: std::ops::Range<u32>) -> usize {
+        let is_miss = |number: &u32| {
+            *now += Duration::from_millis(10);
+            let (id, standing) = (BlockId::of(&number.to_le_bytes()), Class::Last.into());
+            if inventory.touch(id, *now).is_some() {
+                return false;
+            }
+            while let Admission::EvictFirst(out) = inventory.admit(id, 4096, standing, 256 * 4096, *now) {
+                inventory.evict(out);
+            }
+            inventory.end_reservation(4096, standing);
+            inventory.insert(id, Label::new(4096, standing, *now), *now);
+            true
+        };
+        blocks.filter(is_miss).count()
+    }
+
+    #[test]
+    fn a_loop_just_over_the_cache_mostly_hits_and_gives_way_to_the_next() {
+        let (mut inventory, mut now) = (Inventory::default(), Duration::ZERO);
+        let mut laps = |blocks: std::ops::Range<u32>| [(); 5].map(|()| misses(&mut inventory, &mut now, blocks.clone()));
+        let long = laps(0..290);
+        assert!(long[1..].iter().all(|misses| *misses < 110), "{long:?}");
+        assert_eq!(laps(1000..1250)[2..], [0; 3]);
+        assert_eq!(laps(0..200)[3..], [0; 2], "it was evicted once, but now it fits");
     }
 }

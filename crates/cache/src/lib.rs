@@ -114,6 +114,11 @@ impl Cache {
         self.0.capacity_bytes
     }
 
+    /// How much this machine can read before the first of it is evicted.
+    pub fn room_for_reads_bytes(&self) -> u64 {
+        self.inventory().room_for_reads_bytes(self.0.capacity_bytes)
+    }
+
     pub fn usage(&self) -> Usage {
         self.inventory().usage()
     }

@@ -1,49 +1,60 @@
-//! One open file: answers its reads, and keeps its read-ahead following them.
+//! One open file: answers its reads, and shows them to the read-ahead of its file and its sequence.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rushes_format::{FileRef, IndexEntry, Target};
 use rushes_wire::Due;
 
 use crate::activity::Tally;
-use crate::lookahead::{Lookahead, Span};
 use crate::outage::Stream;
-use crate::pattern::Runs;
-use crate::sequence::Frame;
-use crate::tree::{self, Part};
+use crate::pattern::{FrameName, Runs, Sequence, Served};
+use crate::subject::Subject;
+use crate::tree::Part;
 use crate::{Blocks, ReadError};
 
-/// Enough that decrypting a block takes less time than the program needs to reach it.
-const OPENED_AHEAD_BYTES: u64 = 2 << 20;
-/// More streams than this already keep several cores busy, and would push out each other's blocks.
-const MAX_STREAMS_OPENED_AHEAD: usize = 2;
+/// Small reads move the read-ahead on only once in so many bytes.
+const WAKING_BYTES: u64 = 256 << 10;
 
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 
-/// Reads one content of a file. Dropping it cancels its read-ahead.
+/// Reads one content of a file.
 pub struct FileReader {
     blocks: Arc<Blocks>,
     file: FileRef,
-    frame: Option<Frame>,
+    runs: Arc<Subject<Runs>>,
+    /// Its sequence, and the number of this visit to it.
+    frame: Option<(Arc<Subject<Sequence>>, u64)>,
     tally: Option<Tally>,
     stream: Arc<Stream>,
-    ahead: Mutex<(Runs, Lookahead)>,
+    bytes_read: AtomicU64,
+}
+
+/// A read that is under way. Dropping it tells the patterns, even if its program was killed.
+struct Reading<'a> {
+    reader: &'a FileReader,
+    run: Option<u64>,
+    served: Served,
 }
 
 impl FileReader {
     pub(crate) fn new(
         blocks: Arc<Blocks>,
         file: FileRef,
-        frame: Option<Frame>,
+        runs: Arc<Subject<Runs>>,
+        sequence: Option<(FrameName, Arc<Subject<Sequence>>)>,
         stream: Arc<Stream>,
         tally: Option<Tally>,
     ) -> Self {
-        let ahead = Mutex::new((Runs::default(), Lookahead::new(blocks.clone())));
-        Self { blocks, file, frame, stream, tally, ahead }
+        let frame = sequence.map(|(name, sequence)| {
+            let visit = sequence.pattern.lock().handle_open(Instant::now(), &name, file);
+            sequence.wake(&blocks);
+            (sequence, visit)
+        });
+        Self { blocks, file, runs, frame, stream, tally, bytes_read: 0.into() }
     }
 
     pub fn file(&self) -> FileRef {
@@ -56,16 +67,40 @@ impl FileReader {
         if range.is_empty() {
             return Ok(Vec::new());
         }
-        let due = self.follow(&range);
-        if due != Due::NOW {
-            self.open_ahead(range.end);
-        }
-        let bytes = self.stream.ride_out(&self.blocks, || self.gather(&range, due)).await?;
+        let (mut reading, due) = self.begin(&range);
+        let (bytes, was_pulled) = self.stream.ride_out(&self.blocks, || self.gather(&range, due)).await?;
         self.stream.handle_served(&self.blocks);
+        reading.served = Served { bytes: range.end - range.start, was_pulled };
+        if let Some(tally) = &self.tally {
+            self.blocks.activity.record(tally, range, was_pulled);
+        }
         Ok(bytes)
     }
 
-    async fn gather(&self, range: &Range<u64>, due: Due) -> Result<Vec<Bytes>, ReadError> {
+    /// Moves the read-ahead on: the sequence's if that covers this file, or else the file's own.
+    fn begin(&self, read: &Range<u64>) -> (Reading<'_>, Due) {
+        let (now, length) = (Instant::now(), read.end - read.start);
+        let is_waking = self.bytes_read.fetch_add(length, Relaxed) % WAKING_BYTES + length >= WAKING_BYTES;
+        let as_frame = self.frame.as_ref().and_then(|(sequence, visit)| {
+            let due = sequence.pattern.lock().handle_read(now, *visit, read);
+            is_waking.then(|| sequence.wake(&self.blocks));
+            due
+        });
+        let (run, due) = match as_frame {
+            Some(due) if read.start > 0 => (None, due),
+            _ => {
+                let (run, due) = self.runs.pattern.lock().handle_read(now, read);
+                if as_frame.is_none() && (is_waking || due == Due::NOW) {
+                    self.runs.wake(&self.blocks);
+                }
+                (Some(run), as_frame.unwrap_or(due))
+            }
+        };
+        (Reading { reader: self, run, served: Served::default() }, due)
+    }
+
+    /// Also says whether the bytes had only just come over the uplink.
+    async fn gather(&self, range: &Range<u64>, due: Due) -> Result<(Vec<Bytes>, bool), ReadError> {
         let parts = self.blocks.parts(self.file, range, due).await?;
         let last_block = match parts.last() {
             Some((_, Part::Entry(IndexEntry { target: Target::Data { id, .. }, .. }))) => *id,
@@ -73,46 +108,7 @@ impl FileReader {
         };
         let pieces = parts.into_iter().map(|(at, part)| self.slice(at, part, range, due));
         let bytes = futures::future::try_join_all(pieces).await?.concat();
-        if let Some(tally) = &self.tally {
-            let was_pulled = self.blocks.swarm.traffic().was_just_pulled(last_block);
-            self.blocks.activity.record(tally, range.clone(), was_pulled);
-        }
-        Ok(bytes)
-    }
-
-    /// Moves the read-ahead on. A read that was foreseen belongs to a stream, which always has one
-    /// waiting and must not crowd out other people's first bytes and seeks.
-    fn follow(&self, read: &Range<u64>) -> Due {
-        let (runs, lookahead) = &mut *self.ahead.lock();
-        let mut was_foreseen = lookahead.foresaw(self.file, read.start);
-        runs.handle_read(read.clone());
-        let mut spans = runs.predict(lookahead.budget());
-        if self.frame.as_ref().is_some_and(|frame| frame.handle_read(read)) {
-            was_foreseen = true;
-            spans.clear();
-        }
-        lookahead.follow(spans.into_iter().map(|range| Span { file: self.file, range }).collect());
-        if was_foreseen { Due::NEXT } else { Due::NOW }
-    }
-
-    /// Decrypts the next blocks on other cores, if they are here, while the program takes this one.
-    fn open_ahead(&self, offset: u64) {
-        if self.blocks.streams.load(Relaxed) > MAX_STREAMS_OPENED_AHEAD {
-            return;
-        }
-        let range = offset..(offset + OPENED_AHEAD_BYTES).min(self.file.size);
-        for (_, part) in
-            tree::parts(self.file, &range, |reference| self.blocks.cached_index(reference))
-        {
-            if let Part::Entry(entry @ IndexEntry { target: Target::Data { id, key }, length }) =
-                part
-                && self.blocks.opened.lock().get(&(key, length)).is_none()
-                && self.blocks.swarm.has_arrived(id)
-            {
-                let opening = self.blocks.data(entry, id, key, Due::Share { behind: 16 << 20 });
-                tokio::spawn(opening);
-            }
-        }
+        Ok((bytes, self.blocks.swarm.traffic().was_just_pulled(last_block)))
     }
 
     /// The bytes of `range` that the part starting at `at` holds.
@@ -129,7 +125,10 @@ impl FileReader {
         Ok(match part {
             Part::Head(head) => vec![head.slice(within(head.len() as u64))],
             Part::Entry(entry @ IndexEntry { target: Target::Data { id, key }, length }) => {
-                vec![self.blocks.data(entry, id, key, due).await?.slice(within(length))]
+                let opening = self.blocks.opened.join((key, length));
+                let bytes = self.blocks.decode(&opening, entry, id, due).await?.slice(within(length));
+                self.blocks.opened.handle_served((key, length), &opening, bytes.len() as u64);
+                vec![bytes]
             }
             Part::Entry(IndexEntry { target: Target::Hole, length }) => {
                 let hole = within(length);
@@ -138,5 +137,25 @@ impl FileReader {
             }
             Part::Entry(_) | Part::Unread(_) => unreachable!("every subtree was entered"),
         })
+    }
+}
+
+impl Drop for FileReader {
+    fn drop(&mut self) {
+        if let Some((sequence, visit)) = &self.frame {
+            sequence.pattern.lock().handle_close(*visit);
+        }
+    }
+}
+
+impl Drop for Reading<'_> {
+    fn drop(&mut self) {
+        let now = Instant::now();
+        if let Some(run) = self.run {
+            self.reader.runs.pattern.lock().handle_served(now, run, self.served);
+        }
+        if let Some((sequence, visit)) = &self.reader.frame {
+            sequence.pattern.lock().handle_served(now, *visit, self.served);
+        }
     }
 }

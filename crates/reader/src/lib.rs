@@ -1,43 +1,48 @@
 //! Turns a [`FileRef`] into bytes, and has the next bytes ready before they are asked for.
 //!
-//! `pattern` predicts, `lookahead` fetches the prediction, and `file` answers reads, which
-//! `outage` may hold until the network is back. This crate does not know where blocks come from, nor
-//! anything of FUSE, drafts or versions.
+//! `file` answers reads, which `outage` may hold until the network is back. It shows them to its
+//! `subject`, a file or a sequence, whose `pattern` predicts the next. `lookahead` fetches those within
+//! the machine's `budget`, and `glean` what the office has of the rest. This crate does not know where
+//! blocks come from, nor anything of FUSE, drafts or versions.
 
 mod activity;
-mod batch;
+mod budget;
 mod file;
+mod glean;
 mod lookahead;
+mod opened;
 mod outage;
 mod pattern;
-mod sequence;
+mod subject;
 mod tree;
 
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use rushes_format::{BlockError, BlockId, BlockKey, FileRef, Index, IndexEntry, Target};
+use rushes_format::{BlockError, BlockId, FileRef, Index, IndexEntry, Target};
 use rushes_swarm::{FetchError, Recent, Swarm};
 use rushes_wire::Due;
-use tokio::sync::OnceCell;
 
 use activity::{Activity, Tally};
 pub use activity::{FileReads, sequence_name};
 pub use file::FileReader;
 pub use outage::HubAnswers;
 use outage::Streams;
-use sequence::Sequences;
-pub use sequence::{Place, Siblings};
+use budget::Budget;
+use opened::{Opened, Opening};
+use pattern::Moment;
+pub use pattern::Siblings;
+use subject::Subjects;
 use tree::{IndexRef, Part};
 
-const INDEX_CACHE_BYTES: usize = 4 << 20;
-/// Holds a block while the reads that it is cut into arrive.
-const OPENED_CACHE_BYTES: usize = 8 << 20;
+const INDEX_CACHE_BYTES: usize = 8 << 20;
+/// Asking for it is a system call.
+const ROUND_TRIP_LIFE: Duration = Duration::from_millis(100);
 const INDEXES_FETCHED_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -52,20 +57,27 @@ pub enum ReadError {
 #[derive(Clone)]
 pub struct Readers {
     blocks: Arc<Blocks>,
-    sequences: Arc<Sequences>,
+    subjects: Arc<Subjects>,
     streams: Arc<Streams>,
 }
 
-type Opening = Arc<OnceCell<Bytes>>;
+/// Where a file is, which is how its neighbouring frames are found, and who is opening it.
+pub struct Place {
+    pub process: u32,
+    pub folder: u128,
+    pub name: Vec<u8>,
+    pub siblings: Siblings,
+}
 
 /// Opened blocks, and the swarm that they come from.
 struct Blocks {
     swarm: Swarm,
     hub_answers: HubAnswers,
     indexes: Mutex<Recent<IndexRef, Arc<Index>>>,
-    opened: Mutex<Recent<(BlockKey, u64), Opening>>,
-    /// How many lookaheads share the machine's read-ahead budget.
-    streams: AtomicUsize,
+    opened: Opened,
+    budget: Budget,
+    /// When the round trip was last asked for, and what it was.
+    measured: Mutex<Option<Moment>>,
     activity: Activity,
 }
 
@@ -75,24 +87,26 @@ impl Readers {
             swarm,
             hub_answers,
             indexes: Mutex::new(Recent::new(INDEX_CACHE_BYTES)),
-            opened: Mutex::new(Recent::new(OPENED_CACHE_BYTES)),
-            streams: AtomicUsize::new(0),
+            opened: Opened::new(),
+ budget: Budget::default(), measured: Mutex::default(),
             activity: Activity::default(),
         });
-        Self { blocks, sequences: Arc::default(), streams: Arc::new(Streams::new()) }
+        Self { blocks, subjects: Arc::new(Subjects::new()), streams: Arc::new(Streams::new()) }
     }
 
     /// Waits for nothing while the store answers. Otherwise it fetches the root first, so that a
     /// file which is not here fails at `open`, where programs report errors best.
     pub async fn open(&self, file: FileRef, place: Option<Place>) -> Result<FileReader, ReadError> {
-        let stream = self.streams.join(&self.blocks, file.root, place.as_ref());
+        let sequence = place.as_ref().and_then(|place| self.subjects.sequence(place));
+ let name = sequence.as_ref().map(|(name, _)| name);
+ let stream = self.streams.join(&self.blocks, file.root, place.as_ref(), name);
         if file.size > 0 && !self.blocks.swarm.store().is_reachable() {
             let root = || self.blocks.index(IndexRef::Root(file), Due::NOW);
             stream.ride_out(&self.blocks, root).await?;
         }
         let tally = place.as_ref().map(|place| Tally::new(place, file.size));
-        let frame = place.and_then(|place| self.sequences.open(&self.blocks, file, place));
-        Ok(FileReader::new(self.blocks.clone(), file, frame, stream, tally))
+let runs = self.subjects.file(file);
+        Ok(FileReader::new(self.blocks.clone(), file, runs, sequence, stream, tally))
     }
 
     /// What programs have read since the last call.
@@ -127,6 +141,18 @@ impl Readers {
 }
 
 impl Blocks {
+    fn moment(&self) -> Moment {
+        let (now, mut measured) = (Instant::now(), self.measured.lock());
+        measured.take_if(|last| now - last.now > ROUND_TRIP_LIFE);
+        let measure = || Moment { now, round_trip: self.swarm.store().round_trip() };
+        Moment { now, ..*measured.get_or_insert_with(measure) }
+    }
+
+    fn remember_index(&self, reference: IndexRef, index: &Arc<Index>) {
+        let bytes = index.head.len() + 2 * size_of_val(&index.entries[..]);
+        self.indexes.lock().insert(reference, index.clone(), bytes);
+    }
+
     fn cached_index(&self, reference: &IndexRef) -> Option<Arc<Index>> {
         self.indexes.lock().get(reference).cloned()
     }
@@ -137,11 +163,7 @@ impl Blocks {
         }
         let block = self.swarm.fetch(reference.id(), due).await?;
         let index = Arc::new(reference.open(&block)?);
-        self.indexes.lock().insert(
-            reference,
-            index.clone(),
-            2 * block.bytes().len() + index.head.len() + index.inline.len(),
-        );
+        self.remember_index(reference, &index);
         Ok(index)
     }
 
@@ -181,26 +203,9 @@ impl Blocks {
         }
     }
 
-    /// The content of a data block, decrypted once however many reads want it together.
-    fn data(
-        self: &Arc<Self>,
-        entry: IndexEntry,
-        id: BlockId,
-        key: BlockKey,
-        due: Due,
-    ) -> impl Future<Output = Result<Bytes, ReadError>> + use<> {
-        let cell = {
-            let mut opened = self.opened.lock();
-            opened.get(&(key, entry.length)).cloned().unwrap_or_else(|| {
-                let cell = Arc::<OnceCell<Bytes>>::default();
-                opened.insert((key, entry.length), cell.clone(), entry.length as usize);
-                cell
-            })
-        };
-        let blocks = self.clone();
-        async move {
-            let open = || async { Ok(entry.open_data(&blocks.swarm.fetch(id, due).await?)?) };
-            cell.get_or_try_init(open).await.cloned()
-        }
+    /// The content of a data block.
+    async fn decode<'a>(&self, opening: &'a Opening, entry: IndexEntry, id: BlockId, due: Due) -> Result<&'a Bytes, ReadError> {
+        let open = || async { Ok(entry.open_data(&self.swarm.fetch(id, due).await?)?) };
+        opening.bytes.get_or_try_init(open).await
     }
 }

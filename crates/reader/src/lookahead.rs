@@ -1,278 +1,320 @@
-//! Keeps the blocks of a prediction on their way, and lets go of those no longer predicted.
+//! Keeps the blocks of a subject's forecasts on their way, and lets go of those no longer predicted.
 //!
-//! Holding a `Fetch` keeps its block in memory, and dropping the last one cancels it all the way
-//! back to the store. So a scrub stops costing the uplink as soon as the prediction changes.
+//! The nearest blocks are decoded, the next are held in memory as they came, and the rest wait in the
+//! disk cache. Dropping a `Fetch` cancels it all the way back to the store, so a seek stops costing
+//! the uplink as soon as the forecast changes.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use rushes_format::{BlockId, FileRef, Index, IndexEntry, Target};
+use rushes_format::cut::HEAD_BYTES;
+use rushes_format::{BlockId, BlockKey, FileRef, Index, IndexEntry, Target};
 use rushes_swarm::Fetch;
 use rushes_wire::Due;
-use tokio::sync::watch;
-use tokio::time::sleep_until;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Blocks;
-use crate::batch::Batch;
+use crate::budget::{Claim, DECODED_BYTES, MEMORY_BYTES};
+use crate::glean::glean;
 use crate::outage::RETRY_INTERVAL;
-use crate::pattern::{Budget, REORDER_BYTES};
+use crate::pattern::{Forecast, REORDER_BYTES, Span};
+use crate::subject::{Pattern, Subject};
 use crate::tree::{self, IndexRef, Part};
 
-/// What a machine reads ahead into memory, over all its streams: enough to ride out a dead peer.
-const MEMORY_BUDGET_BYTES: u64 = 32 << 20;
-/// A long uplink is read further ahead, into the disk cache. Its share is what this rate carries in
-/// so many of the shortest round trips: the shortest, so that queueing cannot widen it.
-const LONG_LINK_BYTES_PER_S: f64 = 125e6;
-/// How long a cold connection takes over a block.
-const START_ROUND_TRIPS: f64 = 6.0;
-/// How long one takes that has just lost packets, during which the rest of the link must stay full.
-const MAX_ROUND_TRIPS: f64 = 32.0;
-const MAX_LONG_LINK_BYTES: u64 = 384 << 20;
-/// Index blocks are fetched further ahead than data, so that data never waits for them.
-const INDEX_LEAD: u64 = 2;
-/// Following a plan takes time for each span, and a header scan changes its plan thousands of times
-/// a second. Pausing in between also sends its requests in batches.
-const PAUSE_PER_SPAN: Duration = Duration::from_micros(50);
-const MIN_PAUSE: Duration = Duration::from_millis(2);
-/// How long later data is held back for an index block that is on its way, so that it does not take
-/// the place of that index's own data. The round trips are those of a cold connection.
-const INDEX_PATIENCE: Duration = Duration::from_millis(20);
-const INDEX_PATIENCE_ROUND_TRIPS: u32 = 4;
-/// A paused program gives its share back. What was fetched stays in the disk cache.
-pub const IDLE_TIME: Duration = Duration::from_secs(5);
+/// A forecast also changes with no read: a stream stops, or waits while its window moves on.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+/// Passes are spaced by the blocks that they handle, so that following takes a few percent of a core.
+const PAUSE_PER_BLOCK: Duration = Duration::from_micros(10);
+const MIN_PAUSE: Duration = Duration::from_millis(1);
+/// Read-ahead keeps to this part of the room that the cache has for reads.
+const CACHE_ROOM_DIVISOR: u64 = 4;
+/// After the cache has failed to keep a block, read-ahead stays within memory for this long.
+const DISK_DISTRUST_TIME: Duration = Duration::from_secs(2);
 
-/// A range that is expected to be read. An empty one asks for the file's root alone.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Span {
-    pub file: FileRef,
-    pub range: Range<u64>,
-}
-
-pub struct Lookahead {
+pub(crate) struct Lookahead {
     blocks: Arc<Blocks>,
-    plan: Option<watch::Sender<Vec<Span>>>,
+    held: Held,
+    decoded: Claim,
+    memory: Claim,
+    disk: Claim,
+    distrusts_disk_until: Option<Instant>,
 }
 
-impl Lookahead {
-    pub fn new(blocks: Arc<Blocks>) -> Self {
-        Self { blocks, plan: None }
-    }
-
-    pub fn budget(&self) -> Budget {
-        let swarm = &self.blocks.swarm;
-        let per_round_trip = swarm.store().round_trip().as_secs_f64() * LONG_LINK_BYTES_PER_S;
-        let limit = MAX_LONG_LINK_BYTES.min(swarm.cache().capacity_bytes() / 3);
-        let share = |round_trips: f64| {
-            self.blocks.share_of(limit.min((per_round_trip * round_trips) as u64))
-        };
-        let max_bytes = self.blocks.share_of(MEMORY_BUDGET_BYTES) + share(MAX_ROUND_TRIPS);
-        Budget { start_bytes: share(START_ROUND_TRIPS), max_bytes }
-    }
-
-    pub fn foresaw(&self, file: FileRef, offset: u64) -> bool {
-        let covers = |span: &Span| {
-            let with_stragglers = span.range.start.saturating_sub(REORDER_BYTES)..span.range.end;
-            span.file == file && with_stragglers.contains(&offset)
-        };
-        self.plan.as_ref().is_some_and(|plan| plan.borrow().iter().any(covers))
-    }
-
-    /// Replaces the prediction. `spans` are soonest first.
-    pub fn follow(&mut self, spans: Vec<Span>) {
-        self.plan = match self.plan.take() {
-            _ if spans.is_empty() => None,
-            Some(plan) if !plan.is_closed() => {
-                plan.send_replace(spans);
-                Some(plan)
-            }
-            _ => {
-                let (plan, receiver) = watch::channel(spans);
-                tokio::spawn(Held::new(self.blocks.clone()).run(receiver));
-                Some(plan)
-            }
-        };
-    }
-}
-
-impl Blocks {
-    fn share_of(&self, bytes: u64) -> u64 {
-        bytes / self.streams.load(Relaxed).max(1) as u64
-    }
-}
-
-/// The blocks of the current plan.
+#[derive(Default)]
 struct Held {
-    blocks: Arc<Blocks>,
-    /// With each block's length.
-    data: HashMap<BlockId, (HeldData, u64)>,
+    data: HashMap<BlockId, Data>,
     indexes: HashMap<IndexRef, HeldIndex>,
 }
 
-enum HeldData {
-    InMemory(Fetch),
-    /// Let go of as soon as it arrives, which leaves it in the disk cache.
-    OnDisk {
-        fetching: AbortOnDropHandle<()>,
-        has_failed: Arc<AtomicBool>,
-    },
+struct Data {
+    state: State,
+    file: FileRef,
+    end: u64,
 }
 
-impl HeldData {
-    fn on_disk(fetch: Fetch) -> Self {
-        let has_failed = Arc::<AtomicBool>::default();
-        let report = has_failed.clone();
-        let fetching = tokio::spawn(async move { report.store(fetch.await.is_err(), Relaxed) });
-        Self::OnDisk { fetching: AbortOnDropHandle::new(fetching), has_failed }
-    }
+enum State {
+    /// Bound for the disk cache. The task ends with the fetch, which frees its memory.
+    Passing(AbortOnDropHandle<()>),
+    /// It came, and was left to the disk cache.
+    Passed,
+    /// It was in the disk cache already.
+    Cached,
+    InMemory(Fetch),
+    Decoded,
 }
 
 enum HeldIndex {
-    Fetching {
-        fetch: Fetch,
-        since: Instant,
-    },
+    Fetching(Fetch),
     Open(Arc<Index>),
     /// The read that needs it will try again, and report the error.
     Failed,
 }
 
-impl Held {
-    fn new(blocks: Arc<Blocks>) -> Self {
-        blocks.streams.fetch_add(1, Relaxed);
-        Self { blocks, data: HashMap::new(), indexes: HashMap::new() }
+/// How far from the program each kind of holding reaches.
+struct Zones {
+    decoded: u64,
+    memory: u64,
+    window: u64,
+    /// Between the window and here, index blocks are fetched, and data is kept but not asked for.
+    reach: u64,
+}
+
+impl Lookahead {
+    pub fn new(blocks: Arc<Blocks>) -> Self {
+        let budget = &blocks.budget;
+        let (decoded, memory, disk) =
+            (budget.decoded.claim(), budget.memory.claim(), budget.disk.claim());
+        Self { blocks, held: Held::default(), decoded, memory, disk, distrusts_disk_until: None }
     }
 
-    async fn run(mut self, mut plan: watch::Receiver<Vec<Span>>) {
-        let (mut last_pass, mut awaited_bytes) = (None, 0);
+    /// Runs until nothing is predicted.
+    pub async fn follow<P: Pattern>(mut self, subject: Arc<Subject<P>>) {
         let mut retry_at = Instant::now() + RETRY_INTERVAL;
+        let mut gleaning = None;
         loop {
-            let (spans, now) = (plan.borrow_and_update().clone(), Instant::now());
-            if now >= retry_at && self.blocks.swarm.store().is_reachable() {
-                retry_at = now + RETRY_INTERVAL;
-                self.forget_failures();
+            let at = self.blocks.moment();
+            let forecasts = {
+                let pattern = subject.pattern.lock();
+                let forecasts = pattern.predict(at);
+                subject.is_followed.store(!forecasts.is_empty(), SeqCst);
+                forecasts
+            };
+            if forecasts.is_empty() {
+                return self.let_reads_join().await;
             }
-            let elapsed = last_pass.replace(now).map_or(Duration::MAX, |last| now - last);
-            let arrived_bytes = awaited_bytes - self.awaited_bytes();
-            let resume_at = self.hold(&spans, Batch::new(now, elapsed, arrived_bytes));
-            awaited_bytes = self.awaited_bytes();
-            let pause = PAUSE_PER_SPAN * spans.len() as u32;
+            if at.now >= retry_at && self.blocks.swarm.store().is_reachable() {
+                retry_at = at.now + RETRY_INTERVAL;
+                self.held.forget_failures();
+            }
+            self.hold(at.now, &forecasts);
+            if gleaning.is_none() && forecasts.iter().any(|forecast| forecast.is_starved) {
+                let work = glean(self.blocks.clone(), subject.clone());
+                gleaning = Some(AbortOnDropHandle::new(tokio::spawn(work)));
+            }
+            let pause = PAUSE_PER_BLOCK * (self.held.data.len() + 4 * self.held.indexes.len()) as u32;
             if pause >= MIN_PAUSE {
-                tokio::time::sleep(pause).await;
+                sleep(pause).await;
             }
             tokio::select! {
                 biased;
-                changed = plan.changed() => if changed.is_err() { return },
-                Some(_) = self.next_index() => {}
-                () = sleep_until(resume_at.unwrap_or(Instant::now() + IDLE_TIME).into()) => {
-                    if resume_at.is_none() { return }
+                () = subject.changed.notified() => {}
+                Some(_) = self.held.next_index() => {}
+                () = sleep(REVIEW_INTERVAL) => {}
+            }
+            self.held.open_arrived_indexes();
+        }
+    }
+
+    /// The read that ended the forecast may not have joined its own blocks' fetches yet.
+    async fn let_reads_join(self) {
+        sleep(MIN_PAUSE).await;
+    }
+
+    fn hold(&mut self, now: Instant, forecasts: &[Forecast]) {
+        let wanted = forecasts.iter().map(|forecast| forecast.window_bytes).sum::<u64>().max(1);
+        let decoded = self.decoded.ask(wanted, DECODED_BYTES);
+        let memory = self.memory.ask(wanted, MEMORY_BYTES);
+        let disk_bytes = match self.distrusts_disk_until.is_some_and(|until| now < until) {
+            true => 0,
+            false => self.blocks.swarm.cache().room_for_reads_bytes() / CACHE_ROOM_DIVISOR,
+        };
+        let window = memory + self.disk.ask(wanted - memory, disk_bytes);
+        let mut old = std::mem::take(&mut self.held);
+        for forecast in forecasts {
+            let share = |bytes: u64| {
+                (u128::from(bytes) * u128::from(forecast.window_bytes) / u128::from(wanted)) as u64
+            };
+            // Whatever the budget, a frame that somebody waits for is fetched, if only into the cache.
+            let window = share(window).max(forecast.urgent_bytes);
+            let reach = if window < forecast.window_bytes { 2 * window } else { u64::MAX };
+            let zones = Zones { decoded: share(decoded), memory: share(memory), window, reach };
+            self.hold_stream(now, forecast, &zones, &mut old);
+        }
+        // Reads arrive out of order, so a block just behind may be about to be asked for.
+        let is_just_behind = |data: &Data| {
+            let mut spans = forecasts.iter().filter_map(|forecast| forecast.spans.first());
+            spans.any(|Span { file, range }| {
+                *file == data.file && (data.end..data.end + REORDER_BYTES).contains(&range.start)
+            })
+        };
+        let stragglers = old.data.into_iter().filter(|(_, data)| data.state.is_awaited());
+        self.held.data.extend(stragglers.filter(|(_, data)| is_just_behind(data)));
+    }
+
+    fn hold_stream(&mut self, now: Instant, forecast: &Forecast, zones: &Zones, old: &mut Held) {
+        let (mut span_distance, mut behind) = (0, 0);
+        for Span { file, range } in &forecast.spans {
+            if span_distance > zones.reach {
+                return;
+            }
+            let end = range.end.min(range.start.saturating_add(zones.reach - span_distance) + 1);
+            // An index comes well before the data that it leads to.
+            let index_due = forecast.due(now, span_distance / 2, behind / 2);
+            let is_next = span_distance < zones.decoded.min(4 * HEAD_BYTES + (range.end - range.start));
+            let lookup = |reference: &IndexRef| {
+                self.held.index(&self.blocks, *reference, index_due, is_next, old)
+            };
+            for (offset, part) in tree::parts(*file, &(range.start..end), lookup) {
+                let distance = span_distance + offset.saturating_sub(range.start);
+                match part {
+                    Part::Unread(reference) => behind += reference.length().min(end - offset),
+                    Part::Entry(entry @ IndexEntry { target: Target::Data { id, key }, length })
+                        if !self.held.data.contains_key(&id) =>
+                    {
+                        let was = old.data.remove(&id).map(|data| data.state);
+                        let due = forecast.due(now, distance, behind);
+                        let Some(state) = self.advance((entry, id, key), was, distance, zones, due)
+                        else {
+                            continue;
+                        };
+                        behind += if state.is_awaited() { length } else { 0 };
+                        self.held.data.insert(id, Data { state, file: *file, end: offset + length });
+                    }
+                    _ => {}
                 }
             }
-            self.open_arrived_indexes().await;
+            span_distance += (range.end - range.start).max(HEAD_BYTES.min(file.size));
         }
+    }
+
+    /// What becomes of a block that is `distance` ahead of its program.
+    fn advance(
+        &mut self,
+        (entry, id, key): (IndexEntry, BlockId, BlockKey),
+        was: Option<State>,
+        distance: u64,
+        zones: &Zones,
+        due: Due,
+    ) -> Option<State> {
+        let swarm = &self.blocks.swarm;
+        // Hundreds of streams may each have less memory than one block.
+        let fits = |zone: u64| distance + entry.length / 2 <= zone;
+        let mut state = match was {
+            Some(State::Passing(task)) if task.is_finished() => State::Passed,
+            Some(state) => state,
+            None if distance >= zones.window => return None,
+            None if swarm.cache().contains(id) => State::Cached,
+            None if fits(zones.memory) => State::InMemory(swarm.fetch(id, due)),
+            None => State::passing(swarm.fetch(id, due)),
+        };
+        state = match state {
+            State::Passing(_) if fits(zones.memory) => State::InMemory(swarm.fetch(id, due)),
+            State::Passed if fits(zones.memory) && !swarm.has(id) => {
+                self.distrusts_disk_until = Some(Instant::now() + DISK_DISTRUST_TIME);
+                State::InMemory(swarm.fetch(id, due))
+            }
+            // Other streams have begun, and this one's share has shrunk.
+            State::InMemory(fetch) if !fits(2 * zones.memory) => State::passing(fetch),
+            state => state,
+        };
+        match &state {
+            State::Decoded | State::Passing(_) => {}
+            State::InMemory(fetch) if !matches!(fetch.outcome(), Some(Ok(_))) => fetch.hasten(due),
+            _ if fits(zones.decoded) => {
+                let (blocks, opening) = (self.blocks.clone(), self.blocks.opened.join((key, entry.length)));
+                tokio::spawn(async move {
+                    let _in_memory = state;
+                    // The read that needs it will try again, and report the error.
+                    let _ = blocks.decode(&opening, entry, id, due).await;
+                });
+                return Some(State::Decoded);
+            }
+            _ => {}
+        }
+        Some(state)
+    }
+}
+
+impl State {
+    fn passing(fetch: Fetch) -> Self {
+        Self::Passing(AbortOnDropHandle::new(tokio::spawn(async move { drop(fetch.await) })))
+    }
+
+    fn is_awaited(&self) -> bool {
+        match self {
+            Self::Passing(task) => !task.is_finished(),
+            Self::InMemory(fetch) => fetch.outcome().is_none(),
+            _ => false,
+        }
+    }
+}
+
+impl Held {
+    /// Starts fetching an index that is not at hand. One that `is_next` is left where reads look.
+    fn index(
+        &mut self,
+        blocks: &Blocks,
+        reference: IndexRef,
+        due: Due,
+        is_next: bool,
+        old: &mut Held,
+    ) -> Option<Arc<Index>> {
+        let held = self.indexes.entry(reference).or_insert_with(|| {
+            let cached = || blocks.cached_index(&reference).map(HeldIndex::Open);
+            let fetching = || HeldIndex::Fetching(blocks.swarm.fetch(reference.id(), due));
+            old.indexes.remove(&reference).or_else(cached).unwrap_or_else(fetching)
+        });
+        match held {
+            HeldIndex::Open(index) => {
+                if is_next {
+                    blocks.remember_index(reference, index);
+                }
+                return Some(index.clone());
+            }
+            HeldIndex::Fetching(fetch) => fetch.hasten(due),
+            HeldIndex::Failed => {}
+        }
+        None
     }
 
     /// So that they are asked for again. An outage would otherwise leave the rest of the window to
     /// be fetched one read at a time.
     fn forget_failures(&mut self) {
         self.indexes.retain(|_, held| !matches!(held, HeldIndex::Failed));
-        self.data.retain(|_, (held, _)| match held {
-            HeldData::InMemory(fetch) => !matches!(fetch.outcome(), Some(Err(_))),
-            HeldData::OnDisk { has_failed, .. } => !has_failed.load(Relaxed),
+        self.data.retain(|_, data| match &data.state {
+            State::InMemory(fetch) => !matches!(fetch.outcome(), Some(Err(_))),
+            _ => true,
         });
-    }
-
-    fn awaited_bytes(&self) -> u64 {
-        let awaited = self.data.values().filter(|(held, _)| match held {
-            HeldData::InMemory(fetch) => fetch.outcome().is_none(),
-            HeldData::OnDisk { fetching, .. } => !fetching.is_finished(),
-        });
-        awaited.map(|(_, length)| length).sum()
     }
 
     async fn next_index(&self) -> Option<impl Sized> {
         let fetching = self.indexes.values().filter_map(|held| match held {
-            HeldIndex::Fetching { fetch, .. } => Some(fetch.block()),
+            HeldIndex::Fetching(fetch) => Some(fetch.block()),
             _ => None,
         });
         fetching.collect::<FuturesUnordered<_>>().next().await
     }
 
-    async fn open_arrived_indexes(&mut self) {
+    fn open_arrived_indexes(&mut self) {
         for (reference, held) in &mut self.indexes {
-            let HeldIndex::Fetching { fetch, .. } = held else { continue };
-            *held = match fetch.outcome() {
-                None => continue,
-                Some(Err(_)) => HeldIndex::Failed,
-                Some(Ok(_)) => {
-                    let index =
-                        self.blocks.index(*reference, Due::Share { behind: 16 << 20 }).await;
-                    index.map_or(HeldIndex::Failed, HeldIndex::Open)
-                }
-            };
+            let HeldIndex::Fetching(fetch) = held else { continue };
+            let Some(outcome) = fetch.outcome() else { continue };
+            let index = outcome.ok().and_then(|block| reference.open(&block).ok());
+            *held = index.map(Arc::new).map_or(HeldIndex::Failed, HeldIndex::Open);
         }
-    }
-
-    /// Returns when to go on, if any data had to wait for a later batch.
-    fn hold(&mut self, spans: &[Span], mut batch: Batch) -> Option<Instant> {
-        let mut old_data = std::mem::take(&mut self.data);
-        let mut old_indexes = std::mem::take(&mut self.indexes);
-        let Self { blocks, data, indexes } = self;
-        let mut memory_left = blocks.share_of(MEMORY_BUDGET_BYTES) + 2 * REORDER_BYTES;
-        let round_trip = blocks.swarm.store().round_trip();
-        let patience = INDEX_PATIENCE + INDEX_PATIENCE_ROUND_TRIPS * round_trip;
-        for Span { file, range } in spans {
-            let lead = (range.end - range.start).saturating_mul(INDEX_LEAD);
-            let reach = range.start.saturating_sub(REORDER_BYTES)..range.end.saturating_add(lead);
-            let lookup = |reference: &IndexRef| {
-                let held = indexes.entry(*reference).or_insert_with(|| {
-                    let cached = || blocks.cached_index(reference).map(HeldIndex::Open);
-                    let fetch =
-                        || blocks.swarm.fetch(reference.id(), Due::Share { behind: 16 << 20 });
-                    old_indexes.remove(reference).or_else(cached).unwrap_or_else(|| {
-                        HeldIndex::Fetching { fetch: fetch(), since: Instant::now() }
-                    })
-                });
-                if let HeldIndex::Open(index) = held { Some(index.clone()) } else { None }
-            };
-            for (offset, part) in tree::parts(*file, &reach, lookup) {
-                if let Some(reference) = part.unread().filter(|_| offset < range.end)
-                    && let Some(HeldIndex::Fetching { since, .. }) = indexes.get(&reference)
-                {
-                    batch.handle_unread_index(*since + patience);
-                }
-                let Part::Entry(IndexEntry { length, target: Target::Data { id, .. } }) = part
-                else {
-                    continue;
-                };
-                if offset >= range.end || data.contains_key(&id) {
-                    continue;
-                }
-                let fetch = || blocks.swarm.fetch(id, Due::Share { behind: 16 << 20 });
-                let held = match old_data.remove(&id).map(|(held, _)| held) {
-                    // Blocks just behind are kept for reads that arrive late, but never fetched.
-                    held if offset + length <= range.start => held,
-                    held @ Some(HeldData::InMemory(_)) => held,
-                    None if !blocks.swarm.cache().contains(id) && !batch.admit(length) => None,
-                    _ if memory_left > 0 => Some(HeldData::InMemory(fetch())),
-                    None if !blocks.swarm.cache().contains(id) => Some(HeldData::on_disk(fetch())),
-                    held => held,
-                };
-                memory_left = memory_left.saturating_sub(length);
-                data.extend(held.map(|held| (id, (held, length))));
-            }
-        }
-        batch.resume_at()
-    }
-}
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        self.blocks.streams.fetch_sub(1, Relaxed);
     }
 }

@@ -28,6 +28,14 @@ impl IndexRef {
         }
     }
 
+    /// How many bytes of the file it covers.
+    pub fn length(&self) -> u64 {
+        match self {
+            Self::Root(file) => file.size,
+            Self::Subtree { length, .. } => *length,
+        }
+    }
+
     pub fn open(&self, block: &VerifiedBlock) -> Result<Index, BlockError> {
         match *self {
             Self::Root(file) => file.open_root(block),

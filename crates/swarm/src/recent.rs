@@ -24,6 +24,10 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         self.entries.to_back(key).map(|(value, _)| &*value)
     }
 
+    pub fn remove(&mut self, key: &K) {
+        self.bytes -= self.entries.remove(key).map_or(0, |(_, bytes)| bytes);
+    }
+
     pub fn insert(&mut self, key: K, value: V, bytes: usize) {
         let bytes = bytes + ENTRY_OVERHEAD_BYTES;
         self.bytes += bytes;

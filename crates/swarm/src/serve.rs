@@ -53,7 +53,7 @@ impl Swarm {
     }
 
     /// Whether a `Get` would find the block now.
-    pub(crate) fn has(&self, id: BlockId) -> bool {
+    pub fn has(&self, id: BlockId) -> bool {
         self.0.shelf.has(id)
             || self.0.flights.get(id).is_some_and(|fetch| fetch.arrived().is_some())
     }

@@ -51,9 +51,9 @@ impl From<Due> for Reader {
 }
 
 impl Swarm {
-    /// Whether someone holds a [`Fetch`](crate::Fetch) of the block, and it has arrived.
-    pub fn has_arrived(&self, id: BlockId) -> bool {
-        self.0.flights.get(id).is_some_and(|fetch| fetch.arrived().is_some())
+    /// Whether somebody on this machine holds a [`Fetch`](crate::Fetch) of the block.
+    pub fn is_coming(&self, id: BlockId) -> bool {
+        self.0.flights.get(id).is_some()
     }
 }
 

@@ -1,132 +1,235 @@
-//! Predicts a program's next reads within one file.
+//! Predicts the next reads within one file, whoever makes them and through whichever handle.
 //!
-//! Reads that follow on from each other form a run. One long run is play or a copy. Runs that step
-//! evenly are reverse or fast play. Runs that take turns are tracks stored apart. Anything else is
-//! scrubbing or probing, and predicts nothing.
+//! Reads that follow on from each other form a run: play, a copy, or one of several tracks. Short
+//! runs that step evenly are one run of reverse or fast play. Anything else is scrubbing or probing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Instant;
 
-use super::{Budget, REORDER_BYTES, STREAM_BYTES};
+use rushes_format::FileRef;
+use rushes_wire::Due;
 
-const RUNS_KEPT: usize = 4;
-/// An older run stops being predicted once this many reads have passed it by.
-const TURN_READS: u64 = 32;
-const MAX_STEPS_AHEAD: usize = 64;
+use super::pace::{Pace, Served};
+use super::{Forecast, Moment, REORDER_BYTES, STREAM_BYTES, Span};
+
+const MAX_RUNS: usize = 64;
+const MAX_STEPS_AHEAD: usize = 128;
+/// A step is even if it is within one part in so many of the last.
+const STEP_TOLERANCE: u64 = 4;
+/// The first bytes after a seek are taken for the frame that is wanted.
+const SEEK_BYTES: u64 = 3 << 20;
+/// A run is trusted for this many times what it has read. One that may be a scrub gets less.
+const RAMP: u64 = 8;
+const SCRUB_RAMP: u64 = 2;
+const MAX_SCRUB_BYTES: u64 = 8 << 20;
 
 struct Run {
+    id: u64,
+    /// What has been read since the last step, or since the run began.
     span: Range<u64>,
-    bytes_read: u64,
-    last_read: u64,
-    resumed: bool,
+    steps: Option<Steps>,
+    pace: Pace,
+    /// Another run has begun since its last read, and it has never come back from that.
+    is_left: bool,
+    has_resumed: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy)]
+struct Steps {
+    step: i64,
+    /// How much was read at the last one.
+    length: u64,
+}
+
 pub struct Runs {
-    /// Newest first.
+    file: FileRef,
+    /// The one that was last read comes first.
     runs: VecDeque<Run>,
-    reads: u64,
+    runs_begun: u64,
 }
 
 impl Runs {
-    pub fn handle_read(&mut self, read: Range<u64>) {
-        self.reads += 1;
-        let length = read.end - read.start;
-        let follows = |run: &Run| {
-            let slack = REORDER_BYTES.min(run.bytes_read.max(length) * 2);
-            read.start >= run.span.start && read.start.abs_diff(run.span.end) <= slack
-        };
-        match self.runs.iter().position(follows) {
-            Some(age) => {
-                let run = &mut self.runs[age];
-                run.span.end = run.span.end.max(read.end);
-                run.bytes_read += length;
-                run.last_read = self.reads;
-                run.resumed |= age > 0;
-            }
-            None => {
-                self.runs.truncate(RUNS_KEPT - 1);
-                let last_read = self.reads;
-                self.runs.push_front(Run {
-                    span: read,
-                    bytes_read: length,
-                    last_read,
-                    resumed: false,
-                });
-            }
+    pub fn new(file: FileRef) -> Self {
+        Self { file, runs: VecDeque::new(), runs_begun: 0 }
+    }
+
+    /// Returns the run to name in [`Self::handle_served`], and when the read is due.
+    pub fn handle_read(&mut self, now: Instant, read: &Range<u64>) -> (u64, Due) {
+        let mut run = self.take_run(now, read);
+        let is_seeking = run.urgent_bytes() > 0;
+        run.span.end = run.span.end.max(read.end);
+        run.pace.handle_read(now, read.end - read.start);
+        let answer = (run.id, if is_seeking { Due::NOW } else { run.pace.due(now) });
+        self.runs.truncate(MAX_RUNS - 1);
+        self.runs.push_front(run);
+        answer
+    }
+
+    pub fn handle_served(&mut self, now: Instant, id: u64, served: Served) {
+        if let Some(run) = self.runs.iter_mut().find(|run| run.id == id) {
+            run.pace.handle_served(now, served);
         }
     }
 
-    /// What will be read next, soonest first. It may pass the file's end.
-    pub fn predict(&self, budget: Budget) -> Vec<Range<u64>> {
-        if let Some(steps) = self.predict_steps(budget.max_bytes) {
-            return steps;
+    /// Removes the run that `read` continues, or makes one.
+    fn take_run(&mut self, now: Instant, read: &Range<u64>) -> Run {
+        let following = self.runs.iter().position(|run| run.is_followed_by(read));
+        if let Some(mut run) = following.and_then(|age| self.runs.remove(age)) {
+            run.has_resumed |= std::mem::take(&mut run.is_left);
+            // It has read on past its step, so it is ordinary play again.
+            run.steps.take_if(|steps| read.end - run.span.start > 3 * steps.length + STREAM_BYTES);
+            return run;
         }
-        let live = self.runs.iter().enumerate().filter(|(age, run)| {
-            let is_current = *age == 0 || run.resumed && self.reads - run.last_read < TURN_READS;
-            is_current && run.bytes_read > STREAM_BYTES
+        let is_next = |run: &Run| run.steps.is_some_and(|s| run.is_step_to(read.start, s.step));
+        let stepping = self.runs.iter().position(is_next).or_else(|| {
+            let (last, first) = (self.runs.front()?, self.runs.get(1)?);
+            let step = last.span.start as i64 - first.span.start as i64;
+            let is_brief = |run: &Run| !run.has_resumed && run.steps.is_none();
+            let lengths = [last, first].map(|run| run.span.end - run.span.start);
+            let is_alike = lengths[0] / 2 <= lengths[1] && lengths[1] / 2 <= lengths[0];
+            let is_frames = is_brief(last) && is_brief(first) && is_alike;
+            (is_frames && last.is_step_to(read.start, step)).then_some(0)
         });
-        let tracks = live.clone().count() as u64;
-        let ahead = |run: &Run| budget.after(run.bytes_read - STREAM_BYTES) / tracks;
-        live.map(|(_, run)| run.span.end..run.span.end + ahead(run)).collect()
+        if let Some(mut run) = stepping.and_then(|age| self.runs.remove(age)) {
+            let step = read.start as i64 - run.span.start as i64;
+            run.steps = Some(Steps { step, length: run.span.end - run.span.start });
+            (run.span, run.is_left) = (read.clone(), false);
+            return run;
+        }
+        self.runs.iter_mut().for_each(|run| run.is_left = !run.has_resumed);
+        self.runs_begun += 1;
+        let (id, span, pace) = (self.runs_begun, read.clone(), Pace::new(now));
+        Run { id, span, steps: None, pace, is_left: false, has_resumed: false }
     }
 
-    fn predict_steps(&self, budget_bytes: u64) -> Option<Vec<Range<u64>>> {
-        let (newest, last, first) = (self.runs.front()?, self.runs.get(1)?, self.runs.get(2)?);
-        let step = newest.span.start as i64 - last.span.start as i64;
-        let step_before = last.span.start as i64 - first.span.start as i64;
-        let length = last.bytes_read.max(first.bytes_read);
-        let is_even = step.abs_diff(step_before) <= step.unsigned_abs() / 3;
-        if !is_even || last.resumed || first.resumed || newest.bytes_read > 2 * length {
-            return None;
+    pub fn predict(&self, at: Moment) -> Vec<Forecast> {
+        let is_live = |run: &&Run| {
+            (!run.is_left || run.pace.is_waiting()) && !run.pace.has_stopped(at.now)
+        };
+        self.runs.iter().filter(is_live).filter_map(|run| run.predict(self.file, at)).collect()
+    }
+
+    /// All that the newest run would come to if it went on, and then began again.
+    pub fn horizon(&self) -> Vec<Span> {
+        let plain = self.runs.front().filter(|run| run.steps.is_none());
+        let ranges = plain.map(|run| [run.span.end..self.file.size, 0..run.span.start]);
+        ranges.into_iter().flatten().map(|range| Span { file: self.file, range }).collect()
+    }
+}
+
+impl Run {
+    fn is_followed_by(&self, read: &Range<u64>) -> bool {
+        let length = (self.span.end - self.span.start).max(read.end - read.start);
+        let slack = if self.steps.is_some() { length / 2 } else { length * 2 };
+        read.start >= self.span.start
+            && read.start.abs_diff(self.span.end) <= slack.min(REORDER_BYTES)
+    }
+
+    fn is_step_to(&self, offset: u64, step: i64) -> bool {
+        let actual = offset as i64 - self.span.start as i64;
+        actual.abs_diff(step) <= step.unsigned_abs() / STEP_TOLERANCE
+    }
+
+    fn urgent_bytes(&self) -> u64 {
+        if self.steps.is_some() { 0 } else { SEEK_BYTES.saturating_sub(self.pace.bytes) }
+    }
+
+    fn trusted_bytes(&self, at: Moment) -> u64 {
+        let streamed = self.pace.bytes.saturating_sub(STREAM_BYTES);
+        match self.steps {
+            Some(_) => self.pace.bytes * SCRUB_RAMP,
+            None if streamed == 0 => 0,
+            None if self.span.start == 0 && self.pace.is_cold(at) => {
+                Pace::start_bytes(at) + streamed * RAMP
+            }
+            None => streamed * SCRUB_RAMP + streamed.saturating_sub(MAX_SCRUB_BYTES) * RAMP,
         }
-        // Frames differ in size, so short steps are covered with no gaps between them.
-        let length = if step.unsigned_abs() < 2 * length { step.unsigned_abs() } else { length };
-        let starts =
-            (0..).map_while(|n: i64| newest.span.start.checked_add_signed(n.checked_mul(step)?));
-        let count = (budget_bytes / length.max(1 << 20)).max(2) as usize;
-        Some(starts.take(count.min(MAX_STEPS_AHEAD)).map(|start| start..start + length).collect())
+    }
+
+    fn predict(&self, file: FileRef, at: Moment) -> Option<Forecast> {
+        let window_bytes = self.pace.window_bytes(at, self.trusted_bytes(at));
+        let reach_bytes = 2 * window_bytes;
+        let mut ranges = Vec::new();
+        match self.steps {
+            None => ranges.push(self.span.end..self.span.end + reach_bytes),
+            Some(Steps { step, length }) => {
+                // Frames differ in size, so short steps are covered with no gaps between them.
+                let length = Some(step.unsigned_abs()).filter(|s| *s < 2 * length).unwrap_or(length);
+                let start = self.span.start;
+                let starts = (1..).map_while(|n: i64| start.checked_add_signed(n.checked_mul(step)?));
+                let count = MAX_STEPS_AHEAD.min(reach_bytes.div_ceil(length.max(1)) as usize);
+                ranges.push(self.span.end..start + length);
+                ranges.extend(starts.take(count).map(|start| start..start.saturating_add(length)));
+            }
+        }
+        let within = ranges.into_iter().map(|range| range.start..range.end.min(file.size));
+        let spans: Vec<Span> =
+            within.filter(|range| !range.is_empty()).map(|range| Span { file, range }).collect();
+        let urgent_bytes = if self.pace.is_playing() { 0 } else { self.urgent_bytes() };
+        (!spans.is_empty()).then(|| self.pace.forecast(spans, window_bytes, urgent_bytes))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::testing::*;
     use super::*;
 
-    const MIB: u64 = 1 << 20;
-    const BUDGET: Budget = Budget { start_bytes: 0, max_bytes: 8 * MIB };
+    fn after(starts_mib: &[u64]) -> (Runs, Moment) {
+        let (mut runs, mut at) = (Runs::new(file(0, 10_000 * MIB)), start());
+        for start in starts_mib {
+            let (id, _) = runs.handle_read(at.now, &(start * MIB..(start + 1) * MIB));
+            at.now += FRAME_TIME / 40;
+            runs.handle_served(at.now, id, Served { bytes: MIB, was_pulled: false });
+        }
+        (runs, at)
+    }
 
-    fn after(starts_mib: &[u64]) -> Vec<(u64, u64)> {
-        let mut runs = Runs::default();
-        starts_mib.iter().for_each(|start| runs.handle_read(start * MIB..(start + 1) * MIB));
-        runs.predict(BUDGET).iter().map(|span| (span.start / MIB, span.end / MIB)).collect()
+    /// Where each stream's spans start.
+    fn predicted(starts_mib: &[u64]) -> Vec<Vec<u64>> {
+        let (runs, at) = after(starts_mib);
+        let starts = |f: Forecast| f.spans.iter().take(3).map(|s| s.range.start / MIB).collect();
+        runs.predict(at).into_iter().map(starts).collect()
     }
 
     #[test]
-    fn a_small_read_predicts_nothing() {
-        let mut runs = Runs::default();
-        runs.handle_read(500 * MIB..500 * MIB + 4096);
-        assert_eq!(runs.predict(BUDGET), []);
+    fn a_small_read_is_due_now_and_predicts_nothing() {
+        let (mut runs, at) = after(&[]);
+        assert_eq!(runs.handle_read(at.now, &(500 * MIB..500 * MIB + 4096)).1, Due::NOW);
+        assert!(runs.predict(at).is_empty());
     }
 
     #[test]
     fn play_is_followed_even_when_reads_arrive_out_of_order() {
-        assert_eq!(after(&[0, 2, 1, 3, 5, 4]), [(6, 14)]);
+        assert_eq!(predicted(&[0, 2, 1, 3, 5, 4]), [[6]]);
     }
 
     #[test]
     fn reverse_and_fast_play_are_followed() {
-        assert_eq!(after(&[100, 101, 98, 99, 96])[..3], [(96, 98), (94, 96), (92, 94)]);
-        assert_eq!(after(&[10, 20, 30])[..3], [(30, 31), (40, 41), (50, 51)]);
+        assert_eq!(predicted(&[100, 101, 98, 99, 96]), [[97, 94, 92]]);
+        assert_eq!(predicted(&[10, 20, 30, 40]), [[50, 60, 70]]);
     }
 
     #[test]
-    fn a_scrub_drops_the_old_position() {
-        assert!(after(&[0, 1, 2, 3, 700]).iter().all(|(start, _)| *start == 701));
+    fn a_seek_drops_the_old_position_and_is_trusted_with_little() {
+        assert_eq!(predicted(&[0, 1, 2, 3, 700]), [[701]]);
+        let (runs, at) = after(&[0, 1, 2, 3, 700]);
+        assert_eq!(runs.predict(at)[0].window_bytes, MIB);
     }
 
     #[test]
-    fn tracks_that_take_turns_share_the_budget() {
-        assert_eq!(after(&[0, 900, 1, 901, 2, 902]), [(903, 907), (3, 7)]);
+    fn many_tracks_that_take_turns_are_each_followed() {
+        let tracks = [0, 900, 100, 4000, 250, 7000, 1500, 30, 5200, 333];
+        let reads: Vec<u64> = (0..4).flat_map(|turn| tracks.map(|start| start + turn)).collect();
+        let expected: Vec<Vec<u64>> = tracks.iter().rev().map(|start| vec![start + 4]).collect();
+        assert_eq!(predicted(&reads), expected);
+    }
+
+    #[test]
+    fn a_stream_that_falls_silent_is_let_go() {
+        let (runs, mut at) = after(&[0, 1, 2, 3]);
+        at.now += 5 * FRAME_TIME;
+        assert!(runs.predict(at).is_empty());
     }
 }

@@ -41,6 +41,24 @@ impl Swarm {
         ids.iter().map(|id| counts[id]).collect()
     }
 
+    /// Those of `ids` that their keepers know a copy of. It takes one message to each keeper.
+    pub async fn in_office(&self, ids: impl Iterator<Item = BlockId>) -> BTreeSet<BlockId> {
+        let (roster, mut questions) = (self.0.office.roster(), Questions::new());
+        for id in ids {
+            if let Some(keeper) = roster.keeper(Slot::of(id)) {
+                questions.entry(keeper.id).or_default().push(id);
+            }
+        }
+        let mut held = BTreeSet::new();
+        self.ask_each(questions, Request::Where, |_, ids, response| {
+            let Response::Holders(lists) = response else { return };
+            let listed = ids.into_iter().zip(lists).filter(|(_, holders)| !holders.is_empty());
+            held.extend(listed.map(|(id, _)| id));
+        })
+        .await;
+        held
+    }
+
     /// Brings blocks into the office, three copies each, as far as its caches hold. No block comes
     /// to this machine unless it is a holder. With `only_into_spare_room`, nothing is evicted.
     pub async fn warm(&self, ids: &[BlockId], only_into_spare_room: bool) -> Result<(), WarmError> {

@@ -1,0 +1,127 @@
+//! Uses the idle port of a machine that waits on the uplink, for what its office already has.
+//!
+//! People who start a sequence at different frames each pull a part, and would all need each other's
+//! parts just as the uplink finishes. Gleaning pulls nothing, so a wrong guess costs only the LAN.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rushes_format::BlockId;
+use rushes_wire::Due;
+use tokio::time::sleep;
+
+use crate::Blocks;
+use crate::pattern::Span;
+use crate::subject::{Pattern, Subject};
+use crate::tree::IndexRef;
+
+/// The pause between sweeps doubles while they find nothing, as in a crowd that keeps together.
+const MIN_PAUSE: Duration = Duration::from_millis(150);
+const MAX_PAUSE: Duration = Duration::from_secs(8);
+const MAX_HORIZON_BYTES: u64 = 8 << 30;
+/// The rest of the cache's room is for what the program is reading now.
+const CACHE_ROOM_PERCENT: u64 = 75;
+const FETCHED_AT_ONCE: usize = 4;
+/// After everything that a program is known to want.
+const DUE: Due = Due::Share { behind: 1 << 30 };
+
+/// What a sweep has yet to find.
+#[derive(Clone, Copy)]
+struct Missing {
+    id: BlockId,
+    index: Option<Place>,
+}
+
+/// An index, its offset in its file, and the number of the span that wants it.
+type Place = (IndexRef, u64, usize);
+
+pub(crate) async fn glean<P: Pattern>(blocks: Arc<Blocks>, subject: Arc<Subject<P>>) {
+    let mut pause = MIN_PAUSE;
+    let mut gleaner = Gleaner { blocks, spans: Vec::new(), missing: Vec::new(), seen: HashSet::new() };
+    let mut surveyed_at_bytes = None;
+    loop {
+        sleep(pause).await;
+        let blocks = &gleaner.blocks;
+        let forecasts = subject.pattern.lock().predict(blocks.moment());
+        let is_starved = forecasts.iter().any(|forecast| forecast.is_starved);
+        if !is_starved || blocks.swarm.office().roster().members().len() < 2 {
+            continue;
+        }
+        let room = blocks.swarm.cache().room_for_reads_bytes() / 100 * CACHE_ROOM_PERCENT;
+        let room = room.min(MAX_HORIZON_BYTES);
+        // The horizon moves on with the program, but listing it again costs a look-up a frame.
+        let traffic = blocks.swarm.traffic();
+        let arrived_bytes = traffic.pulled.bytes() + traffic.received.bytes();
+        if gleaner.spans.is_empty() || surveyed_at_bytes.is_none_or(|at| arrived_bytes > at + room / 8) {
+            surveyed_at_bytes = Some(arrived_bytes);
+            gleaner.start_over(P::horizon(&subject.pattern), room);
+        }
+        pause = if gleaner.sweep().await { MIN_PAUSE } else { MAX_PAUSE.min(2 * pause) };
+    }
+}
+
+struct Gleaner {
+    blocks: Arc<Blocks>,
+    spans: Vec<Span>,
+    /// Soonest first, as far as is known.
+    missing: Vec<Missing>,
+    /// A file may repeat one subtree any number of times.
+    seen: HashSet<(BlockId, usize)>,
+}
+
+impl Gleaner {
+    fn start_over(&mut self, horizon: Vec<Span>, mut room_bytes: u64) {
+        let fit = |Span { file, range }| {
+            let length = room_bytes.min(range.end - range.start);
+            room_bytes -= length;
+            (length > 0).then_some(Span { file, range: range.start..range.start + length })
+        };
+        self.spans = horizon.into_iter().filter_map(fit).collect();
+        self.seen.clear();
+        let root = |(span, Span { file, .. }): (usize, &Span)| Missing {
+            id: file.root,
+            index: Some((IndexRef::Root(*file), 0, span)),
+        };
+        self.missing = self.spans.iter().enumerate().map(root).collect();
+    }
+
+    /// Fetches whatever the office has of what is missing. Returns whether it had any data.
+    async fn sweep(&mut self) -> bool {
+        let swarm = self.blocks.swarm.clone();
+        self.missing.retain(|missing| missing.index.is_some() || !swarm.has(missing.id));
+        let ids = self.missing.iter().map(|missing| missing.id);
+        let in_office = swarm.in_office(ids.filter(|id| !swarm.is_coming(*id))).await;
+        let (found, missing): (Vec<Missing>, _) = std::mem::take(&mut self.missing)
+            .into_iter()
+            .partition(|missing| in_office.contains(&missing.id) || swarm.has(missing.id));
+        self.missing = missing;
+        let has_found = found.iter().any(|found| in_office.contains(&found.id));
+        let (indexes, data): (Vec<Missing>, _) = found.into_iter().partition(|f| f.index.is_some());
+        for place in indexes.into_iter().filter_map(|found| found.index) {
+            self.list(place).await;
+        }
+        let fetch = |found: Missing| {
+            let fetch = (!swarm.has(found.id)).then(|| swarm.fetch(found.id, DUE));
+            async move {
+                if let Some(fetch) = fetch {
+                    let _ = fetch.await;
+                }
+            }
+        };
+        stream::iter(data).for_each_concurrent(FETCHED_AT_ONCE, fetch).await;
+        has_found
+    }
+
+    /// Adds the blocks under an index that starts at `base`, as far as its span wants them.
+    async fn list(&mut self, (reference, base, span): Place) {
+        let Ok(block) = self.blocks.swarm.fetch(reference.id(), DUE).await else { return };
+        let Ok(index) = reference.open(&block) else { return };
+        for (offset, entry) in index.overlapping(base, &self.spans[span].range) {
+            let index = IndexRef::subtree(&entry).map(|reference| (reference, offset, span));
+            let child = entry.child().filter(|child| self.seen.insert((child.id, span)));
+            self.missing.extend(child.map(|child| Missing { id: child.id, index }));
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! How fast one stream reads, and so how far ahead of it is worth fetching.
+//!
+//! Its pace is measured in the program's own time, which stops while a read is under way. So a slow
+//! link does not make a copy look like a player, and a player is led by a time and not by a size.
+
+use std::time::{Duration, Instant};
+
+use rushes_wire::Due;
+
+use super::{Forecast, Moment, Span};
+
+/// What a stream is led by in a warm office: enough to ride out a dead peer.
+pub const WARM_WINDOW_BYTES: u64 = 32 << 20;
+/// An uplink is taken to be at least this fast, so that a share of it does not shrink the window.
+const UPLINK_BYTES_PER_S: f64 = 125e6;
+/// How long a cold connection takes over a block.
+const START_ROUND_TRIPS: f64 = 6.0;
+/// How long one takes that has just lost packets, during which the rest of the link must stay full.
+const COLD_ROUND_TRIPS: f64 = 32.0;
+const MAX_WINDOW_BYTES: u64 = 512 << 20;
+/// A stream is cold until it has read this much that the office already had.
+const COLD_MEMORY_BYTES: u64 = 64 << 20;
+
+/// A player's lead is what a cut would waste, so it grows with the time played.
+const MIN_LEAD: Duration = Duration::from_millis(150);
+const MIN_LEAD_ROUND_TRIPS: u32 = 4;
+const PLAYED_PER_LEAD: u32 = 10;
+const MAX_LEAD: Duration = Duration::from_secs(2);
+
+/// Rates forget at this speed.
+const MEMORY_SECONDS: f64 = 0.4;
+/// A player rests at least this long between frames, and for at least this share of the time.
+const MIN_REST: Duration = Duration::from_millis(4);
+const MIN_RESTING_SHARE: f64 = 0.25;
+/// A stream has stopped once it is silent for this long, and for several of its longest rests.
+const MIN_SILENCE: Duration = Duration::from_millis(150);
+const SILENT_RESTS: u32 = 3;
+const MAX_REST: Duration = Duration::from_secs(2);
+const MIN_STARVED_BYTES: u64 = 4 << 20;
+
+/// How a read ended.
+#[derive(Clone, Copy, Default)]
+pub struct Served {
+    pub bytes: u64,
+    /// It had only just come over the uplink.
+    pub was_pulled: bool,
+}
+
+#[derive(Clone)]
+pub struct Pace {
+    /// When a read last began or ended.
+    changed_at: Instant,
+    reads_under_way: u32,
+    /// Of all that it has asked for.
+    pub bytes: u64,
+    /// Its own time so far.
+    pub rested: Duration,
+    waited: Duration,
+    longest_rest: Duration,
+    /// These three fade together.
+    recent_bytes: f64,
+    recent_rest_seconds: f64,
+    recent_seconds: f64,
+    /// The window moves on while a read waits, so that one slow block does not idle the link.
+    overtaken_bytes: f64,
+    cold_bytes_left: u64,
+}
+
+impl Pace {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            changed_at: now,
+            reads_under_way: 0,
+            bytes: 0,
+            rested: Duration::ZERO,
+            waited: Duration::ZERO,
+            longest_rest: Duration::ZERO,
+            recent_bytes: 0.0,
+            recent_rest_seconds: 0.0,
+            recent_seconds: 0.0,
+            overtaken_bytes: 0.0,
+            cold_bytes_left: 0,
+        }
+    }
+
+    pub fn handle_read(&mut self, now: Instant, bytes: u64) {
+        self.advance(now);
+        self.reads_under_way += 1;
+        self.bytes += bytes;
+    }
+
+    pub fn handle_served(&mut self, now: Instant, served: Served) {
+        self.advance(now);
+        self.reads_under_way = self.reads_under_way.saturating_sub(1);
+        self.recent_bytes += served.bytes as f64;
+        self.overtaken_bytes = (self.overtaken_bytes - served.bytes as f64).max(0.0);
+        self.cold_bytes_left = match served.was_pulled {
+            true => COLD_MEMORY_BYTES,
+            false => self.cold_bytes_left.saturating_sub(served.bytes),
+        };
+    }
+
+    fn advance(&mut self, now: Instant) {
+        let elapsed = now - self.changed_at;
+        self.overtaken_bytes = self.overtaken_bytes_at(now);
+        self.changed_at = now;
+        let kept = 1.0 / (1.0 + elapsed.as_secs_f64() / MEMORY_SECONDS);
+        if self.reads_under_way > 0 {
+            self.waited += elapsed;
+        } else {
+            self.rested += elapsed;
+            self.recent_rest_seconds += elapsed.as_secs_f64();
+        }
+        self.recent_seconds += elapsed.as_secs_f64();
+        self.longest_rest = self.longest_rest.mul_f64(kept).max(match self.reads_under_way {
+            0 => elapsed.min(MAX_REST),
+            _ => Duration::ZERO,
+        });
+        for recent in [&mut self.recent_bytes, &mut self.recent_rest_seconds, &mut self.recent_seconds] {
+            *recent *= kept;
+        }
+    }
+
+    /// What it has lately been getting.
+    fn bytes_per_s(&self) -> f64 {
+        self.recent_bytes / self.recent_seconds.max(MIN_LEAD.as_secs_f64() / 4.0)
+    }
+
+    /// What it would read if it never had to wait.
+    fn own_bytes_per_s(&self) -> f64 {
+        self.recent_bytes.max(1.0) / self.recent_rest_seconds
+    }
+
+    fn overtaken_bytes_at(&self, now: Instant) -> f64 {
+        let waiting = if self.reads_under_way > 0 { now - self.changed_at } else { Duration::ZERO };
+        let bytes = self.overtaken_bytes + self.bytes_per_s() * waiting.as_secs_f64();
+        bytes.min(MAX_WINDOW_BYTES as f64)
+    }
+
+    pub fn is_playing(&self) -> bool {
+        self.longest_rest >= MIN_REST
+            && self.recent_rest_seconds >= self.recent_seconds * MIN_RESTING_SHARE
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.reads_under_way > 0
+    }
+
+    pub fn has_stopped(&self, now: Instant) -> bool {
+        !self.is_waiting() && now - self.changed_at > MIN_SILENCE + SILENT_RESTS * self.longest_rest
+    }
+
+    /// Whether it has had to wait for the uplink.
+    pub fn is_cold(&self, at: Moment) -> bool {
+        self.cold_bytes_left > 0 && self.waited >= at.round_trip / 2
+    }
+
+    /// What a cold stream may have at once: each step of a ramp would cost several round trips.
+    pub fn start_bytes(at: Moment) -> u64 {
+        (at.round_trip.as_secs_f64() * START_ROUND_TRIPS * UPLINK_BYTES_PER_S) as u64
+    }
+
+    /// For a read that was foreseen.
+    pub fn due(&self, now: Instant) -> Due {
+        if self.is_playing() { Due::By(now) } else { Due::NEXT }
+    }
+
+    /// `trusted_bytes` is how far the stream's pattern can be believed.
+    pub fn window_bytes(&self, at: Moment, trusted_bytes: u64) -> u64 {
+        let mut link_bytes = WARM_WINDOW_BYTES as f64;
+        if self.cold_bytes_left > 0 {
+            let rate = self.bytes_per_s().max(UPLINK_BYTES_PER_S);
+            link_bytes += rate * at.round_trip.as_secs_f64() * COLD_ROUND_TRIPS;
+        }
+        let lead = (self.rested / PLAYED_PER_LEAD).min(MAX_LEAD);
+        let lead = lead.max(MIN_LEAD + MIN_LEAD_ROUND_TRIPS * at.round_trip);
+        let lead_bytes = self.own_bytes_per_s() * lead.max(2 * self.longest_rest).as_secs_f64();
+        let wanted = link_bytes.min(lead_bytes) + self.overtaken_bytes_at(at.now);
+        (wanted as u64).min(trusted_bytes).min(MAX_WINDOW_BYTES)
+    }
+
+    pub fn forecast(&self, spans: Vec<Span>, window_bytes: u64, urgent_bytes: u64) -> Forecast {
+        let is_playing = self.is_playing();
+        Forecast {
+            spans,
+            window_bytes,
+            urgent_bytes,
+            bytes_per_s: is_playing.then(|| self.own_bytes_per_s()),
+            is_starved: !is_playing && self.cold_bytes_left > 0 && self.bytes > MIN_STARVED_BYTES,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::testing::*;
+    use super::*;
+
+    /// Reads a MiB at a time, and returns the window just as one more read begins.
+    fn read(pace: &mut Pace, at: &mut Moment, count: u32, wait: Duration, rest: Duration) -> u64 {
+        for _ in 0..count {
+            pace.handle_read(at.now, MIB);
+            at.now += wait;
+            pace.handle_served(at.now, Served { bytes: MIB, was_pulled: true });
+            at.now += rest;
+        }
+        let mut next = pace.clone();
+        next.handle_read(at.now, MIB);
+        next.window_bytes(*at, u64::MAX) / MIB
+    }
+
+    #[test]
+    fn a_player_is_led_by_a_time_that_grows_as_it_plays() {
+        let mut at = start();
+        let mut pace = Pace::new(at.now);
+        let early = read(&mut pace, &mut at, 50, Duration::ZERO, FRAME_TIME);
+        let late = read(&mut pace, &mut at, 1000, Duration::ZERO, FRAME_TIME);
+        assert!((4..=7).contains(&early) && (45..=55).contains(&late), "{early} then {late} MiB");
+        assert_eq!(pace.due(at.now), Due::By(at.now));
+        assert!(!pace.has_stopped(at.now + FRAME_TIME) && pace.has_stopped(at.now + 8 * FRAME_TIME));
+    }
+
+    #[test]
+    fn a_copy_on_a_crowded_link_is_not_taken_for_a_player() {
+        let mut at = start();
+        let mut pace = Pace::new(at.now);
+        assert!(read(&mut pace, &mut at, 50, FRAME_TIME, Duration::from_micros(200)) > 100);
+        assert_eq!(pace.due(at.now), Due::NEXT);
+    }
+
+    #[test]
+    fn the_window_moves_on_past_a_block_that_takes_two_seconds() {
+        let mut at = start();
+        let mut pace = Pace::new(at.now);
+        let usual = read(&mut pace, &mut at, 200, Duration::from_millis(8), Duration::ZERO);
+        pace.handle_read(at.now, MIB);
+        at.now += Duration::from_secs(2);
+        assert!(pace.window_bytes(at, u64::MAX) / MIB > usual + 240);
+    }
+}

@@ -1,0 +1,106 @@
+//! What read-ahead belongs to: a file or a sequence, shared by all who read it and outliving them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use rushes_format::FileRef;
+use rushes_swarm::Recent;
+use tokio::sync::Notify;
+
+use crate::lookahead::Lookahead;
+use crate::pattern::{Forecast, FrameName, Moment, NamePattern, Runs, Sequence, Span};
+use crate::{Blocks, Place};
+
+/// About a thousand of each kind. An open file keeps its own whatever happens here.
+const REMEMBERED_BYTES: usize = 256 << 10;
+
+pub(crate) trait Pattern: Send + 'static {
+    fn predict(&self, at: Moment) -> Vec<Forecast>;
+    /// All that it may come to read, soonest first.
+    fn horizon(pattern: &Mutex<Self>) -> Vec<Span>;
+}
+
+pub(crate) struct Subject<P> {
+    pub pattern: Mutex<P>,
+    pub changed: Notify,
+    /// Whether a [`Lookahead`] is running. It changes only under `pattern`'s lock.
+    pub is_followed: AtomicBool,
+}
+
+pub(crate) struct Subjects {
+    files: Mutex<Recent<FileRef, Arc<Subject<Runs>>>>,
+    sequences: Mutex<Recent<(u128, NamePattern), Arc<Subject<Sequence>>>>,
+}
+
+impl Subjects {
+    pub fn new() -> Self {
+        Self {
+            files: Mutex::new(Recent::new(REMEMBERED_BYTES)),
+            sequences: Mutex::new(Recent::new(REMEMBERED_BYTES / 4)),
+        }
+    }
+
+    pub fn file(&self, file: FileRef) -> Arc<Subject<Runs>> {
+        remembered(&self.files, file, || Runs::new(file))
+    }
+
+    pub fn sequence(&self, place: &Place) -> Option<(FrameName, Arc<Subject<Sequence>>)> {
+        let key = |name: &FrameName| (place.folder, name.pattern.clone());
+        let is_known = |name: &FrameName| self.sequences.lock().get(&key(name)).is_some();
+        let name = FrameName::readings(&place.name)
+            .find(is_known)
+            .or_else(|| FrameName::choose(&place.name, |name| (place.siblings)(name).is_some()))?;
+        let new = || Sequence::new(&name, place.siblings.clone());
+        let sequence = remembered(&self.sequences, key(&name), new);
+        Some((name, sequence))
+    }
+}
+
+fn remembered<K: std::hash::Hash + Eq, P>(
+    subjects: &Mutex<Recent<K, Arc<Subject<P>>>>,
+    key: K,
+    new: impl FnOnce() -> P,
+) -> Arc<Subject<P>> {
+    let mut subjects = subjects.lock();
+    subjects.get(&key).cloned().unwrap_or_else(|| {
+        let (pattern, changed, is_followed) = (Mutex::new(new()), Notify::new(), false.into());
+        let subject = Arc::new(Subject { pattern, changed, is_followed });
+        subjects.insert(key, subject.clone(), 0);
+        subject
+    })
+}
+
+impl<P: Pattern> Subject<P> {
+    /// Has the read-ahead catch up with the pattern.
+    pub fn wake(self: &Arc<Self>, blocks: &Arc<Blocks>) {
+        let pattern = self.pattern.lock();
+        if self.is_followed.load(SeqCst) {
+            self.changed.notify_one();
+        } else if !pattern.predict(blocks.moment()).is_empty() {
+            self.is_followed.store(true, SeqCst);
+            tokio::spawn(Lookahead::new(blocks.clone()).follow(self.clone()));
+        }
+    }
+}
+
+impl Pattern for Runs {
+    fn predict(&self, at: Moment) -> Vec<Forecast> {
+        self.predict(at)
+    }
+
+    fn horizon(runs: &Mutex<Self>) -> Vec<Span> {
+        runs.lock().horizon()
+    }
+}
+
+impl Pattern for Sequence {
+    fn predict(&self, at: Moment) -> Vec<Forecast> {
+        self.predict(at)
+    }
+
+    fn horizon(sequence: &Mutex<Self>) -> Vec<Span> {
+        let look_up = sequence.lock().horizon();
+        look_up.map(|look_up| look_up()).unwrap_or_default()
+    }
+}
