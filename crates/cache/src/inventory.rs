@@ -167,7 +167,8 @@ impl Inventory {
         let used_micros = used.as_micros() as u64;
         let (place, queue) = (queue as u8, &mut self.queues[queue]);
         let is_older_than_all = |used| queue.by_use.first().is_some_and(|first| used <= first.0);
-        let is_passing = was_passing || self.evicted.remove(&short(id)).is_some_and(is_older_than_all);
+        let is_passing =
+            was_passing || self.evicted.remove(&short(id)).is_some_and(is_older_than_all);
         queue.by_use.insert((used_micros, id));
         queue.bytes += footprint(label.length);
         if is_passing {
@@ -325,14 +326,20 @@ mod tests {
     }
 
     /// Reads the blocks through a cache of 256, and returns how many were not there.
-    fn misses(inventory: &mut Inventory, now: &mut Duration, blocks: std::ops::Range<u32>) -> usize {
+    fn misses(
+        inventory: &mut Inventory,
+        now: &mut Duration,
+        blocks: std::ops::Range<u32>,
+    ) -> usize {
         let is_miss = |number: &u32| {
             *now += Duration::from_millis(10);
             let (id, standing) = (BlockId::of(&number.to_le_bytes()), Class::Last.into());
             if inventory.touch(id, *now).is_some() {
                 return false;
             }
-            while let Admission::EvictFirst(out) = inventory.admit(id, 4096, standing, 256 * 4096, *now) {
+            while let Admission::EvictFirst(out) =
+                inventory.admit(id, 4096, standing, 256 * 4096, *now)
+            {
                 inventory.evict(out);
             }
             inventory.end_reservation(4096, standing);
@@ -345,7 +352,9 @@ mod tests {
     #[test]
     fn a_loop_just_over_the_cache_mostly_hits_and_gives_way_to_the_next() {
         let (mut inventory, mut now) = (Inventory::default(), Duration::ZERO);
-        let mut laps = |blocks: std::ops::Range<u32>| [(); 5].map(|()| misses(&mut inventory, &mut now, blocks.clone()));
+        let mut laps = |blocks: std::ops::Range<u32>| {
+            [(); 5].map(|()| misses(&mut inventory, &mut now, blocks.clone()))
+        };
         let long = laps(0..290);
         assert!(long[1..].iter().all(|misses| *misses < 110), "{long:?}");
         assert_eq!(laps(1000..1250)[2..], [0; 3]);

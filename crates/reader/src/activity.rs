@@ -24,7 +24,9 @@ pub struct FileReads {
 
 /// `shot.#.exr` for `shot.1001.exr`, and the name itself for one with no frame number.
 pub fn sequence_name(name: &[u8]) -> Vec<u8> {
-    FrameName::readings(name).next().map_or_else(|| name.into(), |frame| frame.pattern.with_number(b"#"))
+    FrameName::readings(name)
+        .next()
+        .map_or_else(|| name.into(), |frame| frame.pattern.with_number(b"#"))
 }
 
 /// The tallies that have something to tell.

@@ -68,7 +68,8 @@ impl FileReader {
             return Ok(Vec::new());
         }
         let (mut reading, due) = self.begin(&range);
-        let (bytes, was_pulled) = self.stream.ride_out(&self.blocks, || self.gather(&range, due)).await?;
+        let (bytes, was_pulled) =
+            self.stream.ride_out(&self.blocks, || self.gather(&range, due)).await?;
         self.stream.handle_served(&self.blocks);
         reading.served = Served { bytes: range.end - range.start, was_pulled };
         if let Some(tally) = &self.tally {
@@ -80,7 +81,8 @@ impl FileReader {
     /// Moves the read-ahead on: the sequence's if that covers this file, or else the file's own.
     fn begin(&self, read: &Range<u64>) -> (Reading<'_>, Due) {
         let (now, length) = (Instant::now(), read.end - read.start);
-        let is_waking = self.bytes_read.fetch_add(length, Relaxed) % WAKING_BYTES + length >= WAKING_BYTES;
+        let is_waking =
+            self.bytes_read.fetch_add(length, Relaxed) % WAKING_BYTES + length >= WAKING_BYTES;
         let as_frame = self.frame.as_ref().and_then(|(sequence, visit)| {
             let due = sequence.pattern.lock().handle_read(now, *visit, read);
             is_waking.then(|| sequence.wake(&self.blocks));
@@ -126,7 +128,8 @@ impl FileReader {
             Part::Head(head) => vec![head.slice(within(head.len() as u64))],
             Part::Entry(entry @ IndexEntry { target: Target::Data { id, key }, length }) => {
                 let opening = self.blocks.opened.join((key, length));
-                let bytes = self.blocks.decode(&opening, entry, id, due).await?.slice(within(length));
+                let bytes =
+                    self.blocks.decode(&opening, entry, id, due).await?.slice(within(length));
                 self.blocks.opened.handle_served((key, length), &opening, bytes.len() as u64);
                 vec![bytes]
             }

@@ -39,7 +39,8 @@ type Place = (IndexRef, u64, usize);
 
 pub(crate) async fn glean<P: Pattern>(blocks: Arc<Blocks>, subject: Arc<Subject<P>>) {
     let mut pause = MIN_PAUSE;
-    let mut gleaner = Gleaner { blocks, spans: Vec::new(), missing: Vec::new(), seen: HashSet::new() };
+    let mut gleaner =
+        Gleaner { blocks, spans: Vec::new(), missing: Vec::new(), seen: HashSet::new() };
     let mut surveyed_at_bytes = None;
     loop {
         sleep(pause).await;
@@ -54,7 +55,9 @@ pub(crate) async fn glean<P: Pattern>(blocks: Arc<Blocks>, subject: Arc<Subject<
         // The horizon moves on with the program, but listing it again costs a look-up a frame.
         let traffic = blocks.swarm.traffic();
         let arrived_bytes = traffic.pulled.bytes() + traffic.received.bytes();
-        if gleaner.spans.is_empty() || surveyed_at_bytes.is_none_or(|at| arrived_bytes > at + room / 8) {
+        if gleaner.spans.is_empty()
+            || surveyed_at_bytes.is_none_or(|at| arrived_bytes > at + room / 8)
+        {
             surveyed_at_bytes = Some(arrived_bytes);
             gleaner.start_over(P::horizon(&subject.pattern), room);
         }

@@ -30,11 +30,11 @@ use rushes_wire::Due;
 
 use activity::{Activity, Tally};
 pub use activity::{FileReads, sequence_name};
+use budget::Budget;
 pub use file::FileReader;
+use opened::{Opened, Opening};
 pub use outage::HubAnswers;
 use outage::Streams;
-use budget::Budget;
-use opened::{Opened, Opening};
 use pattern::Moment;
 pub use pattern::Siblings;
 use subject::Subjects;
@@ -88,7 +88,8 @@ impl Readers {
             hub_answers,
             indexes: Mutex::new(Recent::new(INDEX_CACHE_BYTES)),
             opened: Opened::new(),
- budget: Budget::default(), measured: Mutex::default(),
+            budget: Budget::default(),
+            measured: Mutex::default(),
             activity: Activity::default(),
         });
         Self { blocks, subjects: Arc::new(Subjects::new()), streams: Arc::new(Streams::new()) }
@@ -98,14 +99,14 @@ impl Readers {
     /// file which is not here fails at `open`, where programs report errors best.
     pub async fn open(&self, file: FileRef, place: Option<Place>) -> Result<FileReader, ReadError> {
         let sequence = place.as_ref().and_then(|place| self.subjects.sequence(place));
- let name = sequence.as_ref().map(|(name, _)| name);
- let stream = self.streams.join(&self.blocks, file.root, place.as_ref(), name);
+        let name = sequence.as_ref().map(|(name, _)| name);
+        let stream = self.streams.join(&self.blocks, file.root, place.as_ref(), name);
         if file.size > 0 && !self.blocks.swarm.store().is_reachable() {
             let root = || self.blocks.index(IndexRef::Root(file), Due::NOW);
             stream.ride_out(&self.blocks, root).await?;
         }
         let tally = place.as_ref().map(|place| Tally::new(place, file.size));
-let runs = self.subjects.file(file);
+        let runs = self.subjects.file(file);
         Ok(FileReader::new(self.blocks.clone(), file, runs, sequence, stream, tally))
     }
 
@@ -149,7 +150,7 @@ impl Blocks {
     }
 
     fn remember_index(&self, reference: IndexRef, index: &Arc<Index>) {
-        let bytes = index.head.len() + 2 * size_of_val(&index.entries[..]);
+        let bytes = index.head.len() + index.inline.len() + 2 * size_of_val(&index.entries[..]);
         self.indexes.lock().insert(reference, index.clone(), bytes);
     }
 
@@ -204,7 +205,13 @@ impl Blocks {
     }
 
     /// The content of a data block.
-    async fn decode<'a>(&self, opening: &'a Opening, entry: IndexEntry, id: BlockId, due: Due) -> Result<&'a Bytes, ReadError> {
+    async fn decode<'a>(
+        &self,
+        opening: &'a Opening,
+        entry: IndexEntry,
+        id: BlockId,
+        due: Due,
+    ) -> Result<&'a Bytes, ReadError> {
         let open = || async { Ok(entry.open_data(&self.swarm.fetch(id, due).await?)?) };
         opening.bytes.get_or_try_init(open).await
     }

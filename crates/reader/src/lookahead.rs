@@ -115,7 +115,8 @@ impl Lookahead {
                 let work = glean(self.blocks.clone(), subject.clone());
                 gleaning = Some(AbortOnDropHandle::new(tokio::spawn(work)));
             }
-            let pause = PAUSE_PER_BLOCK * (self.held.data.len() + 4 * self.held.indexes.len()) as u32;
+            let pause =
+                PAUSE_PER_BLOCK * (self.held.data.len() + 4 * self.held.indexes.len()) as u32;
             if pause >= MIN_PAUSE {
                 sleep(pause).await;
             }
@@ -174,7 +175,8 @@ impl Lookahead {
             let end = range.end.min(range.start.saturating_add(zones.reach - span_distance) + 1);
             // An index comes well before the data that it leads to.
             let index_due = forecast.due(now, span_distance / 2, behind / 2);
-            let is_next = span_distance < zones.decoded.min(4 * HEAD_BYTES + (range.end - range.start));
+            let is_next =
+                span_distance < zones.decoded.min(4 * HEAD_BYTES + (range.end - range.start));
             let lookup = |reference: &IndexRef| {
                 self.held.index(&self.blocks, *reference, index_due, is_next, old)
             };
@@ -182,9 +184,9 @@ impl Lookahead {
                 let distance = span_distance + offset.saturating_sub(range.start);
                 match part {
                     Part::Unread(reference) => behind += reference.length().min(end - offset),
-                    Part::Entry(entry @ IndexEntry { target: Target::Data { id, key }, length })
-                        if !self.held.data.contains_key(&id) =>
-                    {
+                    Part::Entry(
+                        entry @ IndexEntry { target: Target::Data { id, key }, length },
+                    ) if !self.held.data.contains_key(&id) => {
                         let was = old.data.remove(&id).map(|data| data.state);
                         let due = forecast.due(now, distance, behind);
                         let Some(state) = self.advance((entry, id, key), was, distance, zones, due)
@@ -192,7 +194,9 @@ impl Lookahead {
                             continue;
                         };
                         behind += if state.is_awaited() { length } else { 0 };
-                        self.held.data.insert(id, Data { state, file: *file, end: offset + length });
+                        self.held
+                            .data
+                            .insert(id, Data { state, file: *file, end: offset + length });
                     }
                     _ => {}
                 }
@@ -235,7 +239,8 @@ impl Lookahead {
             State::Decoded | State::Passing(_) => {}
             State::InMemory(fetch) if !matches!(fetch.outcome(), Some(Ok(_))) => fetch.hasten(due),
             _ if fits(zones.decoded) => {
-                let (blocks, opening) = (self.blocks.clone(), self.blocks.opened.join((key, entry.length)));
+                let (blocks, opening) =
+                    (self.blocks.clone(), self.blocks.opened.join((key, entry.length)));
                 tokio::spawn(async move {
                     let _in_memory = state;
                     // The read that needs it will try again, and report the error.

@@ -55,10 +55,18 @@ impl Streams {
     }
 
     /// The stream that an open continues. On a machine that hears nobody, every open is a new one.
-    pub fn join(&self, blocks: &Blocks, root: BlockId, place: Option<&Place>, name: Option<&FrameName>) -> Arc<Stream> {
+    pub fn join(
+        &self,
+        blocks: &Blocks,
+        root: BlockId,
+        place: Option<&Place>,
+        name: Option<&FrameName>,
+    ) -> Arc<Stream> {
         let is_offline = || !(blocks.hub_answers)() && blocks.swarm.hears_nobody();
         let Some(place) = place.filter(|_| !is_offline()) else { return Arc::default() };
-        let subject = name.map_or(Subject::File(root), |name| Subject::Sequence(place.folder, name.pattern.clone()));
+        let subject = name.map_or(Subject::File(root), |name| {
+            Subject::Sequence(place.folder, name.pattern.clone())
+        });
         let (key, mut streams) = ((place.process, subject), self.0.lock());
         let stream = streams.get(&key).cloned().unwrap_or_default();
         streams.insert(key, stream.clone(), 0);

@@ -46,7 +46,8 @@ impl FrameName {
     /// The reading that makes the longest sequence of the folder, or the last of equals.
     pub fn choose(name: &[u8], exists: impl Fn(&[u8]) -> bool) -> Option<Self> {
         let neighbours = |frame: &Self| {
-            let numbers = NEIGHBOURS.iter().filter_map(|step| frame.number.checked_add_signed(*step));
+            let numbers =
+                NEIGHBOURS.iter().filter_map(|step| frame.number.checked_add_signed(*step));
             numbers.filter(|number| exists(&frame.pattern.name(*number, frame.digits))).count()
         };
         let mut readings: Vec<Self> = Self::readings(name).collect();

@@ -116,7 +116,9 @@ impl Pace {
             0 => elapsed.min(MAX_REST),
             _ => Duration::ZERO,
         });
-        for recent in [&mut self.recent_bytes, &mut self.recent_rest_seconds, &mut self.recent_seconds] {
+        for recent in
+            [&mut self.recent_bytes, &mut self.recent_rest_seconds, &mut self.recent_seconds]
+        {
             *recent *= kept;
         }
     }
@@ -217,7 +219,9 @@ mod tests {
         let late = read(&mut pace, &mut at, 1000, Duration::ZERO, FRAME_TIME);
         assert!((4..=7).contains(&early) && (45..=55).contains(&late), "{early} then {late} MiB");
         assert_eq!(pace.due(at.now), Due::By(at.now));
-        assert!(!pace.has_stopped(at.now + FRAME_TIME) && pace.has_stopped(at.now + 8 * FRAME_TIME));
+        assert!(
+            !pace.has_stopped(at.now + FRAME_TIME) && pace.has_stopped(at.now + 8 * FRAME_TIME)
+        );
     }
 
     #[test]

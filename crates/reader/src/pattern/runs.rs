@@ -104,9 +104,8 @@ impl Runs {
     }
 
     pub fn predict(&self, at: Moment) -> Vec<Forecast> {
-        let is_live = |run: &&Run| {
-            (!run.is_left || run.pace.is_waiting()) && !run.pace.has_stopped(at.now)
-        };
+        let is_live =
+            |run: &&Run| (!run.is_left || run.pace.is_waiting()) && !run.pace.has_stopped(at.now);
         self.runs.iter().filter(is_live).filter_map(|run| run.predict(self.file, at)).collect()
     }
 
@@ -155,9 +154,11 @@ impl Run {
             None => ranges.push(self.span.end..self.span.end + reach_bytes),
             Some(Steps { step, length }) => {
                 // Frames differ in size, so short steps are covered with no gaps between them.
-                let length = Some(step.unsigned_abs()).filter(|s| *s < 2 * length).unwrap_or(length);
+                let length =
+                    Some(step.unsigned_abs()).filter(|s| *s < 2 * length).unwrap_or(length);
                 let start = self.span.start;
-                let starts = (1..).map_while(|n: i64| start.checked_add_signed(n.checked_mul(step)?));
+                let starts =
+                    (1..).map_while(|n: i64| start.checked_add_signed(n.checked_mul(step)?));
                 let count = MAX_STEPS_AHEAD.min(reach_bytes.div_ceil(length.max(1)) as usize);
                 ranges.push(self.span.end..start + length);
                 ranges.extend(starts.take(count).map(|start| start..start.saturating_add(length)));

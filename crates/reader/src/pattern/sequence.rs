@@ -203,7 +203,8 @@ impl Sequence {
         let (folder, last) = (self.folder.clone(), player.opens.last());
         Some(move || {
             let from_here = |step: i64| {
-                let numbers = (1..).map_while(move |n: i64| last.checked_add_signed(n.checked_mul(step)?));
+                let numbers =
+                    (1..).map_while(move |n: i64| last.checked_add_signed(n.checked_mul(step)?));
                 frames(numbers, |number| folder.frame(number)).take(MAX_HORIZON_FRAMES)
             };
             let behind: Vec<_> = from_here(-step).collect();
@@ -264,7 +265,8 @@ impl Player {
         whole.sort_by_key(|visit| visit.was_foreseen);
         let left = |visit: &&Visit| visit.file.size - visit.position;
         let urgent_bytes = whole.iter().filter(|visit| !visit.was_foreseen).map(left).sum();
-        let rest = |visit: &&Visit| Span { file: visit.file, range: visit.position..visit.file.size };
+        let rest =
+            |visit: &&Visit| Span { file: visit.file, range: visit.position..visit.file.size };
         let mut spans: Vec<Span> = whole.iter().map(rest).collect();
         let open_bytes: u64 = whole.iter().map(left).sum();
         if !whole.is_empty() {
