@@ -172,7 +172,8 @@ impl Lookahead {
             if span_distance > zones.reach {
                 return;
             }
-            let end = range.end.min(range.start.saturating_add(zones.reach - span_distance) + 1);
+            let end =
+                range.start + (range.end - range.start - 1).min(zones.reach - span_distance) + 1;
             // An index comes well before the data that it leads to.
             let index_due = forecast.due(now, span_distance / 2, behind / 2);
             let is_next =

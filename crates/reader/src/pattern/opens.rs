@@ -81,8 +81,10 @@ fn step(numbers: &[u64]) -> Option<i64> {
     let is_series = (numbers.len() > 2 || stride == 1) && places <= numbers.len() as u64 * 4 / 3;
     let half = numbers.len() / 2;
     let sum = |part: &[u64]| part.iter().map(|n| u128::from(*n)).sum::<u128>();
-    let is_rising = sum(&numbers[..half]) < sum(latest(numbers, half));
-    is_series.then_some(if is_rising { stride as i64 } else { -(stride as i64) })
+    let (earlier, later) = (sum(&numbers[..half]), sum(latest(numbers, half)));
+    // A long scrub fills a series too, but goes nowhere.
+    let drifts = 3 * earlier.abs_diff(later) >= half as u128 * u128::from(high - low);
+    (is_series && drifts).then_some(if earlier < later { stride as i64 } else { -(stride as i64) })
 }
 
 fn gcd(a: u64, b: u64) -> u64 {
@@ -118,6 +120,7 @@ mod tests {
     #[test]
     fn a_scrub_predicts_nothing_until_play_resumes() {
         assert!(after(&[10]).is_empty());
+        assert!(after(&[8, 2, 12, 6, 0, 14, 4, 10]).is_empty());
         assert!(after(&[10, 11, 12, 25]).is_empty());
         assert_eq!(after(&[10, 11, 12, 25, 26]), [27, 28, 29]);
     }

@@ -285,7 +285,7 @@ impl Player {
         let window_bytes = self.pace.window_bytes(at, trusted_bytes).saturating_sub(clip_bytes);
         let is_led = window_bytes > 0 && !self.is_side_by_side;
         let mut planned_bytes = open_bytes;
-        for (_, file) in self.upcoming.iter().take_while(|_| is_led) {
+        for (_, file) in self.upcoming.iter().filter(|(_, file)| is_led && file.size > 0) {
             let length = file.size.min(depth.max(1));
             spans.push(Span { file: *file, range: 0..length });
             if planned_bytes > window_bytes * if depth == WHOLE { 2 } else { 1 } {

@@ -37,6 +37,7 @@ mod power_cuts;
 mod programs;
 mod random_calls;
 mod reading;
+mod reading_ahead;
 mod released;
 mod replacing;
 mod reservations;
