@@ -59,7 +59,7 @@ impl Body {
     }
 }
 
-/// One handle's reading of a body. Each handle has readers of its own, as they learn its pattern.
+/// One handle's reading of a body.
 pub(crate) struct BodyReader {
     pub body: Body,
     readers: Mutex<Vec<(FileRef, Arc<FileReader>)>>,
@@ -104,7 +104,7 @@ impl BodyReader {
     }
 }
 
-fn unreadable(error: impl std::fmt::Display) -> Errno {
+pub(crate) fn unreadable(error: impl std::fmt::Display) -> Errno {
     tracing::warn!("a read has failed: {error}");
     Errno::EIO
 }

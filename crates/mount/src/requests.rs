@@ -290,6 +290,22 @@ impl Filesystem for Requests {
         });
     }
 
+    fn lseek(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let thread = request.pid();
+        self.run(async move |volume| {
+            let found = unless_doomed(thread, volume.seek(handle, offset, whence)).await;
+            answer!(reply, found, offset => reply.offset(offset));
+        });
+    }
+
     fn write(
         &self,
         request: &Request,

@@ -1,8 +1,8 @@
 //! One open file: answers its reads, and shows them to the read-ahead of its file and its sequence.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -31,6 +31,7 @@ pub struct FileReader {
     tally: Option<Tally>,
     stream: Arc<Stream>,
     bytes_read: AtomicU64,
+    streaming: OnceLock<Arc<()>>,
 }
 
 /// A read that is under way. Dropping it tells the patterns, even if its program was killed.
@@ -54,7 +55,16 @@ impl FileReader {
             sequence.wake(&blocks);
             (sequence, visit)
         });
-        Self { blocks, file, runs, frame, stream, tally, bytes_read: 0.into() }
+        Self {
+            blocks,
+            file,
+            runs,
+            frame,
+            stream,
+            tally,
+            bytes_read: 0.into(),
+            streaming: OnceLock::new(),
+        }
     }
 
     pub fn file(&self) -> FileRef {
@@ -92,6 +102,9 @@ impl FileReader {
             Some(due) if read.start > 0 => (None, due),
             _ => {
                 let (run, due) = self.runs.pattern.lock().handle_read(now, read);
+                if as_frame.is_none() && is_waking {
+                    self.streaming.get_or_init(|| self.blocks.streaming.clone());
+                }
                 if as_frame.is_none() && (is_waking || due == Due::NOW) {
                     self.runs.wake(&self.blocks);
                 }

@@ -9,6 +9,7 @@ mod activity;
 mod budget;
 mod file;
 mod glean;
+mod holes;
 mod lookahead;
 mod opened;
 mod outage;
@@ -43,6 +44,8 @@ use tree::{IndexRef, Part};
 const INDEX_CACHE_BYTES: usize = 8 << 20;
 /// Asking for it is a system call.
 const ROUND_TRIP_LIFE: Duration = Duration::from_millis(100);
+const SPARSE_FILES_REMEMBERED_BYTES: usize = 1 << 20;
+const DECODED_AT_ONCE: usize = 6;
 const INDEXES_FETCHED_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -75,9 +78,13 @@ struct Blocks {
     hub_answers: HubAnswers,
     indexes: Mutex<Recent<IndexRef, Arc<Index>>>,
     opened: Opened,
+    decoders: tokio::sync::Semaphore,
     budget: Budget,
     /// When the round trip was last asked for, and what it was.
-    measured: Mutex<Option<Moment>>,
+    measured: Mutex<Option<(Instant, Duration)>>,
+    /// Held by each open file that is being read through.
+    streaming: Arc<()>,
+    hole_bytes: Mutex<Recent<BlockId, u64>>,
     activity: Activity,
 }
 
@@ -88,8 +95,11 @@ impl Readers {
             hub_answers,
             indexes: Mutex::new(Recent::new(INDEX_CACHE_BYTES)),
             opened: Opened::new(),
+            decoders: tokio::sync::Semaphore::new(DECODED_AT_ONCE),
             budget: Budget::default(),
             measured: Mutex::default(),
+            streaming: Arc::default(),
+            hole_bytes: Mutex::new(Recent::new(SPARSE_FILES_REMEMBERED_BYTES)),
             activity: Activity::default(),
         });
         Self { blocks, subjects: Arc::new(Subjects::new()), streams: Arc::new(Streams::new()) }
@@ -144,9 +154,10 @@ impl Readers {
 impl Blocks {
     fn moment(&self) -> Moment {
         let (now, mut measured) = (Instant::now(), self.measured.lock());
-        measured.take_if(|last| now - last.now > ROUND_TRIP_LIFE);
-        let measure = || Moment { now, round_trip: self.swarm.store().round_trip() };
-        Moment { now, ..*measured.get_or_insert_with(measure) }
+        measured.take_if(|(at, _)| now - *at > ROUND_TRIP_LIFE);
+        let (_, round_trip) =
+            *measured.get_or_insert_with(|| (now, self.swarm.store().round_trip()));
+        Moment { now, round_trip, stream_count: Arc::strong_count(&self.streaming) - 1 }
     }
 
     fn remember_index(&self, reference: IndexRef, index: &Arc<Index>) {
@@ -212,7 +223,19 @@ impl Blocks {
         id: BlockId,
         due: Due,
     ) -> Result<&'a Bytes, ReadError> {
-        let open = || async { Ok(entry.open_data(&self.swarm.fetch(id, due).await?)?) };
+        let open = || async {
+            let block = self.swarm.fetch(id, due).await?;
+            if !block.is_slow_to_open() {
+                return Ok(entry.open_data(&block)?);
+            }
+            // On the runtime's own threads, pictures would hold up the answers that peers wait for.
+            let _turn = self.decoders.acquire().await;
+            match tokio::task::spawn_blocking(move || entry.open_data(&block)).await {
+                Ok(opened) => Ok(opened?),
+                // The runtime is shutting down.
+                Err(_) => std::future::pending().await,
+            }
+        };
         opening.bytes.get_or_try_init(open).await
     }
 }

@@ -99,7 +99,14 @@ impl Volume {
                 (kind, content.map_or(0, Content::size), &stat.attributes)
             }
         };
-        self.owner.describe(stat.node, kind, size, attributes, changed_ns(locked, stat, shows))
+        let described =
+            self.owner.describe(stat.node, kind, size, attributes, changed_ns(locked, stat, shows));
+        match (shows, stat.content()) {
+            (Shows::Version(_), Some(Content::Blocks(file))) => {
+                FileAttr { blocks: self.stored_blocks(*file), ..described }
+            }
+            _ => described,
+        }
     }
 
     pub async fn attributes(&self, number: INodeNo) -> Result<FileAttr> {

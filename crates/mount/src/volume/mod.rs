@@ -5,6 +5,7 @@
 mod appending;
 mod attributes;
 mod data;
+mod holes;
 mod listing;
 mod locks;
 mod names;

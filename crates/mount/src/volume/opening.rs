@@ -89,6 +89,7 @@ impl Volume {
                 if !self.workstation.is_online() {
                     handle.reader.read(readers, 0, 1).await?;
                 }
+                self.show_holes(number, file).await;
                 Ok(())
             };
             if let Err(errno) = unless_doomed(sender.thread, opening).await {

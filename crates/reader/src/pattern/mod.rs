@@ -35,6 +35,8 @@ pub struct Moment {
     pub now: Instant,
     /// The shortest time in which a block can come from the bucket.
     pub round_trip: Duration,
+    /// How many open files are being read through on this machine.
+    pub stream_count: usize,
 }
 
 /// A range that is expected to be read.
@@ -81,7 +83,7 @@ mod testing {
     pub const FRAME_TIME: Duration = Duration::from_millis(40);
 
     pub fn start() -> Moment {
-        Moment { now: Instant::now(), round_trip: Duration::from_millis(20) }
+        Moment { now: Instant::now(), round_trip: Duration::from_millis(20), stream_count: 1 }
     }
 
     pub fn file(mark: u64, size: u64) -> FileRef {

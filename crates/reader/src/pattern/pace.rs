@@ -160,6 +160,7 @@ impl Pace {
     /// What a cold stream may have at once: each step of a ramp would cost several round trips.
     pub fn start_bytes(at: Moment) -> u64 {
         (at.round_trip.as_secs_f64() * START_ROUND_TRIPS * UPLINK_BYTES_PER_S) as u64
+            / at.stream_count.max(1) as u64
     }
 
     /// For a read that was foreseen.

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rushes_format::FileRef;
 use rushes_wire::Due;
@@ -23,6 +23,9 @@ const SEEK_BYTES: u64 = 3 << 20;
 const RAMP: u64 = 8;
 const SCRUB_RAMP: u64 = 2;
 const MAX_SCRUB_BYTES: u64 = 8 << 20;
+/// A seek that read more, or took its time, was not for one frame.
+const MAX_FRAME_BYTES: u64 = 64 << 20;
+const MAX_SCRUB_REST: Duration = Duration::from_millis(30);
 
 struct Run {
     id: u64,
@@ -30,6 +33,8 @@ struct Run {
     span: Range<u64>,
     steps: Option<Steps>,
     pace: Pace,
+    /// How much the last seeks in this file read before they stopped, if they were scrubs.
+    scrub_bytes: u64,
     /// Another run has begun since its last read, and it has never come back from that.
     is_left: bool,
     has_resumed: bool,
@@ -100,7 +105,11 @@ impl Runs {
         self.runs.iter_mut().for_each(|run| run.is_left = !run.has_resumed);
         self.runs_begun += 1;
         let (id, span, pace) = (self.runs_begun, read.clone(), Pace::new(now));
-        Run { id, span, steps: None, pace, is_left: false, has_resumed: false }
+        let seeks =
+            self.runs.iter().filter(|run| run.span.start > 0 && run.pace.bytes > STREAM_BYTES / 2);
+        let lengths = seeks.take(2).map(|run| if run.is_scrub() { run.pace.bytes } else { 0 });
+        let scrub_bytes = lengths.min().unwrap_or(0);
+        Run { id, span, steps: None, pace, scrub_bytes, is_left: false, has_resumed: false }
     }
 
     pub fn predict(&self, at: Moment) -> Vec<Forecast> {
@@ -130,8 +139,16 @@ impl Run {
         actual.abs_diff(step) <= step.unsigned_abs() / STEP_TOLERANCE
     }
 
+    fn is_scrub(&self) -> bool {
+        !self.has_resumed
+            && self.steps.is_none()
+            && self.pace.bytes <= MAX_FRAME_BYTES
+            && self.pace.rested <= MAX_SCRUB_REST
+    }
+
     fn urgent_bytes(&self) -> u64 {
-        if self.steps.is_some() { 0 } else { SEEK_BYTES.saturating_sub(self.pace.bytes) }
+        let frame_bytes = SEEK_BYTES.max(self.scrub_bytes);
+        if self.steps.is_some() { 0 } else { frame_bytes.saturating_sub(self.pace.bytes) }
     }
 
     fn trusted_bytes(&self, at: Moment) -> u64 {
@@ -139,6 +156,9 @@ impl Run {
         match self.steps {
             Some(_) => self.pace.bytes * SCRUB_RAMP,
             None if streamed == 0 => 0,
+            None if self.span.start > 0 && self.pace.bytes <= self.scrub_bytes * 5 / 4 => {
+                self.scrub_bytes.saturating_sub(self.pace.bytes)
+            }
             None if self.span.start == 0 && self.pace.is_cold(at) => {
                 Pace::start_bytes(at) + streamed * RAMP
             }
@@ -217,6 +237,14 @@ mod tests {
         assert_eq!(predicted(&[0, 1, 2, 3, 700]), [[701]]);
         let (runs, at) = after(&[0, 1, 2, 3, 700]);
         assert_eq!(runs.predict(at)[0].window_bytes, MIB);
+    }
+
+    #[test]
+    fn a_scrub_is_expected_to_read_as_much_as_the_last() {
+        let (runs, at) = after(&[500, 501, 502, 503, 504, 90]);
+        let forecast = runs.predict(at).remove(0);
+        assert_eq!((forecast.window_bytes, forecast.urgent_bytes), (4 * MIB, 4 * MIB));
+        assert!(predicted(&[500, 90]).is_empty());
     }
 
     #[test]

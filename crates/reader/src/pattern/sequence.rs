@@ -199,7 +199,7 @@ impl Sequence {
     /// look-up for each frame, so it is left to the caller to run.
     pub fn horizon(&self) -> Option<impl FnOnce() -> Vec<Span> + use<>> {
         let player = self.players.front().filter(|player| player.depth() == WHOLE)?;
-        let step = player.opens.step().unwrap_or(1);
+        let step = player.opens.step()?;
         let (folder, last) = (self.folder.clone(), player.opens.last());
         Some(move || {
             let from_here = |step: i64| {

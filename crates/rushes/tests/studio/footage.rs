@@ -1,7 +1,7 @@
 //! Real footage, large files and sparse files, written in one office and read in another.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -124,4 +124,26 @@ fn a_sparse_200_gb_file_costs_about_what_a_small_one_does() {
         }
     });
     assert!(fetched < 256 * KIB, "{fetched} bytes");
+}
+
+#[test]
+fn a_sparse_file_that_is_copied_out_stays_sparse() {
+    let (studio, a, b) = Studio::pair();
+    let original = studio.scratch().join("original.img");
+    for path in [&original, &a.path("cache.img")] {
+        let sparse = File::create(path).unwrap();
+        for (seed, offset) in [(1, 0), (2, 100 * MIB + 7), (3, 300 * MIB)] {
+            sparse.write_all_at(&random_bytes(seed, 2 * MIB), offset).unwrap();
+        }
+        sparse.set_len(400 * MIB).unwrap();
+    }
+    a.sync();
+    b.sync();
+    let copy = studio.scratch().join("copy.img");
+    succeed(Command::new("cp").arg(b.path("cache.img")).arg(&copy));
+    succeed(Command::new("cmp").arg(&original).arg(&copy));
+    for path in [copy, b.path("cache.img")] {
+        let taken = fs::metadata(&path).unwrap().blocks() * 512;
+        assert!((6 * MIB..16 * MIB).contains(&taken), "{path:?} takes {taken} bytes");
+    }
 }
