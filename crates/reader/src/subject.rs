@@ -28,9 +28,11 @@ pub(crate) struct Subject<P> {
     pub is_followed: AtomicBool,
 }
 
+type Remembered<K, P> = Mutex<Recent<K, Arc<Subject<P>>>>;
+
 pub(crate) struct Subjects {
-    files: Mutex<Recent<FileRef, Arc<Subject<Runs>>>>,
-    sequences: Mutex<Recent<(u128, NamePattern), Arc<Subject<Sequence>>>>,
+    files: Remembered<FileRef, Runs>,
+    sequences: Remembered<(u128, NamePattern), Sequence>,
 }
 
 impl Subjects {
@@ -58,7 +60,7 @@ impl Subjects {
 }
 
 fn remembered<K: std::hash::Hash + Eq, P>(
-    subjects: &Mutex<Recent<K, Arc<Subject<P>>>>,
+    subjects: &Remembered<K, P>,
     key: K,
     new: impl FnOnce() -> P,
 ) -> Arc<Subject<P>> {

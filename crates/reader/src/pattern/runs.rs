@@ -79,7 +79,7 @@ impl Runs {
 
     /// Removes the run that `read` continues, or makes one.
     fn take_run(&mut self, now: Instant, read: &Range<u64>) -> Run {
-        let following = self.runs.iter().position(|run| run.is_followed_by(read));
+        let following = self.runs.iter().position(|run| run.is_followed_by(now, read));
         if let Some(mut run) = following.and_then(|age| self.runs.remove(age)) {
             run.has_resumed |= std::mem::take(&mut run.is_left);
             // It has read on past its step, so it is ordinary play again.
@@ -93,7 +93,7 @@ impl Runs {
             let is_brief = |run: &Run| !run.has_resumed && run.steps.is_none();
             let lengths = [last, first].map(|run| run.span.end - run.span.start);
             let is_alike = lengths[0] / 2 <= lengths[1] && lengths[1] / 2 <= lengths[0];
-            let is_frames = is_brief(last) && is_brief(first) && is_alike;
+            let is_frames = step != 0 && is_brief(last) && is_brief(first) && is_alike;
             (is_frames && last.is_step_to(read.start, step)).then_some(0)
         });
         if let Some(mut run) = stepping.and_then(|age| self.runs.remove(age)) {
@@ -127,7 +127,11 @@ impl Runs {
 }
 
 impl Run {
-    fn is_followed_by(&self, read: &Range<u64>) -> bool {
+    fn is_followed_by(&self, now: Instant, read: &Range<u64>) -> bool {
+        // Reading it again after leaving it is a new seek, and no straggler.
+        if read.end <= self.span.end && (self.is_left || self.pace.has_stopped(now)) {
+            return false;
+        }
         let length = (self.span.end - self.span.start).max(read.end - read.start);
         let slack = if self.steps.is_some() { length / 2 } else { length * 2 };
         read.start >= self.span.start
@@ -152,7 +156,9 @@ impl Run {
     }
 
     fn trusted_bytes(&self, at: Moment) -> u64 {
-        let streamed = self.pace.bytes.saturating_sub(STREAM_BYTES);
+        // Reading the same bytes again earns nothing.
+        let covered = self.pace.bytes.min(self.span.end - self.span.start);
+        let streamed = covered.saturating_sub(STREAM_BYTES);
         match self.steps {
             Some(_) => self.pace.bytes * SCRUB_RAMP,
             None if streamed == 0 => 0,
@@ -245,6 +251,15 @@ mod tests {
         let forecast = runs.predict(at).remove(0);
         assert_eq!((forecast.window_bytes, forecast.urgent_bytes), (4 * MIB, 4 * MIB));
         assert!(predicted(&[500, 90]).is_empty());
+    }
+
+    #[test]
+    fn probing_a_file_again_and_again_earns_no_read_ahead() {
+        let window = |starts: &[u64]| {
+            let (runs, at) = after(starts);
+            runs.predict(at).iter().map(|forecast| forecast.window_bytes).sum::<u64>()
+        };
+        assert_eq!(window(&[0, 700, 0, 90, 0, 400, 0, 0, 0]), window(&[0]));
     }
 
     #[test]
