@@ -68,11 +68,16 @@ def _screen_both_takes(lab: Lab, seconds: float) -> None:
         # They may run into each other, so together they stay under the limit. One often has most.
         shares = [chance.random() ** 3 for _ in each]
         total_s = min(seconds / 4, MAX_OUTAGE_S)
-        for (verb, nodes), share in zip(chance.sample(each, len(each)), shares, strict=True):
+        chance.shuffle(each)
+        healed = 0
+        for count, ((verb, nodes), share) in enumerate(zip(each, shares, strict=True), start=1):
             lab.lab(verb, *nodes)
             time.sleep(MIN_OUTAGE_S + total_s * share / sum(shares))
-            lab.lab(UNDO[verb], *nodes)
-            time.sleep(chance.uniform(0, 0.5))
+            if count == len(each) or chance.random() < 0.7:
+                for verb, nodes in each[healed:count]:
+                    lab.lab(UNDO[verb], *nodes)
+                healed = count
+                time.sleep(chance.uniform(0, 0.5))
         lab.lab(*lost)
 
     for take, store in enumerate(chance.sample(STORES, 2), start=1):

@@ -11,8 +11,10 @@ from pathlib import Path
 import full
 import layout
 import parts
+import tallies
 from command import CommandError, rushes
 from lab import PROJECT, STORES, Lab
+from record import Log
 from studio import HUBS, MACHINES, Studio
 
 
@@ -81,15 +83,19 @@ def empty_frames(studio: Studio, seconds: float) -> None:
                 path.write_bytes(b"")
 
 
-def drop_lines(studio: Studio, seconds: float) -> None:
-    """Keeps the shared logs on each workstation, as an append to a stale version would."""
-    studio.host.configure(MACHINES, local_names=["*.log"])
-    for machine in MACHINES:
-        with suppress(OSError):
-            path = layout.trials(studio.project(machine)) / layout.TALLIES / "flock.log"
-            path.unlink()
-            path.write_text("start\n")
+def lock_offline(studio: Studio, seconds: float) -> None:
+    """Takes turns with the hub away, when every lock is only local."""
     time.sleep(seconds)
+    for machine in MACHINES:
+        studio.kill_recorder(machine)
+        rushes("pin", layout.trials(studio.project(machine)) / layout.TALLIES)
+    studio.lab("kill", *HUBS)
+    for machine in MACHINES[:2]:
+        folder = layout.trials(studio.project(machine)) / layout.TALLIES
+        tallies.take_turns(folder, Log(studio.host.records / tallies.ROLE, machine, 0))
+    studio.lab("start", *HUBS)
+    for machine in MACHINES:
+        studio.start_recorder(machine)
 
 
 def flip_a_bit(lab: Lab, _: float) -> None:
@@ -144,7 +150,7 @@ PLANTS: dict[str, tuple[str, Callable[[Lab, float], None], str]] = {
     "hide-files": ("work", _at_work(hide_files), "listings"),
     "hide-frames": ("work", _at_work(hide_frames), "markers"),
     "empty-frames": ("work", _at_work(empty_frames), "races"),
-    "drop-lines": ("work", _at_work(drop_lines), "shared-locks"),
+    "lock-offline": ("work", _at_work(lock_offline), "shared-locks"),
     "no-renderers": ("cases", partial(parts.cases, settings={"renderers": []}), "cases"),
     "flip-a-bit": ("screening", partial(parts.screening, screen=flip_a_bit), "pictures"),
     "outlast-patience": (

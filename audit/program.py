@@ -63,6 +63,12 @@ class Calls:
     def read_many(self, path: Path) -> int:
         return sum(each.read_text() == each.stem for each in path.iterdir())
 
+    def read_neighbours(self, path: Path, other: str) -> None:
+        """Walks the tree as a backup would, and reads every file but these two."""
+        for each in sorted(path.parent.rglob("*")):
+            if each.is_file() and each.name not in (path.name, other):
+                each.read_bytes()
+
     def open(self, path: Path, purpose: str) -> None:
         self.descriptor = os.open(path, OPEN_FLAGS[purpose])
 
@@ -83,9 +89,9 @@ class Calls:
         versions = report("history", path)
         return [f"{v['kind']} {Path(v['file']).read_text() if v['file'] else ''}" for v in versions]
 
-    def restore(self, path: Path) -> None:
+    def restore(self, path: Path, *flags: str) -> None:
         rushes("sync", path.parent)
-        rushes("restore", path)
+        rushes("restore", path, *flags)
 
     def notices(self, path: Path) -> int:
         """How many name this folder, once there is one."""

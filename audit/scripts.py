@@ -10,7 +10,7 @@ from desk import Desk
 from files import STYLES
 from tallies import LOCKS
 
-PROGRAMS = ["editor", "player", "blender", "ffmpeg", "cp", "bash", "thumbnailer"]
+PROGRAMS = ["editor", "player", "blender", "ffmpeg", "cp", "mv", "bash", "thumbnailer"]
 FRAMES = ["shot.1001.exr", "shot.1002.exr", "shot.1003.dpx"]
 MANY_FILES = 300
 OUTDATED = ["saved b1", "saved b2", "side a1"]
@@ -57,6 +57,47 @@ def many_files_are_read_first(a: Desk, b: Desk) -> None:
     b.editor("history", "f", expect=OUTDATED)
 
 
+def neighbours_are_read_first(a: Desk, b: Desk) -> None:
+    """Fetching a file ahead is no read of it."""
+    b.editor("save_many", "d", 40)
+    a.editor("read", "d/20.txt", expect="20")
+    a.editor("look", "d/21a.txt", expect="ENOENT")
+    b.editor("save", "d/21a.txt", "b1")
+    b.editor("save", "d/20.txt", "b2")
+    a.editor("read_neighbours", "d/20.txt", "21a.txt")
+    for name, before in (("d/20.txt", ["saved 20", "saved b2"]), ("d/21a.txt", ["saved b1"])):
+        a.editor("save", name, "a1")
+        a.editor("history", name, expect=[*before, "side a1"])
+
+
+def the_content_comes_back_first(a: Desk, b: Desk) -> None:
+    _falls_behind(a, b)
+    b.editor("save", "f", "b1")
+    a.editor("save", "f", "a1")
+    b.editor("history", "f", expect=["saved b1", "saved b2", "saved b1", "side a1"])
+
+
+def the_folder_is_renamed_first(a: Desk, b: Desk) -> None:
+    b.editor("make_folder", "d")
+    _falls_behind(a, b, "d/f")
+    a.editor("rename", "d", "e")
+    a.editor("save", "e/f", "a1")
+    b.editor("history", "e/f", expect=OUTDATED)
+
+
+def a_conflict_freezes_its_file(a: Desk, b: Desk) -> None:
+    _falls_behind(a, b)
+    a.editor("save", "f", "a1")
+    b.editor("save", "g", "b3")
+    for desk in (b, a):
+        desk.editor("save", "f", "more", expect="EBUSY")
+        desk.editor("open", "f", "append", expect="EBUSY")
+        desk.editor("delete", "f", expect="EBUSY")
+        desk.editor("rename", "f", "h", expect="EBUSY")
+        desk.editor("rename", "g", "f", expect="EBUSY")
+        desk.editor("read", "f", expect="b2")
+
+
 def the_program_renames_first(a: Desk, b: Desk) -> None:
     _falls_behind(a, b)
     a.editor("rename", "f", "g")
@@ -88,6 +129,31 @@ def found_missing(a: Desk, b: Desk, style: str) -> None:
     a.editor("save", "h", "a1", style)
     for name, kind in (("f", "side"), ("g", "side"), ("h", "saved")):
         b.editor("history", name, expect=["saved b1", f"{kind} a1"])
+
+
+def its_folder_found_missing(a: Desk, b: Desk) -> None:
+    a.editor("look", "d/e/f", expect="ENOENT")
+    for folder in ("d", "d/e"):
+        b.editor("make_folder", folder)
+    b.editor("save", "d/e/f", "b1")
+    a.editor("save", "d/e/f", "a1")
+    b.editor("history", "d/e/f", expect=["saved b1", "side a1"])
+
+
+def found_missing_in_another_spelling(a: Desk, b: Desk) -> None:
+    composed, decomposed = "caf\u00e9", "cafe\u0301"
+    a.editor("look", decomposed, expect="ENOENT")
+    b.editor("save", composed, "b1")
+    a.editor("save", composed, "a1")
+    b.editor("history", decomposed, expect=["saved b1", "side a1"])
+
+
+def found_missing_and_then_renamed_there(a: Desk, b: Desk) -> None:
+    a.editor("look", "f", expect="ENOENT")
+    b.editor("save", "g", "b1")
+    b.editor("rename", "g", "f")
+    a.editor("save", "f", "a1")
+    b.editor("history", "f", expect=["saved b1", "side a1"])
 
 
 def a_miss_leaves_a_rename_a_rename(a: Desk, b: Desk) -> None:
@@ -124,6 +190,25 @@ def rendered_over_a_painted_frame(a: Desk, b: Desk) -> None:
     _render(a, "a2")
     for frame in FRAMES:
         b.editor("history", frame, expect=["saved a1", "saved b1", "side a2"])
+
+
+def rendered_over_a_moved_frame(a: Desk, b: Desk) -> None:
+    _render(a, "a1")
+    b.run("blender")("save", "best.exr", "b1")
+    b.run("mv")("rename", "best.exr", FRAMES[0])
+    _render(a, "a2")
+    b.editor("history", FRAMES[0], expect=["saved a1", "saved b1", "side a2"])
+
+
+def rendered_over_a_restored_painting(a: Desk, b: Desk) -> None:
+    frame = FRAMES[0]
+    _render(a, "a1")
+    b.editor("read", frame, expect="a1")
+    b.editor("save", frame, "b1")
+    _render(b, "b2")
+    b.editor("restore", frame, "--version=2")
+    _render(a, "a2")
+    b.editor("read", frame, expect="b1")
 
 
 def no_render_over_a_render(a: Desk, b: Desk) -> None:
@@ -180,6 +265,41 @@ def a_folder_comes_back_as_it_was(a: Desk, b: Desk) -> None:
     a.editor("read", "d/kept/f", expect="d/kept/f")
 
 
+def a_folder_comes_back_twice(a: Desk, b: Desk) -> None:
+    a.editor("make_folder", "d")
+    for name in ("d/f", "d/g", "d/h"):
+        a.editor("save", name, name)
+    a.run("editor")("delete_folder", "d")
+    b.editor("restore", "d")
+    b.editor("delete", "d/g")
+    b.editor("save", "d/new", "b1", "rename-over")
+    b.editor("save", "d/h", "b2", "unlink")
+    a.run("editor")("delete_folder", "d")
+    b.editor("restore", "d")
+    a.editor("tree", "d", expect=["f", "h", "new"])
+    a.editor("read", "d/h", expect="b2")
+
+
+def a_log_is_replaced_before_the_lock(a: Desk, b: Desk, style: str) -> None:
+    b.editor("save", "f", "b1")
+    a.editor("open", "f", "append")
+    b.editor("save", "f", "a longer b2", style)
+    a.editor("lock", "f", "flock", "exclusive")
+    a.editor("write", "f", "a1")
+    a.editor("close", "f")
+    b.editor("history", "f", expect=["saved b1", "saved a longer b2", "saved a longer b2a1"])
+
+
+def an_append_before_the_lock(a: Desk, b: Desk) -> None:
+    b.editor("save", "f", "b1")
+    a.editor("open", "f", "append")
+    a.editor("write", "f", "a1")
+    b.editor("save", "f", "b2")
+    a.editor("lock", "f", "flock", "exclusive", expect="ESTALE")
+    a.editor("close", "f")
+    b.editor("history", "f", expect=["saved b1", "saved b2", "side b1a1"])
+
+
 def open_lock_append(a: Desk, b: Desk, kind: str) -> None:
     b.editor("save", "f", "b1")
     updater, early = a.run("editor"), a.run("editor")
@@ -227,6 +347,17 @@ _PLAIN = [
     no_render_over_a_render,
     placeholders_give_way,
     emptying_is_an_edit,
+    neighbours_are_read_first,
+    the_content_comes_back_first,
+    the_folder_is_renamed_first,
+    a_conflict_freezes_its_file,
+    its_folder_found_missing,
+    found_missing_in_another_spelling,
+    found_missing_and_then_renamed_there,
+    rendered_over_a_moved_frame,
+    rendered_over_a_restored_painting,
+    a_folder_comes_back_twice,
+    an_append_before_the_lock,
     a_folder_comes_back_as_it_was,
 ]
 _VARIED: dict[Callable[[Desk, Desk, str], None], list[str]] = {
@@ -234,6 +365,7 @@ _VARIED: dict[Callable[[Desk, Desk, str], None], list[str]] = {
     replaced_unread: STYLES,
     found_missing: STYLES,
     rendered_in_turn: STYLES,
+    a_log_is_replaced_before_the_lock: STYLES,
     the_name_looks_temporary: ["f.tmp", "f~"],
     open_lock_append: list(LOCKS),
     shared_locks: list(LOCKS),
