@@ -52,23 +52,12 @@ did one that renames a new folder over a bundle. A colleague's version went to t
 | Base the removal on what was read | `rm -r` of a folder read last month would leave conflicts, and a rename has no base |
 | Compare in the workstation at the refill | Offline, it has not heard of the colleague's version |
 
-Instead the new file names its predecessor and the base, and the hub looks in the predecessor's history
-for a later version by another workstation. If there is one, that content is the new file's version and
-the save is a side. A folder's move is preceded by one such check for each path that both folders have.
+The first answer had the new file name its predecessor ([slow-saves.md](slow-saves.md)). Now
+[an empty name keeps its last version](a-save-belongs-to-a-name.md), and the refill is judged against that.
 
-That looked only backwards. The independent check then showed a colleague's save that arrived after
-the refill following the old id into the backup, with no conflict. So the hub keeps a link from the old
-file to its successor, and a save says where its program opened the file. If the successor is there,
-the save is judged against it. Saves inside a folder that was renamed away still follow the folder.
-
-Only other workstations' versions count, or `mv a b`, an edit of `b` and a new `a` would conflict on a
-machine that is alone. A process's base counts as long as it runs. A user's counts for a minute, which
-is a guess at the steps of a script; after that, deleting a file is how a person starts afresh.
+A process's base counts as long as it runs. A user's counts for a minute, which is a guess at the steps of a
+script; after that, deleting a file is how a person starts afresh.
 
 ## Bounds
 
-Dropping a record can only make a save look current, so the bounds decide where overwrites can hide.
-One list would let ten 24,000-frame sequences push out last week's project file, so numbered frames
-have a list of their own. The drive cannot tell which processes are alive, so when more than 128 have
-read one name, the dropped ones are merged into one record with the oldest base. That can make a
-needless conflict, but not an overwrite.
+Dropping a record can only make a save look current, so none is dropped: see [bases-on-disk.md](bases-on-disk.md).

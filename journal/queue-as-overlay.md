@@ -12,12 +12,13 @@ underneath, and any change can be refused, merged or turned into a conflict. A d
   quadratic: each of n verdicts replays the rest.
 - **Keep a second tree, edited in place.** It is fast, but a refusal or a cancelled step must be
   undone by hand, in a way that differs for each operation.
-- **Keep no overlay.** Index the queue by file and by name. A file's place is that of its last
-  operation that placed it, or else the hub's, and likewise its content. Chosen: taking an operation
+- **Keep no overlay.** Index the queue by file and by name. A name shows what its last
+  operation left there, or else the hub's entry. (At first this went by file id: see
+  [a-save-belongs-to-a-name.md](a-save-belongs-to-a-name.md).) Chosen: taking an operation
   out, for whatever reason, leaves the view right.
 
 The first two were not built. The same indexes give the sending order: an operation waits for the
-previous one on its file, on its names, and for the making of its folder. One that cannot go is woken
+previous one on its names, and for the making of its folder. One that cannot go is woken
 by the single operation in its way, so nothing scans the queue. A chain goes in one batch.
 
 Waiting for every ancestor's earlier operations was considered and rejected: a `chmod` of a folder

@@ -178,13 +178,13 @@ Crashing just after a program's answer, and starting offline, were not enough. W
 thumbnailer that reads a file the moment it changes and again after each start. It is now caught in
 about one seed of 200.
 
-## Accepted
+## Accepted at 8cbe9d0
 
 A disk image taken in the middle of a write, and put back later, recovers the half under the id that
 the finished save went on to use. The hub answers it as a repeat, and the next save replaces the
 finished one with no conflict. It stays in history. A fresh id would instead give a false conflict
-whenever such a disk is put back. The one-order checker allows exactly this case, and its mirror:
-the half reaches a restored hub first, and the whole is then answered as the repeat.
+whenever such a disk is put back. The one-order checker allowed exactly this case. That excuse is gone, and
+recovery now draws a fresh id.
 
 ## Judging by names
 

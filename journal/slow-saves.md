@@ -1,6 +1,9 @@
 # Slow saves that meet other people's files
 
-A save that leaves its name empty for over two seconds reaches the hub as a removal and a new file.
+This is the design of 8cbe9d0, which [a-save-belongs-to-a-name.md](a-save-belongs-to-a-name.md) replaced. Only the
+replay of old log entries still follows it.
+
+A save that leaves its name empty for over two seconds reached the hub as a removal and a new file.
 [base-is-what-was-read.md](base-is-what-was-read.md) tells how that file came to name its predecessor.
 This page is about what else can happen at the name in the gap.
 
