@@ -9,7 +9,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::state::drafts::{Attachment, Draft};
 use crate::state::next_key;
-use crate::state::queue::{Action, Filling, Put, Turn};
+use crate::state::queue::{Action, Filling, Turn};
 use crate::{Content, Drive, Invalidation, NodeId, Saved, Stat, Task};
 
 /// Past this, the times of some folders fall back to the hub's.
@@ -197,13 +197,7 @@ impl Drive {
     pub(crate) fn show_beneath(&mut self, place: &Place, node: NodeId) -> Option<Shown> {
         let shown = self.shown_before(&place.spot(), Turn::MAX).filter(|it| !it.is_folder())?;
         match self.queue.last_at(&place.spot()) {
-            Some(turn) => self.queue.rewrite(turn, |op| {
-                if let Action::Put(Put { filling, .. }) | Action::Move { filling, .. } =
-                    &mut op.action
-                {
-                    filling.node = node;
-                }
-            }),
+            Some(turn) => self.queue.rewrite(turn, |op| op.show_as(node)),
             None => self.nodes.bind(node, shown.file),
         }
         Some(Shown { node, ..shown })

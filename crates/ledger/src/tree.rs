@@ -11,7 +11,7 @@ use crate::rows::Rows;
 use crate::{Deletion, DrivePath, Entry, FileId, Name, OpId, Place, Tables, Version, keys};
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Node {
+pub struct Stored {
     pub entry: Entry,
     pub history_length: u64,
     pub deleted: Option<Deletion>,
@@ -19,7 +19,7 @@ pub struct Node {
     pub merged_into: Option<FileId>,
 }
 
-impl Node {
+impl Stored {
     pub fn is_live(&self) -> bool {
         self.deleted.is_none()
     }
@@ -28,7 +28,7 @@ impl Node {
 #[derive(Serialize, Deserialize)]
 pub enum FileRow {
     Live(Place),
-    Trashed(Box<Node>),
+    Trashed(Box<Stored>),
     /// A folder that was made offline, and merged with one of the same name.
     Alias(FileId),
 }
@@ -85,24 +85,24 @@ impl Lineage {
 
 pub trait Tree: Tables + Sized {
     /// Live or trashed, through aliases.
-    fn node(&self, mut id: FileId) -> Option<Node> {
+    fn stored(&self, mut id: FileId) -> Option<Stored> {
         loop {
             match self.row(&keys::file(id))? {
                 FileRow::Live(place) => return self.child(place.folder, &place.name),
-                FileRow::Trashed(node) => return Some(*node),
+                FileRow::Trashed(stored) => return Some(*stored),
                 FileRow::Alias(target) => id = target,
             }
         }
     }
 
-    fn child(&self, folder: FileId, name: &Name) -> Option<Node> {
+    fn child(&self, folder: FileId, name: &Name) -> Option<Stored> {
         self.row(&keys::child(folder, name))
     }
 
     fn departed(&self, folder: FileId, name: &Name) -> Option<Departed> {
         match self.row(&keys::departed(folder, name))? {
             DepartedRow::Whole(departed) => Some(departed),
-            DepartedRow::File(file) => Some(Departed::of(&self.node(file)?.entry)),
+            DepartedRow::File(file) => Some(Departed::of(&self.stored(file)?.entry)),
         }
     }
 
@@ -112,7 +112,7 @@ pub trait Tree: Tables + Sized {
         while folder != FileId::ROOT {
             let place = match self.row(&keys::file(folder)) {
                 Some(FileRow::Live(place)) => place,
-                Some(FileRow::Trashed(node)) => node.entry.place(),
+                Some(FileRow::Trashed(stored)) => stored.entry.place(),
                 Some(FileRow::Alias(target)) => {
                     folder = target;
                     continue;
@@ -133,13 +133,13 @@ pub trait Tree: Tables + Sized {
     }
 
     /// From the newest item, as far back as any rule looks.
-    fn history_backwards(&self, node: &Node) -> impl Iterator<Item = Version> {
-        let numbers = (1..=node.history_length).rev().take(MAX_HISTORY_SEARCH);
-        numbers.filter_map(|number| self.version(node.entry.id, number))
+    fn history_backwards(&self, stored: &Stored) -> impl Iterator<Item = Version> {
+        let numbers = (1..=stored.history_length).rev().take(MAX_HISTORY_SEARCH);
+        numbers.filter_map(|number| self.version(stored.entry.id, number))
     }
 
-    fn version_made_by(&self, node: &Node, op: OpId) -> Option<Version> {
-        self.history_backwards(node).find(|version| version.op == op && version.content.is_some())
+    fn version_made_by(&self, stored: &Stored, op: OpId) -> Option<Version> {
+        self.history_backwards(stored).find(|version| version.op == op && version.content.is_some())
     }
 }
 

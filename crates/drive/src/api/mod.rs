@@ -8,8 +8,8 @@ mod stored;
 
 pub use caller::{Caller, Now, ProcessId};
 pub use node::{
-    Content, DraftId, Flush, HandleId, Listed, NodeId, OpenFlags, Opened, Saved, Seen, SnapshotId,
-    SnapshotTicket, Stat,
+    Content, DraftId, Flush, HandleId, Listed, Locker, NodeId, OpenFlags, Opened, Saved,
+    SnapshotId, SnapshotTicket, Stat,
 };
 pub use runtime::{
     Invalidation, Notice, QueuedChange, QueuedState, Row, Source, Status, Task, Writes,

@@ -165,7 +165,7 @@ pub struct SnapshotTicket {
 
 /// What a handle that wants a lock is reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Seen {
+pub enum Locker {
     Version(OpId),
     Draft(DraftId),
 }

@@ -282,7 +282,7 @@ impl Drive {
             memory.records.retain(|record| record.base != Base::Nothing || !is_callers(record));
             for record in &mut memory.records {
                 if record.base == Base::Nothing {
-                    record.base = Base::Edited(version);
+                    record.base = Base::Unread(version);
                 }
                 record.outlasts_file = has_loaded(record.owner, record.origin);
                 record.until_ns = None;

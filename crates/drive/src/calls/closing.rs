@@ -37,6 +37,9 @@ impl Drive {
             self.note_killed(now, id, flush.process);
         }
         let draft = self.drafts.all.edit_volatile(&id)?;
+        if draft.needs_keeping() && is_opener && !flush.killed {
+            return self.ticket(id, Occasion::Unfinished);
+        }
         if !draft.dirty || !draft.can_be_saved() {
             return None;
         }
@@ -55,6 +58,8 @@ impl Drive {
         let draft = &self.drafts.all[&id];
         if draft.dirty && draft.can_be_saved() {
             return self.ticket(id, Occasion::Send);
+        } else if draft.needs_keeping() {
+            return self.ticket(id, Occasion::Unfinished);
         }
         self.send_mark(now, id);
         None
@@ -69,7 +74,7 @@ impl Drive {
         }
         let occasion = match draft.can_be_saved() {
             true => Some(Occasion::Send),
-            false => (draft.live.written && draft.has_history()).then_some(Occasion::Unfinished),
+            false => draft.needs_keeping().then_some(Occasion::Unfinished),
         };
         match occasion.filter(|_| draft.dirty) {
             Some(occasion) => self.ticket(id, occasion),
@@ -165,7 +170,14 @@ impl Drive {
         let is_claim = (draft.is_new() && draft.basis.knows_no_file()) || draft.live.claims_frame;
         let is_placeholder =
             content == Content::Empty && is_claim && !self.settings.is_lock(&place.name);
-        let purpose = if is_placeholder { Purpose::Placeholder } else { draft.basis.purpose };
+        // Whatever another program has written into a renderer's draft is no render.
+        let is_render = |it: &Caller| self.settings.is_render(&it.program, &place.name);
+        let written = if draft.live.authors.iter().all(is_render) {
+            draft.basis.purpose
+        } else {
+            Purpose::Edit
+        };
+        let purpose = if is_placeholder { Purpose::Placeholder } else { written };
         let modified_ns = draft.attributes.modified_ns;
         // After a restart, only the user is known.
         let user = Caller { uid: draft.uid, ..Caller::default() };
@@ -194,7 +206,7 @@ impl Drive {
                 drive.queue.uploads.let_go(&superseded.saved.content);
             }
             (draft.live.grown_from, draft.live.closing_until) = (Some(version), None);
-            draft.live.claims_frame = false;
+            (draft.live.claims_frame, draft.basis.purpose) = (false, written);
             if !draft.dirty {
                 draft.live.authors.clear();
             }

@@ -15,7 +15,7 @@ use crate::state::drafts::{Attachment, Mark};
 use crate::state::queue::Action;
 use crate::view::Shown;
 use crate::{
-    Content, DraftId, Drive, Errno, Need, NodeId, Now, ProcessId, Saved, Seen, Stop, Task,
+    Content, DraftId, Drive, Errno, Locker, Need, NodeId, Now, ProcessId, Saved, Stop, Task,
 };
 
 /// Several renewals can be lost before a lease lapses.
@@ -97,7 +97,13 @@ fn stale() -> Stop {
 impl Drive {
     /// Call it for every lock that the machine's own table would grant. On `Locked`, a waiter tries
     /// again at `Invalidation::Unlocked`, and twice a second, since a lapse is not announced.
-    pub fn lock(&mut self, now: Now, node: NodeId, seen: Seen, mode: LockMode) -> Result<(), Stop> {
+    pub fn lock(
+        &mut self,
+        now: Now,
+        node: NodeId,
+        seen: Locker,
+        mode: LockMode,
+    ) -> Result<(), Stop> {
         // Two machines that each kept a shared lock would wait for each other.
         if self.locks.lingering.remove(&node).is_some() && mode == LockMode::Exclusive {
             self.unlock(now, node);
@@ -113,8 +119,8 @@ impl Drive {
             return if self.drafts.of(node).next().is_some() { Err(stale()) } else { Ok(()) };
         };
         let version = match seen {
-            Seen::Version(version) => Some(version),
-            Seen::Draft(draft) => self.drafts.all.get(&draft).and_then(|it| it.live.grown_from),
+            Locker::Version(version) => Some(version),
+            Locker::Draft(draft) => self.drafts.all.get(&draft).and_then(|it| it.live.grown_from),
         };
         if version != shown.version() && !shown.is_folder() {
             return Err(stale());
@@ -122,7 +128,7 @@ impl Drive {
         if self.online && !shown.is_local {
             self.lock_on_hub(now, &shown, mode)?;
         }
-        if let Seen::Draft(draft) = seen {
+        if let Locker::Draft(draft) = seen {
             let handles = self.drafts.all.get(&draft).map(|draft| draft.live.handles.clone());
             handles.into_iter().flatten().for_each(|handle| self.read_through(now, handle));
         }

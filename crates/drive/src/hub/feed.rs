@@ -4,6 +4,7 @@ use rushes_ledger::{
     self as ledger, DrivePath, Hold, News, Position, Reservation, ReservationId, User,
 };
 
+use crate::state::queue::Turn;
 use crate::{Drive, Invalidation, Now, Task};
 
 impl Drive {
@@ -46,12 +47,26 @@ impl Drive {
         self.mirror.forget_indexes();
         self.nodes.forget_merges();
         self.reservations.forget_indexes();
+        self.renew_recent_nodes();
         let count = self.queue.requeue_recent();
         let text = format!(
             "may have gone back in time: the hub has lost part of its history. This workstation is \
              sending its last {count} changes again; tell an administrator"
         );
         self.tell(now, DrivePath::default(), text);
+    }
+
+    /// The nodes that decided changes once showed may have gone to other names since.
+    fn renew_recent_nodes(&mut self) {
+        for turn in Vec::from_iter(self.queue.recent.keys().copied()) {
+            let Some((at, version, _)) = self.queue.recent[&turn].filling() else { continue };
+            let shown =
+                self.shown_before(&at.spot(), Turn::MAX).filter(|it| it.version() == Some(version));
+            let node = shown.map_or_else(|| self.new_file_id().into(), |it| it.node);
+            if let Some(op) = self.queue.recent.edit_volatile(&turn) {
+                op.show_as(node);
+            }
+        }
     }
 
     /// All of one position's news, in the feed's order.

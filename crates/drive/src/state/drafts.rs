@@ -123,6 +123,11 @@ impl Draft {
         !self.is_detached() && !is_spoilt
     }
 
+    /// It holds writes that can be no version, and belong in history as unfinished.
+    pub fn needs_keeping(&self) -> bool {
+        self.dirty && self.live.written && !self.can_be_saved() && self.has_history()
+    }
+
     pub fn has_history(&self) -> bool {
         !self.is_local && self.attachment != Attachment::Detached { is_kept: false }
     }

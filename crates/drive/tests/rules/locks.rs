@@ -5,7 +5,7 @@ use rushes_ledger::{Access, Action, Command, Reply};
 use crate::support::*;
 
 fn lock(station: &mut Station, opened: &Opened, mode: LockMode) -> Result<(), Errno> {
-    station.call(|drive, now| drive.lock(now, opened.node, Seen::Draft(opened.draft), mode))
+    station.call(|drive, now| drive.lock(now, opened.node, Locker::Draft(opened.draft), mode))
 }
 
 fn unlock(station: &mut Station, opened: &Opened) {

@@ -2,6 +2,7 @@
 
 mod backups;
 mod bases;
+mod bystanders;
 mod conflicts;
 mod locks;
 mod names;

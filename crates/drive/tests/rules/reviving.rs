@@ -11,7 +11,7 @@ fn revived(is_heard: bool) -> (Hub, Station, Station) {
     b.disconnect();
     b.write(&editor, "p/f", "late");
     a.read(&editor, "p/f");
-    a.unlink("p/f").unwrap();
+    a.unlink_as(&editor, "p/f").unwrap();
     a.sync();
     a.write(&editor, "p/f", "ann");
     a.sync();

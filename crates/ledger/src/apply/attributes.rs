@@ -2,7 +2,7 @@
 
 use super::{Op, Step, Stop, invalid};
 use crate::rows::RowsMut;
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{Access, AttributePatch, FileId, Hold, OpId, Refusal, Seen, TablesMut, Verdict, keys};
 
 impl<T: TablesMut> Step<'_, T> {
@@ -14,8 +14,8 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Result<Verdict, Stop> {
         let site = self.site(of.at.folder)?;
         let moved = || Some(self.last_at(&site, &of.at)?.file);
-        let node = self.file_at(&site, &of.at.name).or_else(moved).ok_or(Refusal::NotFound)?;
-        self.patch(op, node.entry.id, Some(of.version), patch)
+        let stored = self.file_at(&site, &of.at.name).or_else(moved).ok_or(Refusal::NotFound)?;
+        self.patch(op, stored.entry.id, Some(of.version), patch)
     }
 
     /// `seen` is the version or the side that the patch was meant for, if it is for a file.
@@ -33,12 +33,12 @@ impl<T: TablesMut> Step<'_, T> {
 
     pub(super) fn patch_unchecked(
         &mut self,
-        old: &Node,
+        old: &Stored,
         seen: Option<OpId>,
         patch: &AttributePatch,
     ) -> Result<Verdict, Refusal> {
-        let mut node = old.clone();
-        let entry = &mut node.entry;
+        let mut stored = old.clone();
+        let entry = &mut stored.entry;
         let side = entry.sides.iter_mut().find(|side| Some(side.op) == seen);
         let number = side.as_ref().map_or(entry.version, |side| side.version);
         let mut item = self.tables.version(entry.id, number).ok_or(Refusal::Conflicted)?;
@@ -56,8 +56,8 @@ impl<T: TablesMut> Step<'_, T> {
                 entry.attributes = item.attributes.clone();
             }
         }
-        self.tables.put_row(&keys::history(node.entry.id, number), &item);
-        self.store(Some(old), &node);
-        Ok(Verdict::Committed { file: node.entry.id })
+        self.tables.put_row(&keys::history(stored.entry.id, number), &item);
+        self.store(Some(old), &stored);
+        Ok(Verdict::Committed { file: stored.entry.id })
     }
 }

@@ -2,7 +2,7 @@
 
 use super::conflicts::{is_last_content, objection};
 use super::{Op, Step, Stop};
-use crate::tree::Node;
+use crate::tree::Stored;
 use crate::{
     Access, Attributes, ConflictReason, NoticeKind, Seen, TablesMut, Verdict, VersionKind,
 };
@@ -14,7 +14,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// The file that has the name now, whichever was seen there.
-    pub(super) fn source(&mut self, seen: &Seen) -> Option<Node> {
+    pub(super) fn source(&mut self, seen: &Seen) -> Option<Stored> {
         let site = self.site(seen.at.folder).ok()?;
         self.file_at(&site, &seen.at.name)
     }
@@ -22,31 +22,31 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn require_clearable(&mut self, op: &Op, seen: &Seen) -> Result<(), Stop> {
         let Ok(site) = self.site(seen.at.folder) else { return Ok(()) };
         op.caller.require(Access::Editor, site.file_project())?;
-        let Some(node) = self.file_at(&site, &seen.at.name) else { return Ok(()) };
-        Ok(self.require_changeable(op, &node, Some(seen.version))?)
+        let Some(stored) = self.file_at(&site, &seen.at.name) else { return Ok(()) };
+        Ok(self.require_changeable(op, &stored, Some(seen.version))?)
     }
 
     pub(super) fn clear_unchecked(&mut self, op: &Op, seen: &Seen) -> Verdict {
-        let Some(node) = self.source(seen) else {
+        let Some(stored) = self.source(seen) else {
             self.tell_if_moved_away(op, seen);
             return Verdict::Done;
         };
-        let (file, base) = (node.entry.id, Some(seen.version));
-        if is_last_content(op, &node, base) {
-            self.discard(op, &node);
+        let (file, base) = (stored.entry.id, Some(seen.version));
+        if is_last_content(op, &stored, base) {
+            self.discard(op, &stored);
             return Verdict::Committed { file };
         }
-        let is_outdated = seen.version != node.entry.made_by;
-        if is_outdated && self.is_placeholder(&node, seen.version) {
+        let is_outdated = seen.version != stored.entry.made_by;
+        if is_outdated && self.is_placeholder(&stored, seen.version) {
             return Verdict::Done;
         }
         let outdated = is_outdated.then_some(ConflictReason::EditedAndDeleted);
-        if let Some(reason) = objection(op, &node, outdated) {
+        if let Some(reason) = objection(op, &stored, outdated) {
             let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());
-            return self.add_side(op, &node, base, item, reason);
+            return self.add_side(op, &stored, base, item, reason);
         }
-        self.vacate(op, &node);
-        self.trash(op, &node, None);
+        self.vacate(op, &stored);
+        self.trash(op, &stored, None);
         Verdict::Committed { file }
     }
 

@@ -4,34 +4,38 @@ use std::collections::BTreeSet;
 
 use super::{Op, Step, invalid};
 use crate::limits::MAX_SIDES;
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{
     Access, ConflictReason, FileId, Hold, Keep, KeptSide, NoticeKind, OpId, Place, Refusal, Side,
     TablesMut, Verdict, Version, VersionKind,
 };
 
 /// The author's own side that a change on `base` carries on.
-pub(super) fn continued_side(op: &Op, node: &Node, base: Option<OpId>) -> Option<usize> {
+pub(super) fn continued_side(op: &Op, stored: &Stored, base: Option<OpId>) -> Option<usize> {
     let machine = op.caller.author.machine;
-    node.entry.sides.iter().position(|side| Some(side.op) == base && side.author.machine == machine)
+    stored
+        .entry
+        .sides
+        .iter()
+        .position(|side| Some(side.op) == base && side.author.machine == machine)
 }
 
 /// Whether the author's own side is all that there is of the file. Deleting that, as a program
 /// does its temporary file, leaves nothing to choose between.
-pub(super) fn is_last_content(op: &Op, node: &Node, base: Option<OpId>) -> bool {
-    let own = continued_side(op, node, base).filter(|_| !node.entry.has_version());
-    let mut sides = node.entry.sides.iter().enumerate();
+pub(super) fn is_last_content(op: &Op, stored: &Stored, base: Option<OpId>) -> bool {
+    let own = continued_side(op, stored, base).filter(|_| !stored.entry.has_version());
+    let mut sides = stored.entry.sides.iter().enumerate();
     own.is_some_and(|own| sides.all(|(at, side)| at == own || side.content.is_none()))
 }
 
 /// Why a change may not replace the file's content. No version is made in a conflict.
 pub(super) fn objection(
     op: &Op,
-    node: &Node,
+    stored: &Stored,
     outdated: Option<ConflictReason>,
 ) -> Option<ConflictReason> {
     let late = op.is_late.then_some(ConflictReason::ReservationEnded);
-    late.or(outdated).or(node.entry.is_conflicted().then_some(ConflictReason::AlreadyConflicted))
+    late.or(outdated).or(stored.entry.is_conflicted().then_some(ConflictReason::AlreadyConflicted))
 }
 
 /// An earlier version as a new item of history. It still names its author and its operation.
@@ -44,21 +48,21 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn require_changeable(
         &mut self,
         op: &Op,
-        node: &Node,
+        stored: &Stored,
         base: Option<OpId>,
     ) -> Result<(), Hold> {
-        self.require_unreserved_file(op.caller, &node.entry).map_err(Hold::Reserved)?;
-        self.require_room_for_side(op, node, base)
+        self.require_unreserved_file(op.caller, &stored.entry).map_err(Hold::Reserved)?;
+        self.require_room_for_side(op, stored, base)
     }
 
     pub(super) fn require_room_for_side(
         &self,
         op: &Op,
-        node: &Node,
+        stored: &Stored,
         base: Option<OpId>,
     ) -> Result<(), Hold> {
         let has_room =
-            node.entry.sides.len() < MAX_SIDES || continued_side(op, node, base).is_some();
+            stored.entry.sides.len() < MAX_SIDES || continued_side(op, stored, base).is_some();
         if has_room { Ok(()) } else { Err(Hold::TooManySides) }
     }
 
@@ -66,25 +70,25 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn add_side(
         &mut self,
         op: &Op,
-        old: &Node,
+        old: &Stored,
         base: Option<OpId>,
         item: Version,
         reason: ConflictReason,
     ) -> Verdict {
-        let mut node = old.clone();
-        let continued = continued_side(op, old, base).map(|at| node.entry.sides.remove(at));
+        let mut stored = old.clone();
+        let continued = continued_side(op, old, base).map(|at| stored.entry.sides.remove(at));
         let reason = continued.as_ref().map_or(reason, |side| side.reason);
-        let item = self.record(&mut node, Version { kind: VersionKind::Side(reason), ..item });
+        let item = self.record(&mut stored, Version { kind: VersionKind::Side(reason), ..item });
         // A side can be a colleague's save that the operation would have buried.
         let (author, writer) = (&op.caller.author, item.author.user.clone());
-        node.entry.sides.retain(|it| it.content.is_some() || it.author.machine != author.machine);
-        node.entry.sides.push(Side::of(item, reason));
-        self.store(Some(old), &node);
+        stored.entry.sides.retain(|it| it.content.is_some() || it.author.machine != author.machine);
+        stored.entry.sides.push(Side::of(item, reason));
+        self.store(Some(old), &stored);
         if continued.is_none() {
-            let users = [&*author.user, &node.entry.author.user, &writer];
-            self.notify(author, &users, &node.entry, NoticeKind::Conflict(reason));
+            let users = [&*author.user, &stored.entry.author.user, &writer];
+            self.notify(author, &users, &stored.entry, NoticeKind::Conflict(reason));
         }
-        Verdict::Conflict { file: node.entry.id, reason }
+        Verdict::Conflict { file: stored.entry.id, reason }
     }
 
     pub(super) fn resolve(
@@ -100,8 +104,9 @@ impl<T: TablesMut> Step<'_, T> {
         if seen.len() > MAX_SIDES {
             return Err(invalid(format!("a conflict has {MAX_SIDES} sides at most")));
         }
-        let mut node = old.clone();
-        let covered: Vec<_> = node.entry.sides.extract_if(.., |it| seen.contains(&it.op)).collect();
+        let mut stored = old.clone();
+        let covered: Vec<_> =
+            stored.entry.sides.extract_if(.., |it| seen.contains(&it.op)).collect();
         if covered.is_empty() || old.entry.made_by != current {
             return Err(Refusal::Stale);
         }
@@ -111,12 +116,12 @@ impl<T: TablesMut> Step<'_, T> {
             Keep::Side(side) => {
                 let item = self.side_item(&old, &covered, *side)?;
                 // Deleting the file would take the unseen sides with it.
-                if item.content.is_none() && node.entry.is_conflicted() {
+                if item.content.is_none() && stored.entry.is_conflicted() {
                     return Err(Refusal::Stale);
                 }
                 let choice = format!("version {} by {}", item.number, item.author.user);
                 let kind = VersionKind::Chosen(item.number);
-                self.add_version(&mut node, Version { kind, ..item });
+                self.add_version(&mut stored, Version { kind, ..item });
                 choice
             }
             Keep::Both(kept) => {
@@ -124,44 +129,44 @@ impl<T: TablesMut> Step<'_, T> {
                 "both".to_owned()
             }
         };
-        if !node.is_live() {
+        if !stored.is_live() {
             self.vacate(op, &old);
         }
-        match node.entry.has_version() || node.entry.is_conflicted() {
-            true => self.store(Some(&old), &node),
+        match stored.entry.has_version() || stored.entry.is_conflicted() {
+            true => self.store(Some(&old), &stored),
             false => self.discard(op, &old),
         }
-        let detail = format!("{}: kept {choice}", self.path(&node.entry));
+        let detail = format!("{}: kept {choice}", self.path(&stored.entry));
         self.audit(&op.caller.author, "resolve", detail);
-        Ok(Verdict::Committed { file: node.entry.id })
+        Ok(Verdict::Committed { file: stored.entry.id })
     }
 
     pub(super) fn side_item(
         &self,
-        node: &Node,
+        stored: &Stored,
         covered: &[Side],
         op: OpId,
     ) -> Result<Version, Refusal> {
         let side = covered.iter().find(|side| side.op == op).ok_or(Refusal::Stale)?;
-        Ok(self.tables.version(node.entry.id, side.version).expect("sides are in history"))
+        Ok(self.tables.version(stored.entry.id, side.version).expect("sides are in history"))
     }
 
     fn keep_beside(
         &mut self,
         op: &Op,
-        node: &Node,
+        stored: &Stored,
         covered: &[Side],
         kept: &[KeptSide],
     ) -> Result<(), Refusal> {
         let ids: BTreeSet<_> = kept.iter().map(|kept| kept.file).collect();
-        let is_new = |&id| id != FileId::ROOT && self.tables.node(id).is_none();
+        let is_new = |&id| id != FileId::ROOT && self.tables.stored(id).is_none();
         if kept.len() > covered.len() || ids.len() < kept.len() || !ids.iter().all(is_new) {
             return Err(invalid("each side that is kept needs one new file id"));
         }
-        let items = kept.iter().map(|kept| self.side_item(node, covered, kept.side));
+        let items = kept.iter().map(|kept| self.side_item(stored, covered, kept.side));
         for (item, kept) in items.collect::<Result<Vec<_>, _>>()?.into_iter().zip(kept) {
             if item.content.is_some() {
-                let folder = node.entry.parent;
+                let folder = stored.entry.parent;
                 let mut copy = self.blank(op, kept.file, Place { folder, name: kept.name.clone() });
                 self.add_version(&mut copy, Version { kind: VersionKind::Saved, ..item });
                 self.settle(op, None, &mut copy, folder);
@@ -177,7 +182,7 @@ impl<T: TablesMut> Step<'_, T> {
         version: u64,
         base: Option<OpId>,
     ) -> Result<Verdict, Refusal> {
-        let old = self.tables.node(file).ok_or(Refusal::NotFound)?;
+        let old = self.tables.stored(file).ok_or(Refusal::NotFound)?;
         let (id, is_folder) = (old.entry.id, old.entry.is_folder());
         let site = self.site_of(&old);
         op.caller.require(Access::Viewer, self.project(&old.entry))?;
@@ -202,11 +207,11 @@ impl<T: TablesMut> Step<'_, T> {
         }
 
         let folder = self.revive_quietly(op, &site);
-        let mut node = old.clone();
+        let mut stored = old.clone();
         let item = self.item(op, VersionKind::Restored(version), item.content, &item.attributes);
-        self.add_version(&mut node, item);
-        self.settle(op, Some(&old), &mut node, folder);
-        let detail = format!("{}: version {version}", self.path(&node.entry));
+        self.add_version(&mut stored, item);
+        self.settle(op, Some(&old), &mut stored, folder);
+        let detail = format!("{}: version {version}", self.path(&stored.entry));
         self.audit(&op.caller.author, "restore", detail);
         Ok(Verdict::Committed { file: id })
     }

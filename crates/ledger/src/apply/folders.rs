@@ -3,7 +3,7 @@
 use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_FOLDER_DEPTH;
 use crate::rows::Rows;
-use crate::tree::{Node, Tree, project_of};
+use crate::tree::{Stored, Tree, project_of};
 use crate::{
     Access, Attributes, Content, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Refusal,
     TablesMut, Verdict, VersionKind, keys,
@@ -17,7 +17,7 @@ pub(super) struct Site {
     /// The folder itself comes last, and the root is left out.
     pub ancestors: Vec<FileId>,
     /// Those of them that are in the trash, from the top.
-    pub trashed: Vec<Node>,
+    pub trashed: Vec<Stored>,
 }
 
 impl Site {
@@ -44,16 +44,16 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn site(&mut self, folder: FileId) -> Result<Site, Stop> {
         let (mut anchor, mut gone) = (folder, Vec::new());
         while anchor != FileId::ROOT {
-            let node = self.tables.node(anchor).ok_or(Hold::UnknownFolder(anchor))?;
-            if !node.entry.is_folder() {
+            let stored = self.tables.stored(anchor).ok_or(Hold::UnknownFolder(anchor))?;
+            if !stored.entry.is_folder() {
                 return Err(invalid("its parent is not a folder").into());
             }
-            if node.is_live() {
-                anchor = node.entry.id;
+            if stored.is_live() {
+                anchor = stored.entry.id;
                 break;
             }
-            anchor = node.entry.parent;
-            gone.push(node);
+            anchor = stored.entry.parent;
+            gone.push(stored);
         }
         while let Some(heir) =
             gone.last().and_then(|top| self.tables.child(anchor, &top.entry.name))
@@ -64,30 +64,31 @@ impl<T: TablesMut> Step<'_, T> {
         }
         gone.reverse();
         let mut ancestors = self.lineage(anchor).ids.clone();
-        ancestors.extend(gone.iter().map(|node| node.entry.id));
+        ancestors.extend(gone.iter().map(|stored| stored.entry.id));
         Ok(Site { ancestors, trashed: gone })
     }
 
-    /// The site of a node's own folder, which always exists.
-    pub(super) fn site_of(&mut self, node: &Node) -> Site {
-        if node.is_live() {
-            let ancestors = self.lineage(node.entry.parent).ids.clone();
+    /// The site of a stored file's own folder, which always exists.
+    pub(super) fn site_of(&mut self, stored: &Stored) -> Site {
+        if stored.is_live() {
+            let ancestors = self.lineage(stored.entry.parent).ids.clone();
             return Site { ancestors, trashed: Vec::new() };
         }
-        self.site(node.entry.parent).unwrap_or_else(|_| unreachable!("folders are never forgotten"))
+        self.site(stored.entry.parent)
+            .unwrap_or_else(|_| unreachable!("folders are never forgotten"))
     }
 
-    pub(super) fn occupant(&self, site: &Site, name: &Name) -> Option<Node> {
+    pub(super) fn occupant(&self, site: &Site, name: &Name) -> Option<Stored> {
         self.tables.child(site.folder(), name)
     }
 
     /// Brings the site's folders back from the trash, and tells this author and their deleters.
     pub(super) fn revive(&mut self, op: &Op, site: &Site) -> FileId {
         for old in &site.trashed {
-            let node = self.revive_folder(op, site, old);
+            let stored = self.revive_folder(op, site, old);
             if let Some(deletion) = &old.deleted {
                 let users = [&*op.caller.author.user, &deletion.author.user];
-                self.notify(&op.caller.author, &users, &node.entry, NoticeKind::FolderKept);
+                self.notify(&op.caller.author, &users, &stored.entry, NoticeKind::FolderKept);
             }
         }
         site.folder()
@@ -101,15 +102,15 @@ impl<T: TablesMut> Step<'_, T> {
         site.folder()
     }
 
-    fn revive_folder(&mut self, op: &Op, site: &Site, old: &Node) -> Node {
+    fn revive_folder(&mut self, op: &Op, site: &Site, old: &Stored) -> Stored {
         let above = site.ancestors.iter().take_while(|&&id| id != old.entry.id).last();
-        let mut node = old.clone();
+        let mut stored = old.clone();
         let kind = VersionKind::Restored(old.entry.version);
         let item = self.item(op, kind, Some(Content::Folder), &old.entry.attributes);
-        self.add_version(&mut node, item);
-        self.settle(op, Some(old), &mut node, above.copied().unwrap_or(FileId::ROOT));
-        self.revived.push(node.entry.id);
-        node
+        self.add_version(&mut stored, item);
+        self.settle(op, Some(old), &mut stored, above.copied().unwrap_or(FileId::ROOT));
+        self.revived.push(stored.entry.id);
+        stored
     }
 
     pub(super) fn make_folder(
@@ -122,7 +123,7 @@ impl<T: TablesMut> Step<'_, T> {
         if id == FileId::ROOT || !attributes.is_within_limits() {
             return Err(invalid("the folder's id or attributes are not allowed").into());
         }
-        if let Some(known) = self.tables.node(id) {
+        if let Some(known) = self.tables.stored(id) {
             return Ok(Verdict::Committed { file: known.entry.id });
         }
         let site = self.site(place.folder)?;
@@ -144,10 +145,10 @@ impl<T: TablesMut> Step<'_, T> {
             return Ok(Verdict::Committed { file: twin.entry.id });
         }
         let folder = self.revive(op, &site);
-        let mut node = self.blank(op, id, place.clone());
+        let mut stored = self.blank(op, id, place.clone());
         let item = self.item(op, VersionKind::Saved, Some(Content::Folder), attributes);
-        self.add_version(&mut node, item);
-        self.settle(op, None, &mut node, folder);
+        self.add_version(&mut stored, item);
+        self.settle(op, None, &mut stored, folder);
         Ok(Verdict::Committed { file: id })
     }
 
@@ -159,42 +160,42 @@ impl<T: TablesMut> Step<'_, T> {
         id: FileId,
         since: OpId,
     ) -> Result<Verdict, Stop> {
-        let node =
-            self.tables.node(id).filter(|it| it.entry.is_folder()).ok_or(Refusal::NotFound)?;
-        op.caller.require(Access::Editor, self.project(&node.entry))?;
-        if !node.is_live() {
-            return Ok(Verdict::Committed { file: node.entry.id });
+        let stored =
+            self.tables.stored(id).filter(|it| it.entry.is_folder()).ok_or(Refusal::NotFound)?;
+        op.caller.require(Access::Editor, self.project(&stored.entry))?;
+        if !stored.is_live() {
+            return Ok(Verdict::Committed { file: stored.entry.id });
         }
-        self.require_unreserved_file(op.caller, &node.entry).map_err(Hold::Reserved)?;
-        self.trash_folder(op, &node, Some(since))
+        self.require_unreserved_file(op.caller, &stored.entry).map_err(Hold::Reserved)?;
+        self.trash_folder(op, &stored, Some(since))
     }
 
     pub(super) fn trash_folder(
         &mut self,
         op: &Op,
-        node: &Node,
+        stored: &Stored,
         since: Option<OpId>,
     ) -> Result<Verdict, Stop> {
-        let (id, author) = (node.entry.id, &op.caller.author);
-        self.require_project_control(op, node)?;
+        let (id, author) = (stored.entry.id, &op.caller.author);
+        self.require_project_control(op, stored)?;
         self.require_nothing_reserved_below(op.caller, id)?;
         let inside = self.tables.rows(&keys::children(id), &Cursor::default(), MAX_AUTHORS_TOLD);
-        let inside: Vec<Node> = inside.items;
+        let inside: Vec<Stored> = inside.items;
         if !inside.is_empty() {
             let authors = inside.iter().map(|child| &child.entry.author);
             let users: Vec<_> = authors.chain([author]).map(|author| &*author.user).collect();
-            self.notify(author, &users, &node.entry, NoticeKind::FolderKept);
+            self.notify(author, &users, &stored.entry, NoticeKind::FolderKept);
             return Err(Refusal::NotEmpty.into());
         }
-        self.trash(op, node, since);
+        self.trash(op, stored, since);
         Ok(Verdict::Committed { file: id })
     }
 
     /// Renaming or deleting a project takes more than editing it.
-    pub(super) fn require_project_control(&self, op: &Op, node: &Node) -> Result<(), Refusal> {
-        let is_project = node.entry.parent == FileId::ROOT && node.entry.is_folder();
+    pub(super) fn require_project_control(&self, op: &Op, stored: &Stored) -> Result<(), Refusal> {
+        let is_project = stored.entry.parent == FileId::ROOT && stored.entry.is_folder();
         if is_project && !op.caller.user.may_create_projects() {
-            op.caller.require(Access::Admin, node.entry.id)?;
+            op.caller.require(Access::Admin, stored.entry.id)?;
         }
         Ok(())
     }

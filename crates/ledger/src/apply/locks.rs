@@ -43,7 +43,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn unlock(&mut self, caller: &Caller, file: FileId) -> Verdict {
-        let Some(entry) = self.tables.node(file).map(|node| node.entry) else {
+        let Some(entry) = self.tables.stored(file).map(|stored| stored.entry) else {
             return Verdict::Done;
         };
         let mut leases = self.leases(entry.id);
@@ -69,7 +69,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let mut lost = Vec::new();
         for &file in files {
-            let id = self.tables.node(file).map_or(file, |node| node.entry.id);
+            let id = self.tables.stored(file).map_or(file, |stored| stored.entry.id);
             let mut leases = self.leases(id);
             match leases.iter_mut().find(|it| it.holder.machine == caller.author.machine) {
                 Some(own) => {

@@ -279,7 +279,7 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Result<(), Refusal> {
         caller.require(Access::Admin, project)?;
         let lineage = self.tables.lineage(project);
-        let is_project = self.tables.node(project).is_some_and(|it| it.entry.is_folder())
+        let is_project = self.tables.stored(project).is_some_and(|it| it.entry.is_folder())
             && lineage.ids == [project];
         if access.is_some() && !is_project && project != FileId::ROOT {
             return Err(invalid("access is given to a project: a folder at the top of the drive"));

@@ -2,7 +2,7 @@
 
 use super::folders::Site;
 use super::{Op, Step, Stop};
-use crate::tree::{Departed, Node, Tree};
+use crate::tree::{Departed, Stored, Tree};
 use crate::{
     Access, Base, FileId, Hold, Name, NoticeKind, Place, Purpose, Refusal, Seen, TablesMut,
     Verdict, Version, VersionKind,
@@ -18,21 +18,24 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Result<Verdict, Stop> {
         let (start, site) = (self.site(from.at.folder)?, self.site(to.folder)?);
         op.caller.require(Access::Viewer, start.file_project())?;
-        let (node, seen) = self.find_seen(&start, &from.at, from.version).ok_or(Refusal::Moved)?;
+        let (stored, seen) =
+            self.find_seen(&start, &from.at, from.version).ok_or(Refusal::Moved)?;
         let result = match self.file_at(&site, &to.name) {
-            Some(other) if other.entry.id != node.entry.id => self.collide(op, from, &other, &seen),
+            Some(other) if other.entry.id != stored.entry.id => {
+                self.collide(op, from, &other, &seen)
+            }
             // Someone else has made the same move.
-            Some(_) if !self.is_at(&node, &start, &from.at.name) => {
-                Ok(Verdict::Committed { file: node.entry.id })
+            Some(_) if !self.is_at(&stored, &start, &from.at.name) => {
+                Ok(Verdict::Committed { file: stored.entry.id })
             }
             _ => {
-                let mut moved = node.clone();
-                moved.entry.purpose = match node.entry.purpose {
+                let mut moved = stored.clone();
+                moved.entry.purpose = match stored.entry.purpose {
                     Purpose::Placeholder => Purpose::Placeholder,
-                    _ if is_render && node.entry.made_by == from.version => Purpose::Render,
+                    _ if is_render && stored.entry.made_by == from.version => Purpose::Render,
                     _ => Purpose::Edit,
                 };
-                self.relocate_node(op, moved, &from.at, &site, &to.name)
+                self.move_stored(op, moved, &from.at, &site, &to.name)
             }
         };
         // The mover's later saves are addressed to a name that the file never got.
@@ -40,9 +43,9 @@ impl<T: TablesMut> Step<'_, T> {
             && op.caller.may(Access::Editor, site.file_project())
         {
             let to = Place { folder: site.folder(), name: to.name.clone() };
-            self.lead(&to, Departed { version: seen.number, ..Departed::of(&node.entry) });
+            self.lead(&to, Departed { version: seen.number, ..Departed::of(&stored.entry) });
         }
-        self.tell_if_refused(op, &node, result)
+        self.tell_if_refused(op, &stored, result)
     }
 
     pub(super) fn move_folder(
@@ -52,32 +55,32 @@ impl<T: TablesMut> Step<'_, T> {
         from: &Place,
         to: &Place,
     ) -> Result<Verdict, Stop> {
-        let node = self.tables.node(folder).filter(|node| node.entry.is_folder());
-        let node = node.ok_or(Refusal::NotFound)?;
+        let stored = self.tables.stored(folder).filter(|stored| stored.entry.is_folder());
+        let stored = stored.ok_or(Refusal::NotFound)?;
         let result = self.site(to.folder).and_then(|site| {
-            self.require_project_control(op, &node)?;
-            self.relocate_node(op, node.clone(), from, &site, &to.name)
+            self.require_project_control(op, &stored)?;
+            self.move_stored(op, stored.clone(), from, &site, &to.name)
         });
-        self.tell_if_refused(op, &node, result)
+        self.tell_if_refused(op, &stored, result)
     }
 
     fn tell_if_refused(
         &mut self,
         op: &Op,
-        node: &Node,
+        stored: &Stored,
         result: Result<Verdict, Stop>,
     ) -> Result<Verdict, Stop> {
         if let Err(Stop::Refused(refusal)) = &result {
             let (author, kind) = (&op.caller.author, NoticeKind::NotMoved(refusal.clone()));
-            self.notify(author, &[&author.user], &node.entry, kind);
+            self.notify(author, &[&author.user], &stored.entry, kind);
         }
         result
     }
 
-    fn relocate_node(
+    fn move_stored(
         &mut self,
         op: &Op,
-        old: Node,
+        old: Stored,
         from: &Place,
         site: &Site,
         name: &Name,
@@ -105,12 +108,12 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Refusal::NameTaken.into());
         }
 
-        let mut node = old.clone();
-        (node.entry.parent, node.entry.name) = (self.revive(op, site), name.clone());
+        let mut stored = old.clone();
+        (stored.entry.parent, stored.entry.name) = (self.revive(op, site), name.clone());
         if !entry.is_folder() {
             self.vacate(op, &old);
         }
-        self.store(Some(&old), &node);
+        self.store(Some(&old), &stored);
         Ok(Verdict::Committed { file: entry.id })
     }
 
@@ -119,7 +122,7 @@ impl<T: TablesMut> Step<'_, T> {
         &mut self,
         op: &Op,
         from: &Seen,
-        other: &Node,
+        other: &Stored,
         seen: &Version,
     ) -> Result<Verdict, Stop> {
         op.caller.require(Access::Editor, self.project(&other.entry))?;
@@ -138,16 +141,16 @@ impl<T: TablesMut> Step<'_, T> {
     fn require_movable(
         &mut self,
         op: &Op,
-        node: &Node,
+        stored: &Stored,
         site: &Site,
         name: &Name,
     ) -> Result<(), Stop> {
-        let (id, caller) = (node.entry.id, op.caller);
-        let leaving = self.require_unreserved_file(caller, &node.entry).err();
+        let (id, caller) = (stored.entry.id, op.caller);
+        let leaving = self.require_unreserved_file(caller, &stored.entry).err();
         let entering = self
             .reservations_over(site.ancestors.iter().copied())
             .chain(self.vacated_reservation(site.folder(), name))
-            .chain(self.reservations_through(site.folder(), name, &node.entry))
+            .chain(self.reservations_through(site.folder(), name, &stored.entry))
             .last();
         if let Some(reservation) = leaving {
             return Err(match entering {

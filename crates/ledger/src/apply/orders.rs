@@ -49,9 +49,9 @@ impl<T: TablesMut> Step<'_, T> {
             let site = self.site(from.at.folder).ok()?;
             self.find_seen(&site, &from.at, from.version)
         });
-        base.into_iter().chain(source).any(|(node, version)| {
+        base.into_iter().chain(source).any(|(stored, version)| {
             version.content.as_ref() == Some(&put.content)
-                && caller.may(Access::Viewer, self.project(&node.entry))
+                && caller.may(Access::Viewer, self.project(&stored.entry))
         })
     }
 
@@ -137,7 +137,7 @@ impl<T: TablesMut> Step<'_, T> {
         office: Option<&str>,
         scope: FileId,
     ) -> Result<(), Refusal> {
-        let entry = self.tables.node(scope).ok_or(Refusal::NotFound)?.entry;
+        let entry = self.tables.stored(scope).ok_or(Refusal::NotFound)?.entry;
         let project = self.project(&entry);
         caller.require(Access::Viewer, project)?;
         let key = keys::warm_order(&office_of(caller, office)?, entry.id);

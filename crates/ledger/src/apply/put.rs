@@ -9,7 +9,7 @@ use super::replacing::is_news;
 use super::spots::Last;
 use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_SYMLINK_BYTES;
-use crate::tree::{Departed, Node, Tree};
+use crate::tree::{Departed, Stored, Tree};
 use crate::{
     Access, Attributes, Base, ConflictReason, Content, Deletion, FileId, Hold, NoticeKind, OpId,
     Place, Purpose, Put, Refusal, SaveKind, Side, TablesMut, Verdict, Version, VersionKind,
@@ -18,13 +18,13 @@ use crate::{
 /// What a save meets. Finding it changes nothing.
 enum Target {
     /// The file at its name.
-    Present(Node),
+    Present(Stored),
     /// The file that a colleague has moved away from its name.
     Followed(Last),
     /// Its name is empty, and it has missed nothing there.
     Free(Option<Last>),
     /// It has missed a version or a deletion, and its name has a placeholder at most.
-    Contested(Last, Option<Box<Node>>),
+    Contested(Last, Option<Box<Stored>>),
 }
 
 impl<T: TablesMut> Step<'_, T> {
@@ -53,11 +53,11 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Refusal::Stale.into());
         }
         match &target {
-            Target::Contested(_, Some(node)) => self.require_changeable(op, node, None)?,
-            Target::Present(node) | Target::Followed(Last { file: node, .. }) => {
-                let project = self.project(&node.entry);
+            Target::Contested(_, Some(stored)) => self.require_changeable(op, stored, None)?,
+            Target::Present(stored) | Target::Followed(Last { file: stored, .. }) => {
+                let project = self.project(&stored.entry);
                 self.require_editor(op, put, project)?;
-                self.require_changeable(op, node, put.base.version())?;
+                self.require_changeable(op, stored, put.base.version())?;
             }
             Target::Free(None) => self.require_free(op, &site, put, None)?,
             Target::Free(Some(last)) | Target::Contested(last, None) => {
@@ -107,22 +107,22 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     fn target(&mut self, op: &Op, site: &Site, put: &Put) -> Target {
-        let Some(node) = self.file_at(site, &put.at.name) else {
+        let Some(stored) = self.file_at(site, &put.at.name) else {
             return self.target_if_empty(op, site, put);
         };
         // A placeholder does not make up for what the save has missed before it.
-        let entry = &node.entry;
+        let entry = &stored.entry;
         if entry.purpose == Purpose::Placeholder
             && !entry.is_conflicted()
             && put.base.version() != Some(entry.made_by)
         {
-            let base = put.base.version().filter(|base| !self.is_placeholder(&node, *base));
+            let base = put.base.version().filter(|base| !self.is_placeholder(&stored, *base));
             let refill = Put { base: base.map_or(Base::Nothing, Base::Refilled), ..put.clone() };
             if let Target::Contested(last, _) = self.target_if_empty(op, site, &refill) {
-                return Target::Contested(last, Some(Box::new(node)));
+                return Target::Contested(last, Some(Box::new(stored)));
             }
         }
-        Target::Present(node)
+        Target::Present(stored)
     }
 
     fn target_if_empty(&mut self, op: &Op, site: &Site, put: &Put) -> Target {
@@ -154,7 +154,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn land(&mut self, op: &Op, site: &Site, put: &Put, target: Target, item: Version) -> Verdict {
         let (verdict, emptied_by) = match target {
-            Target::Present(node) => return self.put_over(op, &node, put.base, item),
+            Target::Present(stored) => return self.put_over(op, &stored, put.base, item),
             Target::Followed(last) => {
                 let verdict = self.put_over(op, &last.file, put.base, item);
                 if !matches!(verdict, Verdict::Committed { .. }) {
@@ -169,24 +169,25 @@ impl<T: TablesMut> Step<'_, T> {
         // last version too, and the next save here must find it.
         if let Some(file) = verdict.file()
             && self.file_at(site, &put.at.name).is_none()
-            && let Some(node) = self.tables.node(file).filter(|node| node.entry.has_version())
+            && let Some(stored) =
+                self.tables.stored(file).filter(|stored| stored.entry.has_version())
         {
             let at = Place { folder: site.folder(), name: put.at.name.clone() };
-            self.leave(&at, Departed { emptied_by, ..Departed::of(&node.entry) });
+            self.leave(&at, Departed { emptied_by, ..Departed::of(&stored.entry) });
         }
         verdict
     }
 
-    pub(super) fn put_over(&mut self, op: &Op, old: &Node, base: Base, item: Version) -> Verdict {
-        let (entry, mut node) = (&old.entry, old.clone());
+    pub(super) fn put_over(&mut self, op: &Op, old: &Stored, base: Base, item: Version) -> Verdict {
+        let (entry, mut stored) = (&old.entry, old.clone());
         let is_outdated = base.version() != Some(entry.made_by);
         if item.purpose == Purpose::Placeholder
             && (is_outdated || entry.is_conflicted())
             && entry.has_version()
             && !op.is_late
         {
-            let item = self.record(&mut node, Version { kind: VersionKind::Yielded, ..item });
-            self.store(Some(old), &node);
+            let item = self.record(&mut stored, Version { kind: VersionKind::Yielded, ..item });
+            self.store(Some(old), &stored);
             return Verdict::Kept { file: entry.id, version: item.number };
         }
         // Programs that name read-only files after their content, as git does, may create the same
@@ -214,10 +215,10 @@ impl<T: TablesMut> Step<'_, T> {
         if item.purpose == Purpose::Placeholder && entry.purpose != Purpose::Placeholder {
             self.vacate(op, old);
             let deletion = self.item(op, VersionKind::Deleted, None, &Attributes::default());
-            self.add_version(&mut node, deletion);
+            self.add_version(&mut stored, deletion);
         }
-        self.add_version(&mut node, item);
-        self.store(Some(old), &node);
+        self.add_version(&mut stored, item);
+        self.store(Some(old), &stored);
         Verdict::Committed { file: entry.id }
     }
 
@@ -231,24 +232,24 @@ impl<T: TablesMut> Step<'_, T> {
         item: Version,
     ) -> Verdict {
         let folder = self.revive(op, site);
-        let (old, mut node) = self.heir(op, site, put, last.as_ref());
+        let (old, mut stored) = self.heir(op, site, put, last.as_ref());
         if op.is_late {
-            self.settle(op, old.as_ref(), &mut node, folder);
-            return self.add_side(op, &node, None, item, ConflictReason::ReservationEnded);
+            self.settle(op, old.as_ref(), &mut stored, folder);
+            return self.add_side(op, &stored, None, item, ConflictReason::ReservationEnded);
         }
         let is_unread =
             |it: &Version| matches!(put.base, Base::Unread(_)) && is_news(op, it, &item);
         let mut replaced = last.map(|last| last.version).filter(is_unread);
         // Its author will look for it at this name, and its history has left with a rename.
         if let Some(replaced) = replaced.as_mut().filter(|_| old.is_none()) {
-            replaced.number = self.record(&mut node, shown_again(replaced.clone())).number;
+            replaced.number = self.record(&mut stored, shown_again(replaced.clone())).number;
         }
-        self.add_version(&mut node, item.clone());
-        self.settle(op, old.as_ref(), &mut node, folder);
+        self.add_version(&mut stored, item.clone());
+        self.settle(op, old.as_ref(), &mut stored, folder);
         if let Some(replaced) = replaced {
-            self.tell_of_replacement(op, &node.entry, &replaced, &item);
+            self.tell_of_replacement(op, &stored.entry, &replaced, &item);
         }
-        Verdict::Committed { file: node.entry.id }
+        Verdict::Committed { file: stored.entry.id }
     }
 
     /// Ends as if the save had come before the name was emptied, so the order does not matter.
@@ -258,12 +259,12 @@ impl<T: TablesMut> Step<'_, T> {
         site: &Site,
         put: &Put,
         last: Last,
-        placeholder: Option<Box<Node>>,
+        placeholder: Option<Box<Stored>>,
         item: Version,
     ) -> Verdict {
         let folder = self.revive(op, site);
-        let (old, mut node) = match placeholder {
-            Some(node) => (Some((*node).clone()), *node),
+        let (old, mut stored) = match placeholder {
+            Some(stored) => (Some((*stored).clone()), *stored),
             None => self.heir(op, site, put, Some(&last)),
         };
         let deletion = self.deletion_of(&last).filter(|_| !last.is_emptied_by(op));
@@ -274,26 +275,31 @@ impl<T: TablesMut> Step<'_, T> {
         };
         let is_current = put.base.version() == Some(last.version.op) && !op.is_late;
         self.add_version(
-            &mut node,
+            &mut stored,
             if is_current { item.clone() } else { shown_again(last.version) },
         );
         if let Some(deletion) = &deletion {
-            let side = self.side_of_deletion(&mut node, last.file.entry.id, deletion);
-            node.entry.sides.push(side);
+            let side = self.side_of_deletion(&mut stored, last.file.entry.id, deletion);
+            stored.entry.sides.push(side);
         }
-        self.settle(op, old.as_ref(), &mut node, folder);
+        self.settle(op, old.as_ref(), &mut stored, folder);
         if let Some(deletion) = &deletion {
             let users = [&*op.caller.author.user, &deletion.author.user];
             let kind = NoticeKind::Conflict(ConflictReason::EditedAndDeleted);
-            self.notify(&op.caller.author, &users, &node.entry, kind);
+            self.notify(&op.caller.author, &users, &stored.entry, kind);
         }
         match is_current {
-            true => Verdict::Conflict { file: node.entry.id, reason },
-            false => self.add_side(op, &node, None, item, reason),
+            true => Verdict::Conflict { file: stored.entry.id, reason },
+            false => self.add_side(op, &stored, None, item, reason),
         }
     }
 
-    fn side_of_deletion(&mut self, node: &mut Node, deleted: FileId, deletion: &Deletion) -> Side {
+    fn side_of_deletion(
+        &mut self,
+        stored: &mut Stored,
+        deleted: FileId,
+        deletion: &Deletion,
+    ) -> Side {
         let reason = ConflictReason::EditedAndDeleted;
         let item = Version {
             number: deletion.version,
@@ -306,7 +312,7 @@ impl<T: TablesMut> Step<'_, T> {
             purpose: Purpose::Edit,
             saved: deletion.committed,
         };
-        Side::of(if deleted == node.entry.id { item } else { self.record(node, item) }, reason)
+        Side::of(if deleted == stored.entry.id { item } else { self.record(stored, item) }, reason)
     }
 
     /// The file that will have an empty name, after its stored state if it has one. One that was
@@ -317,13 +323,13 @@ impl<T: TablesMut> Step<'_, T> {
         site: &Site,
         put: &Put,
         last: Option<&Last>,
-    ) -> (Option<Node>, Node) {
+    ) -> (Option<Stored>, Stored) {
         let deleted = last.map(|last| &last.file).filter(|file| !file.is_live());
         match deleted.filter(|file| self.is_at(file, site, &put.at.name)) {
             Some(old) => {
-                let mut node = old.clone();
-                node.entry.name = put.at.name.clone();
-                (Some(old.clone()), node)
+                let mut stored = old.clone();
+                stored.entry.name = put.at.name.clone();
+                (Some(old.clone()), stored)
             }
             None => (None, self.blank(op, self.unused_id(put.new_file), put.at.clone())),
         }
@@ -334,7 +340,7 @@ impl<T: TablesMut> Step<'_, T> {
             let hash = blake3::hash(&[&id.0[..], &self.head.position.index.to_le_bytes()].concat());
             hash.as_bytes().first_chunk().copied().map(FileId)
         };
-        let is_unused = |id: &FileId| *id != FileId::ROOT && self.tables.node(*id).is_none();
+        let is_unused = |id: &FileId| *id != FileId::ROOT && self.tables.stored(*id).is_none();
         std::iter::successors(Some(wanted), next).find(is_unused).expect("ids do not run out")
     }
 
@@ -344,27 +350,27 @@ impl<T: TablesMut> Step<'_, T> {
             self.file_at(site, &put.at.name).or_else(|| Some(self.last_at(site, &put.at)?.file));
         let old = old.filter(|old| op.caller.may(Access::Editor, self.project(&old.entry)));
         let (item, author) = (Version { kind: VersionKind::Unfinished, ..item }, &op.caller.author);
-        let (node, version) = match old.clone() {
-            Some(mut node) => {
-                let version = self.record(&mut node, item).number;
-                (node, version)
+        let (stored, version) = match old.clone() {
+            Some(mut stored) => {
+                let version = self.record(&mut stored, item).number;
+                (stored, version)
             }
             None => {
                 let at = Place { folder: site.folder(), name: put.at.name.clone() };
-                let mut node = self.blank(op, self.unused_id(put.new_file), at);
-                self.add_version(&mut node, item);
+                let mut stored = self.blank(op, self.unused_id(put.new_file), at);
+                self.add_version(&mut stored, item);
                 let deletion = self.item(op, VersionKind::Deleted, None, &Attributes::default());
-                self.add_version(&mut node, deletion);
-                (node, 1)
+                self.add_version(&mut stored, deletion);
+                (stored, 1)
             }
         };
-        self.store(old.as_ref(), &node);
-        self.notify(author, &[&author.user], &node.entry, NoticeKind::Unfinished { version });
-        Verdict::Kept { file: node.entry.id, version }
+        self.store(old.as_ref(), &stored);
+        self.notify(author, &[&author.user], &stored.entry, NoticeKind::Unfinished { version });
+        Verdict::Kept { file: stored.entry.id, version }
     }
 
-    pub(super) fn is_placeholder(&self, node: &Node, version: OpId) -> bool {
-        let version = self.tables.version_made_by(node, version);
+    pub(super) fn is_placeholder(&self, stored: &Stored, version: OpId) -> bool {
+        let version = self.tables.version_made_by(stored, version);
         version.is_some_and(|it| it.purpose == Purpose::Placeholder)
     }
 }
@@ -373,7 +379,7 @@ impl Target {
     /// Whether the save would commit without a conflict, and without bringing anything back.
     fn is_plain(&self, op: &Op, site: &Site, put: &Put) -> bool {
         let is_current = match self {
-            Self::Present(Node { entry, .. }) => {
+            Self::Present(Stored { entry, .. }) => {
                 put.base.version() == Some(entry.made_by) && !entry.is_conflicted()
             }
             Self::Free(_) => true,

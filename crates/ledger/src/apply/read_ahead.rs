@@ -13,7 +13,7 @@ pub fn read_ahead(tables: &impl Tables, command: &Command) {
         tables.get(&keys::verdict(actor.machine, operation.id));
         for place in places(&operation.change) {
             tables.lineage(place.folder);
-            tables.node(place.folder);
+            tables.stored(place.folder);
             tables.get(&keys::child(place.folder, &place.name));
         }
     }

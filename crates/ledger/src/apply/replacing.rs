@@ -33,7 +33,7 @@ impl<T: TablesMut> Step<'_, T> {
         base: OpId,
         content: &Content,
     ) -> Option<Last> {
-        let folder = self.tables.node(replaced)?.entry;
+        let folder = self.tables.stored(replaced)?.entry;
         op.caller.may(Access::Viewer, self.project(&folder)).then_some(())?;
         let last = match self.tables.child(folder.id, name).filter(|it| !it.entry.is_folder()) {
             Some(file) => Last {
@@ -74,10 +74,10 @@ impl<T: TablesMut> Step<'_, T> {
         let Some(own) = own.filter(|_| !old.entry.is_conflicted()) else {
             return Ok(self.add_side(op, &old, None, missed, reason));
         };
-        let mut node = old.clone();
-        self.add_version(&mut node, missed);
-        self.store(Some(&old), &node);
-        Ok(self.add_side(op, &node, None, own, reason))
+        let mut stored = old.clone();
+        self.add_version(&mut stored, missed);
+        self.store(Some(&old), &stored);
+        Ok(self.add_side(op, &stored, None, own, reason))
     }
 
     /// `new` is about to take the place of `old`, a version of `file` that its program never read.
@@ -92,7 +92,7 @@ impl<T: TablesMut> Step<'_, T> {
         if !is_news(op, old, new) {
             return;
         }
-        let folder = self.tables.node(file.parent);
+        let folder = self.tables.stored(file.parent);
         let is_rerender = old.purpose == Purpose::Render && new.purpose != Purpose::Edit;
         let Some(folder) = folder.filter(|_| is_rerender) else {
             let kind = NoticeKind::ReplacedUnread { version: old.number };

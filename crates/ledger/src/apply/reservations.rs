@@ -12,7 +12,7 @@ use super::{Step, invalid};
 use crate::access::Caller;
 use crate::limits::{MAX_RESERVATION_TERM, MAX_RESERVATIONS};
 use crate::rows::{Rows, RowsMut};
-use crate::tree::{Node, Tree, project_of};
+use crate::tree::{Stored, Tree, project_of};
 use crate::{
     Access, Audience, Entry, FileId, Name, News, NoticeKind, Refusal, Reservation, ReservationId,
     Tables, TablesMut, Time, Verdict, keys,
@@ -292,8 +292,8 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    fn scope_node(&self, reservation: &Reservation) -> Node {
-        self.tables.node(reservation.scope).expect("files are never forgotten")
+    fn scope_node(&self, reservation: &Reservation) -> Stored {
+        self.tables.stored(reservation.scope).expect("files are never forgotten")
     }
 
     fn project_of(&self, reservation: &Reservation) -> FileId {

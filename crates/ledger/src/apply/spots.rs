@@ -6,14 +6,14 @@ use rushes_format::MachineId;
 use super::folders::Site;
 use super::{Op, Step};
 use crate::rows::RowsMut;
-use crate::tree::{Departed, Node, Tree};
+use crate::tree::{Departed, Stored, Tree};
 use crate::{Content, Deletion, FileId, Name, OpId, Place, Purpose, TablesMut, Version, keys};
 
 /// What an empty name remembers.
 pub(super) struct Last {
     pub version: Version,
     /// The file that an edit made at this name is for, wherever that is now.
-    pub file: Node,
+    pub file: Stored,
     pub emptied_by: Option<MachineId>,
 }
 
@@ -33,8 +33,8 @@ impl Last {
 
 impl<T: TablesMut> Step<'_, T> {
     /// To a file's changes, a name that a folder has taken is empty.
-    pub(super) fn file_at(&self, site: &Site, name: &Name) -> Option<Node> {
-        self.occupant(site, name).filter(|node| !node.entry.is_folder())
+    pub(super) fn file_at(&self, site: &Site, name: &Name) -> Option<Stored> {
+        self.occupant(site, name).filter(|stored| !stored.entry.is_folder())
     }
 
     /// `site` is that of `at`'s folder, which may have merged, or been deleted and made again.
@@ -47,7 +47,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.tables.departed(folder, name)?;
         Some(Last {
             version: self.tables.version(file, version)?,
-            file: self.tables.node(leads_to.unwrap_or(file))?,
+            file: self.tables.stored(leads_to.unwrap_or(file))?,
             emptied_by,
         })
     }
@@ -65,15 +65,21 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// The file that has, or last had, the name, and its version that `seen` made.
-    pub(super) fn find_seen(&self, site: &Site, at: &Place, seen: OpId) -> Option<(Node, Version)> {
-        let holding = |node: Node| Some(node.clone()).zip(self.tables.version_made_by(&node, seen));
+    pub(super) fn find_seen(
+        &self,
+        site: &Site,
+        at: &Place,
+        seen: OpId,
+    ) -> Option<(Stored, Version)> {
+        let holding =
+            |stored: Stored| Some(stored.clone()).zip(self.tables.version_made_by(&stored, seen));
         let present = self.file_at(site, &at.name).and_then(holding);
         present.or_else(|| holding(self.last_at(site, at)?.file))
     }
 
-    /// `node` is about to leave its name, by a move or a deletion.
-    pub(super) fn vacate(&mut self, op: &Op, node: &Node) {
-        let (entry, emptied_by) = (&node.entry, Some(op.caller.author.machine));
+    /// `stored file` is about to leave its name, by a move or a deletion.
+    pub(super) fn vacate(&mut self, op: &Op, stored: &Stored) {
+        let (entry, emptied_by) = (&stored.entry, Some(op.caller.author.machine));
         let row = Departed { emptied_by, ..Departed::of(entry) };
         match entry.purpose {
             Purpose::Placeholder => self.lead(&entry.place(), row),
@@ -93,7 +99,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.tables.put_row(&keys::departed(at.folder, &at.name), &row);
     }
 
-    pub(super) fn is_at(&mut self, node: &Node, site: &Site, name: &Name) -> bool {
-        name.key() == node.entry.name.key() && site.folder() == self.site_of(node).folder()
+    pub(super) fn is_at(&mut self, stored: &Stored, site: &Site, name: &Name) -> bool {
+        name.key() == stored.entry.name.key() && site.folder() == self.site_of(stored).folder()
     }
 }

@@ -6,7 +6,7 @@ use super::Step;
 use super::submit::Judged;
 use super::waiting::{places, subject};
 use crate::access::Caller;
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{Access, Audience, Entry, Event, FileId, News, Outcome, TablesMut, Update};
 
 /// A file that this log entry has changed.
@@ -18,7 +18,7 @@ pub(super) struct Touched {
 }
 
 impl<T: TablesMut> Step<'_, T> {
-    pub(super) fn touch(&mut self, old: Option<&Node>, new: &Node) {
+    pub(super) fn touch(&mut self, old: Option<&Stored>, new: &Stored) {
         let old = old.filter(|old| old.is_live());
         let left = old.map(|old| (old.entry.parent, self.project(&old.entry)));
         let untouched = || Touched { entry: None, former: BTreeMap::new() };
@@ -60,11 +60,13 @@ impl<T: TablesMut> Step<'_, T> {
         for place in places(judged.change) {
             let Ok(site) = self.site(place.folder) else { continue };
             let occupant = self.occupant(&site, &place.name);
-            let node = occupant.or_else(|| Some(self.last_at(&site, place)?.file));
-            let is_visible = |node: &Node| {
-                caller.may(Access::Viewer, site.project(node.entry.id, node.entry.is_folder()))
+            let stored = occupant.or_else(|| Some(self.last_at(&site, place)?.file));
+            let is_visible = |stored: &Stored| {
+                caller.may(Access::Viewer, site.project(stored.entry.id, stored.entry.is_folder()))
             };
-            named.extend(node.filter(is_visible).map(|node| (node.entry.id, Some(place.folder))));
+            named.extend(
+                stored.filter(is_visible).map(|stored| (stored.entry.id, Some(place.folder))),
+            );
         }
         if let Some(file) = verdict.file()
             && named.iter().all(|(other, _)| *other != file)
@@ -91,7 +93,7 @@ impl<T: TablesMut> Step<'_, T> {
     ) {
         let state = match self.touched.get(&file).and_then(|touched| touched.entry.clone()) {
             Some(entry) => Some((entry, true)),
-            None => self.tables.node(file).map(|node| (node.entry, node.deleted.is_none())),
+            None => self.tables.stored(file).map(|stored| (stored.entry, stored.deleted.is_none())),
         };
         let state = state.filter(|(entry, _)| caller.may(Access::Viewer, self.project(entry)));
         let is_in = |folder| matches!(&state, Some((entry, true)) if entry.id == file && entry.parent == folder);

@@ -66,7 +66,9 @@ impl Waiting {
         needs.extend(folders(&needs).into_iter().map(Claim::File));
         match operation.change {
             Change::DeleteFolder { folder, .. } | Change::MoveFolder { folder, .. } => {
-                needs.push(Claim::Below(tables.node(folder).map_or(folder, |node| node.entry.id)));
+                needs.push(Claim::Below(
+                    tables.stored(folder).map_or(folder, |stored| stored.entry.id),
+                ));
             }
             Change::Release { reservation } => needs.push(Claim::Reservation(reservation)),
             _ => {}
@@ -76,7 +78,8 @@ impl Waiting {
 }
 
 fn claims(tables: &impl Tables, change: &Change) -> Vec<Claim> {
-    let current = subject(change).and_then(|id| tables.node(id)).map(|node| node.entry.place());
+    let current =
+        subject(change).and_then(|id| tables.stored(id)).map(|stored| stored.entry.place());
     let names = places(change).chain(&current).map(|place| Claim::Name(place.spot()));
     names.chain(subject(change).map(Claim::File)).collect()
 }

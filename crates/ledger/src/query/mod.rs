@@ -6,7 +6,7 @@ use self::walk::{Reach, walk};
 use crate::access::Caller;
 use crate::limits::MAX_LISTED_IDS;
 use crate::rows::{Rows, knows};
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{
     Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
     Invitation, Located, Name, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables, Time,
@@ -26,11 +26,12 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         }
         Query::Conflicts { under, from } => Answer::Files(view.conflicts(*under, from)?),
         Query::Trash { under, from } => {
-            let trashed = |node: Node| node.deleted.is_some().then(|| view.locate(node)).flatten();
+            let trashed =
+                |stored: Stored| stored.deleted.is_some().then(|| view.locate(stored)).flatten();
             Answer::Files(walk(&view, view.start(*under)?, Reach::Trash, from, trashed)?)
         }
         Query::Tree { under, from } => {
-            let located = |node| view.locate(node);
+            let located = |stored| view.locate(stored);
             Answer::Files(walk(&view, view.start(*under)?, Reach::Live, from, located)?)
         }
         Query::RestorePlan { under, at, from } => {
@@ -107,17 +108,17 @@ struct View<'a, T> {
 }
 
 impl<T: Tables> View<'_, T> {
-    fn locate(&self, node: Node) -> Option<Located> {
-        let lineage = self.tables.lineage(node.entry.parent);
-        self.caller.may(Access::Viewer, lineage.project_of(&node.entry)).then(|| Located {
-            path: lineage.path_of(&node.entry),
-            entry: node.entry,
-            deleted: node.deleted,
+    fn locate(&self, stored: Stored) -> Option<Located> {
+        let lineage = self.tables.lineage(stored.entry.parent);
+        self.caller.may(Access::Viewer, lineage.project_of(&stored.entry)).then(|| Located {
+            path: lineage.path_of(&stored.entry),
+            entry: stored.entry,
+            deleted: stored.deleted,
         })
     }
 
     fn find(&self, id: FileId) -> Option<Located> {
-        self.locate(self.tables.node(id)?)
+        self.locate(self.tables.stored(id)?)
     }
 
     fn sees(&self, id: FileId) -> bool {
@@ -134,29 +135,29 @@ impl<T: Tables> View<'_, T> {
 
     fn list(&self, folder: FileId, from: &Cursor) -> Result<Page<Entry>, Refusal> {
         if folder == FileId::ROOT {
-            return walk(self, folder, Reach::Children, from, |node| Some(node.entry));
+            return walk(self, folder, Reach::Children, from, |stored| Some(stored.entry));
         }
         let found = self.find(folder).filter(|it| it.deleted.is_none() && it.entry.is_folder());
         let children = keys::children(found.ok_or(Refusal::NotFound)?.entry.id);
-        Ok(self.tables.page(&children, from).filter_map(|node: Node| Some(node.entry)))
+        Ok(self.tables.page(&children, from).filter_map(|stored: Stored| Some(stored.entry)))
     }
 
     fn look_up(&self, path: &DrivePath) -> Option<Located> {
-        let mut found = None::<Node>;
+        let mut found = None::<Stored>;
         for name in &path.0 {
-            let folder = found.map_or(FileId::ROOT, |node| node.entry.id);
+            let folder = found.map_or(FileId::ROOT, |stored| stored.entry.id);
             found =
                 Some(self.tables.child(folder, name).or_else(|| self.last_deleted(folder, name))?);
         }
         self.locate(found?)
     }
 
-    fn last_deleted(&self, folder: FileId, name: &Name) -> Option<Node> {
+    fn last_deleted(&self, folder: FileId, name: &Name) -> Option<Stored> {
         let marked = self.tables.all::<FileId>(&keys::trash_named(folder, name));
-        let nodes = marked.into_iter().filter_map(|id| self.tables.node(id));
+        let nodes = marked.into_iter().filter_map(|id| self.tables.stored(id));
         nodes
-            .filter(|node| node.entry.parent == folder && node.entry.name.key() == name.key())
-            .max_by_key(|node| node.deleted.as_ref().map(|deletion| deletion.committed))
+            .filter(|stored| stored.entry.parent == folder && stored.entry.name.key() == name.key())
+            .max_by_key(|stored| stored.deleted.as_ref().map(|deletion| deletion.committed))
     }
 
     fn conflicts(&self, under: FileId, from: &Cursor) -> Result<Page<Located>, Refusal> {
@@ -182,33 +183,36 @@ impl<T: Tables> View<'_, T> {
         from: &Cursor,
     ) -> Result<Page<RestoreStep>, Refusal> {
         let under = self.start(under)?;
-        let mut page = walk(self, under, Reach::Both, from, |node| self.restore_step(node, at))?;
+        let mut page =
+            walk(self, under, Reach::Both, from, |stored| self.restore_step(stored, at))?;
         if from.0.is_empty() {
-            let own = self.tables.node(under).and_then(|node| self.restore_step(node, at));
+            let own = self.tables.stored(under).and_then(|stored| self.restore_step(stored, at));
             page.items.splice(..0, own);
         }
         Ok(page)
     }
 
-    fn restore_step(&self, node: Node, at: Time) -> Option<RestoreStep> {
-        let then = self.version_at(&node, at).filter(|version| version.content.is_some());
-        let (file, base) = (node.entry.id, node.is_live().then_some(node.entry.made_by));
+    fn restore_step(&self, stored: Stored, at: Time) -> Option<RestoreStep> {
+        let then = self.version_at(&stored, at).filter(|version| version.content.is_some());
+        let (file, base) = (stored.entry.id, stored.is_live().then_some(stored.entry.made_by));
         let change = match then {
-            Some(then) if !node.is_live() || then.content.as_ref() != Some(&node.entry.content) => {
+            Some(then)
+                if !stored.is_live() || then.content.as_ref() != Some(&stored.entry.content) =>
+            {
                 Change::Restore { file, version: then.number, base }
             }
-            None if node.is_live() && !node.entry.is_folder() => {
-                Change::Clear(Seen { at: node.entry.place(), version: node.entry.made_by })
+            None if stored.is_live() && !stored.entry.is_folder() => {
+                Change::Clear(Seen { at: stored.entry.place(), version: stored.entry.made_by })
             }
             _ => return None,
         };
-        Some(RestoreStep { path: self.locate(node)?.path, change })
+        Some(RestoreStep { path: self.locate(stored)?.path, change })
     }
 
     /// Log time never decreases, so a history is sorted by it.
-    fn version_at(&self, node: &Node, at: Time) -> Option<Version> {
-        let version = |number| self.tables.version(node.entry.id, number);
-        let (mut before, mut after) = (0, node.history_length + 1);
+    fn version_at(&self, stored: &Stored, at: Time) -> Option<Version> {
+        let version = |number| self.tables.version(stored.entry.id, number);
+        let (mut before, mut after) = (0, stored.history_length + 1);
         while after - before > 1 {
             let middle = u64::midpoint(before, after);
             match version(middle)?.committed <= at {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::View;
 use crate::limits::{MAX_FOLDER_DEPTH, MAX_PAGE_BYTES, MAX_PAGE_ITEMS};
 use crate::rows::decode;
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{ByteBuf, Cursor, FileId, Page, Refusal, Tables, keys};
 
 #[derive(Clone, Copy)]
@@ -48,13 +48,13 @@ struct Frame {
     from: Cursor,
 }
 
-/// A cursor comes from the asker and may name any folder, so `visit` checks rights for each node.
+/// A cursor comes from the asker and may name any folder, so `visit` checks rights for each stored file.
 pub(super) fn walk<T: Tables, Item: Serialize>(
     view: &View<T>,
     under: FileId,
     reach: Reach,
     from: &Cursor,
-    mut visit: impl FnMut(Node) -> Option<Item>,
+    mut visit: impl FnMut(Stored) -> Option<Item>,
 ) -> Result<Page<Item>, Refusal> {
     let mut stack = Vec::new();
     if from.0.is_empty() {
@@ -75,14 +75,14 @@ pub(super) fn walk<T: Tables, Item: Serialize>(
         if !view.sees(frame.folder) {
             continue;
         }
-        let Some((node, from)) = step(view, &frame) else { continue };
-        let is_visited = !(frame.in_trash && node.is_live() && matches!(reach, Reach::Both));
+        let Some((stored, from)) = step(view, &frame) else { continue };
+        let is_visited = !(frame.in_trash && stored.is_live() && matches!(reach, Reach::Both));
         stack.push(Frame { from, ..frame });
         if is_visited {
-            if node.entry.is_folder() && !matches!(reach, Reach::Children) {
-                enter(&mut stack, node.entry.id, reach);
+            if stored.entry.is_folder() && !matches!(reach, Reach::Children) {
+                enter(&mut stack, stored.entry.id, reach);
             }
-            items.extend(visit(node).inspect(|item| budget.spend_bytes(item)));
+            items.extend(visit(stored).inspect(|item| budget.spend_bytes(item)));
         }
     }
     let next = (!stack.is_empty()).then(|| Cursor(ByteBuf::from(codec::encode(&stack))));
@@ -102,9 +102,9 @@ fn enter(stack: &mut Vec<Frame>, folder: FileId, reach: Reach) {
     }));
 }
 
-/// The frame's next node, and the cursor just after it. Stale trash marks are passed over, and so
+/// The frame's next stored file, and the cursor just after it. Stale trash marks are passed over, and so
 /// is what the asker may not see in the root, whose names would otherwise show in the cursor.
-fn step<T: Tables>(view: &View<T>, frame: &Frame) -> Option<(Node, Cursor)> {
+fn step<T: Tables>(view: &View<T>, frame: &Frame) -> Option<(Stored, Cursor)> {
     let prefix = if frame.in_trash { keys::trash_in } else { keys::children }(frame.folder);
     let mut from = [&prefix, &frame.from.0[..]].concat();
     loop {
@@ -116,14 +116,15 @@ fn step<T: Tables>(view: &View<T>, frame: &Frame) -> Option<(Node, Cursor)> {
         let (key, row) = first?;
         from = [&key[..], b"\0"].concat();
         let is_marked =
-            |it: &Node| key == keys::trash(it.entry.parent, &it.entry.name, it.entry.id);
-        let node = match frame.in_trash {
-            true => view.tables.node(decode(&row)).filter(is_marked),
+            |it: &Stored| key == keys::trash(it.entry.parent, &it.entry.name, it.entry.id);
+        let stored = match frame.in_trash {
+            true => view.tables.stored(decode(&row)).filter(is_marked),
             false => Some(decode(&row)),
         };
-        if let Some(node) = node.filter(|it| frame.folder != FileId::ROOT || view.sees(it.entry.id))
+        if let Some(stored) =
+            stored.filter(|it| frame.folder != FileId::ROOT || view.sees(it.entry.id))
         {
-            return Some((node, Cursor(ByteBuf::from(&from[prefix.len()..]))));
+            return Some((stored, Cursor(ByteBuf::from(&from[prefix.len()..]))));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
-use rushes_drive::{NodeId, Seen};
+use rushes_drive::{Locker, NodeId};
 use rushes_ledger::LockMode;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -194,8 +194,8 @@ impl Volume {
         let mode = if lock.exclusive { LockMode::Exclusive } else { LockMode::Shared };
         let decide = |locked: &mut Locked| {
             let seen = match locked.inodes.get(handle.inode)?.shows {
-                Shows::Version(version) => Seen::Version(version),
-                Shows::Draft(draft) => Seen::Draft(draft),
+                Shows::Version(version) => Locker::Version(version),
+                Shows::Draft(draft) => Locker::Draft(draft),
                 Shows::Folder => return Err(Errno::EISDIR.into()),
             };
             Ok(locked.drive.lock(locked.now, handle.node, seen, mode)?)

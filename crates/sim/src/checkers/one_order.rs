@@ -92,7 +92,7 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
     let shows_both = |new: &Shown| {
         step.conflict.is_some()
             && (turn.last.is_empty() || turn.last.iter().any(|last| step.shown.contains(last)))
-            && !turn.former.contains(&new.bytes)
+            && (!turn.former.contains(&new.bytes) || turn.last.last() == Some(&new.bytes))
     };
     match (before, after) {
         (_, Some(new)) if shows_both(new) => {}

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rushes_drive::{
-    Caller, Content, Drive, Errno, Flush, NodeId, Now, OpenFlags, Opened, ProcessId, Seen, Stat,
+    Caller, Content, Drive, Errno, Flush, Locker, NodeId, Now, OpenFlags, Opened, ProcessId, Stat,
     Stop,
 };
 use rushes_ledger::{Change, DrivePath, LockMode, Name, OpId, Outcome};
@@ -338,8 +338,9 @@ impl Process {
 
     pub async fn lock(&self, file: &File) -> Result<(), Errno> {
         let Opened { node, draft, .. } = file.opened;
-        let lock =
-            |drive: &mut Drive, now| drive.lock(now, node, Seen::Draft(draft), LockMode::Exclusive);
+        let lock = |drive: &mut Drive, now| {
+            drive.lock(now, node, Locker::Draft(draft), LockMode::Exclusive)
+        };
         let result = self.call(lock).await;
         trace!(self.world, "{} locks: {result:?}", self.label());
         result

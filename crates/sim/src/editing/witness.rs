@@ -24,6 +24,8 @@ pub struct OpenFile {
     /// It was opened to replace content, which half a save must leave alone.
     is_replacing: bool,
     writing: Writing,
+    /// Its last `fsync`: how many stages the draft had had, and the save's index.
+    synced: Option<(usize, usize)>,
 }
 
 /// What other programs here have done to an open file.
@@ -197,6 +199,7 @@ impl Process {
             standing: Standing::InPlace,
             is_replacing,
             writing,
+            synced: None,
         };
         self.run.open_files.borrow_mut().insert(handle, file);
         self.note_write(handle, false);
@@ -235,9 +238,15 @@ impl Process {
     /// Follows an `fsync` or a `close`. Returns the save's index.
     pub fn note_flush(&self, drive: &Drive, handle: HandleId, shown: Option<&Shown>) -> usize {
         self.note_write(handle, true);
-        let (files, mut drafts) = (self.run.open_files.borrow(), self.run.drafts.borrow_mut());
-        let file = &files[&handle];
+        let (mut files, mut drafts) =
+            (self.run.open_files.borrow_mut(), self.run.drafts.borrow_mut());
+        let file = files.get_mut(&handle).expect("it is open");
         let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
+        // A `close` with nothing written since the `fsync` is no second save.
+        if let Some((_, save)) = file.synced.filter(|it| it.0 == draft.stages.len()) {
+            return save;
+        }
+        file.synced = Some((draft.stages.len(), self.world.record.borrow().saves.len()));
         let contents = only(draft.stages.last().expect("so was its first stage"));
         draft.saves.push(contents.clone());
         let standing = if draft.is_cut_short { Standing::Nameless } else { file.standing };

@@ -179,6 +179,12 @@ impl Op {
         }
     }
 
+    pub fn show_as(&mut self, node: NodeId) {
+        if let Action::Put(Put { filling, .. }) | Action::Move { filling, .. } = &mut self.action {
+            filling.node = node;
+        }
+    }
+
     /// The file that it takes from a name.
     pub fn taken(&self) -> Option<&Seen> {
         match &self.action {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::super::conflicts::continued_side;
 use super::{Op, Replay, invalid};
 use crate::limits::MAX_SIDES;
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{
     Access, ConflictReason, FileId, Keep, KeptSide, NoticeKind, OpId, Place, Refusal, Rules, Side,
     TablesMut, Verdict, Version, VersionKind,
@@ -15,25 +15,25 @@ impl<T: TablesMut> Replay<'_, T> {
     pub(super) fn add_side(
         &mut self,
         op: &Op,
-        old: &Node,
+        old: &Stored,
         base: Option<OpId>,
         item: Version,
         reason: ConflictReason,
     ) -> Verdict {
-        let mut node = old.clone();
-        let continued = continued_side(op, old, base).map(|at| node.entry.sides.remove(at));
+        let mut stored = old.clone();
+        let continued = continued_side(op, old, base).map(|at| stored.entry.sides.remove(at));
         let reason = continued.as_ref().map_or(reason, |side| side.reason);
-        let item = self.record(&mut node, Version { kind: VersionKind::Side(reason), ..item });
+        let item = self.record(&mut stored, Version { kind: VersionKind::Side(reason), ..item });
         // A side can be a colleague's save that the operation would have buried.
         let writer = (self.rules >= Rules::Third).then(|| item.author.user.clone());
-        node.entry.sides.push(Side::of(item, reason));
-        self.store(Some(old), &node);
+        stored.entry.sides.push(Side::of(item, reason));
+        self.store(Some(old), &stored);
         if continued.is_none() {
-            let users = [&*op.caller.author.user, &node.entry.author.user];
+            let users = [&*op.caller.author.user, &stored.entry.author.user];
             let users: Vec<_> = users.into_iter().chain(writer.as_deref()).collect();
-            self.notify(&op.caller.author, &users, &node.entry, NoticeKind::Conflict(reason));
+            self.notify(&op.caller.author, &users, &stored.entry, NoticeKind::Conflict(reason));
         }
-        Verdict::Conflict { file: node.entry.id, reason }
+        Verdict::Conflict { file: stored.entry.id, reason }
     }
 
     pub(super) fn resolve(
@@ -49,8 +49,9 @@ impl<T: TablesMut> Replay<'_, T> {
         if seen.len() > MAX_SIDES {
             return Err(invalid(format!("a conflict has {MAX_SIDES} sides at most")));
         }
-        let mut node = old.clone();
-        let covered: Vec<_> = node.entry.sides.extract_if(.., |it| seen.contains(&it.op)).collect();
+        let mut stored = old.clone();
+        let covered: Vec<_> =
+            stored.entry.sides.extract_if(.., |it| seen.contains(&it.op)).collect();
         if covered.is_empty() || old.entry.made_by != current {
             return Err(Refusal::Stale);
         }
@@ -60,12 +61,12 @@ impl<T: TablesMut> Replay<'_, T> {
             Keep::Side(side) => {
                 let item = self.side_item(&old, &covered, *side)?;
                 // Deleting the file would take the unseen sides with it.
-                if item.content.is_none() && node.entry.is_conflicted() {
+                if item.content.is_none() && stored.entry.is_conflicted() {
                     return Err(Refusal::Stale);
                 }
                 let choice = format!("version {} by {}", item.number, item.author.user);
                 let kind = VersionKind::Chosen(item.number);
-                self.add_version(&mut node, Version { kind, ..item });
+                self.add_version(&mut stored, Version { kind, ..item });
                 choice
             }
             Keep::Both(kept) => {
@@ -73,31 +74,31 @@ impl<T: TablesMut> Replay<'_, T> {
                 "both".to_owned()
             }
         };
-        match node.entry.has_version() || node.entry.is_conflicted() {
-            true => self.store(Some(&old), &node),
+        match stored.entry.has_version() || stored.entry.is_conflicted() {
+            true => self.store(Some(&old), &stored),
             false => self.discard(op, &old),
         }
-        let detail = format!("{}: kept {choice}", self.path(&node.entry));
+        let detail = format!("{}: kept {choice}", self.path(&stored.entry));
         self.audit(&op.caller.author, "resolve", detail);
-        Ok(Verdict::Committed { file: node.entry.id })
+        Ok(Verdict::Committed { file: stored.entry.id })
     }
 
     fn keep_beside(
         &mut self,
         op: &Op,
-        node: &Node,
+        stored: &Stored,
         covered: &[Side],
         kept: &[KeptSide],
     ) -> Result<(), Refusal> {
         let ids: BTreeSet<_> = kept.iter().map(|kept| kept.file).collect();
-        let is_new = |&id| id != FileId::ROOT && self.tables.node(id).is_none();
+        let is_new = |&id| id != FileId::ROOT && self.tables.stored(id).is_none();
         if kept.len() > covered.len() || ids.len() < kept.len() || !ids.iter().all(is_new) {
             return Err(invalid("each side that is kept needs one new file id"));
         }
-        let items = kept.iter().map(|kept| self.side_item(node, covered, kept.side));
+        let items = kept.iter().map(|kept| self.side_item(stored, covered, kept.side));
         for (item, kept) in items.collect::<Result<Vec<_>, _>>()?.into_iter().zip(kept) {
             if item.content.is_some() {
-                let folder = node.entry.parent;
+                let folder = stored.entry.parent;
                 let mut copy = self.blank(op, kept.file, Place { folder, name: kept.name.clone() });
                 self.add_version(&mut copy, Version { kind: VersionKind::Saved, ..item });
                 self.settle(op, None, &mut copy, folder);
@@ -113,7 +114,7 @@ impl<T: TablesMut> Replay<'_, T> {
         version: u64,
         base: Option<OpId>,
     ) -> Result<Verdict, Refusal> {
-        let old = self.tables.node(file).ok_or(Refusal::NotFound)?;
+        let old = self.tables.stored(file).ok_or(Refusal::NotFound)?;
         let (id, is_folder) = (old.entry.id, old.entry.is_folder());
         let site = self.site_of(&old);
         op.caller.require(Access::Viewer, self.project(&old.entry))?;
@@ -138,14 +139,14 @@ impl<T: TablesMut> Replay<'_, T> {
         }
 
         let folder = self.revive_quietly(op, &site);
-        let mut node = old.clone();
+        let mut stored = old.clone();
         let item = self.item(op, VersionKind::Restored(version), item.content, &item.attributes);
-        self.add_version(&mut node, item);
+        self.add_version(&mut stored, item);
         match old.is_live() {
-            true => self.store(Some(&old), &node),
-            false => self.settle(op, Some(&old), &mut node, folder),
+            true => self.store(Some(&old), &stored),
+            false => self.settle(op, Some(&old), &mut stored, folder),
         }
-        let detail = format!("{}: version {version}", self.path(&node.entry));
+        let detail = format!("{}: version {version}", self.path(&stored.entry));
         self.audit(&op.caller.author, "restore", detail);
         Ok(Verdict::Committed { file: id })
     }

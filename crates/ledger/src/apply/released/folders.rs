@@ -2,7 +2,7 @@
 
 use super::{Op, Replay, Site, Stop, invalid};
 use crate::limits::MAX_FOLDER_DEPTH;
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{
     Access, Attributes, Content, FileId, Hold, NoticeKind, Place, TablesMut, Verdict, VersionKind,
 };
@@ -11,10 +11,10 @@ impl<T: TablesMut> Replay<'_, T> {
     /// Brings the site's folders back from the trash, and tells this author and their deleters.
     pub(super) fn revive(&mut self, op: &Op, site: &Site) -> FileId {
         for old in &site.trashed {
-            let node = self.revive_folder(op, site, old);
+            let stored = self.revive_folder(op, site, old);
             if let Some(deletion) = &old.deleted {
                 let users = [&*op.caller.author.user, &deletion.author.user];
-                self.notify(&op.caller.author, &users, &node.entry, NoticeKind::FolderKept);
+                self.notify(&op.caller.author, &users, &stored.entry, NoticeKind::FolderKept);
             }
         }
         site.folder()
@@ -28,15 +28,15 @@ impl<T: TablesMut> Replay<'_, T> {
         site.folder()
     }
 
-    fn revive_folder(&mut self, op: &Op, site: &Site, old: &Node) -> Node {
+    fn revive_folder(&mut self, op: &Op, site: &Site, old: &Stored) -> Stored {
         let above = site.ancestors.iter().take_while(|&&id| id != old.entry.id).last();
-        let mut node = old.clone();
+        let mut stored = old.clone();
         let kind = VersionKind::Restored(old.entry.version);
         let item = self.item(op, kind, Some(Content::Folder), &old.entry.attributes);
-        self.add_version(&mut node, item);
-        self.settle(op, Some(old), &mut node, above.copied().unwrap_or(FileId::ROOT));
-        self.revived.push(node.entry.id);
-        node
+        self.add_version(&mut stored, item);
+        self.settle(op, Some(old), &mut stored, above.copied().unwrap_or(FileId::ROOT));
+        self.revived.push(stored.entry.id);
+        stored
     }
 
     pub(super) fn make_folder(
@@ -49,7 +49,7 @@ impl<T: TablesMut> Replay<'_, T> {
         if id == FileId::ROOT || !attributes.is_within_limits() {
             return Err(invalid("the folder's id or attributes are not allowed").into());
         }
-        if let Some(known) = self.tables.node(id) {
+        if let Some(known) = self.tables.stored(id) {
             return Ok(Verdict::Committed { file: known.entry.id });
         }
         let site = self.site(place.folder)?;
@@ -71,10 +71,10 @@ impl<T: TablesMut> Replay<'_, T> {
             return Ok(Verdict::Committed { file: twin.entry.id });
         }
         let folder = self.revive(op, &site);
-        let mut node = self.blank(op, id, place.clone());
+        let mut stored = self.blank(op, id, place.clone());
         let item = self.item(op, VersionKind::Saved, Some(Content::Folder), attributes);
-        self.add_version(&mut node, item);
-        self.settle(op, None, &mut node, folder);
+        self.add_version(&mut stored, item);
+        self.settle(op, None, &mut stored, folder);
         Ok(Verdict::Committed { file: id })
     }
 }

@@ -6,12 +6,12 @@
 
 mod conflicts;
 mod folders;
-mod nodes;
 mod operation;
 mod predecessors;
 mod rename;
 mod reservations;
 mod save;
+mod storing;
 mod submit;
 mod tables;
 mod upgrade;

@@ -10,7 +10,7 @@ use super::tables::{Departed, ReleasedTree, successor_key};
 use super::{Op, Replay, Stop};
 use crate::limits::MAX_SIDES;
 use crate::rows::{Rows, RowsMut};
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{
     Access, ConflictReason, Content, FileId, Hold, Name, Place, Rules, SaveKind, TablesMut,
     Verdict, Version, keys,
@@ -43,25 +43,27 @@ impl<T: TablesMut> Replay<'_, T> {
         let folder = predecessor.folder.filter(|_| self.rules >= Rules::Third);
         // A colleague's slow save there is a file that the author may never have heard of.
         let last_there = folder.and_then(|folder| {
-            let live = self.tables.child(folder, name).map(|node| node.entry.id);
+            let live = self.tables.child(folder, name).map(|stored| stored.entry.id);
             live.or_else(|| Some(self.tables.released_departed(folder, name)?.file()))
         });
         let file = last_there.unwrap_or(predecessor.file);
         let target = self.tables.target(file);
         // If its move met another file, what that one held was never at this name.
-        let node = if self.rules >= Rules::Third { self.tables.node(file) } else { target.clone() };
-        let unseen = node.as_ref().filter(|node| {
-            let mut since = (self.tables.history_backwards(node))
+        let stored =
+            if self.rules >= Rules::Third { self.tables.stored(file) } else { target.clone() };
+        let unseen = stored.as_ref().filter(|stored| {
+            let mut since = (self.tables.history_backwards(stored))
                 .filter(|item| item.kind.took_effect() && item.content.is_some())
                 .take_while(|item| item.op != predecessor.base);
-            !node.entry.is_folder()
-                && node.entry.content != *successor
+            !stored.entry.is_folder()
+                && stored.entry.content != *successor
                 && since.any(|item| item.author.machine != op.caller.author.machine)
         });
         Succession {
-            unseen: unseen.and_then(|node| self.brought_back_for(op, node, node.entry.version)),
-            predecessor: node.map(|node| node.entry.id),
-            addressed_as: target.map(|node| node.entry.id),
+            unseen: unseen
+                .and_then(|stored| self.brought_back_for(op, stored, stored.entry.version)),
+            predecessor: stored.map(|stored| stored.entry.id),
+            addressed_as: target.map(|stored| stored.entry.id),
             is_in_replaced_folder: folder.is_some(),
         }
     }
@@ -82,9 +84,9 @@ impl<T: TablesMut> Replay<'_, T> {
     pub(super) fn require_room_for_succession(
         &self,
         succession: &Succession,
-        node: &Node,
+        stored: &Stored,
     ) -> Result<(), Hold> {
-        let is_full = node.entry.sides.len() + 2 > MAX_SIDES && self.rules >= Rules::Third;
+        let is_full = stored.entry.sides.len() + 2 > MAX_SIDES && self.rules >= Rules::Third;
         if is_full && succession.unseen.is_some() { Err(Hold::TooManySides) } else { Ok(()) }
     }
 
@@ -104,28 +106,28 @@ impl<T: TablesMut> Replay<'_, T> {
             self.step.tables.put_row(&successor_key(old), &file);
         }
         let unseen = succession.unseen.filter(|_| is_third);
-        match unseen.and_then(|it| Some((it, self.tables.node(file)?))) {
-            Some((unseen, node)) if !self.has_had(&node, &unseen) => {
-                self.add_side(op, &node, None, unseen, ConflictReason::OutdatedBase)
+        match unseen.and_then(|it| Some((it, self.tables.stored(file)?))) {
+            Some((unseen, stored)) if !self.has_had(&stored, &unseen) => {
+                self.add_side(op, &stored, None, unseen, ConflictReason::OutdatedBase)
             }
             _ => verdict,
         }
     }
 
-    fn has_had(&self, node: &Node, item: &Version) -> bool {
-        item.content.as_ref() == Some(&node.entry.content)
-            || self.tables.version_made_by(node, item.op).is_some()
+    fn has_had(&self, stored: &Stored, item: &Version) -> bool {
+        item.content.as_ref() == Some(&stored.entry.content)
+            || self.tables.version_made_by(stored, item.op).is_some()
     }
 
     /// The file's last content, as a history item that still names its author and operation.
-    pub(super) fn brought_back(&self, node: &Node) -> Option<Version> {
-        self.tables.version(node.entry.id, node.entry.version).map(shown_again)
+    pub(super) fn brought_back(&self, stored: &Stored) -> Option<Version> {
+        self.tables.version(stored.entry.id, stored.entry.version).map(shown_again)
     }
 
     /// Content goes from one file to another only for someone who may read it where it is.
-    fn brought_back_for(&mut self, op: &Op, node: &Node, number: u64) -> Option<Version> {
-        let is_visible = op.caller.may(Access::Viewer, self.project(&node.entry));
-        self.tables.version(node.entry.id, number).filter(|_| is_visible).map(shown_again)
+    fn brought_back_for(&mut self, op: &Op, stored: &Stored, number: u64) -> Option<Version> {
+        let is_visible = op.caller.may(Access::Viewer, self.project(&stored.entry));
+        self.tables.version(stored.entry.id, number).filter(|_| is_visible).map(shown_again)
     }
 
     /// What was last shown at `place`, if that was another file than `earlier`. A conflict that brought
@@ -139,7 +141,7 @@ impl<T: TablesMut> Replay<'_, T> {
         heir: FileId,
     ) -> Option<Version> {
         let (last, number) = match self.departed_from(place)? {
-            Departed::Showing(file, number) => (self.tables.node(file)?, number),
+            Departed::Showing(file, number) => (self.tables.stored(file)?, number),
             Departed::File(file) => {
                 self.tables.target(file).map(|it| (it.clone(), it.entry.version))?
             }
@@ -157,9 +159,9 @@ impl<T: TablesMut> Replay<'_, T> {
     pub(super) fn note_shown(&mut self, file: FileId, place: &Place) {
         if self.rules >= Rules::Third
             && self.departed_from(place).is_some_and(|it| it.file() == file)
-            && let (Ok(site), Some(node)) = (self.site(place.folder), self.tables.node(file))
+            && let (Ok(site), Some(stored)) = (self.site(place.folder), self.tables.stored(file))
         {
-            let row = Departed::Showing(file, node.entry.version);
+            let row = Departed::Showing(file, stored.entry.version);
             self.step.tables.put_row(&keys::departed(site.folder(), &place.name), &row);
         }
     }
@@ -173,7 +175,7 @@ impl<T: TablesMut> Replay<'_, T> {
 
     /// The file that has taken `old`'s place where the save's program opened it, or failing that
     /// the one that was last to leave there. A deleted file's save is not sent after a renamed one.
-    pub(super) fn successor_for(&mut self, save: &Save, old: &Node) -> Option<Node> {
+    pub(super) fn successor_for(&mut self, save: &Save, old: &Stored) -> Option<Stored> {
         let place = save.known_as();
         let has_stayed = old.is_live() && old.entry.place() == *place;
         if has_stayed || save.kind != SaveKind::Ordinary {
@@ -222,10 +224,10 @@ impl<T: TablesMut> Replay<'_, T> {
             Some(own) => {
                 let last = is_there
                     .then(|| self.contested_content(op, &succession, &entry.place(), entry.id));
-                let mut node = old.clone();
-                self.add_version(&mut node, last.flatten().unwrap_or(unseen));
-                self.store(Some(&old), &node);
-                self.add_side(op, &node, None, own, reason)
+                let mut stored = old.clone();
+                self.add_version(&mut stored, last.flatten().unwrap_or(unseen));
+                self.store(Some(&old), &stored);
+                self.add_side(op, &stored, None, own, reason)
             }
         };
         Ok(self.conclude(op, succession, verdict))

@@ -2,7 +2,7 @@
 
 use super::tables::{ReleasedTree, name_key};
 use super::{Op, Replay, Site, Stop};
-use crate::tree::Node;
+use crate::tree::Stored;
 use crate::{
     Access, FileId, Hold, Name, NoticeKind, Place, Refusal, TablesMut, Verdict, Version,
     VersionKind,
@@ -16,11 +16,11 @@ impl<T: TablesMut> Replay<'_, T> {
         from: &Place,
         to: &Place,
     ) -> Result<Verdict, Stop> {
-        let node = self.tables.target(file).ok_or(Refusal::NotFound)?;
-        let result = self.try_rename(op, &node, from, to);
+        let stored = self.tables.target(file).ok_or(Refusal::NotFound)?;
+        let result = self.try_rename(op, &stored, from, to);
         if let Err(Stop::Refused(refusal)) = &result {
             let (author, kind) = (&op.caller.author, NoticeKind::NotMoved(refusal.clone()));
-            self.notify(author, &[&author.user], &node.entry, kind);
+            self.notify(author, &[&author.user], &stored.entry, kind);
         }
         result
     }
@@ -28,7 +28,7 @@ impl<T: TablesMut> Replay<'_, T> {
     fn try_rename(
         &mut self,
         op: &Op,
-        old: &Node,
+        old: &Stored,
         from: &Place,
         to: &Place,
     ) -> Result<Verdict, Stop> {
@@ -61,10 +61,10 @@ impl<T: TablesMut> Replay<'_, T> {
             }
             Some(other) => self.merge_into(op, old, &other),
             None => {
-                let mut node = old.clone();
-                node.entry.parent = self.revive(op, &site);
-                node.entry.name = to.name.clone();
-                self.store(Some(old), &node);
+                let mut stored = old.clone();
+                stored.entry.parent = self.revive(op, &site);
+                stored.entry.name = to.name.clone();
+                self.store(Some(old), &stored);
                 Ok(Verdict::Committed { file: entry.id })
             }
         }
@@ -75,16 +75,16 @@ impl<T: TablesMut> Replay<'_, T> {
     fn require_movable(
         &mut self,
         op: &Op,
-        node: &Node,
+        stored: &Stored,
         site: &Site,
         name: &Name,
     ) -> Result<(), Stop> {
-        let (id, caller) = (node.entry.id, op.caller);
-        let leaving = self.require_unreserved_file(caller, &node.entry).err();
+        let (id, caller) = (stored.entry.id, op.caller);
+        let leaving = self.require_unreserved_file(caller, &stored.entry).err();
         let entering = self
             .reservations_over(site.ancestors.iter().copied())
             .chain(self.vacated_reservation(site.folder(), name))
-            .chain(self.reservations_through(site.folder(), name, &node.entry))
+            .chain(self.reservations_through(site.folder(), name, &stored.entry))
             .last();
         if let Some(reservation) = leaving {
             return Err(match entering {
@@ -105,7 +105,7 @@ impl<T: TablesMut> Replay<'_, T> {
     }
 
     /// Two people gave different files one name, which is the same as both creating it.
-    fn merge_into(&mut self, op: &Op, source: &Node, other: &Node) -> Result<Verdict, Stop> {
+    fn merge_into(&mut self, op: &Op, source: &Stored, other: &Stored) -> Result<Verdict, Stop> {
         self.require_unreserved_file(op.caller, &other.entry).map_err(Hold::Reserved)?;
         self.require_room_for_side(op, other, None)?;
         let (content, attributes) = (source.entry.content.clone(), source.entry.attributes.clone());

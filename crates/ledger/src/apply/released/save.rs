@@ -9,7 +9,7 @@ use super::tables::{ReleasedTree, name_key};
 use super::{Op, Replay, Site, Stop, invalid};
 use crate::access::Caller;
 use crate::limits::MAX_SYMLINK_BYTES;
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{
     Access, AttributePatch, Attributes, ConflictReason, Content, FileId, Hold, NoticeKind, OpId,
     Place, Refusal, Rules, SaveKind, Side, TablesMut, Verdict, Version, VersionKind,
@@ -24,17 +24,17 @@ impl<T: TablesMut> Replay<'_, T> {
     ) -> Result<Verdict, Stop> {
         let own = self.tables.target(save.file);
         validate(save, own.as_ref())?;
-        let own = own.map(|node| self.successor_for(save, &node).unwrap_or(node));
+        let own = own.map(|stored| self.successor_for(save, &stored).unwrap_or(stored));
         let (site, place) = match &own {
-            Some(node) if !self.comes_back_elsewhere(op, save, node) => {
-                (self.site_of(node), node.entry.place())
+            Some(stored) if !self.comes_back_elsewhere(op, save, stored) => {
+                (self.site_of(stored), stored.entry.place())
             }
             Some(_) => (self.site(save.known_as().folder)?, save.known_as().clone()),
             None => (self.site(save.place.folder)?, save.place.clone()),
         };
         let name = &place.name;
         let occupant = match &own {
-            Some(node) if node.is_live() => Some(node.clone()),
+            Some(stored) if stored.is_live() => Some(stored.clone()),
             _ => self.occupant(&site, name),
         };
         if !op.caller.may(Access::Editor, site.project(save.file, false)) {
@@ -47,26 +47,26 @@ impl<T: TablesMut> Replay<'_, T> {
             return Err(Refusal::NameTaken.into());
         }
         // The file that the save meets: its own, or the one that has its name now.
-        let met = occupant.filter(|node| !node.entry.is_folder()).or_else(|| own.clone());
+        let met = occupant.filter(|stored| !stored.entry.is_folder()).or_else(|| own.clone());
         if save.kind == SaveKind::Backup && !is_plain(op, &site, met.as_ref(), save.base) {
             return Err(Refusal::Stale.into());
         }
         if save.kind == SaveKind::Backup && self.has_been_moved(met.as_ref(), &save.place) {
             return Err(Refusal::Moved.into());
         }
-        let file = met.as_ref().map_or(save.file, |node| node.entry.id);
+        let file = met.as_ref().map_or(save.file, |stored| stored.entry.id);
         let is_only_kept = save.kind == SaveKind::Unfinished && met.is_some();
         let is_judged =
             met.is_none() || self.rules >= Rules::Third && save.kind == SaveKind::Ordinary;
         let succession = (save.predecessor.filter(|_| is_judged))
             .map(|it| self.succession(op, it, &save.place.name, &save.content));
-        if let (Some(succession), Some(node)) = (&succession, &met) {
-            self.require_room_for_succession(succession, node)?;
+        if let (Some(succession), Some(stored)) = (&succession, &met) {
+            self.require_room_for_succession(succession, stored)?;
         }
         if !is_only_kept {
             self.require_unreserved_name(op.caller, &site.ancestors, file, name)
                 .map_err(Hold::Reserved)?;
-            met.iter().try_for_each(|node| self.require_room_for_side(op, node, save.base))?;
+            met.iter().try_for_each(|stored| self.require_room_for_side(op, stored, save.base))?;
         }
         let receipt = self.check_receipt(op.caller, save, receipt)?;
 
@@ -78,14 +78,14 @@ impl<T: TablesMut> Replay<'_, T> {
         }
         let content = Some(save.content.clone());
         let item = self.item(op, VersionKind::Saved, content, &save.attributes);
-        let has_moved = met.as_ref().is_some_and(|node| {
+        let has_moved = met.as_ref().is_some_and(|stored| {
             let known_as = save.known_as();
-            (node.entry.parent, &node.entry.name) != (known_as.folder, &known_as.name)
+            (stored.entry.parent, &stored.entry.name) != (known_as.folder, &known_as.name)
         });
         let verdict = match met {
-            Some(node) if is_only_kept => self.keep_unfinished(op, &node, item),
-            Some(node) if node.is_live() => self.save_over(op, &node, save.base, item),
-            Some(node) => self.save_over_deleted(op, &site, &place, &node, save.base, item),
+            Some(stored) if is_only_kept => self.keep_unfinished(op, &stored, item),
+            Some(stored) if stored.is_live() => self.save_over(op, &stored, save.base, item),
+            Some(stored) => self.save_over_deleted(op, &site, &place, &stored, save.base, item),
             None => self.create(op, &site, save, succession.as_ref(), item),
         };
         if has_moved && save.kind == SaveKind::Ordinary && verdict == (Verdict::Committed { file })
@@ -100,33 +100,33 @@ impl<T: TablesMut> Replay<'_, T> {
 
     /// A file that was moved and then deleted comes back where its author saved it, and not under
     /// a name that they may never have seen. A reserved one stays with its reserved name.
-    fn comes_back_elsewhere(&mut self, op: &Op, save: &Save, node: &Node) -> bool {
-        !node.is_live()
+    fn comes_back_elsewhere(&mut self, op: &Op, save: &Save, stored: &Stored) -> bool {
+        !stored.is_live()
             && self.rules >= Rules::Third
             && save.kind == SaveKind::Ordinary
-            && !self.is_at(node, save.known_as())
-            && op.caller.may(Access::Editor, self.project(&node.entry))
-            && self.reservations_within(node.entry.id).is_empty()
+            && !self.is_at(stored, save.known_as())
+            && op.caller.may(Access::Editor, self.project(&stored.entry))
+            && self.reservations_within(stored.entry.id).is_empty()
     }
 
     /// Removing a backup must not follow the id to a file that has got its own name back.
-    fn is_back_elsewhere(&mut self, node: &Node, base: Option<OpId>, from: &Place) -> bool {
+    fn is_back_elsewhere(&mut self, stored: &Stored, base: Option<OpId>, from: &Place) -> bool {
         self.rules >= Rules::Third
-            && !self.is_at(node, from)
-            && (self.tables.history_backwards(node))
+            && !self.is_at(stored, from)
+            && (self.tables.history_backwards(stored))
                 .skip_while(|it| it.kind != VersionKind::Deleted)
                 .any(|it| Some(it.op) == base)
     }
 
     /// Someone who has given an old backup another name means to keep it.
-    fn has_been_moved(&mut self, node: Option<&Node>, seen_at: &Place) -> bool {
-        let Some(node) = node.filter(|_| self.rules >= Rules::Second) else { return false };
-        !self.is_at(node, seen_at)
+    fn has_been_moved(&mut self, stored: Option<&Stored>, seen_at: &Place) -> bool {
+        let Some(stored) = stored.filter(|_| self.rules >= Rules::Second) else { return false };
+        !self.is_at(stored, seen_at)
     }
 
-    pub(super) fn is_at(&mut self, node: &Node, place: &Place) -> bool {
-        name_key(&place.name) == name_key(&node.entry.name)
-            && self.site(place.folder).is_ok_and(|it| it.folder() == self.site_of(node).folder())
+    pub(super) fn is_at(&mut self, stored: &Stored, place: &Place) -> bool {
+        name_key(&place.name) == name_key(&stored.entry.name)
+            && self.site(place.folder).is_ok_and(|it| it.folder() == self.site_of(stored).folder())
     }
 
     fn create(
@@ -138,7 +138,7 @@ impl<T: TablesMut> Replay<'_, T> {
         item: Version,
     ) -> Verdict {
         let folder = self.revive(op, site);
-        let mut node = self.blank(op, save.file, save.place.clone());
+        let mut stored = self.blank(op, save.file, save.place.clone());
         let earlier =
             succession.and_then(|it| self.contested_content(op, it, &save.place, save.file));
         let reason = match op.is_late {
@@ -147,11 +147,11 @@ impl<T: TablesMut> Replay<'_, T> {
         };
         let is_version = reason.is_none() || self.rules == Rules::First;
         if let Some(first) = earlier.or_else(|| is_version.then(|| item.clone())) {
-            self.add_version(&mut node, first);
+            self.add_version(&mut stored, first);
         }
-        self.settle(op, None, &mut node, folder);
+        self.settle(op, None, &mut stored, folder);
         match reason {
-            Some(reason) => self.add_side(op, &node, None, item, reason),
+            Some(reason) => self.add_side(op, &stored, None, item, reason),
             None => Verdict::Committed { file: save.file },
         }
     }
@@ -159,7 +159,7 @@ impl<T: TablesMut> Replay<'_, T> {
     pub(super) fn save_over(
         &mut self,
         op: &Op,
-        old: &Node,
+        old: &Stored,
         base: Option<OpId>,
         item: Version,
     ) -> Verdict {
@@ -177,10 +177,10 @@ impl<T: TablesMut> Replay<'_, T> {
         if let Some(reason) = objection(op, old, base, outdated) {
             return self.add_side(op, old, base, item, reason);
         }
-        let mut node = old.clone();
-        self.add_version(&mut node, item);
-        self.store(Some(old), &node);
-        Verdict::Committed { file: node.entry.id }
+        let mut stored = old.clone();
+        self.add_version(&mut stored, item);
+        self.store(Some(old), &stored);
+        Verdict::Committed { file: stored.entry.id }
     }
 
     /// Ends as if the save had come first and the delete second, so the order does not matter.
@@ -189,26 +189,26 @@ impl<T: TablesMut> Replay<'_, T> {
         op: &Op,
         site: &Site,
         place: &Place,
-        old: &Node,
+        old: &Stored,
         base: Option<OpId>,
         item: Version,
     ) -> Verdict {
         let folder = self.revive(op, site);
-        let mut node = old.clone();
-        node.entry.name = place.name.clone();
-        let deletion = node.deleted.take().expect("the file is in the trash");
+        let mut stored = old.clone();
+        stored.entry.name = place.name.clone();
+        let deletion = stored.deleted.take().expect("the file is in the trash");
         let saw_deletion = base.is_none_or(|base| base == deletion.op);
         let is_current = !op.is_late && (saw_deletion || base == Some(old.entry.made_by));
         if is_current {
-            self.add_version(&mut node, item.clone());
+            self.add_version(&mut stored, item.clone());
         } else if let Some(later) = self.shown_since(op, old.entry.id, place, old.entry.id) {
-            self.add_version(&mut node, later);
+            self.add_version(&mut stored, later);
         } else if let Some(last) = self.brought_back(old) {
-            self.record(&mut node, last);
+            self.record(&mut stored, last);
         }
         let reason = ConflictReason::EditedAndDeleted;
         if !saw_deletion {
-            node.entry.sides.push(Side {
+            stored.entry.sides.push(Side {
                 op: deletion.op,
                 version: deletion.version,
                 content: None,
@@ -219,28 +219,28 @@ impl<T: TablesMut> Replay<'_, T> {
                 saved: crate::Time::ZERO,
             });
         }
-        self.settle(op, Some(old), &mut node, folder);
+        self.settle(op, Some(old), &mut stored, folder);
         if !saw_deletion {
             let users = [&*op.caller.author.user, &deletion.author.user];
-            self.notify(&op.caller.author, &users, &node.entry, NoticeKind::Conflict(reason));
+            self.notify(&op.caller.author, &users, &stored.entry, NoticeKind::Conflict(reason));
         }
         match (is_current, saw_deletion) {
-            (true, true) => Verdict::Committed { file: node.entry.id },
-            (true, false) => Verdict::Conflict { file: node.entry.id, reason },
+            (true, true) => Verdict::Committed { file: stored.entry.id },
+            (true, false) => Verdict::Conflict { file: stored.entry.id, reason },
             (false, _) => {
                 let reason = if op.is_late { ConflictReason::ReservationEnded } else { reason };
-                self.add_side(op, &node, None, item, reason)
+                self.add_side(op, &stored, None, item, reason)
             }
         }
     }
 
-    fn keep_unfinished(&mut self, op: &Op, old: &Node, item: Version) -> Verdict {
-        let (mut node, author) = (old.clone(), &op.caller.author);
+    fn keep_unfinished(&mut self, op: &Op, old: &Stored, item: Version) -> Verdict {
+        let (mut stored, author) = (old.clone(), &op.caller.author);
         let item = Version { kind: VersionKind::Unfinished, ..item };
-        let version = self.record(&mut node, item).number;
-        self.store(Some(old), &node);
-        self.notify(author, &[&author.user], &node.entry, NoticeKind::Unfinished { version });
-        Verdict::Kept { file: node.entry.id, version }
+        let version = self.record(&mut stored, item).number;
+        self.store(Some(old), &stored);
+        self.notify(author, &[&author.user], &stored.entry, NoticeKind::Unfinished { version });
+        Verdict::Kept { file: stored.entry.id, version }
     }
 
     pub(super) fn delete(
@@ -250,28 +250,28 @@ impl<T: TablesMut> Replay<'_, T> {
         base: Option<OpId>,
         from: Option<&Place>,
     ) -> Result<Verdict, Stop> {
-        let node = self.tables.target(file).ok_or(Refusal::NotFound)?;
-        op.caller.require(Access::Editor, self.project(&node.entry))?;
-        if node.is_live() {
-            self.require_unreserved_file(op.caller, &node.entry).map_err(Hold::Reserved)?;
-            if node.entry.is_folder() {
-                return self.trash_folder(op, &node, None);
+        let stored = self.tables.target(file).ok_or(Refusal::NotFound)?;
+        op.caller.require(Access::Editor, self.project(&stored.entry))?;
+        if stored.is_live() {
+            self.require_unreserved_file(op.caller, &stored.entry).map_err(Hold::Reserved)?;
+            if stored.entry.is_folder() {
+                return self.trash_folder(op, &stored, None);
             }
-            if from.is_some_and(|from| self.is_back_elsewhere(&node, base, from)) {
+            if from.is_some_and(|from| self.is_back_elsewhere(&stored, base, from)) {
                 return Err(Refusal::Moved.into());
             }
-            if is_last_content(op, &node, base) {
-                self.discard(op, &node);
-                return Ok(Verdict::Committed { file: node.entry.id });
+            if is_last_content(op, &stored, base) {
+                self.discard(op, &stored);
+                return Ok(Verdict::Committed { file: stored.entry.id });
             }
-            if let Some(reason) = objection(op, &node, base, ConflictReason::EditedAndDeleted) {
-                self.require_room_for_side(op, &node, base)?;
+            if let Some(reason) = objection(op, &stored, base, ConflictReason::EditedAndDeleted) {
+                self.require_room_for_side(op, &stored, base)?;
                 let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());
-                return Ok(self.add_side(op, &node, base, item, reason));
+                return Ok(self.add_side(op, &stored, base, item, reason));
             }
-            self.trash(op, &node, None);
+            self.trash(op, &stored, None);
         }
-        Ok(Verdict::Committed { file: node.entry.id })
+        Ok(Verdict::Committed { file: stored.entry.id })
     }
 
     pub(super) fn set_attributes(
@@ -293,8 +293,8 @@ impl<T: TablesMut> Replay<'_, T> {
         save: &Save,
         receipt: Option<&'r Receipt>,
     ) -> Result<Option<&'r Receipt>, Hold> {
-        let base = self.tables.node(save.file).zip(save.base);
-        let base = base.and_then(|(node, op)| self.tables.version_made_by(&node, op));
+        let base = self.tables.stored(save.file).zip(save.base);
+        let base = base.and_then(|(stored, op)| self.tables.version_made_by(&stored, op));
         let is_inherited = base.is_some_and(|it| it.content.as_ref() == Some(&save.content));
         match receipt.filter(|receipt| self.is_sound(caller, receipt)) {
             _ if save.content.blocks().is_none() => Ok(None),
@@ -307,31 +307,31 @@ impl<T: TablesMut> Replay<'_, T> {
 /// Why a change on `base` may not replace the file's content. No version is made in a conflict.
 fn objection(
     op: &Op,
-    node: &Node,
+    stored: &Stored,
     base: Option<OpId>,
     outdated: ConflictReason,
 ) -> Option<ConflictReason> {
     if op.is_late {
         Some(ConflictReason::ReservationEnded)
-    } else if base != Some(node.entry.made_by) {
+    } else if base != Some(stored.entry.made_by) {
         Some(outdated)
     } else {
-        node.entry.is_conflicted().then_some(ConflictReason::AlreadyConflicted)
+        stored.entry.is_conflicted().then_some(ConflictReason::AlreadyConflicted)
     }
 }
 
 /// Whether a save would commit without a conflict, and without bringing anything back unasked.
-fn is_plain(op: &Op, site: &Site, met: Option<&Node>, base: Option<OpId>) -> bool {
+fn is_plain(op: &Op, site: &Site, met: Option<&Stored>, base: Option<OpId>) -> bool {
     let is_current = match met {
-        Some(Node { deleted: Some(deletion), .. }) => base.is_none_or(|base| base == deletion.op),
-        Some(node) => objection(op, node, base, ConflictReason::OutdatedBase).is_none(),
+        Some(Stored { deleted: Some(deletion), .. }) => base.is_none_or(|base| base == deletion.op),
+        Some(stored) => objection(op, stored, base, ConflictReason::OutdatedBase).is_none(),
         None => true,
     };
     is_current && site.is_live() && !op.is_late
 }
 
-fn validate(save: &Save, own: Option<&Node>) -> Result<(), Refusal> {
-    let is_folder = save.file == FileId::ROOT || own.is_some_and(|node| node.entry.is_folder());
+fn validate(save: &Save, own: Option<&Stored>) -> Result<(), Refusal> {
+    let is_folder = save.file == FileId::ROOT || own.is_some_and(|stored| stored.entry.is_folder());
     match &save.content {
         content if is_folder || *content == Content::Folder => {
             Err(invalid("a folder cannot be saved"))

@@ -121,6 +121,6 @@ impl<T: TablesMut> Replay<'_, T> {
 
     /// The file that `id` was merged into, if it was.
     pub(super) fn led(&self, id: FileId) -> FileId {
-        self.tables.target(id).map_or(id, |node| node.entry.id)
+        self.tables.target(id).map_or(id, |stored| stored.entry.id)
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::rows::Rows;
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{FileId, Name, NameKey, Rules, Tables, TablesMut, Visitor, keys};
 
 /// A key's letter and folder id, which a name then follows.
@@ -81,13 +81,13 @@ impl Departed {
 }
 
 pub trait ReleasedTree: Tree {
-    /// As [`Tree::node`], and on to the file that it was merged into, if it was.
-    fn target(&self, id: FileId) -> Option<Node> {
-        let mut node = self.node(id)?;
-        while let Some(next) = node.merged_into {
-            node = self.node(next)?;
+    /// As [`Tree::stored file`], and on to the file that it was merged into, if it was.
+    fn target(&self, id: FileId) -> Option<Stored> {
+        let mut stored = self.stored(id)?;
+        while let Some(next) = stored.merged_into {
+            stored = self.stored(next)?;
         }
-        Some(node)
+        Some(stored)
     }
 
     fn released_departed(&self, folder: FileId, name: &Name) -> Option<Departed> {

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use super::super::reservations::index_keys;
 use super::tables::{BEFORE_NAME_BYTES, released_key};
 use crate::rows::{Rows, RowsMut, decode};
-use crate::tree::{Node, Tree};
+use crate::tree::{Stored, Tree};
 use crate::{Reservation, Tables, TablesMut, keys};
 
 pub fn is_upgraded(tables: &impl Tables) -> bool {
@@ -20,11 +20,11 @@ pub fn upgrade(tables: &mut impl TablesMut) {
     }
     tables.put_row(keys::HEAD, &head);
     for (key, row) in rows_with_foreign_names(tables, b"c") {
-        let entry = decode::<Node>(&row).entry;
+        let entry = decode::<Stored>(&row).entry;
         rekey(tables, &key, keys::child(entry.parent, &entry.name));
     }
     for (key, row) in rows_with_foreign_names(tables, b"t") {
-        if let Some(Node { entry, .. }) = tables.node(decode(&row)) {
+        if let Some(Stored { entry, .. }) = tables.stored(decode(&row)) {
             rekey(tables, &key, keys::trash(entry.parent, &entry.name, entry.id));
         }
     }

@@ -57,7 +57,8 @@ impl Waiting {
         needs.extend(folders(&needs).into_iter().map(Claim::File));
         match operation.change {
             Change::Delete { file, .. } | Change::Rename { file, .. } => {
-                needs.push(Claim::Below(tables.target(file).map_or(file, |node| node.entry.id)));
+                needs
+                    .push(Claim::Below(tables.target(file).map_or(file, |stored| stored.entry.id)));
             }
             Change::Release { reservation } => needs.push(Claim::Reservation(reservation)),
             _ => {}
@@ -69,7 +70,7 @@ impl Waiting {
 fn claims(tables: &impl Tables, change: &Change) -> Vec<Claim> {
     let mut claims = Vec::new();
     for (file, place) in subjects(change) {
-        let current = tables.target(file).map(|node| node.entry.place());
+        let current = tables.target(file).map(|stored| stored.entry.place());
         let names = place.into_iter().chain(&current);
         claims.extend(names.map(|place| Claim::Name(place.folder, name_key(&place.name))));
         claims.push(Claim::File(file));

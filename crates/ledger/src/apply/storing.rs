@@ -3,7 +3,7 @@
 use super::{Op, Step};
 use crate::access::Caller;
 use crate::rows::{Rows, RowsMut};
-use crate::tree::{FileRow, Node, Tree};
+use crate::tree::{FileRow, Stored, Tree};
 use crate::{
     Access, Attributes, Content, Deletion, Entry, FileId, Name, NoticeKind, OpId, Place, Purpose,
     Refusal, TablesMut, Time, Totals, Version, VersionKind, keys,
@@ -16,14 +16,14 @@ impl<T: TablesMut> Step<'_, T> {
         caller: &Caller,
         id: FileId,
         access: Access,
-    ) -> Result<Node, Refusal> {
-        let node = self.tables.node(id).filter(Node::is_live).ok_or(Refusal::NotFound)?;
-        caller.require(access, self.project(&node.entry))?;
-        Ok(node)
+    ) -> Result<Stored, Refusal> {
+        let stored = self.tables.stored(id).filter(Stored::is_live).ok_or(Refusal::NotFound)?;
+        caller.require(access, self.project(&stored.entry))?;
+        Ok(stored)
     }
 
-    /// A node with no history, for [`Step::add_version`] to fill.
-    pub(super) fn blank(&self, op: &Op, id: FileId, place: Place) -> Node {
+    /// A stored file with no history, for [`Step::add_version`] to fill.
+    pub(super) fn blank(&self, op: &Op, id: FileId, place: Place) -> Stored {
         let entry = Entry {
             id,
             parent: place.folder,
@@ -38,7 +38,7 @@ impl<T: TablesMut> Step<'_, T> {
             purpose: Purpose::Edit,
             saved: Time::ZERO,
         };
-        Node { entry, history_length: 0, deleted: None, merged_into: None }
+        Stored { entry, history_length: 0, deleted: None, merged_into: None }
     }
 
     /// A history item by this operation, for [`Step::record`] to number.
@@ -64,53 +64,59 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    pub(super) fn record(&mut self, node: &mut Node, item: Version) -> Version {
-        node.history_length += 1;
-        let item = Version { number: node.history_length, committed: self.now(), ..item };
-        self.tables.put_row(&keys::history(node.entry.id, item.number), &item);
+    pub(super) fn record(&mut self, stored: &mut Stored, item: Version) -> Version {
+        stored.history_length += 1;
+        let item = Version { number: stored.history_length, committed: self.now(), ..item };
+        self.tables.put_row(&keys::history(stored.entry.id, item.number), &item);
         item
     }
 
     /// Records `item` and makes it the file's state: live with its content, or else in the trash.
-    pub(super) fn add_version(&mut self, node: &mut Node, item: Version) {
-        let item = self.record(node, item);
-        adopt(node, item);
+    pub(super) fn add_version(&mut self, stored: &mut Stored, item: Version) {
+        let item = self.record(stored, item);
+        adopt(stored, item);
     }
 
     /// Ends the conflict of a file that has no version, and trashes it with its last content.
-    pub(super) fn discard(&mut self, op: &Op, old: &Node) {
-        let mut node = old.clone();
-        node.entry.sides.clear();
+    pub(super) fn discard(&mut self, op: &Op, old: &Stored) {
+        let mut stored = old.clone();
+        stored.entry.sides.clear();
         let last = self.tables.history_backwards(old).find(|item| item.content.is_some());
-        last.into_iter().for_each(|item| adopt(&mut node, item));
+        last.into_iter().for_each(|item| adopt(&mut stored, item));
         let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());
-        self.add_version(&mut node, item);
-        self.store(Some(old), &node);
+        self.add_version(&mut stored, item);
+        self.store(Some(old), &stored);
     }
 
     /// `since` is for a folder: see [`Deletion::since`].
-    pub(super) fn trash(&mut self, op: &Op, old: &Node, since: Option<OpId>) {
-        let mut node = old.clone();
+    pub(super) fn trash(&mut self, op: &Op, old: &Stored, since: Option<OpId>) {
+        let mut stored = old.clone();
         let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());
-        self.add_version(&mut node, item);
-        node.deleted.iter_mut().for_each(|deletion| deletion.since = since);
-        self.store(Some(old), &node);
+        self.add_version(&mut stored, item);
+        stored.deleted.iter_mut().for_each(|deletion| deletion.since = since);
+        self.store(Some(old), &stored);
     }
 
-    /// Stores a node in `folder`. One that is new there takes a spare name if its own is taken.
-    pub(super) fn settle(&mut self, op: &Op, old: Option<&Node>, node: &mut Node, folder: FileId) {
-        if old.is_some_and(Node::is_live) {
-            return self.store(old, node);
+    /// Stores a stored file in `folder`. One that is new there takes a spare name if its own is taken.
+    pub(super) fn settle(
+        &mut self,
+        op: &Op,
+        old: Option<&Stored>,
+        stored: &mut Stored,
+        folder: FileId,
+    ) {
+        if old.is_some_and(Stored::is_live) {
+            return self.store(old, stored);
         }
-        let (user, wanted) = (&op.caller.author.user, node.entry.name.clone());
-        node.entry.parent = folder;
-        node.entry.name = self.free_name(op, folder, &wanted);
-        self.store(old, node);
+        let (user, wanted) = (&op.caller.author.user, stored.entry.name.clone());
+        stored.entry.parent = folder;
+        stored.entry.name = self.free_name(op, folder, &wanted);
+        self.store(old, stored);
         if old.is_some() {
-            self.follow_return(&node.entry);
+            self.follow_return(&stored.entry);
         }
-        if node.entry.name != wanted {
-            self.notify(&op.caller.author, &[user], &node.entry, NoticeKind::SpareName);
+        if stored.entry.name != wanted {
+            self.notify(&op.caller.author, &[user], &stored.entry, NoticeKind::SpareName);
         }
     }
 
@@ -135,11 +141,11 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// Replaces `old`, which must be what is stored now, with `new`.
-    pub(super) fn store(&mut self, old: Option<&Node>, new: &Node) {
+    pub(super) fn store(&mut self, old: Option<&Stored>, new: &Stored) {
         let entry = &new.entry;
         let has_moved =
             old.is_some_and(|old| old.entry.parent != entry.parent || old.entry.name != entry.name);
-        let stays = old.is_some_and(Node::is_live) && new.is_live() && !has_moved;
+        let stays = old.is_some_and(Stored::is_live) && new.is_live() && !has_moved;
         self.touch(old, new);
         self.count(old, new);
 
@@ -189,10 +195,10 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    fn count(&mut self, old: Option<&Node>, new: &Node) {
-        fn tally(totals: &mut Totals, node: &Node, change: fn(u64, u64) -> u64) {
-            let entry = &node.entry;
-            if node.is_live() {
+    fn count(&mut self, old: Option<&Stored>, new: &Stored) {
+        fn tally(totals: &mut Totals, stored: &Stored, change: fn(u64, u64) -> u64) {
+            let entry = &stored.entry;
+            if stored.is_live() {
                 totals.folders = change(totals.folders, entry.is_folder().into());
                 totals.files = change(totals.files, (!entry.is_folder()).into());
                 totals.bytes = change(totals.bytes, entry.content.size());
@@ -215,14 +221,14 @@ impl<T: TablesMut> Step<'_, T> {
 }
 
 /// Makes an item of its history the file's state.
-fn adopt(node: &mut Node, item: Version) {
+fn adopt(stored: &mut Stored, item: Version) {
     let Version { number: version, op, content, attributes, author, committed, .. } = item;
     let Some(content) = content else {
-        node.deleted = Some(Deletion { op, version, author, committed, since: None });
+        stored.deleted = Some(Deletion { op, version, author, committed, since: None });
         return;
     };
-    (node.deleted, node.merged_into) = (None, None);
-    let entry = &mut node.entry;
+    (stored.deleted, stored.merged_into) = (None, None);
+    let entry = &mut stored.entry;
     (entry.content, entry.attributes) = (content, attributes);
     (entry.version, entry.made_by) = (version, op);
     (entry.author, entry.committed) = (author, committed);

@@ -4,7 +4,7 @@ use super::tables::{Departed, ReleasedTree};
 use super::{Op, Replay};
 use crate::access::Caller;
 use crate::rows::RowsMut;
-use crate::tree::Node;
+use crate::tree::Stored;
 use crate::{Access, Attributes, FileId, NoticeKind, Refusal, Rules, TablesMut, VersionKind, keys};
 
 impl<T: TablesMut> Replay<'_, T> {
@@ -14,26 +14,26 @@ impl<T: TablesMut> Replay<'_, T> {
         caller: &Caller,
         id: FileId,
         access: Access,
-    ) -> Result<Node, Refusal> {
-        let node = self.tables.target(id).filter(Node::is_live).ok_or(Refusal::NotFound)?;
-        caller.require(access, self.project(&node.entry))?;
-        Ok(node)
+    ) -> Result<Stored, Refusal> {
+        let stored = self.tables.target(id).filter(Stored::is_live).ok_or(Refusal::NotFound)?;
+        caller.require(access, self.project(&stored.entry))?;
+        Ok(stored)
     }
 
-    pub(super) fn trash(&mut self, op: &Op, old: &Node, merged_into: Option<FileId>) {
-        let mut node = Node { merged_into, ..old.clone() };
+    pub(super) fn trash(&mut self, op: &Op, old: &Stored, merged_into: Option<FileId>) {
+        let mut stored = Stored { merged_into, ..old.clone() };
         let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());
-        self.add_version(&mut node, item);
-        self.store(Some(old), &node);
+        self.add_version(&mut stored, item);
+        self.store(Some(old), &stored);
     }
 
-    pub(super) fn store(&mut self, old: Option<&Node>, new: &Node) {
+    pub(super) fn store(&mut self, old: Option<&Stored>, new: &Stored) {
         let left = old.filter(|old| old.is_live());
         let has_moved = left.is_none_or(|old| old.entry.place() != new.entry.place());
         if has_moved {
             self.arrived.insert(new.entry.id);
         }
-        if let Some(Node { entry, .. }) = left.filter(|_| has_moved || !new.is_live())
+        if let Some(Stored { entry, .. }) = left.filter(|_| has_moved || !new.is_live())
             && entry.has_version()
             && !entry.is_folder()
             && self.rules >= Rules::Second
@@ -50,14 +50,20 @@ impl<T: TablesMut> Replay<'_, T> {
         }
     }
 
-    /// Stores a node that is new to `folder`, under a spare name if its own is taken.
-    pub(super) fn settle(&mut self, op: &Op, old: Option<&Node>, node: &mut Node, folder: FileId) {
-        let (user, wanted) = (&op.caller.author.user, node.entry.name.clone());
-        node.entry.parent = folder;
-        node.entry.name = self.free_name(op, folder, &wanted);
-        self.store(old, node);
-        if node.entry.name != wanted {
-            self.notify(&op.caller.author, &[user], &node.entry, NoticeKind::SpareName);
+    /// Stores a stored file that is new to `folder`, under a spare name if its own is taken.
+    pub(super) fn settle(
+        &mut self,
+        op: &Op,
+        old: Option<&Stored>,
+        stored: &mut Stored,
+        folder: FileId,
+    ) {
+        let (user, wanted) = (&op.caller.author.user, stored.entry.name.clone());
+        stored.entry.parent = folder;
+        stored.entry.name = self.free_name(op, folder, &wanted);
+        self.store(old, stored);
+        if stored.entry.name != wanted {
+            self.notify(&op.caller.author, &[user], &stored.entry, NoticeKind::SpareName);
         }
     }
 }

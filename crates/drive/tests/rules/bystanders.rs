@@ -1,0 +1,81 @@
+//! What one program does on a workstation must not cost another its base.
+
+use crate::support::*;
+
+const FRAME: &str = "p/shot.1001.exr";
+
+#[test]
+fn c19_a_miss_outlasts_another_programs_save_there() {
+    for bob_saves in [false, true] {
+        let (hub, mut a, mut b) = pair();
+        let editor = process();
+        assert!(a.look(&editor, "p/f").is_err());
+        a.write(&process(), "p/f", "script");
+        sync(&mut a, &mut b);
+        if bob_saves {
+            b.write(&process(), "p/f", "bob");
+            sync(&mut b, &mut a);
+            a.read(&process(), "p/f");
+        }
+        a.write(&editor, "p/f", "ann");
+        let last = hub.history("p/f").pop().unwrap();
+        assert_eq!(last, if bob_saves { "side:ann" } else { "ann" });
+    }
+}
+
+#[test]
+fn c19_a_miss_holds_against_a_colleagues_file_that_is_moved_there() {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    b.write(&process(), "p/g", "bob");
+    sync(&mut b, &mut a);
+    assert!(a.look(&editor, "p/f").is_err());
+    a.rename(&process(), "p/g", "p/f").unwrap();
+    a.write(&editor, "p/f", "ann");
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["bob", "side:ann"]);
+}
+
+#[test]
+fn c22_a_rename_onto_a_name_that_looks_temporary_is_no_backup() {
+    let (hub, mut a, mut b) = pair();
+    let (editor, mix) = (process(), "p/mix.temp.wav");
+    a.write(&editor, mix, "v1");
+    a.write(&editor, "p/take", "ann");
+    sync(&mut a, &mut b);
+    b.write(&process(), mix, "bob");
+    sync(&mut b, &mut a);
+    a.rename(&editor, "p/take", mix).unwrap();
+    a.write(&editor, "p/take", "next");
+    a.sync();
+    assert_eq!(hub.history(mix), ["v1", "bob", "side:ann"]);
+}
+
+#[test]
+fn c21_a_frame_that_is_claimed_just_after_its_deletion_is_a_placeholder() {
+    let (hub, mut a, mut b) = pair();
+    let renderer = || Caller { program: "blender".into(), ..process() };
+    a.write(&renderer(), FRAME, "old");
+    sync(&mut a, &mut b);
+    a.unlink(FRAME).unwrap();
+    let anns = renderer();
+    let claim = a.open_empty(&anns, FRAME).unwrap();
+    a.close(&anns, &claim);
+    sync(&mut a, &mut b);
+    b.write(&renderer(), FRAME, "bob");
+    sync(&mut b, &mut a);
+    a.write(&anns, FRAME, "ann");
+    assert_eq!(hub.history(FRAME), ["old", "deleted", "", "bob", "side:ann"]);
+}
+
+#[test]
+fn s2_closing_a_file_that_another_program_has_replaced_keeps_it_before_the_release() {
+    let (hub, mut a, _b) = pair_with_file();
+    let editor = process();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.save(&process(), "p/f", "other", Style::RenameOver).unwrap();
+    a.put(&opened, "ann");
+    a.flush(&editor, &opened, false);
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "other", "unfinished:ann"]);
+}
