@@ -40,7 +40,12 @@ impl Drive {
         target: Option<Target>,
     ) -> Basis {
         let target = target.filter(|it| it.purpose != Purpose::Placeholder);
-        let memory = self.bases.get(&place.spot(), &[caller.process]);
+        let mut memory = self.bases.get(&place.spot(), &[caller.process]);
+        // A miss says nothing about what this workstation has put there since.
+        memory.records.retain(|it| {
+            it.origin != Origin::Missing
+                || target.is_none_or(|target| it.base.version() != Some(target.version))
+        });
         let own = memory.of(Owner::Process(caller.process), now);
         let is_render = self.settings.is_render(&caller.program, &place.name)
             && own.is_none_or(|it| it.origin != Origin::Reading);
@@ -107,6 +112,16 @@ impl Drive {
         let mut above = self.lineage(place.folder).into_iter().filter_map(|it| self.place_of(it));
         shows_miss(memory)
             || above.any(|folder| shows_miss(&self.bases.get(&folder.spot(), &[caller.process])))
+    }
+
+    /// Whether the caller is a renderer that found this frame missing, and has not saved it yet.
+    pub(super) fn is_filling_frame(&self, now: Now, caller: &Caller, place: &Place) -> bool {
+        let own = self
+            .bases
+            .get(&place.spot(), &[caller.process])
+            .of(Owner::Process(caller.process), now);
+        self.settings.is_render(&caller.program, &place.name)
+            && own.is_some_and(|it| it.origin == Origin::Missing)
     }
 
     /// Whose bases count for a caller, in order.
@@ -282,7 +297,7 @@ impl Drive {
             memory.records.retain(|record| record.base != Base::Nothing || !is_callers(record));
             for record in &mut memory.records {
                 if record.base == Base::Nothing {
-                    record.base = Base::Unread(version);
+                    record.base = Base::Edited(version);
                 }
                 record.outlasts_file = has_loaded(record.owner, record.origin);
                 record.until_ns = None;
@@ -298,16 +313,16 @@ impl Drive {
         });
     }
 
-    /// The hub will never hear of `versions` at that name, which the caller has emptied. It has a miss
-    /// again, and any other process that had one of them is left as by a deletion.
+    /// The hub will never hear of `versions` at that name, which has been emptied. A caller that
+    /// is finished with them has a miss again, and any other process that had one keeps it.
     pub(super) fn note_withdrawn(
         &mut self,
         now: Now,
-        caller: &Caller,
+        finished: Option<&Caller>,
         spot: &Spot,
         versions: &[OpId],
     ) {
-        let family = family(caller);
+        let family = finished.map_or(Vec::new(), family);
         self.bases.update(spot, &family, |memory| {
             let had_one =
                 |it: &mut Record| it.base.version().is_some_and(|it| versions.contains(&it));

@@ -186,12 +186,20 @@ impl Drive {
             false => draft.live.authors.clone(),
         };
         let saved = Seen { at: place.clone(), version };
-        if draft.is_new() && draft.live.killed.is_some() {
+        let (is_cut_short, is_local) =
+            (draft.is_new() && draft.live.killed.is_some(), draft.is_local);
+        if is_placeholder
+            && draft.live.claims_frame
+            && let Some(removed) = self.shown_at(&place.spot())
+        {
+            self.note_emptied(now, &authors[0], &removed, true);
+        }
+        if is_cut_short {
             // Nobody will go on from half a file, such as the scratch file of a save.
             authors
                 .iter()
                 .for_each(|author| self.note_placed(author, &place.spot(), Some(version)));
-        } else if !draft.is_local {
+        } else if !is_local {
             authors.iter().for_each(|author| self.note_save(now, author, &saved, purpose));
         }
         for other in self.drafts.ids_at(&place.spot()).into_iter().filter(|it| *it != id) {

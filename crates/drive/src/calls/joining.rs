@@ -102,7 +102,7 @@ impl Drive {
         self.queue.remove(turn);
         self.note_taken_back(caller, &to.spot(), version);
         self.carry_bases(now, caller, &left, &back, false);
-        self.note_withdrawn(now, caller, from, &[version]);
+        self.note_withdrawn(now, Some(caller), from, &[version]);
         self.show_beneath(to, node);
         true
     }
@@ -124,10 +124,16 @@ impl Drive {
     }
 
     /// Takes the saves that [`Self::unsent_creation`] found out of the queue.
-    pub(super) fn withdraw(&mut self, now: Now, caller: &Caller, spot: &Spot, turns: Vec<Turn>) {
+    pub(super) fn withdraw(
+        &mut self,
+        now: Now,
+        finished: Option<&Caller>,
+        spot: &Spot,
+        turns: Vec<Turn>,
+    ) {
         let versions =
             Vec::from_iter(turns.into_iter().filter_map(|it| Some(self.queue.remove(it)?.id)));
-        self.note_withdrawn(now, caller, spot, &versions);
+        self.note_withdrawn(now, finished, spot, &versions);
     }
 }
 

@@ -144,7 +144,7 @@ impl Drive {
         id: DraftId,
         start_over: impl FnOnce(&Saved) -> bool,
     ) -> bool {
-        let newest = self.check_write(now, node).ok().and_then(|_| self.shown_as(node));
+        let newest = self.writable(now, None, node).ok();
         let Some(Shown { saved: Some(saved), attributes, .. }) = newest else { return false };
         let Some(draft) = self.drafts.all.edit_volatile(&id) else { return false };
         let version = Some(saved.version);

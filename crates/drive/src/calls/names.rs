@@ -151,7 +151,7 @@ impl Drive {
         self.detach_drafts(now, caller, shown, shown.saved.is_none() || unsent.is_some());
         self.touch(shown.place.folder, now.wall_ns);
         match unsent {
-            Some(turns) => self.withdraw(now, caller, &spot, turns),
+            Some(turns) => self.withdraw(now, Some(caller), &spot, turns),
             None => self.clear(now, caller, shown),
         }
     }

@@ -23,8 +23,13 @@ const MAX_WRITERS_PER_HANDLE: usize = 64;
 
 impl Drive {
     /// What `open_write` would say, without opening: the draft that it would share, if any.
-    pub fn check_write(&mut self, now: Now, node: NodeId) -> Result<Option<DraftId>, Stop> {
-        let shown = self.writable(now, node)?;
+    pub fn check_write(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        node: NodeId,
+    ) -> Result<Option<DraftId>, Stop> {
+        let shown = self.writable(now, Some(caller), node)?;
         Ok(self.shared_draft(&shown))
     }
 
@@ -35,7 +40,7 @@ impl Drive {
         node: NodeId,
         flags: OpenFlags,
     ) -> Result<Opened, Stop> {
-        let shown = self.writable(now, node)?;
+        let shown = self.writable(now, Some(caller), node)?;
         // The last writer's release may still be on its way. Its save is a version of its own.
         self.send_marks(now, &shown.place.spot());
         let (draft, starts_as) = match self.shared_draft(&shown) {
@@ -63,6 +68,12 @@ impl Drive {
                     || (target.purpose == Purpose::Placeholder && basis.knows_no_file());
                 Unread { basis, current: is_current.then_some(target.version) }
             });
+        // Writing into another program's new file does not make up for what was missed at its name.
+        let unread = unread.or_else(|| {
+            let basis =
+                shown.saved.is_none().then(|| self.basis(now, caller, &shown.place, None))?;
+            (!is_appending && !basis.knows_no_file()).then_some(Unread { basis, current: None })
+        });
         let handle = self.add_handle(caller, draft, unread);
         if flags.truncate {
             self.truncate_at_open(now, handle);
@@ -220,13 +231,24 @@ impl Drive {
         Some(draft)
     }
 
-    fn writable(&mut self, now: Now, node: NodeId) -> Result<Shown, Stop> {
+    pub(super) fn writable(
+        &mut self,
+        now: Now,
+        caller: Option<&Caller>,
+        node: NodeId,
+    ) -> Result<Shown, Stop> {
         self.check_not_read_only(node)?;
         let shown = self.revalidated(now, node)?;
         if shown.is_folder() {
             return Err(Errno::IsFolder.because("it is a folder"));
         }
-        self.check(now, &shown.place, Some(&shown))?;
+        // A renderer's save began when it found the frame missing, so it joins a conflict that has
+        // opened since. Refusing it would end the whole render.
+        let has_begun = self.is_conflicted(shown.file)
+            && caller.is_some_and(|it| self.is_filling_frame(now, it, &shown.place));
+        if !has_begun {
+            self.check(now, &shown.place, Some(&shown))?;
+        }
         Ok(shown)
     }
 

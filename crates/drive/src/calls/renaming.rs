@@ -173,8 +173,9 @@ impl Drive {
                 self.carry_bases(now, caller, &left, &arrived, is_backup);
             }
         }
+        let is_finished = extends(&left.at.name, &to.name);
         if let Some(turns) = unsent {
-            self.withdraw(now, caller, &left.at.spot(), turns);
+            self.withdraw(now, is_finished.then_some(caller), &left.at.spot(), turns);
             self.queue_put(now, op);
         } else if is_respelt {
             self.queue.push(op);
@@ -183,7 +184,7 @@ impl Drive {
             self.clear(now, caller, &source);
             self.queue.push(op);
         } else {
-            self.note_emptied(now, caller, &source, extends(&left.at.name, &to.name));
+            self.note_emptied(now, caller, &source, is_finished);
             self.vacate(now, op, &left.at, !is_scratch);
         }
         self.move_drafts(source.node, file, &to, Some((left.version, version)));
@@ -250,6 +251,7 @@ impl Drive {
         for id in self.drafts.ids_of(node) {
             self.drafts.relink(id, |draft| {
                 (draft.file, draft.place, draft.is_local) = (file, to.clone(), is_local);
+                draft.live.claims_frame = false;
                 // A writer that had missed the content which moved has missed its copy too.
                 let Some((old, new)) = renamed.filter(|(old, new)| old != new) else { return };
                 if draft.basis.base.version() == Some(old) {

@@ -73,7 +73,7 @@ fn s2_closing_a_file_that_another_program_has_replaced_keeps_it_before_the_relea
     let (hub, mut a, _b) = pair_with_file();
     let editor = process();
     let opened = a.open_empty(&editor, "p/f").unwrap();
-    a.save(&process(), "p/f", "other", Style::RenameOver).unwrap();
+    a.save(&process(), "p/f", "other", Style::Rsync).unwrap();
     a.put(&opened, "ann");
     a.flush(&editor, &opened, false);
     a.sync();

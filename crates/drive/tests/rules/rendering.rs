@@ -49,6 +49,24 @@ fn c20_anything_else_conflicts() {
 }
 
 #[test]
+fn c21_a_renderer_that_has_claimed_a_frame_joins_the_conflict_of_two_other_fills() {
+    let (hub, mut a, mut b) = pair();
+    let (mut c, cys) = (third(&hub), renderer());
+    let claim = c.open_empty(&cys, FRAME).unwrap();
+    c.close(&cys, &claim);
+    sync(&mut c, &mut b);
+    b.names("p");
+    b.disconnect();
+    b.write(&renderer(), FRAME, "bob");
+    a.write(&renderer(), FRAME, "ann");
+    b.connect();
+    sync(&mut b, &mut c);
+    assert!(c.open_empty(&renderer(), FRAME).is_err());
+    c.write(&cys, FRAME, "cy");
+    assert_eq!(hub.history(FRAME), ["", "ann", "side:bob", "side:cy"]);
+}
+
+#[test]
 fn c21_placeholders_yield_to_a_frame_and_fills_that_race_conflict() {
     for both_fill in [false, true] {
         let (hub, mut a, mut b) = pair();

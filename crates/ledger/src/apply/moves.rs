@@ -20,6 +20,11 @@ impl<T: TablesMut> Step<'_, T> {
         op.caller.require(Access::Viewer, start.file_project())?;
         let (stored, seen) =
             self.find_seen(&start, &from.at, from.version).ok_or(Refusal::Moved)?;
+        // A claim's rename takes no frame along, and a deleted frame's takes no claim.
+        let is_claim = |purpose| purpose == Purpose::Placeholder;
+        if is_claim(seen.purpose) != is_claim(stored.entry.purpose) {
+            return Ok(Verdict::Done);
+        }
         let result = match self.file_at(&site, &to.name) {
             Some(other) if other.entry.id != stored.entry.id => {
                 self.collide(op, from, &other, &seen)

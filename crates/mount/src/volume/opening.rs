@@ -151,7 +151,7 @@ impl Volume {
                 };
                 check_permission(sender, stat.attributes.mode, wanted_access(flags))?;
                 let is_current = Shows::last_save(&stat) == Some(shows);
-                let suits = match locked.drive.check_write(locked.now, node)? {
+                let suits = match locked.drive.check_write(locked.now, caller, node)? {
                     Some(draft) => shows == Shows::Draft(draft),
                     None => match locked.inodes.attempt(sender.thread, number) {
                         Attempt::Reopened => self.can_be_reopened(number),

@@ -408,9 +408,15 @@ impl Process {
         for bytes in record.removals[removal].shown.clone() {
             record.writings.entry((self.run.machine.id, bytes)).or_default().push(writing.clone());
         }
+        let earlier = record
+            .removals(self.run.machine.id, &to.name.key())
+            .flat_map(|it| it.shown.clone())
+            .collect();
         drop(record);
         let travelling = match motive {
-            Motive::Move => Knowledge { contents: known.contents, ..Knowledge::default() },
+            Motive::Move => {
+                Knowledge { contents: known.contents, follows: earlier, ..Knowledge::default() }
+            }
             _ => Knowledge::default(),
         };
         self.memory.borrow_mut().set(drive, to, travelling);
