@@ -38,7 +38,7 @@ impl Drive {
 
     fn turn_move_into_put(&mut self, now: Now, turn: Turn) {
         let Action::Move { from, to, .. } = self.queue.ops[&turn].action.clone() else { return };
-        let spot = to.spot();
+        let (spot, moved) = (to.spot(), self.queue.ops[&turn].file);
         let later = Vec::from_iter(self.queue.index.names.all(&spot).filter(|it| *it > turn));
         let next_save =
             later.iter().copied().find(|it| self.queue.ops[it].is_shown()).unwrap_or(Turn::MAX);
@@ -58,11 +58,13 @@ impl Drive {
         op.progress.base_as_backup = Some(Base::Nothing);
         for turn in later {
             self.queue.rewrite(turn, |later| {
-                later.file = file;
-                if let Action::Put(put) = &mut later.action
-                    && put.base.version() == Some(from.version)
-                {
-                    put.base = Base::Refilled(op.id);
+                later.file = if later.file == moved { file } else { later.file };
+                match &mut later.action {
+                    Action::Put(put) if put.base.version() == Some(from.version) => {
+                        put.base = Base::Refilled(op.id)
+                    }
+                    Action::Clear(seen) if seen.version == from.version => seen.version = op.id,
+                    _ => {}
                 }
             });
         }

@@ -57,7 +57,9 @@ impl Drive {
         // Saves at the new name can go on from a copy, but the file itself may have left again.
         let has_left = |to: &Place| {
             let mut later = self.queue.index.names.all(&to.spot()).filter(|it| *it > turn);
-            later.any(|it| self.queue.ops[&it].taken().is_some())
+            later
+                .map(|it| &self.queue.ops[&it])
+                .any(|op| op.taken().is_some() && op.filling().is_some())
         };
         let is_built_on = matches!(&op.action, Action::Move { to, .. } if has_left(to));
         let is_joinable = op.awaits_refill

@@ -170,7 +170,8 @@ impl Drive {
                 false => self.note_save(now, caller, &arrived, purpose),
             }
             if source.purpose != Purpose::Placeholder {
-                self.carry_bases(now, caller, &left, &arrived, is_backup);
+                let is_named_as_backup = is_backup && is_alike(&to.name, &left.at.name);
+                self.carry_bases(now, caller, &left, &arrived, is_named_as_backup);
             }
         }
         let is_finished = extends(&left.at.name, &to.name);

@@ -152,6 +152,13 @@ impl Drive {
             if let Some(content) = sealed.filter(|_| op.put().is_some()) {
                 drive.tasks.push_back(Task::Committed { file: landed, content });
             }
+            // A restart forgets what a moved save was sealed as, and the move must still be kept.
+            if let Action::Move { from, filling, .. } = &mut op.action
+                && let Some(entry) =
+                    drive.mirror.entry(landed).filter(|it| it.made_by == from.version)
+            {
+                filling.content = entry.content.clone().into();
+            }
             if !matches!(op.content(), Some(Content::Staged { .. })) {
                 drive.queue.remember(turn, op, now.wall());
             }

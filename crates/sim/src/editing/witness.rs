@@ -250,6 +250,18 @@ impl Process {
         let contents = only(draft.stages.last().expect("so was its first stage"));
         draft.saves.push(contents.clone());
         let standing = if draft.is_cut_short { Standing::Nameless } else { file.standing };
+        if standing == Standing::Renamed
+            && let Some(key) = self.run.key(drive, &file.at)
+        {
+            // This save takes the place of its draft's last, under a version that is not known here.
+            let record = &mut *self.world.record.borrow_mut();
+            let is_of_draft = |last: &LastSave| {
+                draft.saves.iter().any(|it| Rc::ptr_eq(it, &record.saves[last.index].contents))
+            };
+            if record.last_saves.get(&key).is_some_and(is_of_draft) {
+                record.last_saves.remove(&key);
+            }
+        }
         drop(drafts);
         if standing != Standing::InPlace {
             // What it knows of the name that it opened is no longer certain.
