@@ -191,6 +191,7 @@ impl Drive {
         if is_placeholder
             && draft.live.claims_frame
             && let Some(removed) = self.shown_at(&place.spot())
+            && removed.version() == draft.basis.base.version()
         {
             self.note_emptied(now, &authors[0], &removed, true);
         }

@@ -56,7 +56,7 @@ impl Drive {
             op.progress.not_before.map_or(op.progress.never_sent, |it| now.steady < it);
         // Saves at the new name can go on from a copy, but the file itself may have left again.
         let has_left = |to: &Place| {
-            let mut later = self.queue.index.names.all(&to.spot()).filter(|it| *it > turn);
+            let later = self.queue.index.names.all(&to.spot()).filter(|it| *it > turn);
             later
                 .map(|it| &self.queue.ops[&it])
                 .any(|op| op.taken().is_some() && op.filling().is_some())

@@ -177,9 +177,15 @@ impl Drive {
         if let Some((at, _, filling)) = op.filling()
             && known.entry.place().spot() == at.spot()
             && !known.entry.is_folder()
+// Otherwise the node may have gone on to another name, whose verdict came first.
+&& self.queue.last_at(&at.spot()).is_none()
         {
+            let former = self.nodes.file(filling.node);
             self.nodes.bind(filling.node, file);
             self.keep_apart(filling.node);
+            if let Some(former) = former {
+                self.keep_apart(self.nodes.node(former));
+            }
         }
     }
 
