@@ -30,7 +30,12 @@ The model catches each of 21 planted bugs within five calls.
 | Editions of the rules | 24 tests in the live rules | One branch, before them |
 | Bases | Two bounded lists | [All, on disk](bases-on-disk.md) |
 
-LINES
+| Lines, without tests in files of their own | 8cbe9d0 | By name |
+|---|---|---|
+| The ledger's live rules (`apply`) | 2,744 | 3,062 |
+| The rest of the ledger | 2,278 | 2,416 |
+| The drive's live code | 6,971 | 8,317 |
+| Frozen replay, and the conversion of old queues | 0 | 1,666 and 507 |
 
 The redesign was expected to remove about 600 lines, and did not. The rules for ids went, but misses, renders, placeholders,
 markers and bases on disk came with it, and the old rules stay, [frozen](frozen-replay.md), for old log entries.

@@ -225,3 +225,45 @@ Only a few of those were traced, and some will have been faults of the new check
 | `check_late_saves`: not with a time warp, `mingled`, a backup, or moved content | `check_lateness`: the first step that shows the content. Reservations are told apart by when they were granted | Stricter. Content that another rename sent is judged as that rename |
 | None | A resolve or restore takes only what was seen; an unread replacement is announced; no needless conflict; markers follow their frames | New |
 | `Order`, `Seen`, `Scopes::observe`, `check_view` | Unchanged | The same |
+
+## Converging by names
+
+On the merged rules 33 of 6,000 seeds failed. Tracing them, and then those of fresh ranges, gave these kinds.
+
+| Fault | Rule now |
+|---|---|
+| A batch taken before a hub's restore was sent after it, ahead of the changes that it was built on | A batch carries the position at which it was taken |
+| A local save cleared other processes' misses, so a colleague's later version was replaced on the user's base | The miss becomes that local version. A colleague's file that is moved there does not count |
+| Withdrawing an unsent save, or removing a file, released every process that had it | Only the program that is finished with it, and its user |
+| A rename that was a save at its target released the bases at its source | Only a scratch file named after its target does. Undoing a rename carries bases back |
+| Any rename onto a temporary-looking name passed for a backup, and lost its base | Only if the names are alike, or nothing is known there |
+| An empty frame made within two seconds of the old one's deletion was an edit | It is a deletion and a placeholder. A placeholder never follows a rename, and its rename carries no frame |
+| A placeholder that took over a deleted file's history hid the deletion from a late edit | The deletion is read from history |
+| A draft that an editor shared with a renderer was a render | Only if every writer is a renderer |
+| A write to the backup, or its removal, between a save's two steps left the name empty | They are rebased on the copy |
+| The writes to a replaced file were kept only at the release, after `close` had returned | At `close` and `fsync` |
+| **Two names showed one node, so a save went to the wrong file:** after a hub's restore, or when verdicts came out of order | Resent changes get the nodes that their names show. Only a name's last verdict binds its node |
+| A move decided after a restart was not kept for a hub's restore | It takes its content from the hub's entry |
+
+A wrong guess: noting the deletion under a placeholder from what the name showed at `close`. That could be a colleague's newer
+frame, which then became the base. It failed one seed in 250 at once.
+
+Real Blender found one more. When two machines had both filled a frame, a third that had claimed it got EBUSY and died. A renderer
+that found a frame missing now joins the conflict, like a program that already has the file open.
+
+### Each change to a checker or a program
+
+| Change | Why | Stricter, or not |
+|---|---|---|
+| A rename that ends a save is recorded as a save even if its temporary file's draft has not been released, when the bytes are equal | Most such saves went unrecorded | Stricter |
+| A `close` with nothing written since that handle's `fsync` is not a second save | It claimed the name back from another program's later save | The `fsync` is still owed |
+| A save through a renamed handle ends `check_own_save` for its own draft's previous save | That one is superseded unsent, so it never got a verdict | Looser only until the next save there; both are still owed to history |
+| `check_lateness` skips resolves and restores | Restoring an unfinished version is a person's new change, and no late save | Looser by that |
+| Content that gives way to a placeholder counts as deleted | So it is for the hub when the steps come slowly | Stricter for a late edit, which must now conflict. A program with nothing loaded may fill the name |
+| `may_refill`: appending to a placeholder counts as a miss, as reading one did | An empty creation is no content | Looser by that |
+| `may_refill`: a deletion that a resolve chose counts as a colleague's for a process that has read nothing | The same deletion, chosen on another machine, already did | Looser by that |
+| A save that followed a rename is judged by the writings at the name that it was saved at | `a/x` was mistaken for `x`, as the record has no folders | The same |
+| A conflict may show an earlier content again if that is also the name's latest | Content can come back by a rename | The same |
+| What a program moves to a name follows what its machine had removed there, as what it reads or saves does | A rename that was undone looked like an outdated refill | Looser by that |
+| `Seen` skips a read at a name with a queued rename, as it did one with a queued save | The name shows what was renamed, while the file's newer version shows where a colleague put it | Looser by file id; no name goes back |
+| The clerk reads and removes a killed clerk's `bin@`, and is a new process once killed | Writing over it unread is a conflict by the rules for misses. `check_locked` is unchanged | A change of workload |
