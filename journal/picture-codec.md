@@ -90,6 +90,10 @@ Fewer allocations and AVX-512 then took it to 370 / 1,400 MB/s. Coding an EXR's 
   a sixth and fitting a seventh. It shows when a writer has few cores to spare and a fast link.
   In one run each of `bench handoff --pictures` with 512 MiB, on a machine with no idle core, `close` returned after 2.2 s against
   8cbe9d0's 1.5, and a colleague had read it after 3.4 s against 2.5. Another office had read it after 4.6 s against 6.4.
+- One reader of 4K DPX in a warm office took 2.05 CPU seconds a GB in all (`bench play --pictures`), so four cores allow 1.9 GB/s at most.
+  That run reached only 0.62 GB/s, on a machine with no idle core.
+- A header that promises samples over other compressible bytes, such as text, can pay for both this codec and Zstandard.
+  Noise and compressed bytes are declined from a few patches, at over 100 GB/s.
 - Half floats are predicted as integers, which is roughly their logarithm. That suits a camera's noise
   badly near black. A class for each sample, chosen by its prediction, would help, and would need a new compression code.
 - A 32-bit float is predicted in its top 16 bits only, so smooth depth and position passes gain less than they could.
