@@ -96,17 +96,6 @@ impl Gleaner {
         self.missing.retain(|missing| missing.index.is_some() || !swarm.has(missing.id));
         let ids = self.missing.iter().map(|missing| missing.id);
         let in_office = swarm.in_office(ids.filter(|id| !swarm.is_coming(*id))).await;
-        // On trial: once anyone else is seen in the sequence, all pull the whole of it in one order.
-        let trial = std::env::var("RUSHES_TRIAL_GLEAN").unwrap_or_default();
-        let as_one = trial == "as-one" && !in_office.is_empty();
-        let in_office = match as_one {
-            true => self.missing.iter().map(|missing| missing.id).collect(),
-            false if trial == "off" => Default::default(),
-            false => in_office,
-        };
-        if as_one {
-            self.missing.sort_by_key(|missing| missing.id);
-        }
         let (found, missing): (Vec<Missing>, _) = std::mem::take(&mut self.missing)
             .into_iter()
             .partition(|missing| in_office.contains(&missing.id) || swarm.has(missing.id));
@@ -117,18 +106,14 @@ impl Gleaner {
             self.list(place).await;
         }
         let fetch = |found: Missing| {
-            let fetch = (!swarm.has(found.id)).then(|| {
-                swarm.fetch(found.id, if as_one { Due::Share { behind: 4 << 20 } } else { DUE })
-            });
+            let fetch = (!swarm.has(found.id)).then(|| swarm.fetch(found.id, DUE));
             async move {
                 if let Some(fetch) = fetch {
                     let _ = fetch.await;
                 }
             }
         };
-        stream::iter(data)
-            .for_each_concurrent(if as_one { 32 } else { FETCHED_AT_ONCE }, fetch)
-            .await;
+        stream::iter(data).for_each_concurrent(FETCHED_AT_ONCE, fetch).await;
         has_found
     }
 
