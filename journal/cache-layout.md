@@ -40,6 +40,17 @@ times cheaper than removing one file and making another ([read-path.md](read-pat
 had the old file open sees a wrong hash, and the rule below already covers that. A protected copy
 always gets a new file.
 
+## A loop longer than the cache
+
+Evicting what was read longest ago removes exactly what a loop wants next: a 290 MiB movie in a 256 MiB
+cache was pulled whole on every lap. Evicting at random would keep about three quarters of it, but also
+throws out fresh read-ahead, so it was not built.
+
+The cache now remembers when its last 65,536 evicted copies were used. One that comes back, and was used
+before everything that is still here, belongs to such a loop (the test of the LIRS policy). These pass
+through a quarter of their class, first in and first out, and the rest of the loop stays. The quarter is
+room for read-ahead. A shot that was evicted but now fits fails the test on its second lap, and stays.
+
 ## Locks
 
 One lock guards the inventory and is never held across I/O. A block's file changes only under one of

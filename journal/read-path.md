@@ -182,6 +182,8 @@ fetched; the drive never learnt of it, and the first program's save was a false 
 
 ## Late frames
 
+This is the story before due times. They replaced the batches below: see [read-ahead.md](read-ahead.md).
+
 A cold sequence at 70% of the uplink had 1 to 3 late frames in two runs of three. A count says little, so
 `bench play` now also reports the slowest frame. It was 0.30 to 0.48 s of the 0.5 s allowed, in passes
 with none late.

@@ -1,12 +1,20 @@
 //! The room that all of a machine's read-ahead shares.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rushes_format::BlockId;
 
 /// Decoded just ahead of programs: enough blocks to keep several cores busy.
 pub const DECODED_BYTES: u64 = 8 << 20;
 /// Held in memory as it came. What is further ahead waits in the disk cache.
 pub const MEMORY_BYTES: u64 = 40 << 20;
+
+const START_TIME: Duration = Duration::from_secs(2);
+const MAX_STARTS: usize = 64;
 
 /// Something scarce, shared in proportion to what each wants when there is too little.
 #[derive(Default)]
@@ -23,6 +31,25 @@ pub(crate) struct Budget {
     pub decoded: Pool,
     pub memory: Pool,
     pub disk: Pool,
+    pub starts: Starts,
+}
+
+/// The files that have lately been begun. They share one head start, or a program that dips into
+/// hundreds would fetch them all.
+#[derive(Default)]
+pub(crate) struct Starts(Mutex<VecDeque<(Instant, BlockId)>>);
+
+impl Starts {
+    pub fn record(&self, now: Instant, root: BlockId) {
+        let mut starts = self.0.lock();
+        starts.retain(|(_, other)| *other != root);
+        starts.truncate(MAX_STARTS - 1);
+        starts.push_front((now, root));
+    }
+
+    pub fn count(&self, now: Instant) -> usize {
+        self.0.lock().iter().take_while(|(at, _)| now - *at < START_TIME).count()
+    }
 }
 
 impl Pool {

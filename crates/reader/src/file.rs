@@ -1,8 +1,8 @@
 //! One open file: answers its reads, and shows them to the read-ahead of its file and its sequence.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use rushes_wire::Due;
 
 use crate::activity::Tally;
 use crate::outage::Stream;
-use crate::pattern::{FrameName, Runs, Sequence, Served};
+use crate::pattern::{FrameName, Runs, STREAM_BYTES, Sequence, Served};
 use crate::subject::Subject;
 use crate::tree::Part;
 use crate::{Blocks, ReadError};
@@ -31,7 +31,6 @@ pub struct FileReader {
     tally: Option<Tally>,
     stream: Arc<Stream>,
     bytes_read: AtomicU64,
-    streaming: OnceLock<Arc<()>>,
 }
 
 /// A read that is under way. Dropping it tells the patterns, even if its program was killed.
@@ -55,16 +54,7 @@ impl FileReader {
             sequence.wake(&blocks);
             (sequence, visit)
         });
-        Self {
-            blocks,
-            file,
-            runs,
-            frame,
-            stream,
-            tally,
-            bytes_read: 0.into(),
-            streaming: OnceLock::new(),
-        }
+        Self { blocks, file, runs, frame, stream, tally, bytes_read: 0.into() }
     }
 
     pub fn file(&self) -> FileRef {
@@ -102,8 +92,8 @@ impl FileReader {
             Some(due) if read.start > 0 => (None, due),
             _ => {
                 let (run, due) = self.runs.pattern.lock().handle_read(now, read);
-                if as_frame.is_none() && is_waking {
-                    self.streaming.get_or_init(|| self.blocks.streaming.clone());
+                if as_frame.is_none() && is_waking && read.start < STREAM_BYTES {
+                    self.blocks.budget.starts.record(now, self.file.root);
                 }
                 if as_frame.is_none() && (is_waking || due == Due::NOW) {
                     self.runs.wake(&self.blocks);

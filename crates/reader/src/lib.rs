@@ -82,8 +82,6 @@ struct Blocks {
     budget: Budget,
     /// When the round trip was last asked for, and what it was.
     measured: Mutex<Option<(Instant, Duration)>>,
-    /// Held by each open file that is being read through.
-    streaming: Arc<()>,
     hole_bytes: Mutex<Recent<BlockId, u64>>,
     activity: Activity,
 }
@@ -98,7 +96,6 @@ impl Readers {
             decoders: tokio::sync::Semaphore::new(DECODED_AT_ONCE),
             budget: Budget::default(),
             measured: Mutex::default(),
-            streaming: Arc::default(),
             hole_bytes: Mutex::new(Recent::new(SPARSE_FILES_REMEMBERED_BYTES)),
             activity: Activity::default(),
         });
@@ -157,7 +154,7 @@ impl Blocks {
         measured.take_if(|(at, _)| now - *at > ROUND_TRIP_LIFE);
         let (_, round_trip) =
             *measured.get_or_insert_with(|| (now, self.swarm.store().round_trip()));
-        Moment { now, round_trip, stream_count: Arc::strong_count(&self.streaming) - 1 }
+        Moment { now, round_trip, stream_count: self.budget.starts.count(now) }
     }
 
     fn remember_index(&self, reference: IndexRef, index: &Arc<Index>) {

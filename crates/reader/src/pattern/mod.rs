@@ -35,7 +35,7 @@ pub struct Moment {
     pub now: Instant,
     /// The shortest time in which a block can come from the bucket.
     pub round_trip: Duration,
-    /// How many open files are being read through on this machine.
+    /// How many files this machine has lately begun to read through.
     pub stream_count: usize,
 }
 
