@@ -78,6 +78,20 @@ That must hold exactly: a committed save whose holders are lost is sealed again,
 must come out with the same root. The first version remembered the offset and the frame but not the picture's
 header, so pixels sealed under a header that was later changed kept their old coding.
 
+## Sealing gives way
+
+Coding pictures on the general pool of threads doubled the time until `close`, as it took the processor from
+the threads that answer the program. Sealing now has eight threads of its own, at niceness 10. This is
+`lab bench handoff --size 384MiB --machines 5 --tmpfs --pictures`, LAN-first, two runs each in turn, on a machine
+that other work kept 99% busy.
+
+| Seconds | 8cbe9d0 | General pool | Own threads |
+|---|---|---|---|
+| Until closed | 1.34, 1.27 | 1.89, 1.68 | 0.93, 1.18 |
+| Until a colleague has read it | 1.99, 2.07 | 2.74, 2.61 | 2.26, 2.97 |
+
+With no core to spare, the colleague still waits for the coding, about 2 s of CPU for each GB.
+
 ## Appends
 
 Most of the 159 MB was the last block, and the rest the root's head. After a small append the head becomes a

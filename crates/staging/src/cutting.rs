@@ -10,11 +10,12 @@ use rushes_format::cut::MAX_INLINE_BYTES;
 use rushes_format::{IndexEntry, Sealer, VerifiedBlock};
 use tokio::task::spawn_blocking;
 
+use crate::background;
 use crate::extents::{Extents, Source};
 use crate::memo::{Cut, Memo};
 
-/// Enough cores for the picture codec to outrun a 10 GbE port and a fast disk together.
-pub(crate) const BLOCKS_IN_FLIGHT: usize = 8;
+/// One save alone can keep every sealing thread busy.
+pub(crate) const BLOCKS_IN_FLIGHT: usize = background::MAX_THREADS;
 
 /// Bounds how long the sealing waits for the cutting.
 const CUTS_AT_ONCE: usize = 16;
@@ -103,11 +104,11 @@ impl Content {
         sealer: &Sealer,
     ) -> io::Result<(Option<VerifiedBlock>, IndexEntry)> {
         let (slice, cutter, sealer) = (self.slice(&range), cutter.clone(), sealer.clone());
-        let sealing = spawn_blocking(move || {
+        let sealing = background::run(move || {
             let bytes = slice.read_checked(stored_bytes)?;
             io::Result::Ok(sealer.seal_sparse(&bytes, &cutter.hint(range.start, &bytes)))
         });
-        let (block, entry) = sealing.await??;
+        let (block, entry) = sealing.await?;
         let is_known = self.memo.as_ref().is_some_and(|memo| memo.has_sealed(range.start, entry));
         Ok((block.filter(|_| !is_known), entry))
     }

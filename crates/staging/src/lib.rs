@@ -7,6 +7,7 @@
 //! This crate knows no names, versions or network. Its caller keeps each snapshot's record.
 
 mod area;
+mod background;
 mod change_log;
 mod checksums;
 mod cutting;
