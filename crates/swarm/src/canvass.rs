@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId};
 use rushes_office::Slot;
 use rushes_wire::Priority;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Swarm;
 use crate::find::Finding;
@@ -25,6 +25,9 @@ const TIMEOUT: Duration = Duration::from_millis(400);
 /// The slot's own machines are asked this much sooner. They usually have the block, and asking
 /// everyone in a large office starts hundreds of handshakes.
 const HEAD_START: Duration = Duration::from_millis(40);
+/// In a large office somebody has always just died. The last few outside the slot's own machines
+/// get only as long again as the rest took.
+const STRAGGLER_DIVISOR: usize = 8;
 
 /// The blocks that this machine is pulling, or will pull unless its canvass finds them.
 #[derive(Default)]
@@ -104,8 +107,9 @@ impl Canvass {
     /// `None` if so few answered that this machine may be the one that is cut off.
     async fn ask_round(&self, swarm: &Swarm) -> Option<Finding> {
         let (id, roster) = (self.id, swarm.0.office.roster());
+        let is_likely = |peer| roster.rank(Slot::of(id), peer).is_some();
         let inquire = |peer: Contact| {
-            let is_likely = roster.rank(Slot::of(id), peer.id).is_some();
+            let is_likely = is_likely(peer.id);
             let is_asked = (is_likely || self.whole_office) && !self.tried.contains(&peer.id);
             let wait = if is_likely { Duration::ZERO } else { HEAD_START };
             is_asked.then_some(async move { (peer, inquire(swarm, peer, id, wait).await) })
@@ -115,7 +119,17 @@ impl Canvass {
         metrics::counter!("rushes_swarm_canvasses_total").increment(1);
         let is_awaited =
             |peer: &MachineId| !self.asking.contains(peer) && !swarm.passed_over().contains(peer);
-        while let Some((peer, answer)) = answers.next().await {
+        let is_asked = |peer: &Contact| is_likely(peer.id) && !self.tried.contains(&peer.id);
+        let mut likely_left = swarm.peers(&roster).filter(is_asked).count();
+        let (began, mut deadline) = (Instant::now(), None);
+        while let Some((peer, answer)) = match deadline {
+            Some(deadline) => timeout_at(deadline, answers.next()).await.ok().flatten(),
+            None => answers.next().await,
+        } {
+            likely_left -= usize::from(is_likely(peer.id));
+            if likely_left == 0 && answers.len() <= asked_count / STRAGGLER_DIVISOR {
+                deadline.get_or_insert(began + 2 * began.elapsed());
+            }
             match answer {
                 Some(Response::Yes) => return Some(Finding::Source(peer)),
                 Some(Response::Coming) if is_awaited(&peer.id) => {

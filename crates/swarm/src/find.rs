@@ -26,6 +26,12 @@ const KEEPERS_ASKED: usize = 4;
 /// How often a search probes the peers that it waits on, with a program waiting and without.
 const URGENT_TICK: Duration = Duration::from_millis(20);
 const PATIENT_TICK: Duration = Duration::from_millis(300);
+/// A keeper that has been waited on for this long is pulling, and is probed only this often.
+const SETTLED_TICK: Duration = Duration::from_millis(100);
+/// A probe that is out is looked at again this soon, whatever the tick.
+const FOLLOW_UP: Duration = Duration::from_millis(55);
+/// The silence of a peer that the office suspects too counts this many times over.
+const SUSPECT_SILENCE_FACTOR: u32 = 3;
 /// An unanswered `Ask` is put again, at doubling intervals. Giving up on a live keeper instead
 /// would have every reader pull a block that is merely slow.
 const FIRST_ASK_PATIENCE: Duration = Duration::from_secs(2);
@@ -54,6 +60,8 @@ struct Finder<'a> {
     /// Whether this machine's directory can be trusted to know the block's holders.
     is_settled: bool,
     has_intent: bool,
+    /// Whether a probe was out at the last tick.
+    is_probing: bool,
     arrivals: watch::Receiver<Instant>,
 }
 
@@ -116,6 +124,7 @@ impl<'a> Finder<'a> {
             steps: Vec::new(),
             is_settled,
             has_intent: false,
+            is_probing: false,
             arrivals,
         }
     }
@@ -139,7 +148,13 @@ impl<'a> Finder<'a> {
                 self.tick(None);
             }
             self.declare_intent();
-            let tick = if due.is_pressing() { URGENT_TICK } else { PATIENT_TICK };
+            let is_young = self.steps.last().is_none_or(|(at, _)| at.elapsed() < SETTLED_TICK);
+            let probe_after = match due.is_pressing() {
+                true if is_young => URGENT_TICK,
+                true => SETTLED_TICK,
+                false => PATIENT_TICK,
+            };
+            let tick = if self.is_probing { probe_after.min(FOLLOW_UP) } else { probe_after };
             tokio::select! {
                 biased;
                 Some((attempt, finding)) = self.running.next() => match finding {
@@ -168,7 +183,7 @@ impl<'a> Finder<'a> {
                     let hasten = |keeper: &MachineId| links.hint(*keeper, Request::Hasten { id, due });
                     self.keepers_asked.iter().for_each(hasten);
                 }
-                () = sleep(tick) => self.tick(Some(tick)),
+                () = sleep(tick) => self.tick(Some(probe_after)),
             }
         }
     }
@@ -188,10 +203,13 @@ impl<'a> Finder<'a> {
         let (links, usual) = (&self.swarm.0.links, self.swarm.0.transfers.usual());
         // A suspect is hedged at once, but only this machine's own probe can make it overdue.
         let roster = self.swarm.0.office.roster();
-        let doubt = |peer| 2 * SLOW_SILENCE * u32::from(roster.suspects().contains(&peer));
         let mut longest_silence = Duration::ZERO;
         let silence = |peer| {
-            let silence = links.silence(peer, probe_after).max(doubt(peer));
+            let mut silence = links.silence(peer, probe_after);
+            if roster.suspects().contains(&peer) {
+                let weighed = silence * SUSPECT_SILENCE_FACTOR;
+                silence = silence.max(weighed.clamp(2 * SLOW_SILENCE, FAILED_SILENCE));
+            }
             // A peer that lags can be overdue, but is not given up: it may have the only copy.
             let silence = silence.max(links.lag(peer, probe_after.is_some()).min(FAILED_SILENCE));
             longest_silence = longest_silence.max(silence);
@@ -210,6 +228,7 @@ impl<'a> Finder<'a> {
                 self.swarm.handle_slow_source(peer, began.elapsed());
             }
         }
+        self.is_probing = !longest_silence.is_zero();
         // Machines often go together. Finding out one after another would add up the waits.
         if longest_silence >= URGENT_TICK {
             self.search.next_in_line().for_each(|peer| links.sound_out(self.contacts[&peer]));
@@ -223,6 +242,12 @@ impl<'a> Finder<'a> {
             Attempt::Ask(keeper) => {
                 if !self.keepers_asked.contains(&keeper) {
                     self.keepers_asked.push(keeper);
+                }
+                // Others may be waiting for this machine to stand in, so it starts checking now.
+                if swarm.0.office.roster().rank(Slot::of(id), swarm.id())
+                    == Some(self.keepers_asked.len())
+                {
+                    swarm.0.links.sound_out(self.contacts[&keeper]);
                 }
                 let shunned = swarm.0.links.shunned().into_iter().filter(|peer| *peer != keeper);
                 let tried = self.search.tried().iter().copied().chain(shunned);

@@ -29,7 +29,13 @@ struct Rounds {
     prune_at: usize,
 }
 
-type Reply = oneshot::Sender<(Response, Duration)>;
+struct Ask {
+    number: u64,
+    /// Takes the answer, and the length of the lease.
+    reply: Option<oneshot::Sender<(Response, Duration)>>,
+    /// Dropping it ends the lease's timer, which would wake this process once more for each block.
+    _open: oneshot::Sender<()>,
+}
 
 /// One moment's view of the office's network.
 struct Seating {
@@ -51,8 +57,8 @@ struct Round {
     last_ask: u64,
     /// Those by which the spread's seats were last brought up to date.
     switches: Arc<Switches>,
-    /// Each reader's latest ask, and where its answer and the length of its lease go.
-    asks: HashMap<MachineId, (u64, Option<Reply>)>,
+    /// Each reader's latest.
+    asks: HashMap<MachineId, Ask>,
     obtaining: Option<AbortOnDropHandle<()>>,
 }
 
@@ -67,12 +73,12 @@ impl Swarm {
         let (mut holders, seating) = (self.0.upkeep.holders(id), self.seating());
         holders.extend(self.has(id).then(|| self.id()));
         let holders = holders.into_iter().map(|holder| (holder, seating.of(holder))).collect();
-        let (reply, answer) = oneshot::channel();
+        let ((reply, answer), (_open, closed)) = (oneshot::channel(), oneshot::channel());
         let ask = {
             let mut keeper = self.0.keeper.0.lock();
             let (ask, round) = keeper.join(id, self.id());
             round.due = if round.spread.is_idle() { due } else { round.due.min(due) };
-            round.asks.insert(reader, (ask, Some(reply)));
+            round.asks.insert(reader, Ask { number: ask, reply: Some(reply), _open });
             round.spread.handle_listed(Instant::now(), holders);
             round.spread.handle_ask(reader, seating.of(reader), tried);
             self.advance(id, round);
@@ -86,12 +92,14 @@ impl Swarm {
                     // A later ask displaces this one, but may be a stale one from an old connection.
                     let (answer, lease) = answer.unwrap_or((Response::No, Duration::ZERO));
                     responder.finish(answer, Bytes::new(), Priority::Waiting);
-                    tokio::time::sleep(lease).await;
+                    if tokio::time::timeout(lease, closed).await.is_ok() {
+                        return;
+                    }
                 }
                 () = responder.cancelled() => {}
             }
             swarm.update_round(id, |round| {
-                if round.asks.get(&reader).is_some_and(|(latest, _)| *latest == ask) {
+                if round.asks.get(&reader).is_some_and(|latest| latest.number == ask) {
                     round.asks.remove(&reader);
                     if round.spread.handle_lease_ended(reader) == Some(swarm.id()) {
                         swarm.0.port.doubt();
@@ -109,6 +117,7 @@ impl Swarm {
         self.update_round(id, |round| {
             // It waits no longer, yet an ask of its own may be open: that of a newer search.
             round.answer(holder, Response::No);
+            round.asks.remove(&holder);
             let seat = self.seating().of(holder);
             round.spread.handle_got(Instant::now(), holder, seat, block_bytes);
         });
@@ -188,7 +197,7 @@ impl Rounds {
 
 impl Round {
     fn answer(&mut self, reader: MachineId, answer: Response) {
-        if let Some(reply) = self.asks.get_mut(&reader).and_then(|(_, reply)| reply.take()) {
+        if let Some(reply) = self.asks.get_mut(&reader).and_then(|ask| ask.reply.take()) {
             // The reader may have just gone, which its own task reports.
             let _ = reply.send((answer, self.spread.lease()));
         }

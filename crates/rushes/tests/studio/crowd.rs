@@ -43,7 +43,7 @@ pub fn pulled_during(studio: &Studio, work: impl FnOnce()) -> f64 {
     (studio.traffic("soho").unwrap().rx_bytes - before) as f64
 }
 
-fn read_together(readers: &[Workstation], files: &[(String, Vec<u8>)]) {
+pub fn read_together(readers: &[Workstation], files: &[(String, Vec<u8>)]) {
     std::thread::scope(|scope| {
         for reader in readers {
             scope.spawn(move || {

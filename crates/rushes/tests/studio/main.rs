@@ -45,6 +45,7 @@ mod s3;
 mod saving;
 mod smb;
 mod stores;
+mod uneven;
 mod unseen;
 mod vacated;
 mod versions;

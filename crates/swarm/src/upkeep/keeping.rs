@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_cache::Change;
+use rushes_cache::{Change, Class, Standing};
 use rushes_format::{BlockId, MachineId};
 use rushes_office::Member;
 use rushes_wire::Due;
@@ -16,6 +16,9 @@ use crate::Swarm;
 
 /// Changes within this time of the last announcement travel together.
 const BATCHING_TIME: Duration = Duration::from_millis(20);
+/// Copies that were merely read are told in larger batches: each would cost two messages, and a keeper
+/// has already heard of them from their readers.
+const READ_BATCHING_TIME: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Mends a directory that went wrong because two machines saw roster changes in different orders.
@@ -29,6 +32,10 @@ impl Upkeep {
 
     fn handle_change(&self, id: BlockId, change: Change) {
         let cause = match change {
+            Change::Added(Standing { class: Class::Read, protected: false }) => {
+                self.merely_read.lock().push(id);
+                return self.has_read.notify_one();
+            }
             Change::Added(_) => Cause::Read,
             Change::Regraded(_) | Change::Evicted => Cause::Routine,
             Change::Damaged => Cause::Loss,
@@ -49,6 +56,17 @@ impl Swarm {
         });
         self.spawn(self.clone().run_announcer());
         self.spawn(self.clone().run_directory());
+        self.spawn(self.clone().announce_reads());
+    }
+
+    async fn announce_reads(self) {
+        let upkeep = &self.0.upkeep;
+        loop {
+            upkeep.has_read.notified().await;
+            sleep(READ_BATCHING_TIME).await;
+            let read = std::mem::take(&mut *upkeep.merely_read.lock());
+            read.into_iter().for_each(|id| upkeep.announce(id, Cause::Read));
+        }
     }
 
     pub(super) fn take_announcement(&self, from: MachineId, announcement: &Announcement) {

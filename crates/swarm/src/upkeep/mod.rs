@@ -75,6 +75,9 @@ pub(crate) struct Upkeep {
     started: Instant,
     announcer: Mutex<Announcer>,
     has_news: Notify,
+    /// Not yet given to the announcer: at most a second's worth.
+    merely_read: Mutex<Vec<BlockId>>,
+    has_read: Notify,
     directory: Mutex<Directory>,
     has_work: Notify,
     /// Told when the directory has finished with a block that is being warmed.
@@ -95,6 +98,8 @@ impl Upkeep {
             started: Instant::now(),
             announcer: Mutex::new(Announcer::new(office.id(), office.roster())),
             has_news: Notify::new(),
+            merely_read: Mutex::default(),
+            has_read: Notify::new(),
             directory: Mutex::new(Directory::new(office.id(), office.roster(), Duration::ZERO)),
             has_work: Notify::new(),
             warming: Mutex::default(),
