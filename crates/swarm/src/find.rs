@@ -32,6 +32,8 @@ const SETTLED_TICK: Duration = Duration::from_millis(100);
 const FOLLOW_UP: Duration = Duration::from_millis(55);
 /// The silence of a peer that the office suspects too counts this many times over.
 const SUSPECT_SILENCE_FACTOR: u32 = 3;
+/// A transfer between switches is given at least this as its usual time: a hedge would share its trunk.
+const USUAL_CROSSING: Duration = Duration::from_millis(60);
 /// An unanswered `Ask` is put again, at doubling intervals. Giving up on a live keeper instead
 /// would have every reader pull a block that is merely slow.
 const FIRST_ASK_PATIENCE: Duration = Duration::from_secs(2);
@@ -59,6 +61,8 @@ struct Finder<'a> {
     steps: Vec<(Instant, Attempt)>,
     /// Whether this machine's directory can be trusted to know the block's holders.
     is_settled: bool,
+    /// Whether a canvass asks every machine, when the directory cannot be trusted.
+    is_thorough: bool,
     has_intent: bool,
     /// Whether a probe was out at the last tick.
     is_probing: bool,
@@ -75,10 +79,16 @@ pub(crate) async fn find(
         return Ok(block);
     }
     let searching = async {
+        let mut is_thorough = false;
         loop {
             swarm.meet_office().await;
-            if let Some(found) = Finder::new(swarm, id, urgency.clone()).run().await {
-                return found;
+            is_thorough |= !swarm.0.store.is_reachable()
+                || swarm.0.tenure.may_canvass_all(&swarm.0.office.roster());
+            match Finder::new(swarm, id, urgency.clone(), is_thorough).run().await {
+                // The store cannot stand in for a copy that was not looked for.
+                Some(Err(_)) if !is_thorough => is_thorough = true,
+                Some(found) => return found,
+                None => {}
             }
         }
     };
@@ -91,7 +101,12 @@ pub(crate) async fn find(
 }
 
 impl<'a> Finder<'a> {
-    fn new(swarm: &'a Swarm, id: BlockId, urgency: watch::Receiver<Due>) -> Self {
+    fn new(
+        swarm: &'a Swarm,
+        id: BlockId,
+        urgency: watch::Receiver<Due>,
+        is_thorough: bool,
+    ) -> Self {
         swarm.check_for_stall();
         let arrivals = swarm.0.absence.arrived_at.subscribe();
         let (me, roster, slot) = (swarm.id(), swarm.0.office.roster(), Slot::of(id));
@@ -123,6 +138,7 @@ impl<'a> Finder<'a> {
             keepers_asked: Vec::new(),
             steps: Vec::new(),
             is_settled,
+            is_thorough,
             has_intent: false,
             is_probing: false,
             arrivals,
@@ -200,7 +216,13 @@ impl<'a> Finder<'a> {
         if self.arrivals.has_changed().unwrap_or(false) {
             return;
         }
-        let (links, usual) = (&self.swarm.0.links, self.swarm.0.transfers.usual());
+        let (links, mut usual) = (&self.swarm.0.links, self.swarm.0.transfers.usual());
+        if let Some(&(_, Attempt::Get(source))) = self.steps.last() {
+            let seating = self.swarm.seating();
+            if seating.of(source).switch != seating.of(self.swarm.id()).switch {
+                usual = usual.max(USUAL_CROSSING);
+            }
+        }
         // A suspect is hedged at once, but only this machine's own probe can make it overdue.
         let roster = self.swarm.0.office.roster();
         let mut longest_silence = Duration::ZERO;
@@ -263,7 +285,8 @@ impl<'a> Finder<'a> {
             Attempt::Get(source) => get(swarm, self.contacts[&source], id, urgency).boxed(),
             Attempt::Canvass => {
                 let (tried, asking) = (self.search.tried().to_vec(), self.search.asking());
-                Canvass { id, whole_office: !self.is_settled, tried, asking }.run(swarm).boxed()
+                let whole_office = self.is_thorough && !self.is_settled;
+                Canvass { id, whole_office, tried, asking }.run(swarm).boxed()
             }
             Attempt::Pull => pull(swarm, id, urgency).boxed(),
         };

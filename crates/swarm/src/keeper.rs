@@ -38,13 +38,13 @@ struct Ask {
 }
 
 /// One moment's view of the office's network.
-struct Seating {
+pub(crate) struct Seating {
     roster: Arc<Roster>,
     switches: Arc<Switches>,
 }
 
 impl Seating {
-    fn of(&self, machine: MachineId) -> Seat {
+    pub fn of(&self, machine: MachineId) -> Seat {
         let named = self.roster.member(machine).and_then(|member| member.switch);
         let switch = named.or_else(|| self.switches.get(&machine).copied());
         Seat { switch, is_slow: self.roster.is_slow(machine) }
@@ -123,7 +123,7 @@ impl Swarm {
         });
     }
 
-    fn seating(&self) -> Seating {
+    pub(crate) fn seating(&self) -> Seating {
         Seating { roster: self.0.office.roster(), switches: self.0.office.learnt_switches() }
     }
 
@@ -199,7 +199,7 @@ impl Round {
     fn answer(&mut self, reader: MachineId, answer: Response) {
         if let Some(reply) = self.asks.get_mut(&reader).and_then(|ask| ask.reply.take()) {
             // The reader may have just gone, which its own task reports.
-            let _ = reply.send((answer, self.spread.lease()));
+            let _ = reply.send((answer, self.spread.lease(reader)));
         }
     }
 }

@@ -90,7 +90,9 @@ impl Swarm {
                 let promptest = self.0.office.promptest_peers().await;
                 let promptest = promptest.into_iter().filter_map(|peer| roster.member(peer));
                 for peer in promptest.filter(|peer| !peer.is_slow).take(SECOND_OPINIONS) {
-                    own = own.max(self.time_sample(peer.into()).await);
+                    if Some(own) < limit {
+                        own = own.max(self.time_sample(peer.into()).await);
+                    }
                 }
             }
             self.0.port.bytes_per_s.store(own, Relaxed);
@@ -100,7 +102,7 @@ impl Swarm {
         Some(false)
     }
 
-    /// In bytes a second; 0 if the peer is silent.
+    /// In bytes a second; 0 if the peer is silent, or this machine too busy to send.
     async fn time_sample(&self, peer: Contact) -> u64 {
         let timing = async {
             let connection = self.0.links.connect(peer).await.ok()?;
@@ -108,7 +110,10 @@ impl Swarm {
             // The kernel's figure for a peer that has gone would be that of an older transfer.
             ask(Bytes::new()).await.ok()?;
             let _ = timeout(SAMPLE_TIME, ask(Bytes::from_static(&SAMPLE))).await;
-            Some(connection.round_trip()?.delivered_bytes_per_s)
+            let path = connection.round_trip()?;
+            tracing::trace!(?path, "sampled");
+            let rate = path.delivered_bytes_per_s;
+            (!path.was_underfed || rate >= AMPLE_BYTES_PER_S).then_some(rate)
         };
         timeout(ANSWER_PATIENCE, timing).await.ok().flatten().unwrap_or(0)
     }

@@ -26,6 +26,7 @@ pub(crate) struct Tenure {
     /// The rosters of the last [`SETTLING_TIME`], each with the moment that it took effect.
     rosters: Mutex<VecDeque<(Instant, Arc<Roster>)>>,
     bypassed_at: Mutex<Option<Instant>>,
+    joined_at: Mutex<Option<Instant>>,
 }
 
 impl Tenure {
@@ -34,6 +35,13 @@ impl Tenure {
         let rosters = self.current();
         rosters.front().is_some_and(|(since, _)| since.elapsed() >= SETTLING_TIME)
             && rosters.iter().all(|(_, roster)| roster.rank(slot, me) == Some(0))
+    }
+
+    /// Whether asking every machine is worth a handshake with each. A mere successor does without:
+    /// the slot's other machines hold most of its copies.
+    pub fn may_canvass_all(&self, roster: &Roster) -> bool {
+        roster.members().len() <= MAX_PRECONNECTED
+            || self.joined_at.lock().is_none_or(|at| at.elapsed() < SETTLING_TIME)
     }
 
     /// Whether some machine has lately been ready to pull one of this keeper's blocks itself.
@@ -62,13 +70,16 @@ impl Tenure {
 impl Swarm {
     pub(crate) async fn follow_roster(self) {
         let mut rosters = self.0.office.watch();
-        let mut me = None;
+        let (mut me, mut is_alone) = (None, true);
         loop {
             let roster = rosters.borrow_and_update().clone();
             let was = std::mem::replace(&mut me, roster.member(self.id()).copied());
             // The office had given it up for dead, unless it has only changed speed.
             if was.is_some_and(|was| Some(was) != me && was.is_slow == roster.is_slow(was.id)) {
                 self.handle_return(Some(Instant::now()));
+            }
+            if was != me || std::mem::replace(&mut is_alone, roster.members().len() == 1) {
+                *self.0.tenure.joined_at.lock() = Some(Instant::now());
             }
             self.0.tenure.current().push_back((Instant::now(), roster.clone()));
             self.0.links.keep_only(&roster);

@@ -14,6 +14,7 @@ const ARRIVAL_PRECISION: Duration = Duration::from_millis(15);
 
 // The 32-bit words of the kernel's `struct tcp_info`, a stable interface. The libc crate's copy of
 // it stops before `tcpi_min_rtt`.
+const FLAGS_WORD: usize = 1;
 const SEGMENT_BYTES_WORD: usize = 4;
 const SILENT_MILLIS_WORD: usize = 13;
 const RTT_WORD: usize = 17;
@@ -33,6 +34,8 @@ pub struct RoundTrip {
     pub window_bytes: u64,
     /// The rate at which the other end last acknowledged what this one sent.
     pub delivered_bytes_per_s: u64,
+    /// Too little was being sent then for that rate to be the path's limit.
+    pub was_underfed: bool,
     /// Since the connection opened. It wraps.
     pub resent_bytes: u32,
 }
@@ -83,6 +86,7 @@ impl Gauge {
             smoothed: micros(RTT_WORD),
             minimum: micros(MIN_RTT_WORD),
             delivered_bytes_per_s: word(DELIVERY_RATE_WORD) | word(DELIVERY_RATE_WORD + 1) << 32,
+            was_underfed: info[FLAGS_WORD].to_ne_bytes()[3] & 1 == 1,
             resent_bytes: info[RESENT_BYTES_WORD],
             window_bytes: paced_bytes
                 .min(2 * word(WINDOW_SEGMENTS_WORD) * word(SEGMENT_BYTES_WORD))

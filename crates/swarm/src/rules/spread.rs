@@ -28,6 +28,8 @@ const UNLISTED_TIME: Duration = Duration::from_secs(2);
 /// while transfers overrun it, because more of them would only slow a full link further.
 const LEASE: Duration = Duration::from_millis(40);
 const MAX_LEASE_DOUBLINGS: u32 = 4;
+/// A second reader would only share the same trunk with the first.
+const CROSSING_DOUBLINGS: u32 = 3;
 
 /// Where a machine sits in the office's network, as far as the keeper knows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -208,9 +210,14 @@ impl Spread {
         Some(Step::Pair { reader, source })
     }
 
-    /// How long a reader that is paired now may occupy its source.
-    pub fn lease(&self) -> Duration {
-        LEASE * (1 << self.overruns.min(MAX_LEASE_DOUBLINGS))
+    /// How long a reader that has just been paired may occupy its source.
+    pub fn lease(&self, reader: MachineId) -> Duration {
+        let is_crossing = self.receiving.get(&reader).is_some_and(|(source, seat)| {
+            seat.switch.is_some()
+                && self.sources.get(source).is_some_and(|it| it.seat.switch != seat.switch)
+        });
+        let doublings = self.overruns + CROSSING_DOUBLINGS * u32::from(is_crossing);
+        LEASE * (1 << doublings.min(MAX_LEASE_DOUBLINGS))
     }
 
     /// Whether anybody still waits for the fetch that `Step::Obtain` asked for.
