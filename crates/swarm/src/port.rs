@@ -1,7 +1,7 @@
 //! Finds out whether this machine's port is far slower than the office's others, and says so.
 //!
 //! It times a sample on joining, when a block that it serves is late, and now and then while it is
-//! slow. The kernel does the timing, so a busy processor is not taken for a slow port.
+//! not plainly fast. The kernel does the timing, so a busy processor is not taken for a slow port.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -65,7 +65,7 @@ impl Swarm {
             }
             sleep(pause).await;
             let rested_at = Instant::now();
-            if verdict.is_some() && !is_slow {
+            if self.0.port.bytes_per_s() >= AMPLE_BYTES_PER_S {
                 self.0.port.doubted.notified().await;
             }
             let is_fresh_doubt = rested_at.elapsed() > pause;
@@ -77,7 +77,8 @@ impl Swarm {
     async fn is_port_slow(&self, was_slow: bool) -> Option<bool> {
         let roster = self.0.office.roster();
         let peers = self.peers(&roster).choose_multiple(&mut rand::rng(), PEERS_COMPARED);
-        let first = *peers.iter().choose(&mut rand::rng())?;
+        let first =
+            *peers.iter().min_by_key(|peer| (roster.is_slow(peer.id), rand::random::<u32>()))?;
         let mut own = self.time_sample(first).await;
         if own < AMPLE_BYTES_PER_S {
             let mut others = join_all(peers.iter().map(|peer| self.ask_port_rate(*peer))).await;
@@ -109,11 +110,15 @@ impl Swarm {
             let ask = |payload| connection.ask(Request::PortRate, payload, Priority::Streaming);
             // The kernel's figure for a peer that has gone would be that of an older transfer.
             ask(Bytes::new()).await.ok()?;
+            let began = Instant::now();
             let _ = timeout(SAMPLE_TIME, ask(Bytes::from_static(&SAMPLE))).await;
             let path = connection.round_trip()?;
-            tracing::trace!(?path, "sampled");
-            let rate = path.delivered_bytes_per_s;
-            (!path.was_underfed || rate >= AMPLE_BYTES_PER_S).then_some(rate)
+            let by_clock = (SAMPLE.len() as f64 / began.elapsed().as_secs_f64()) as u64;
+            match path.was_underfed {
+                // The kernel's figure is then that of one burst, or of one pause.
+                true => (by_clock >= AMPLE_BYTES_PER_S).then_some(by_clock),
+                false => Some(path.delivered_bytes_per_s),
+            }
         };
         timeout(ANSWER_PATIENCE, timing).await.ok().flatten().unwrap_or(0)
     }

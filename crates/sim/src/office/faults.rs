@@ -42,7 +42,7 @@ pub async fn storm(world: &Rc<World>) {
 
     for _ in 0..world.between(10..40) {
         let at = anyone();
-        match world.between(0..23) {
+        match world.between(0..25) {
             0..7 => author::begin_save(world, at),
             7..11 => machine::start(world, at),
             11 => machine::crash(world, at),
@@ -67,6 +67,7 @@ pub async fn storm(world: &Rc<World>) {
             }
             20 | 21 => machine::suspect(world, at),
             22 if world.chance(0.3) => evening(world).await,
+            23 | 24 => machine::change_speed(world, at),
             _ => {}
         }
         world.pause_ms(0..800).await;

@@ -23,6 +23,7 @@ pub struct Machine {
     id: Cell<Option<MachineId>>,
     pub disk: RefCell<Disk>,
     pub is_full: Cell<bool>,
+    is_slow: Cell<bool>,
     is_cut: Cell<bool>,
     pub process: RefCell<Option<Rc<Process>>>,
 }
@@ -41,8 +42,8 @@ pub struct Process {
 
 impl Machine {
     pub fn new(weight: u32) -> Self {
-        let (id, disk, is_full, is_cut, process) = Default::default();
-        Self { weight, id, disk, is_full, is_cut, process }
+        let (id, disk, is_full, is_slow, is_cut, process) = Default::default();
+        Self { weight, id, disk, is_full, is_slow, is_cut, process }
     }
 
     pub fn process(&self) -> Option<Rc<Process>> {
@@ -56,7 +57,8 @@ pub fn start(world: &Rc<World>, at: usize) {
     let was_cut = machine.is_cut.replace(false);
     let id = machine.id.get().unwrap_or_else(|| MachineId(world.next_number()));
     let is_running = machine.process().is_some();
-    if is_running && (!was_cut || world.roster().member(id).is_some()) {
+    let is_listed = |me: &Member| me.is_slow == machine.is_slow.get();
+    if is_running && world.roster().member(id).map_or(!was_cut, is_listed) {
         return;
     }
     trace!(world, "{id:?} joins");
@@ -68,7 +70,7 @@ pub fn start(world: &Rc<World>, at: usize) {
         weight: machine.weight,
         disk: DiskId(id.0),
         generation,
-        is_slow: false,
+        is_slow: machine.is_slow.get(),
         switch: None,
     };
     world.change_members(|members| {
@@ -93,6 +95,13 @@ pub fn start(world: &Rc<World>, at: usize) {
         world.spawn(&process.life, process.clone().archive());
         machine.process.replace(Some(process));
     }
+}
+
+/// A machine finds its port slow, or fast again, and rejoins with another share of the slots.
+pub fn change_speed(world: &Rc<World>, at: usize) {
+    world.count("ports that change speed");
+    world.machines[at].is_slow.update(|is_slow| !is_slow);
+    start(world, at);
 }
 
 /// A power cut: whatever was not synced may be gone.
