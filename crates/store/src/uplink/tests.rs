@@ -10,6 +10,7 @@ const WARM: RoundTrip = RoundTrip {
     minimum: Duration::ZERO,
     window_bytes: MIB,
     delivered_bytes_per_s: 0,
+    was_underfed: false,
     resent_bytes: 0,
 };
 
