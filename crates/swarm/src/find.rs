@@ -30,8 +30,6 @@ const PATIENT_TICK: Duration = Duration::from_millis(300);
 const SETTLED_TICK: Duration = Duration::from_millis(100);
 /// A probe that is out is looked at again this soon, whatever the tick.
 const FOLLOW_UP: Duration = Duration::from_millis(55);
-/// The silence of a peer that the office suspects too counts this many times over.
-const SUSPECT_SILENCE_FACTOR: u32 = 3;
 /// A transfer between switches is given at least this as its usual time: a hedge would share its trunk.
 const USUAL_CROSSING: Duration = Duration::from_millis(60);
 /// An unanswered `Ask` is put again, at doubling intervals. Giving up on a live keeper instead
@@ -229,8 +227,7 @@ impl<'a> Finder<'a> {
         let silence = |peer| {
             let mut silence = links.silence(peer, probe_after);
             if roster.suspects().contains(&peer) {
-                let weighed = silence * SUSPECT_SILENCE_FACTOR;
-                silence = silence.max(weighed.clamp(2 * SLOW_SILENCE, FAILED_SILENCE));
+                silence = silence.max(2 * SLOW_SILENCE);
             }
             // A peer that lags can be overdue, but is not given up: it may have the only copy.
             let silence = silence.max(links.lag(peer, probe_after.is_some()).min(FAILED_SILENCE));

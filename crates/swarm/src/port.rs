@@ -21,12 +21,13 @@ use crate::protocol::{Contact, Request, Response};
 static SAMPLE: [u8; 512 << 10] = [0; _];
 /// A slow port need not finish the sample to show its rate.
 const SAMPLE_TIME: Duration = Duration::from_millis(80);
+const MIN_SAMPLED_BYTES: u32 = 32 << 10;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 /// A port that sends a block in 35 ms delays nobody, whatever the others can do.
 const AMPLE_BYTES_PER_S: u64 = 30_000_000;
 /// So that 1 GbE among 10 GbE keeps its share.
 const SLOW_DIVISOR: u64 = 16;
-/// The first sample may have gone to a slow peer, or over a full trunk.
+/// A slow first sample may have gone to a slow peer, or over a full trunk, so only these count.
 const SECOND_OPINIONS: usize = 3;
 const PEERS_COMPARED: usize = 7;
 /// The pause after a test doubles for as long as the verdict stays the same.
@@ -89,6 +90,7 @@ impl Swarm {
             let limit = limit.map(|limit| AMPLE_BYTES_PER_S.min(limit << u32::from(was_slow)));
             if limit.is_some_and(|limit| own < limit) {
                 let promptest = self.0.office.promptest_peers().await;
+                own = 0;
                 let promptest = promptest.into_iter().filter_map(|peer| roster.member(peer));
                 for peer in promptest.filter(|peer| !peer.is_slow).take(SECOND_OPINIONS) {
                     if Some(own) < limit {
@@ -110,11 +112,12 @@ impl Swarm {
             let ask = |payload| connection.ask(Request::PortRate, payload, Priority::Streaming);
             // The kernel's figure for a peer that has gone would be that of an older transfer.
             ask(Bytes::new()).await.ok()?;
-            let began = Instant::now();
+            let (began, acked_before) = (Instant::now(), connection.round_trip()?.acked_bytes);
             let _ = timeout(SAMPLE_TIME, ask(Bytes::from_static(&SAMPLE))).await;
             let path = connection.round_trip()?;
             let by_clock = (SAMPLE.len() as f64 / began.elapsed().as_secs_f64()) as u64;
-            match path.was_underfed {
+            let has_flowed = path.acked_bytes.wrapping_sub(acked_before) >= MIN_SAMPLED_BYTES;
+            match path.was_underfed || !has_flowed {
                 // The kernel's figure is then that of one burst, or of one pause.
                 true => (by_clock >= AMPLE_BYTES_PER_S).then_some(by_clock),
                 false => Some(path.delivered_bytes_per_s),

@@ -20,6 +20,7 @@ const SILENT_MILLIS_WORD: usize = 13;
 const RTT_WORD: usize = 17;
 const WINDOW_SEGMENTS_WORD: usize = 20;
 const PACING_RATE_WORD: usize = 26;
+const ACKED_BYTES_WORD: usize = 30;
 const MIN_RTT_WORD: usize = 37;
 const DELIVERY_RATE_WORD: usize = 40;
 const RESENT_BYTES_WORD: usize = 52;
@@ -36,7 +37,8 @@ pub struct RoundTrip {
     pub delivered_bytes_per_s: u64,
     /// Too little was being sent then for that rate to be the path's limit.
     pub was_underfed: bool,
-    /// Since the connection opened. It wraps.
+    /// These two count from when the connection opened, and wrap.
+    pub acked_bytes: u32,
     pub resent_bytes: u32,
 }
 
@@ -87,6 +89,7 @@ impl Gauge {
             minimum: micros(MIN_RTT_WORD),
             delivered_bytes_per_s: word(DELIVERY_RATE_WORD) | word(DELIVERY_RATE_WORD + 1) << 32,
             was_underfed: info[FLAGS_WORD].to_ne_bytes()[3] & 1 == 1,
+            acked_bytes: info[ACKED_BYTES_WORD],
             resent_bytes: info[RESENT_BYTES_WORD],
             window_bytes: paced_bytes
                 .min(2 * word(WINDOW_SEGMENTS_WORD) * word(SEGMENT_BYTES_WORD))

@@ -11,6 +11,7 @@ const WARM: RoundTrip = RoundTrip {
     window_bytes: MIB,
     delivered_bytes_per_s: 0,
     was_underfed: false,
+    acked_bytes: 0,
     resent_bytes: 0,
 };
 
