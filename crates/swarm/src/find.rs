@@ -146,7 +146,7 @@ impl<'a> Finder<'a> {
     /// `None` if this machine has been away, and the search should begin again.
     async fn run(mut self) -> Option<Result<VerifiedBlock, Cause>> {
         let (links, id) = (&self.swarm.0.links, self.id);
-        let mut cause = Cause::Offline;
+        let (mut cause, mut pressing_at) = (Cause::Offline, None);
         loop {
             self.swarm.check_for_stall();
             if self.arrivals.has_changed().unwrap_or(false) {
@@ -162,10 +162,15 @@ impl<'a> Finder<'a> {
                 self.tick(None);
             }
             self.declare_intent();
-            let is_young = self.steps.last().is_none_or(|(at, _)| at.elapsed() < SETTLED_TICK);
+            let pressing_at =
+                due.is_pressing().then(|| *pressing_at.get_or_insert_with(Instant::now));
+            let is_pulling = self.steps.last().is_some_and(|&(at, attempt)| {
+                matches!(attempt, Attempt::Ask(_) | Attempt::Pull)
+                    && pressing_at.is_some_and(|since| at.max(since).elapsed() >= SETTLED_TICK)
+            });
             let probe_after = match due.is_pressing() {
-                true if is_young => URGENT_TICK,
-                true => SETTLED_TICK,
+                true if is_pulling => SETTLED_TICK,
+                true => URGENT_TICK,
                 false => PATIENT_TICK,
             };
             let tick = if self.is_probing { probe_after.min(FOLLOW_UP) } else { probe_after };
@@ -221,6 +226,7 @@ impl<'a> Finder<'a> {
                 usual = usual.max(USUAL_CROSSING);
             }
         }
+        let patience = self.swarm.0.transfers.patience();
         // A suspect is hedged at once, but only this machine's own probe can make it overdue.
         let roster = self.swarm.0.office.roster();
         let mut longest_silence = Duration::ZERO;
@@ -234,7 +240,7 @@ impl<'a> Finder<'a> {
             longest_silence = longest_silence.max(silence);
             silence
         };
-        for slow in self.search.handle_tick(Instant::now(), usual, silence) {
+        for slow in self.search.handle_tick(Instant::now(), usual, patience, silence) {
             metrics::counter!("rushes_swarm_hedges_total").increment(1);
             tracing::debug!(id = ?self.id, ?slow, "hedging");
             if let Attempt::Get(peer) | Attempt::Ask(peer) = slow {

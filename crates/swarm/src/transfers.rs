@@ -24,6 +24,8 @@ const MIN_TIMED_BYTES: usize = 128 << 10;
 /// Transfers that take this many times the best seen have a queue in their way.
 const CONGESTED_FACTOR: f64 = 5.0;
 const REPORT_INTERVAL: Duration = Duration::from_millis(50);
+/// A full LAN drops packets, and TCP's pauses after that are no fault of the peer's.
+const FULL_LAN_PATIENCE: u32 = 4;
 /// How long one slow transfer is evidence of a slow LAN.
 const WITNESS_TIME: Duration = Duration::from_secs(2);
 
@@ -62,12 +64,21 @@ impl Transfers {
     /// How long a `Get` takes now. The average alone would learn of a full LAN too late, because
     /// only finished transfers feed it.
     pub fn usual(&self) -> Duration {
+        self.average().max(self.witnessed().unwrap_or_default())
+    }
+
+    /// How many times longer than usual a peer may be silent before it is replaced.
+    pub fn patience(&self) -> u32 {
+        self.witnessed().map_or(1, |_| FULL_LAN_PATIENCE)
+    }
+
+    /// How slow several sources have lately been, if several have.
+    fn witnessed(&self) -> Option<Duration> {
         let mut pace = self.pace.lock();
         pace.witnesses.retain(|_, (at, _)| at.elapsed() < WITNESS_TIME);
         let mut times: Vec<Duration> = pace.witnesses.values().map(|(_, took)| *took).collect();
         times.sort();
-        let witnessed = times.iter().rev().nth(MIN_WITNESSES - 1);
-        self.average().max(witnessed.copied().unwrap_or_default())
+        times.into_iter().rev().nth(MIN_WITNESSES - 1)
     }
 
     fn average(&self) -> Duration {

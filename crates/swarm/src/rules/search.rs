@@ -23,9 +23,6 @@ const MIN_SLOW_TRANSFER: Duration = Duration::from_millis(80);
 /// Multiples of this machine's usual transfer time, so that a busy LAN is not taken for a bad peer.
 const SLOW_TRANSFER_FACTOR: u32 = 3;
 const OVERDUE_TRANSFER_FACTOR: u32 = 20;
-/// While transfers usually take longer than this, each silence may last longer in proportion.
-const CALM_TRANSFER: Duration = Duration::from_millis(60);
-const MAX_PATIENCE: f64 = 4.0;
 const PEERS_IN_LINE: usize = 2;
 /// Also bounds the list that an `Ask` carries.
 pub const MAX_SOURCES_TRIED: usize = 16;
@@ -179,17 +176,17 @@ impl Search {
         (self.may_canvass, self.may_pull) = (false, false);
     }
 
-    /// `silence` says how long a peer has left a probe unanswered. Returns the attempts that have
+    /// `silence` says how long a peer has left a probe unanswered, and `patience` multiplies the
+    /// silence after which it is overdue or has failed. Returns the attempts that have
     /// just become slow.
     pub fn handle_tick(
         &mut self,
         now: Instant,
         usual_transfer: Duration,
+        patience: u32,
         mut silence: impl FnMut(MachineId) -> Duration,
     ) -> Vec<Attempt> {
         let mut slowed = Vec::new();
-        // A full LAN drops packets, and TCP's pauses after that are no fault of the peer's.
-        let patience = usual_transfer.div_duration_f64(CALM_TRANSFER).clamp(1.0, MAX_PATIENCE);
         self.running.retain(|attempt, (started, pace)| {
             let (silent_for, transferring_for) = match *attempt {
                 // A keeper that answers probes is pulling, however long the uplink takes.
@@ -197,13 +194,12 @@ impl Search {
                 Attempt::Get(source) => (silence(source), now - *started),
                 Attempt::Canvass | Attempt::Pull => return true,
             };
-            let silent_for = silent_for.div_f64(patience);
             let exceeds = |silence, factor| {
                 let floor = MIN_SLOW_TRANSFER * factor / SLOW_TRANSFER_FACTOR;
                 silent_for > silence || transferring_for > floor.max(usual_transfer * factor)
             };
             let before = std::mem::replace(pace, Pace::Prompt);
-            if exceeds(OVERDUE_SILENCE, OVERDUE_TRANSFER_FACTOR) {
+            if exceeds(OVERDUE_SILENCE * patience, OVERDUE_TRANSFER_FACTOR) {
                 *pace = Pace::Overdue;
             } else if exceeds(SLOW_SILENCE, SLOW_TRANSFER_FACTOR) {
                 *pace = Pace::Slow;
@@ -211,7 +207,7 @@ impl Search {
             if before == Pace::Prompt && *pace != Pace::Prompt {
                 slowed.push(*attempt);
             }
-            silent_for <= FAILED_SILENCE
+            silent_for <= FAILED_SILENCE * patience
         });
         slowed
     }
@@ -302,7 +298,7 @@ mod tests {
     fn a_reader_waits_for_a_live_keeper_however_slow_the_uplink() {
         let (mut search, now) = (Search::new(vec![A, B], vec![], false), Instant::now());
         expect(&mut search, now, &[Ask(A)]);
-        search.handle_tick(now + Duration::from_secs(60), USUAL, |_| Duration::ZERO);
+        search.handle_tick(now + Duration::from_secs(60), USUAL, 1, |_| Duration::ZERO);
         expect(&mut search, now, &[]);
     }
 
@@ -313,7 +309,7 @@ mod tests {
         search.handle_named(Ask(A), C);
         expect(&mut search, now, &[Get(C)]);
         let later = now + Duration::from_millis(100);
-        assert_eq!(search.handle_tick(later, USUAL, |_| Duration::ZERO), [Get(C)]);
+        assert_eq!(search.handle_tick(later, USUAL, 1, |_| Duration::ZERO), [Get(C)]);
         expect(&mut search, later, &[Ask(A)]);
         assert_eq!(search.tried(), [C]);
     }
@@ -322,14 +318,24 @@ mod tests {
     fn the_next_in_rank_pulls_only_when_its_own_probe_of_the_keeper_fails() {
         let (mut search, now) = (Search::new(vec![A], vec![], false), Instant::now());
         expect(&mut search, now, &[Ask(A)]);
-        search.handle_tick(now, USUAL, |_| Duration::from_millis(100));
+        search.handle_tick(now, USUAL, 1, |_| Duration::from_millis(100));
         expect(&mut search, now, &[Canvass]);
         search.handle_failed(Canvass);
         expect(&mut search, now, &[]);
-        search.handle_tick(now, USUAL, |_| Duration::from_millis(500));
+        search.handle_tick(now, USUAL, 1, |_| Duration::from_millis(500));
         expect(&mut search, now, &[Canvass]);
         search.handle_failed(Canvass);
         expect(&mut search, now, &[Pull]);
+    }
+
+    #[test]
+    fn a_keeper_that_pauses_on_a_full_lan_is_hedged_but_not_replaced() {
+        let (mut search, now) = (Search::new(vec![A], vec![], false), Instant::now());
+        expect(&mut search, now, &[Ask(A)]);
+        search.handle_tick(now, USUAL, 4, |_| Duration::from_millis(1500));
+        expect(&mut search, now, &[Canvass]);
+        search.handle_failed(Canvass);
+        expect(&mut search, now, &[]);
     }
 
     #[test]
@@ -347,9 +353,9 @@ mod tests {
         for holder in [A, B, C] {
             expect(&mut search, now, &[Get(holder)]);
             now += Duration::from_millis(100);
-            search.handle_tick(now, USUAL, |_| Duration::ZERO);
+            search.handle_tick(now, USUAL, 1, |_| Duration::ZERO);
         }
-        search.handle_tick(now + Duration::from_secs(9), USUAL, |_| Duration::ZERO);
+        search.handle_tick(now + Duration::from_secs(9), USUAL, 1, |_| Duration::ZERO);
         expect(&mut search, now, &[]);
         assert_eq!(search.overdue().count(), 0);
     }

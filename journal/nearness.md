@@ -1,0 +1,85 @@
+# Who is near, and who is slow
+
+## The problem
+
+The crowd was at the floor on one switch with equal ports. On four switches, each with a trunk as fast as
+one port, three readers in four get each block from another switch. That is 15 copies into every trunk,
+which has room for 10. But 8cbe9d0 did far worse than the 1.5 floors that this predicts. Slow transfers
+were hedged, hedges slowed them further, live keepers were taken for dead, and their blocks were pulled
+again. One run put 55 copies on a trunk.
+
+All figures here are from `lab bench crowd --tmpfs --rtt 20ms` on one 32-core machine that other work
+kept full (load 40 to 330). Byte counts are firm. Times are upper bounds.
+
+## What could show who is near
+
+| Signal | Verdict |
+|---|---|
+| Addresses, names, hop counts | A real switch shows in none. The lab's are routers and do lower the TTL, so using that would have fitted the lab alone |
+| Idle round trips | A switch adds a few microseconds, far under the noise |
+| The time of each transfer | One sample a block, from a random peer: by arithmetic, 15 to 20 blocks to meet enough neighbours, and a busy processor looks the same. Used only as the trigger |
+| Echoes from everybody while a trunk is full | Built |
+
+A trunk that is not full needs no avoiding, and one that is has a standing queue. The kernel stamps each
+datagram's arrival and the echo says how long it was held, so neither machine's scheduler counts. Among 80
+machines on a full processor, the 19 neighbours answered within 25 µs of the best, and the other 60 after
+4 to 21 ms. A survey takes about 50 ms, and one serves a whole switch.
+
+## Learnt against configured
+
+Both are kept: the second is the `switch` setting. 80 readers, four switches, 96 MiB, 100 Mbit/s uplink,
+1 Gbit/s ports and trunks.
+
+| | Slowest over the floor | Copies pulled | Copies on the busiest trunk | Busiest upload | Longest gap, s |
+|---|---|---|---|---|---|
+| 8cbe9d0 | 5.65 | 2.40 | 55.3 | 3.70 | 11.1 |
+| Configured | 1.036 | 1.005 | 1.29 | 1.37 | 0.87 |
+| Learnt, every finding believed (two first crowds) | 1.48, 1.11 | 1.011, 1.012 | 8.4, 2.6 | 1.63, 1.27 | 2.8, 1.4 |
+| Learnt, confirmed: the first crowd | 1.043 | 1.007 | 3.04 | 1.40 | 1.12 |
+| The second crowd | 1.028 | 1.004 | 2.34 | 1.25 | 0.88 |
+
+Learning costs the first few blocks, which cross 15 times each and then have to drain. It is the default
+because nobody has to keep a list true. The narrower the trunk, the more those blocks cost: 16 readers on two
+switches with trunks only 1.5 times the uplink took 1.50 floors for their first 64 MiB, and 1.06 for the next.
+
+## What went wrong on the way
+
+- **The first plan had each reader name its switch in its ask.** Asks are made a read-ahead window early, so
+  a whole window would have gone out unlabelled. A finding is told to the whole office instead.
+- **Good findings were overwritten by noise.** All four switches were found exactly within 0.3 s. Then the test
+  machine stalled, and surveys found groups of 22 to 66. True findings repeat and noise does not, so a group
+  that two surveys agree on yields only to another such, or to a much finer one.
+- **Once it works, the signal goes,** and a survey lumps together the switches whose trunks are empty. So a
+  coarser group does not replace a confirmed one for ten minutes.
+- **The keeper's lease of 40 ms sent a second reader over a slow trunk** to share it with the first: 2.65
+  copies even with the switches named. A crossing now gets 320 ms, and is hedged later.
+
+Not covered: a trunk with a queue for each flow lets echoes past, and nothing is learnt. Switches behind switches
+come out as one level. A keeper that starts later knows no switches until a trunk fills again.
+
+## A slow LAN is not a dead peer
+
+A reader's idea of a usual transfer came only from finished ones, so it learnt of a full LAN last. Three
+sources that are slow but answer probes now set it at once, and a peer may then be silent four times as long before it
+is replaced. Stretching the silence before a hedge too, by the average transfer, was wrong: a reader that filled
+its own port waited 330 ms for a frozen peer. In each run above the uplink carried one copy, even the one that learnt badly.
+
+## Slow ports
+
+| Way | Verdict |
+|---|---|
+| The link's speed, from the kernel | Says nothing of Wi-Fi, or of a narrow link further on |
+| Keepers leave the pull to a reader | Takes idle machines off the path altogether, but a second machine's death must then be handled in every pull. Not built |
+| Readers complain | Under a full trunk they complain of everybody |
+| Each machine times a sample of its own | Built. It works before the first crowd, and one machine decides, so all agree |
+
+A slow verdict needs samples to the peers that a survey finds promptest, so that a trunk is not taken for a
+port. Two idle machines of 32 at 100 Mbit/s among 10 Gbit/s, 8 readers of 512 MiB: 1.025 and 0.98 of the floor,
+with gaps of 0.41 and 0.47 s; 8cbe9d0 took 1.48, with 0.88 s.
+
+The clock cannot time the sample on a busy processor, so the kernel's delivery rate does. That had two traps. After a
+burst through a shaper it showed 1,158 Mbit/s for a 50 Mbit/s port. And when a starved process had sent nothing,
+it showed the handshake's 3 Mbit/s, and 13 healthy machines of 240 stepped down. A rate now counts only
+if the connection was kept fed and bytes were acknowledged.
+
+Only sending is timed. A machine that is slow only to receive keeps its slots.
