@@ -28,8 +28,6 @@ const URGENT_TICK: Duration = Duration::from_millis(20);
 const PATIENT_TICK: Duration = Duration::from_millis(300);
 /// A keeper that has been waited on for this long is pulling, and is probed only this often.
 const SETTLED_TICK: Duration = Duration::from_millis(100);
-/// A probe that is out is looked at again this soon, whatever the tick.
-const FOLLOW_UP: Duration = Duration::from_millis(55);
 /// A transfer between switches is given at least this as its usual time: a hedge would share its trunk.
 const USUAL_CROSSING: Duration = Duration::from_millis(60);
 /// An unanswered `Ask` is put again, at doubling intervals. Giving up on a live keeper instead
@@ -62,8 +60,6 @@ struct Finder<'a> {
     /// Whether a canvass asks every machine, when the directory cannot be trusted.
     is_thorough: bool,
     has_intent: bool,
-    /// Whether a probe was out at the last tick.
-    is_probing: bool,
     arrivals: watch::Receiver<Instant>,
 }
 
@@ -138,7 +134,6 @@ impl<'a> Finder<'a> {
             is_settled,
             is_thorough,
             has_intent: false,
-            is_probing: false,
             arrivals,
         }
     }
@@ -168,12 +163,11 @@ impl<'a> Finder<'a> {
                 matches!(attempt, Attempt::Ask(_) | Attempt::Pull)
                     && pressing_at.is_some_and(|since| at.max(since).elapsed() >= SETTLED_TICK)
             });
-            let probe_after = match due.is_pressing() {
+            let tick = match due.is_pressing() {
                 true if is_pulling => SETTLED_TICK,
                 true => URGENT_TICK,
                 false => PATIENT_TICK,
             };
-            let tick = if self.is_probing { probe_after.min(FOLLOW_UP) } else { probe_after };
             tokio::select! {
                 biased;
                 Some((attempt, finding)) = self.running.next() => match finding {
@@ -202,7 +196,7 @@ impl<'a> Finder<'a> {
                     let hasten = |keeper: &MachineId| links.hint(*keeper, Request::Hasten { id, due });
                     self.keepers_asked.iter().for_each(hasten);
                 }
-                () = sleep(tick) => self.tick(Some(probe_after)),
+                () = sleep(tick) => self.tick(Some(tick)),
             }
         }
     }
@@ -253,7 +247,6 @@ impl<'a> Finder<'a> {
                 self.swarm.handle_slow_source(peer, began.elapsed());
             }
         }
-        self.is_probing = !longest_silence.is_zero();
         // Machines often go together. Finding out one after another would add up the waits.
         if longest_silence >= URGENT_TICK {
             self.search.next_in_line().for_each(|peer| links.sound_out(self.contacts[&peer]));

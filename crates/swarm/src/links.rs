@@ -180,17 +180,23 @@ impl Links {
             return link.dialling.clone();
         }
         let (identity, office) = (self.identity.clone(), self.office.clone());
+        let dropped = CancellationToken::new();
+        let given_up = dropped.clone();
         let dialling = async move {
             let connecting = Connection::connect(peer.address, &identity, Expect::Machine(peer.id));
             let (address, cause) = (peer.address.to_string(), "no answer".to_owned());
-            let connected = timeout(REDIAL_SILENCE, connecting).await;
+            // With its link gone, nobody would count the silence of those who wait for this.
+            let Some(connected) =
+                given_up.run_until_cancelled(timeout(REDIAL_SILENCE, connecting)).await
+            else {
+                return Err(Error::Unreachable { address, cause });
+            };
             connected.unwrap_or(Err(Error::Unreachable { address, cause })).inspect_err(|error| {
                 tracing::debug!(%error, "cannot reach a peer");
                 office.suspect(peer.id);
             })
         };
         let dialling = dialling.boxed().shared();
-        let dropped = CancellationToken::new();
         tokio::spawn(watch(dialling.clone(), dropped.clone(), self.office.clone(), peer.id));
         let probed_at = old.and_then(|link| link.probed_at);
         links.insert(

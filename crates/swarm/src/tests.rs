@@ -241,6 +241,18 @@ async fn holders_whose_oldest_blocks_are_each_others_to_archive_do_not_wait_for_
     timeout(Duration::from_secs(30), archived).await.expect("never archived");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn dialling_a_frozen_machine_ends_as_soon_as_it_leaves_the_roster() {
+    let (identity, office, _) = Rig::start().await.join_gossip();
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let links = links::Links::new(identity, office);
+    let peer = Contact { id: MachineId(1), address: frozen.local_addr().unwrap() };
+    let mut dialling = std::pin::pin!(links.connect(peer));
+    assert!(futures::poll!(&mut dialling).is_pending());
+    links.keep_only(&Roster::new(Vec::new()));
+    assert!(timeout(Duration::from_secs(2), dialling).await.expect("it dials on").is_err());
+}
+
 /// Only a peer's current link is probed, so nothing else would end such a call.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_call_ends_with_its_link_even_one_that_was_still_dialling() {
