@@ -80,6 +80,30 @@ with gaps of 0.41 and 0.47 s; 8cbe9d0 took 1.48, with 0.88 s.
 The clock cannot time the sample on a busy processor, so the kernel's delivery rate does. That had two traps. After a
 burst through a shaper it showed 1,158 Mbit/s for a 50 Mbit/s port. And when a starved process had sent nothing,
 it showed the handshake's 3 Mbit/s, and 13 healthy machines of 240 stepped down. A rate now counts only
-if the connection was kept fed and bytes were acknowledged.
+if the connection was kept fed and bytes were acknowledged, and a fast one only if the clock agrees.
 
 Only sending is timed. A machine that is slow only to receive keeps its slots.
+
+## Losing machines in a large office
+
+40 readers in an office of 140, of which 7 are killed, frozen or cut off during 64 MiB at 100 Mbit/s:
+
+| | Slowest over the floor | Copies pulled | Longest gap, s |
+|---|---|---|---|
+| 8cbe9d0 | 1.14 | 1.015 | 1.55 |
+| Read-ahead hedges after 55 ms (two runs) | 1.37, 1.27 | 1.04, 1.01 | 2.9, 1.7 |
+| Read-ahead is patient, and a dial ends with its link | 1.016 | 1.007 | 0.58 |
+
+- **The long gap was a bug.** A reader that was still dialling a dead keeper lost the link when gossip dropped that
+  machine. With no link there is no silence, so it looked prompt again until the dial timed out after 3 s.
+- **Hedging read-ahead sooner was a wrong guess.** On a busy processor a third of all searches met a pause of 50 ms,
+  and each hedge cost handshakes that caused more pauses.
+- **A successor no longer dials the whole office** before it pulls, where there are over 128 machines. It asks the
+  slot's eight, and everybody only if it has just joined or the store cannot serve. The price is a second pull of
+  a block whose copies all lie outside those eight, for a few seconds after its keeper dies.
+- Counting a suspect's silence three times over was tried, showed no gain, and was removed.
+
+## Fewer events for each block
+
+Copies that were merely read are announced once a second, where each cost two messages. A keeper's lease timer ends
+when the reader has the block. A keeper that has been pulling for 100 ms is probed a fifth as often.

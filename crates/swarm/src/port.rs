@@ -1,7 +1,7 @@
 //! Finds out whether this machine's port is far slower than the office's others, and says so.
 //!
 //! It times a sample on joining, when a block that it serves is late, and now and then while it is
-//! not plainly fast. The kernel does the timing, so a busy processor is not taken for a slow port.
+//! not plainly fast. The kernel must agree, so that a busy processor is not taken for a slow port.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -117,10 +117,12 @@ impl Swarm {
             let path = connection.round_trip()?;
             let by_clock = (SAMPLE.len() as f64 / began.elapsed().as_secs_f64()) as u64;
             let has_flowed = path.acked_bytes.wrapping_sub(acked_before) >= MIN_SAMPLED_BYTES;
-            match path.was_underfed || !has_flowed {
-                // The kernel's figure is then that of one burst, or of one pause.
-                true => (by_clock >= AMPLE_BYTES_PER_S).then_some(by_clock),
-                false => Some(path.delivered_bytes_per_s),
+            let by_kernel =
+                (has_flowed && !path.was_underfed).then_some(path.delivered_bytes_per_s);
+            // A busy processor can only slow the clock's figure, and a burst only raise the kernel's.
+            match by_clock >= AMPLE_BYTES_PER_S {
+                true => by_kernel.max(Some(by_clock)),
+                false => by_kernel.filter(|rate| *rate < AMPLE_BYTES_PER_S),
             }
         };
         timeout(ANSWER_PATIENCE, timing).await.ok().flatten().unwrap_or(0)
