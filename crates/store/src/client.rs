@@ -294,7 +294,7 @@ async fn pull(
     mut urgency: watch::Receiver<Due>,
 ) -> Result<VerifiedBlock, Failure> {
     let due = *urgency.borrow();
-    let (connection, _load) = connections.choose(due).await?;
+    let (connection, _load) = connections.for_pull(due).await?;
     let (transfer, due) = (rand::random(), *urgency.borrow_and_update());
     let tell = |request| connection.notify(request, Bytes::new(), Priority::Waiting);
     let mut call =
@@ -309,6 +309,7 @@ async fn pull(
             }
         };
         let Response::Piece { block_bytes } = head else { return Err(head.into()) };
+        connections.handle_received(payload.len());
         tell(Request::Received { transfer, bytes: payload.len() as u64 })?;
         let block_bytes = MAX_BLOCK_BYTES.min(block_bytes as usize);
         if received.is_empty() && payload.len() >= block_bytes {
@@ -336,7 +337,7 @@ async fn put(
     let (connection, _load) = if is_small {
         (connections.first().clone(), None)
     } else {
-        let (connection, load) = connections.choose(due).await?;
+        let (connection, load) = connections.for_upload().await?;
         (connection, Some(load))
     };
     // The open offer holds this block's share of the uplink until the block has arrived.

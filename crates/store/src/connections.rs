@@ -1,25 +1,39 @@
 //! A few connections to one store, opened as the load needs them.
 //!
-//! One is not enough on a long link: Linux's default socket buffers hold it to about 290 Mbit/s at
-//! 80 ms, and one that has lately lost packets would delay every block queued on it.
+//! One is not enough on a long link: Linux's default socket buffers hold it to about 3 MB a round
+//! trip. But each starts cold, and takes a third of a second over a block that may be the next one
+//! due. So pulls use another only once this machine is receiving enough to need it.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rushes_format::Role;
 use rushes_wire::{Connection, Due, Expect, Identity, Result};
 use tokio::sync::Mutex;
 
 use crate::protocol::Store;
+use crate::uplink::TARGET_QUEUE;
 
 const MAX_CONNECTIONS: usize = 5;
 /// Up to this many blocks share a connection before the next is used, which keeps the first warm.
 const BLOCKS_SHARING: usize = 8;
+/// Under half of what one connection can carry, so that more are opened before it is the limit.
+const BYTES_PER_ROUND_TRIP: f64 = 1.4e6;
+const MIN_SAMPLE_TIME: Duration = Duration::from_millis(100);
 
 pub(crate) struct Connections {
     identity: Identity,
     address: String,
     first: Connection<Store>,
     lanes: [Arc<Mutex<Option<Connection<Store>>>>; MAX_CONNECTIONS],
+    intake: parking_lot::Mutex<Intake>,
+}
+
+struct Intake {
+    since: Instant,
+    bytes: usize,
+    /// It never falls, as a connection that has been used stays warm.
+    lanes_needed: usize,
 }
 
 /// Counts one transfer against its connection until it is dropped.
@@ -29,7 +43,8 @@ impl Connections {
     pub async fn open(identity: &Identity, address: &str) -> Result<Self> {
         let first = dial(identity, address).await?;
         let lanes = std::array::from_fn(|n| Arc::new(Mutex::new((n == 0).then(|| first.clone()))));
-        Ok(Self { identity: identity.clone(), address: address.into(), first, lanes })
+        let intake = Intake { since: Instant::now(), bytes: 0, lanes_needed: 1 }.into();
+        Ok(Self { identity: identity.clone(), address: address.into(), first, lanes, intake })
     }
 
     /// The one that is watched for silence. When it ends, they all do.
@@ -37,9 +52,31 @@ impl Connections {
         &self.first
     }
 
+    pub fn handle_received(&self, bytes: usize) {
+        let mut intake = self.intake.lock();
+        intake.bytes += bytes;
+        let elapsed = intake.since.elapsed();
+        if elapsed >= MIN_SAMPLE_TIME {
+            let round_trip = self.first.round_trip().unwrap_or_default().minimum + TARGET_QUEUE;
+            let bytes = intake.bytes as f64 * round_trip.div_duration_f64(elapsed);
+            let needed = (bytes / BYTES_PER_ROUND_TRIP).ceil() as usize;
+            let lanes_needed = needed.clamp(intake.lanes_needed, MAX_CONNECTIONS);
+            *intake = Intake { since: Instant::now(), bytes: 0, lanes_needed };
+        }
+    }
+
     /// What is due now overtakes any load, so it takes the first, which is never cold.
-    pub async fn choose(&self, due: Due) -> Result<(Connection<Store>, Load)> {
-        let choices = if matches!(due, Due::Now { .. }) { 1 } else { MAX_CONNECTIONS };
+    pub async fn for_pull(&self, due: Due) -> Result<(Connection<Store>, Load)> {
+        let is_due_now = matches!(due, Due::Now { .. });
+        let choices = if is_due_now { 1 } else { self.intake.lock().lanes_needed };
+        self.least_loaded(choices).await
+    }
+
+    pub async fn for_upload(&self) -> Result<(Connection<Store>, Load)> {
+        self.least_loaded(MAX_CONNECTIONS).await
+    }
+
+    async fn least_loaded(&self, choices: usize) -> Result<(Connection<Store>, Load)> {
         let lane = self.lanes[..choices]
             .iter()
             .min_by_key(|lane| Arc::strong_count(lane).max(BLOCKS_SHARING));

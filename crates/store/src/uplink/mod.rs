@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rushes_wire::{Due, Gate, Pass, Place, RoundTrip};
 use schedule::{ConnectionId, Grain, Schedule, Ticket};
 use tokio::sync::{Semaphore, mpsc, watch};
+pub use window::TARGET_QUEUE;
 
 /// Blocks read from the bucket and waiting for the link, for each class. This bounds the store's
 /// memory, and hides the bucket's latency.

@@ -193,7 +193,7 @@ impl Schedule {
     /// The transfer that may move next, and how many bytes of it.
     pub fn poll_grant(&mut self, now: Instant) -> Option<(Ticket, u64)> {
         // What is due now waits for neither the pace nor its connection, until it is a stream itself.
-        let may_rush = self.urgent_bytes < self.window.bytes_beside_waiting();
+        let may_rush = self.urgent_bytes < self.window.rush_bytes();
         let is_rushed = |place: Place| may_rush && place.is_due_now();
         let (place, &(ticket, _)) = self.ready.iter().find(|(place, (_, id))| {
             let connection = &self.connections[id];

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use rushes_wire::RoundTrip;
 
 /// The queue aimed for when the office has the link to itself. It also covers the time both ends take to be scheduled.
-const TARGET_QUEUE: Duration = Duration::from_millis(15);
+pub const TARGET_QUEUE: Duration = Duration::from_millis(15);
 /// The queue aimed for while a program waits. Its connection has usually been idle, so TCP starts
 /// slowly, and a block goes through the queue seven times.
 const URGENT_QUEUE: Duration = Duration::from_millis(3);
@@ -26,6 +26,8 @@ const MIN_FOREIGN_DELAY: Duration = Duration::from_millis(10);
 const TARGET_LOSS: f64 = 0.02;
 const LOSS_MEMORY_BYTES: f64 = 4e6;
 const MIN_WINDOW_BYTES: f64 = 256.0 * 1024.0;
+/// A block and the index that leads to it.
+const MIN_RUSH_BYTES: u64 = 1280 << 10;
 const MAX_FLOOR_BYTES: f64 = 128.0 * 1024.0 * 1024.0;
 /// A connection that is seldom used reports a queue late, and the window grows meanwhile.
 const MAX_OVER_FLOOR: f64 = 2.0;
@@ -101,6 +103,12 @@ impl Window {
         let round_trip = self.base_delay + self.target_queue();
         let share = 1.0 - (TARGET_QUEUE - URGENT_QUEUE).div_duration_f64(round_trip);
         (self.bytes * share).max(MIN_WINDOW_BYTES) as u64
+    }
+
+    /// How much that is due now may be sent on top of a full window. More would only wait in the
+    /// link's queue, in front of the next seek.
+    pub fn rush_bytes(&self) -> u64 {
+        MIN_RUSH_BYTES.max(self.floor_bytes() as u64 / 2)
     }
 
     /// The office's connections share one queue, so a longer round trip than this is one machine's
