@@ -50,6 +50,8 @@ pub struct StoreClient {
 }
 
 enum Failure {
+    /// It left a crowded connection, once another had been opened.
+    Moved,
     TryAgain(StoreError),
     Final(StoreError),
 }
@@ -236,9 +238,9 @@ impl StoreClient {
                     result = attempt(connections) => result,
                     () = self.abandonment_of(&line) => continue,
                 };
-                tries_left -= 1;
                 match result {
-                    Err(Failure::TryAgain(_)) if tries_left > 0 => {}
+                    Err(Failure::Moved) => {}
+                    Err(Failure::TryAgain(_)) if tries_left > 1 => tries_left -= 1,
                     Err(Failure::TryAgain(error) | Failure::Final(error)) => return Err(error),
                     Ok(answer) => return Ok(answer),
                 }
@@ -294,7 +296,8 @@ async fn pull(
     mut urgency: watch::Receiver<Due>,
 ) -> Result<VerifiedBlock, Failure> {
     let due = *urgency.borrow();
-    let (connection, _load) = connections.for_pull(due).await?;
+    let mut warmed = connections.is_warm.subscribe();
+    let (connection, load) = connections.for_pull(due).await?;
     let (transfer, due) = (rand::random(), *urgency.borrow_and_update());
     let tell = |request| connection.notify(request, Bytes::new(), Priority::Waiting);
     let mut call =
@@ -303,6 +306,12 @@ async fn pull(
     let bytes = loop {
         let Message { head, payload } = tokio::select! {
             reply = call.next() => reply?,
+            Ok(()) = warmed.changed(), if received.is_empty() => {
+                if connections.is_crowded(&load) && !urgency.borrow().is_pressing() {
+                    return Err(Failure::Moved);
+                }
+                continue;
+            }
             Ok(()) = urgency.changed() => {
                 tell(Request::Hasten { transfer, due: *urgency.borrow_and_update() })?;
                 continue;

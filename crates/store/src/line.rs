@@ -200,7 +200,7 @@ impl Line {
 
 /// Takes a long connection through TCP's slow start while nobody is waiting. Otherwise a room's first
 /// read would take every keeper's connection through it, at seven round trips for a block.
-async fn prime(connection: &Connection<Store>) -> rushes_wire::Result<()> {
+pub(crate) async fn prime(connection: &Connection<Store>) -> rushes_wire::Result<()> {
     if connection.round_trip().is_none_or(|path| path.minimum < MIN_PRIMED_ROUND_TRIP) {
         return Ok(());
     }

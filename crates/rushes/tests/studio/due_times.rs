@@ -13,7 +13,7 @@ const REEL_BYTES: u64 = 80 * MIB;
 
 /// Runs `work` at one more desk, while others fill the uplink with a reel each. It is given `file`
 /// to read, and the mebibytes that each of them has read so far.
-fn beside_loaders(file: &[u8], work: impl FnOnce(&Studio, &Workstation, &[AtomicU64])) {
+fn beside_loaders(name: &str, file: &[u8], work: impl FnOnce(&Studio, &Workstation, &[AtomicU64])) {
     let mut spec = Studio::spec(&[("soho", LOADERS + 1), ("leith", 1)]);
     spec.links.uplink = Some("200mbit".parse().unwrap());
     let studio = Studio::up(&spec);
@@ -21,7 +21,7 @@ fn beside_loaders(file: &[u8], work: impl FnOnce(&Studio, &Workstation, &[Atomic
         (0..=LOADERS).map(|n| studio.workstation(&format!("soho-{}", n + 1))).collect();
     let reel = |n| (format!("show/{n}/reel.mov"), random_bytes(n as u64, REEL_BYTES));
     let mut files: Vec<_> = (0..LOADERS).map(reel).collect();
-    files.push(("show/shot.1001.dpx".to_owned(), file.to_vec()));
+    files.push((name.to_owned(), file.to_vec()));
     publish(&studio.workstation("leith-1"), &files, &desks);
 
     let (counts, is_over) = ([const { AtomicU64::new(0) }; LOADERS], &AtomicBool::new(false));
@@ -52,7 +52,7 @@ fn beside_loaders(file: &[u8], work: impl FnOnce(&Studio, &Workstation, &[Atomic
 #[test]
 fn a_first_frame_overtakes_those_who_are_loading() {
     let frame = random_bytes(100, 12 * MIB);
-    beside_loaders(&frame, |studio, desk, _| {
+    beside_loaders("show/shot.1001.dpx", &frame, |studio, desk, _| {
         let pulled = pulled_during(studio, || assert!(desk.read("show/shot.1001.dpx") == frame));
         // An equal share would make it five.
         let frames = pulled / frame.len() as f64;
@@ -63,8 +63,8 @@ fn a_first_frame_overtakes_those_who_are_loading() {
 #[test]
 fn a_long_read_that_begins_late_neither_takes_the_link_nor_queues_for_it() {
     let reel = random_bytes(100, REEL_BYTES);
-    beside_loaders(&reel, |_, desk, counts| {
-        let mut file = File::open(desk.path("show/shot.1001.dpx")).unwrap();
+    beside_loaders("show/late.mov", &reel, |_, desk, counts| {
+        let mut file = File::open(desk.path("show/late.mov")).unwrap();
         let mut read = |range: std::ops::Range<u64>| {
             for expected in
                 reel.chunks(MIB as usize).take(range.end as usize).skip(range.start as usize)

@@ -1,0 +1,100 @@
+# Due times
+
+## The problem
+
+The store served "a waiting program first", and then read-ahead in order of arrival. In a busy room everybody
+waits, so that decided nothing. With `8cbe9d0`, a scrub to an 8 MB frame beside seven loaders took 1.7 s where
+the link needs 0.07: only the block being read was urgent, and the rest queued behind every loader's window.
+
+## What a fetch says
+
+A fetch is due **now** (a seek or a first frame), **by** a time (a player), or at a fair **share** (a program
+that reads flat out). Saves, pins, repair and warming follow. A time crosses the network as the time left, so
+no clock is trusted.
+
+"Now" is a class and not a time, because players that are already late would otherwise go before a seek.
+A class leaves a part for each later one that waits: a sixteenth for players, shares and saves, a 64th for
+pins and repair, and a 256th for warming. So a program that seeks for ever starves nobody, though it
+can take most of the link: beside one first frame of 72 MiB, four loaders got a MiB each.
+
+## Fair share
+
+Three ways were weighed on paper, and the last was built.
+
+- **The store takes turns among those who ask.** A block that 80 people want is pulled once, for whoever
+  asked first. One sequence would be dealt among 80 queues at random and arrive out of order, unless keepers
+  passed every asker on.
+- **Each reader turns its share into times.** Times merge well: take the least. But the share is unknown when it
+  matters, at a start. If it is guessed low, a newcomer's whole window goes first.
+- **A reader says how many bytes it lacks before this block.** The store keeps a clock that counts bytes for
+  each reader, and places the block that far ahead of it, as in self-clocked fair queueing. That needs no
+  identity and no rate, and merges by taking the least. In the unit test, readers with windows from 4 to 300 MiB
+  get equal turns, whenever they began.
+
+The same order admits reads from the bucket, where a plain semaphore would have undone it, and a machine's
+requests to its peers. The number falls as a program reads on. Telling the keeper at each halving would cost
+about five messages a block, so only a leap is told.
+
+## The order was not the whole wait
+
+Both of these showed in the store's trace (`RUSHES_LOG=rushes_store::uplink=trace`), and in no model.
+
+**BBR pauses.** Three connections of four had a window of 11,584 bytes for 250 ms. Every ten seconds, BBR holds a
+busy connection to four packets to measure the empty path. The schedule keeps the queue short anyway, so a
+socket now restarts BBR every four seconds, which keeps its window. It does not while the round trip is
+far over its minimum: BBR must then measure, or its window would be too small for the path. Reno in place of
+BBR was not built, since it starts slowly after every idle spell.
+
+**Cold connections.** A machine opened another connection whenever eight pulls were open, and in a busy room a
+hundred are always queued. A block that was due next then crept over a new connection for 330 ms, while
+later ones passed it. Opening by the rate received still left one such block in a run, at 260 ms. Now a connection is also primed before
+any pull uses it. That took a lone reader at 80 ms from 1.08 floors to 2.5, as its whole window queued on the first
+connection. So queued pulls now move once another is ready, which gives 1.23 for a first read of 512 MiB. Letting the store choose a connection for each piece would be better still, but changes
+what a lost connection means, and was not built.
+
+Priming with 1 MiB in place of 256 KiB showed no gain: 0.70 s against 0.54 s for the longest wait, one run
+each on a saturated machine. It was not kept.
+
+## Figures so far
+
+Single runs of `bench morning`, seed 1, on a machine that other work had saturated. `8cbe9d0` ran at full length and
+the rest at half or less.
+
+| | `8cbe9d0` | 1 Gbit/s | Both links at a quarter, where the goals in seconds are four times as long |
+|---|---|---|---|
+| Scrub or first frame, p99 | 1.70 s | 0.54 s | 1.09 s |
+| Seek in a timeline, p99; late frames | 0.48 s; 51 | 0.13 s; 0 | |
+| Different starts: over the floor; wait over the fair share | 1.08; 7.3 | 1.28; 8.1 | 1.04; 3.3 |
+
+## Whose queue is it?
+
+Under load, a slower link, a longer route and somebody's download look alike. When the window rests on such a
+guess, the store now pauses for as long as the queue and times one packet, twice, every five seconds at most.
+An earlier reading of foreign delay had flooded a link (`sharing-the-uplink.md`), so the lesser of the pair counts, it is
+capped at 100 ms, and the next pair replaces it. On the model link only:
+
+| | Without | With |
+|---|---|---|
+| The route grows by 60 ms: share of the link | 0.26 to 0.29 | 0.91 to 0.94 |
+| The link falls to a quarter: queue | 59 to 63 ms | 15 to 23 ms |
+| A download keeps 40 ms queued: share of the link | 0.28 to 0.31 | 0.41 to 0.46 |
+
+## An upload beside a crowd
+
+The guess was that uploads took the pulls' queue for their own. Allowing for it changed nothing. The trace showed pulls
+allowing for up to 100 ms of uploads that were stuck in sockets, and so filling the link until it dropped packets.
+Now each direction allows for the other's target, and no more. 128 MiB each way at 250 Mbit/s and 20 ms, where
+the link needs 4.5 s; four runs each, at a load of 70 to 280 on 32 cores:
+
+| | Archived after, s | Crowd, over the floor |
+|---|---|---|
+| Only pulls allow, without that bound | 7.7 to 9.7 | 1.06 to 1.10 |
+| Uploads allow too | 8.4 to 8.9 | 1.01 to 1.13 |
+| Both allow, bounded: chosen | 6.5 to 8.0 | 1.09 to 1.13 |
+
+## A 10 Gbit/s uplink
+
+Four readers of 2 GiB took 2.1 floors on a half-busy machine, before the two changes to connections. The link
+needed 0.8 s to reach its rate: 0.25 s in BBR's pause, 0.1 s on new connections, and the rest in the ramp from 40 MB/s.
+After that no pull was waiting at the store. The readers were the limit, at 4.9 CPU seconds for each GB, with
+ports no faster than the uplink. A quicker ramp would save about 0.2 s, but overflows a slow link, and was not built.
