@@ -29,6 +29,8 @@ const MAX_LEAD: Duration = Duration::from_secs(2);
 
 /// Rates forget at this speed.
 const MEMORY_SECONDS: f64 = 0.4;
+/// But they span a few reads however rare those are, or each read would look like a burst.
+const MIN_KEPT: f64 = 0.75;
 /// A player rests at least this long between frames, and for at least this share of the time.
 const MIN_REST: Duration = Duration::from_millis(4);
 const MIN_RESTING_SHARE: f64 = 0.25;
@@ -104,14 +106,15 @@ impl Pace {
         let elapsed = now - self.changed_at;
         self.overtaken_bytes = self.overtaken_bytes_at(now);
         self.changed_at = now;
-        let kept = 1.0 / (1.0 + elapsed.as_secs_f64() / MEMORY_SECONDS);
+        let kept = MIN_KEPT.max(1.0 / (1.0 + elapsed.as_secs_f64() / MEMORY_SECONDS));
+        let counted = elapsed.min(MAX_REST).as_secs_f64();
         if self.reads_under_way > 0 {
             self.waited += elapsed;
         } else {
             self.rested += elapsed;
-            self.recent_rest_seconds += elapsed.as_secs_f64();
+            self.recent_rest_seconds += counted;
         }
-        self.recent_seconds += elapsed.as_secs_f64();
+        self.recent_seconds += counted;
         self.longest_rest = self.longest_rest.mul_f64(kept).max(match self.reads_under_way {
             0 => elapsed.min(MAX_REST),
             _ => Duration::ZERO,
@@ -177,7 +180,7 @@ impl Pace {
         }
         let lead = (self.rested / PLAYED_PER_LEAD).min(MAX_LEAD);
         let lead = lead.max(MIN_LEAD + MIN_LEAD_ROUND_TRIPS * at.round_trip);
-        let lead_bytes = self.own_bytes_per_s() * lead.max(2 * self.longest_rest).as_secs_f64();
+        let lead_bytes = self.own_bytes_per_s() * lead.max(self.longest_rest * 5 / 4).as_secs_f64();
         let wanted = link_bytes.min(lead_bytes) + self.overtaken_bytes_at(at.now);
         (wanted as u64).min(trusted_bytes).min(MAX_WINDOW_BYTES)
     }
@@ -223,6 +226,16 @@ mod tests {
         assert!(
             !pace.has_stopped(at.now + FRAME_TIME) && pace.has_stopped(at.now + 8 * FRAME_TIME)
         );
+    }
+
+    #[test]
+    fn a_stream_that_reads_seldom_is_led_by_a_read_or_two() {
+        let mut at = start();
+        let mut pace = Pace::new(at.now);
+        read(&mut pace, &mut at, 5, FRAME_TIME, Duration::from_secs(4));
+        pace.handle_read(at.now, MIB);
+        pace.handle_served(at.now, Served { bytes: MIB, was_pulled: true });
+        assert!((MIB..3 * MIB).contains(&pace.window_bytes(at, u64::MAX)));
     }
 
     #[test]

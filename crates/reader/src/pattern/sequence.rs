@@ -22,6 +22,8 @@ const MAX_HORIZON_FRAMES: usize = 2048;
 const MAX_GAP_FRAMES: usize = 3;
 /// Open frames, and the last closed ones, whose reads say how much of each frame is wanted.
 const VISITS_KEPT: usize = 32;
+/// A file that is still open has been finished with once this many later ones have been read.
+const PASSED_VISITS: usize = 4;
 /// A larger file is a clip, whatever its name.
 const MAX_FRAME_BYTES: u64 = 160 << 20;
 /// So is one that the program is still reading after this much of its own time.
@@ -253,7 +255,9 @@ impl Player {
         let read = self.visits.iter().rev().filter(|visit| visit.bytes_read > 0);
         let finished = read.clone().filter(|visit| !visit.is_open).take(2).map(Visit::depth).max();
         // A close is heard of late, and some programs keep their frames open.
-        let open = read.filter(|visit| visit.is_open && visit.depth() == WHOLE).map(Visit::depth);
+        let open = read.filter(|visit| visit.is_open).map(Visit::depth).enumerate();
+        let open = open.filter(|(age, depth)| *depth == WHOLE || *age == PASSED_VISITS);
+        let open = open.map(|(_, depth)| depth);
         open.chain([finished.unwrap_or(self.usual_depth)]).max().unwrap_or_default()
     }
 
