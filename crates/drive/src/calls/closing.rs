@@ -167,7 +167,10 @@ impl Drive {
         let Some(version) = self.take_save_id(id, changes) else { return };
         let draft = &self.drafts.all[&id];
         let (place, is_shown) = (draft.place.clone(), self.shown_as(draft.node).is_some());
-        let is_claim = (draft.is_new() && draft.basis.knows_no_file()) || draft.live.claims_frame;
+        // A program that found no file is creating one, even if a colleague's has come since.
+        let is_claim = draft.basis.base == Base::Nothing
+            || (draft.is_new() && draft.basis.knows_no_file())
+            || draft.live.claims_frame;
         let is_placeholder =
             content == Content::Empty && is_claim && !self.settings.is_lock(&place.name);
         // Whatever another program has written into a renderer's draft is no render.

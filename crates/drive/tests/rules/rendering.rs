@@ -67,6 +67,19 @@ fn c21_a_renderer_that_has_claimed_a_frame_joins_the_conflict_of_two_other_fills
 }
 
 #[test]
+fn c21_a_placeholder_yields_to_a_frame_that_came_between_the_look_and_the_open() {
+    let (hub, mut a, mut b) = pair();
+    let script = process();
+    assert!(a.look(&script, FRAME).is_err());
+    b.write(&renderer(), FRAME, "bob");
+    sync(&mut b, &mut a);
+    let claim = a.open_empty(&script, FRAME).unwrap();
+    a.close(&script, &claim);
+    a.sync();
+    assert_eq!((a.peek(FRAME), hub.conflicts().len()), ("bob".into(), 0));
+}
+
+#[test]
 fn c21_placeholders_yield_to_a_frame_and_fills_that_race_conflict() {
     for both_fill in [false, true] {
         let (hub, mut a, mut b) = pair();

@@ -134,7 +134,14 @@ impl<T: TablesMut> Step<'_, T> {
                 since.or_else(|| self.missed_in(op, replaced, &put.at.name, base, &put.content));
             return missed.map_or(Target::Free(None), |last| Target::Contested(last, None));
         }
-        let Some(last) = last else { return Target::Free(None) };
+        let Some(mut last) = last else { return Target::Free(None) };
+        // A refused move leads only the saves that were made of its file.
+        if last.emptied_by.is_none()
+            && base == last.version.op
+            && let Some(origin) = self.tables.stored(last.origin)
+        {
+            last.file = origin;
+        }
         let follows = !matches!(put.base, Base::Refilled(_))
             && put.kind != SaveKind::Backup
             && put.purpose != Purpose::Placeholder;

@@ -38,6 +38,7 @@ impl<T: TablesMut> Step<'_, T> {
         let last = match self.tables.child(folder.id, name).filter(|it| !it.entry.is_folder()) {
             Some(file) => Last {
                 version: self.tables.version(file.entry.id, file.entry.version)?,
+                origin: file.entry.id,
                 file,
                 emptied_by: None,
             },

@@ -14,6 +14,8 @@ pub(super) struct Last {
     pub version: Version,
     /// The file that an edit made at this name is for, wherever that is now.
     pub file: Stored,
+    /// The file that `version` is of.
+    pub origin: FileId,
     pub emptied_by: Option<MachineId>,
 }
 
@@ -48,6 +50,7 @@ impl<T: TablesMut> Step<'_, T> {
         Some(Last {
             version: self.tables.version(file, version)?,
             file: self.tables.stored(leads_to.unwrap_or(file))?,
+            origin: file,
             emptied_by,
         })
     }
