@@ -26,7 +26,12 @@ impl Drive {
         match (draft.attachment, &draft.mark) {
             (Attachment::Detached { .. }, _) => false,
             (Attachment::Introduces { has_lost_file }, None) => !has_lost_file,
-            _ => self.shown_at(&draft.place.spot()).is_some_and(|it| !it.has_content()),
+            (_, mark) => self.shown_at(&draft.place.spot()).is_some_and(|it| {
+                // After a hub's restore, the name can show less than the draft was opened on.
+                let is_its_base =
+                    draft.basis.base.version().is_none_or(|base| it.version() == Some(base));
+                !it.has_content() && (mark.is_some() || is_its_base)
+            }),
         }
     }
 
