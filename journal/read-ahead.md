@@ -54,8 +54,22 @@ the floor at most. Whether it lengthens the longest wait needs a quiet machine.
 - Trust grew with bytes read, and a run outlived its program. So each ffmpeg that probed a file earned the next one more
   read-ahead: three identical scrubs pulled 33, 23 and 22 MB. Counting only new bytes made that 34, 0 and 0.
 - 200 clips read in turn were pulled 3.4 times over, through a cache that they overran. The first two guesses blamed the
-  head start that a cold stream gets, which is now shared. The cause was the pace: it faded with time alone, so after a rest of
-  seconds one read looked like a burst at twenty times the real rate.
+  head start that a cold stream gets, which is now shared. Then the pace was found to fade with time alone, so that after a
+  rest of seconds one read looked like a burst. With that mended it is 2.0, and **still worse than 8cbe9d0**: the
+  first halves of 4 MiB clips take 13 s and pull the whole of each, against 5.3 s and 1.29. The rest was not traced. Each clip is
+  led by two or three reads, rounded up to a block, and its first 512 KiB earn it no lead at all.
+
+## Where it stands
+
+`--length 0.4` or `0.5`, with 1 Gbit/s and 20 ms. The figures for 8cbe9d0 above are from full-length rooms.
+
+| | Runs | Goal |
+|---|---|---|
+| Timelines: uplink over distinct bytes | 1.09, 1.11 | 1.2 |
+| Late frames; seek p99 in ms | 0, 1; 214, 120 | 0; 150 |
+| Scrub or first frame, p99 in ms | 504, 601 | 300 |
+| 200 files, peak MiB | 146 to 164 | 200 |
+| A bucket of 50 ms, with 2 s for 1%: Mbit/s | 737, against 897 with no delay | 0.9 of the link |
 
 ## Holes
 
