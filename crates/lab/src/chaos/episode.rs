@@ -1,104 +1,174 @@
 //! One episode: a fresh project, load and faults together, a recovery, and a reading of the result.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::Child;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use parking_lot::{Mutex, RwLock};
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng, rngs::StdRng};
-use serde::Deserialize;
+use rand::{Rng, rngs::StdRng};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
 
-use super::artist::Artist;
-use super::record::{Digest, Histories, Kind, Record, Recorder, Version, What, digest};
+use super::aftermath::{self, Histories};
+use super::audit::{Audit, Verdict};
+use super::plays_on::plays_on;
 use super::saboteur::{self, Fault};
 use super::screening::{Reel, Viewer};
-use crate::load::{Content, SaveStyle};
+use super::timeline::{Timeline, What, now};
 use crate::parallel::{self, retry};
 use crate::{Lab, Role};
 
-pub const SHARED_FILES: usize = 24;
-/// Large saves in each episode.
-pub const RENDERS: usize = 2;
-const FOLDERS: [&str; 4] = ["reel", "reel-old", "titles", "renders"];
 /// Once every fault is undone, the studio has this long to finish what it was doing.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(120);
 /// Longer than recovery's, so that a step that can say why it gave up does so first.
 const STEP_PATIENCE: Duration = Duration::from_secs(180);
 
-pub fn shared_file(index: usize) -> String {
-    format!("{}/scene-{index}.nk", FOLDERS[index % (FOLDERS.len() - 1)])
+struct Desk {
+    name: String,
+    recorder: Mutex<Option<Child>>,
 }
 
-/// What a workstation's artist and the saboteur know of each other.
-pub struct Desk {
-    pub name: String,
-    /// Read during a save that empties the name for a moment, and written during a local fault.
-    pub undisturbed: RwLock<()>,
-    pub disk_losses: AtomicU32,
+/// An item of the audit's `losses.json`.
+#[derive(Serialize)]
+struct DiskLoss {
+    machine: String,
+    disk: usize,
+    kept_s: f64,
+    lost_s: f64,
 }
 
 pub struct Episode<'a> {
     pub lab: &'a Lab,
     pub project: String,
     pub length: Duration,
-    pub render_bytes: u64,
-    pub reel: Reel,
-    pub desks: Vec<Desk>,
-    pub recorder: Recorder,
-    /// The latest large save.
-    pub render: Mutex<Option<String>>,
+    pub reel: &'a Reel,
+    pub timeline: Timeline,
     /// Faults that struck while some workstation protected a block that the store lacked.
     pub faults_while_unarchived: AtomicU32,
     pub over: AtomicBool,
-}
-
-#[derive(Deserialize)]
-struct HistoryItem {
-    kind: Kind,
-    workstation: String,
-    file: Option<PathBuf>,
+    audit: &'a Audit,
+    seed: u64,
+    desks: Vec<Desk>,
+    losses: Mutex<Vec<DiskLoss>>,
 }
 
 impl<'a> Episode<'a> {
-    pub fn new(lab: &'a Lab, number: u64, length: Duration, render_bytes: u64) -> Result<Self> {
-        let desk = |name: &String| Desk {
-            name: name.clone(),
-            undisturbed: RwLock::default(),
-            disk_losses: AtomicU32::default(),
-        };
+    pub fn new(
+        lab: &'a Lab,
+        audit: &'a Audit,
+        reel: &'a Reel,
+        number: u64,
+        length: Duration,
+        random: &mut StdRng,
+    ) -> Result<Self> {
+        let desk = |name: &String| Desk { name: name.clone(), recorder: Mutex::default() };
         Ok(Episode {
             desks: lab.state()?.with_role(Role::Workstation).map(|node| desk(&node.name)).collect(),
             lab,
             project: format!("chaos-{number}"),
-            reel: Reel::of_episode(number, render_bytes),
             length,
-            render_bytes,
-            recorder: Recorder::start(),
-            render: Mutex::default(),
+            reel,
+            timeline: Timeline::default(),
             faults_while_unarchived: AtomicU32::default(),
             over: AtomicBool::default(),
+            audit,
+            seed: random.random(),
+            losses: Mutex::default(),
         })
     }
 
-    pub fn project_on(&self, workstation: &str) -> Result<PathBuf> {
-        Ok(self.lab.mount(workstation)?.join(&self.project))
-    }
-
-    pub fn run(&self, faults: &[Fault], random: &mut StdRng) -> Result<Record> {
+    /// Returns the verdict, and what the project must hold from now on.
+    pub fn run(&self, faults: &[Fault], random: &mut StdRng) -> Result<(Verdict, Histories)> {
         self.unless_it_hangs(|| self.create_project(random)).context("creating the project")?;
-        self.work_under(faults, random)?;
+        let worked = self.work_under(faults);
+        self.write("timeline.json", &self.timeline.events())?;
+        self.write("losses.json", &*self.losses.lock())?;
+        worked?;
         self.check_nodes()?;
         self.unless_it_hangs(|| self.drain()).context("the studio did not recover")?;
-        self.unless_it_hangs(|| self.read_result(random)).context("reading the result")
+        self.unless_it_hangs(|| self.survey(random)).context("reading the result")?;
+
+        let mut verdict = self.audit.judge()?;
+        let events = [self.timeline.events(), verdict.failed_reads.clone()].concat();
+        verdict.violations.extend(plays_on(&events));
+        for event in &events {
+            let name = match event.what {
+                What::Stream { errno: None, .. } => "streams_played_out",
+                What::Stream { .. } => "streams_ended_by_an_excusing_fault",
+                What::FailedRead(_) | What::Fault { .. } => continue,
+            };
+            *verdict.counts.entry(name.to_owned()).or_default() += 1;
+        }
+
+        // The survey resolves conflicts, and moves files.
+        self.unless_it_hangs(|| self.drain()).context("after the survey")?;
+        let histories = self.histories(&self.project, random)?;
+        let compare = |desk: &Desk| {
+            let shown = aftermath::contents(&self.project_on(desk)?)?;
+            Ok(aftermath::disagreements(&histories, &desk.name, &shown))
+        };
+        let disagreements = self.unless_it_hangs(|| parallel::each(&self.desks, compare))?;
+        verdict.violations.extend(disagreements.concat());
+        Ok((verdict, histories))
+    }
+
+    /// Reads every version of every file in a project, on a workstation chosen at random.
+    pub fn histories(&self, project: &str, random: &mut StdRng) -> Result<Histories> {
+        let folder = self.lab.mount(&self.any_desk(random)?.name)?.join(project);
+        self.unless_it_hangs(|| aftermath::histories(self.lab, &folder))
+            .with_context(|| format!("rereading {project}"))
+    }
+
+    /// Runs `lose`, after which a node's disk holds what it held at `kept_s`. A workstation's
+    /// recorder starts again, because the drive's memory of what it read went with the disk.
+    pub fn lose_disk(&self, node: &str, kept_s: f64, lose: impl Fn() -> Result<()>) -> Result<()> {
+        let lost_s = now();
+        lose()?;
+        let Some(desk) = self.desks.iter().find(|desk| desk.name == node) else { return Ok(()) };
+        if let Some(mut recorder) = desk.recorder.lock().take() {
+            ensure!(recorder.try_wait()?.is_none(), "see why {node}-recorder.log ends early");
+            recorder.kill()?;
+            recorder.wait()?;
+        }
+        let loss = DiskLoss { machine: node.to_owned(), disk: self.disk_of(desk), kept_s, lost_s };
+        self.losses.lock().push(loss);
+        self.start_recorder(desk)
+    }
+
+    fn any_desk(&self, random: &mut StdRng) -> Result<&Desk> {
+        self.desks.choose(random).context("chaos needs workstations")
+    }
+
+    fn project_on(&self, desk: &Desk) -> Result<PathBuf> {
+        Ok(self.lab.mount(&desk.name)?.join(&self.project))
+    }
+
+    fn disk_of(&self, desk: &Desk) -> usize {
+        self.losses.lock().iter().filter(|loss| loss.machine == desk.name).count()
+    }
+
+    /// What each of the audit's scripts for one workstation takes.
+    fn arguments_on(&self, desk: &Desk) -> Result<[PathBuf; 5]> {
+        Ok([
+            self.project_on(desk)?,
+            self.audit.records(),
+            desk.name.clone().into(),
+            format!("--disk={}", self.disk_of(desk)).into(),
+            format!("--seed={}", self.seed).into(),
+        ])
+    }
+
+    fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        Ok(fs::write(self.audit.records().join(name), serde_json::to_vec_pretty(value)?)?)
     }
 
     /// For a step that runs while every node is up.
-    pub fn unless_it_hangs<T: Send>(&self, step: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    fn unless_it_hangs<T: Send>(&self, step: impl FnOnce() -> Result<T> + Send) -> Result<T> {
         thread::scope(|scope| {
             let worker = scope.spawn(step);
             self.free_programs_unless(retry(STEP_PATIENCE, || {
@@ -118,54 +188,60 @@ impl<'a> Episode<'a> {
     }
 
     fn create_project(&self, random: &mut StdRng) -> Result<()> {
-        let author = &self.desks.choose(random).context("chaos needs workstations")?.name;
-        let project = self.project_on(author)?;
-        FOLDERS.iter().try_for_each(|folder| fs::create_dir_all(project.join(folder)))?;
-        for file in (0..SHARED_FILES).map(shared_file) {
-            let (bytes, style) = (Content::new(random.random()).bytes(1000), SaveStyle::Truncate);
-            let began = self.recorder.now();
-            style.save(&project.join(&file), &bytes)?;
-            let save = What::Save { file, content: digest(&bytes), base: None, style, errno: None };
-            self.recorder.record(author, began, save);
+        let (author, records) = (self.any_desk(random)?, self.audit.records());
+        if records.exists() {
+            fs::remove_dir_all(&records)?;
         }
-        let reel = self.lab.mount(author)?.join(&self.reel.project);
-        if !reel.exists() {
-            self.reel.sequence.write(&reel)?;
-        }
+        fs::create_dir(&records)?;
+        self.audit.run("prepare.py", &[self.project_on(author)?])?;
         self.drain()
     }
 
-    fn work_under(&self, faults: &[Fault], random: &mut StdRng) -> Result<()> {
-        let renderers: [usize; RENDERS] =
-            std::array::from_fn(|_| random.random_range(0..self.desks.len()));
-        let artists =
-            self.desks.iter().map(|desk| Artist::new(self, desk, StdRng::from_rng(random)));
-        let artists: Vec<Artist> = artists.collect::<Result<_>>()?;
+    fn start_recorder(&self, desk: &Desk) -> Result<()> {
+        let (node, log) = (self.lab.node(&desk.name)?, format!("{}-recorder", desk.name));
+        let mut command = self.audit.command("recorder.py")?;
+        let recorder = self.lab.spawn_on(&node, command.args(self.arguments_on(desk)?), &log)?;
+        *desk.recorder.lock() = Some(recorder);
+        Ok(())
+    }
+
+    fn work_under(&self, faults: &[Fault]) -> Result<()> {
         let viewers = self.desks.iter().map(|desk| Viewer::new(self, &desk.name));
         let viewers: Vec<Viewer> = viewers.collect::<Result<_>>()?;
+        self.desks.iter().try_for_each(|desk| self.start_recorder(desk))?;
+        let began = Instant::now();
         thread::scope(|scope| {
-            let workers = artists.into_iter().enumerate();
-            let workers: Vec<_> = workers
-                .map(|(index, artist)| scope.spawn(move || artist.work(renderers.contains(&index))))
-                .chain(viewers.into_iter().map(|viewer| scope.spawn(|| viewer.watch())))
-                .collect();
+            let viewers = viewers.into_iter().map(|viewer| scope.spawn(|| viewer.watch()));
+            let viewers = Vec::from_iter(viewers);
             let struck = saboteur::strike(self, faults);
-            thread::sleep(self.length.saturating_sub(Duration::from_secs_f64(self.recorder.now())));
+            thread::sleep(self.length.saturating_sub(began.elapsed()));
             self.over.store(true, Ordering::Relaxed);
-            let finished = struck.and_then(|()| {
+            let finished = struck.and_then(|()| self.stop_recorders()).and_then(|()| {
                 retry(RECOVERY_PATIENCE, || {
-                    let stuck = workers.iter().position(|worker| !worker.is_finished());
-                    stuck.map_or(Ok(()), |index| {
-                        Err(anyhow!(
-                            "a call hangs on {}",
-                            self.desks[index % self.desks.len()].name
-                        ))
+                    viewers.iter().zip(&self.desks).try_for_each(|(viewer, desk)| {
+                        ensure!(viewer.is_finished(), "a read of the reel hangs on {}", desk.name);
+                        Ok(())
                     })
                 })
             });
             self.free_programs_unless(finished)?;
-            workers.into_iter().try_for_each(parallel::join)
+            viewers.into_iter().try_for_each(parallel::join)
         })
+    }
+
+    fn stop_recorders(&self) -> Result<()> {
+        parallel::at_once(&self.desks, |Desk { name, recorder }| {
+            let Some(mut recorder) = recorder.lock().take() else { return Ok(()) };
+            kill_process(Pid::from_child(&recorder), Signal::TERM)?;
+            let status = retry(RECOVERY_PATIENCE, || {
+                recorder.try_wait()?.with_context(|| format!("a call hangs on {name}"))
+            })?;
+            // One that has only just started has no handler yet, and has made no call.
+            let is_clean = status.success() || status.signal() == Some(libc::SIGTERM);
+            ensure!(is_clean, "the recorder failed: see {name}-recorder.log");
+            Ok(())
+        })
+        .map(drop)
     }
 
     fn check_nodes(&self) -> Result<()> {
@@ -187,97 +263,26 @@ impl<'a> Episode<'a> {
         // The first pass sends everything, and the second receives what the first sent.
         for _ in 0..2 {
             parallel::each(&self.desks, |desk| {
-                let (mount, began) = (self.lab.mount(&desk.name)?, self.recorder.now());
+                let mount = self.lab.mount(&desk.name)?;
                 retry(RECOVERY_PATIENCE, || {
                     self.lab.artist("sync", &mount, &["--archived", "--timeout=20s"])?;
                     let status = self.lab.report("status", &mount)?;
                     ensure!(status["safe_to_shut_down"] == true, "not safe to shut down: {status}");
                     Ok(())
                 })
-                .with_context(|| desk.name.clone())?;
-                self.recorder.record(&desk.name, began, What::Synced);
-                Ok(())
+                .with_context(|| desk.name.clone())
             })?;
         }
         Ok(())
     }
 
-    /// Reads every version of every file in a project, on a workstation chosen at random.
-    pub fn histories(&self, name: &str, random: &mut StdRng) -> Result<Histories> {
-        let reader = self.desks.choose(random).context("chaos needs workstations")?;
-        let project = self.lab.mount(&reader.name)?.join(name);
-        let histories = parallel::each(&self.files_in(&project)?, |file| {
-            let items: Vec<HistoryItem> =
-                serde_json::from_value(self.lab.report("history", &project.join(file))?)?;
-            let version = |item: HistoryItem| Version {
-                kind: item.kind,
-                workstation: item.workstation,
-                content: item.file.as_deref().map(digest_of),
-            };
-            Ok((file.clone(), items.into_iter().map(version).collect()))
-        })?;
-        Ok(Histories::from_iter(histories))
+    /// Completes the records: what each workstation shows, and what the hub and the store hold.
+    fn survey(&self, random: &mut StdRng) -> Result<()> {
+        parallel::each(&self.desks, |desk| self.audit.run("view.py", &self.arguments_on(desk)?))?;
+        let project = self.project_on(self.any_desk(random)?)?;
+        self.audit.run("survey.py", &[project, self.audit.records()])?;
+        let scope = format!("/{}", self.project);
+        let verified = self.lab.administer(&["admin", "verify", &scope, "--json"])?;
+        Ok(fs::write(self.audit.records().join("verify.json"), verified)?)
     }
-
-    fn read_result(&self, random: &mut StdRng) -> Result<Record> {
-        let histories = self.histories(&self.project, random)?;
-        let final_reads = parallel::each(&self.desks, |desk| {
-            let project = self.project_on(&desk.name)?;
-            // Temporary files and backups count too, and so does a name that only one machine shows.
-            let live = histories
-                .iter()
-                .filter(|(_, history)| is_live(history))
-                .map(|(file, _)| file.clone());
-            let files = live.chain(names_of(listing(&project)?, &project));
-            let reads = BTreeSet::from_iter(files)
-                .into_iter()
-                .map(|file| (file.clone(), digest_of(&project.join(file))));
-            Ok((desk.name.clone(), reads.collect()))
-        })?;
-        Ok(Record {
-            events: self.recorder.events(),
-            histories,
-            final_reads: BTreeMap::from_iter(final_reads),
-        })
-    }
-
-    /// Every name in the project or its trash.
-    fn files_in(&self, project: &Path) -> Result<Vec<String>> {
-        let trash = self.lab.report("trash", project)?;
-        let trashed =
-            trash.as_array().into_iter().flatten().filter_map(|item| item["path"].as_str());
-        Ok(names_of(trashed.map(PathBuf::from).chain(listing(project)?), project))
-    }
-}
-
-fn listing(project: &Path) -> Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    for folder in FOLDERS {
-        for entry in fs::read_dir(project.join(folder))? {
-            paths.push(entry?.path());
-        }
-    }
-    Ok(paths)
-}
-
-fn is_live(history: &[Version]) -> bool {
-    history.iter().rfind(|version| version.took_effect()).is_some_and(|last| last.content.is_some())
-}
-
-fn digest_of(path: &Path) -> Result<Digest, String> {
-    fs::read(path)
-        .map(|bytes| digest(&bytes))
-        .map_err(|error| format!("{}: {error}", path.display()))
-}
-
-/// Paths as the record names them, without the views of conflicts' sides.
-fn names_of(paths: impl IntoIterator<Item = PathBuf>, project: &Path) -> Vec<String> {
-    let paths = Vec::from_iter(paths);
-    let marker = format!("/{}/", project.file_name().unwrap_or_default().display());
-    let names =
-        paths.iter().filter_map(|path| Some(path.to_str()?.rsplit_once(&marker)?.1.to_owned()));
-    let mut names: Vec<String> = names.filter(|name| !name.contains("(conflict")).collect();
-    names.sort();
-    names.dedup();
-    names
 }

@@ -2,17 +2,18 @@
 //!
 //! A run is a series of short [`episode`]s on one studio, so that a violation comes with a small
 //! record, while the studio ages as it would in use. Every disk is a tmpfs, so that it can be filled.
-//! The seed fixes the faults and each artist's choices, but not how they interleave.
+//! The load and most of the verdict are the independent [`audit`]'s. The seed fixes the faults and
+//! each recorder's choices, but not how they interleave.
 
-mod artist;
-mod check;
+mod aftermath;
+mod audit;
 mod episode;
-mod record;
+mod plays_on;
 mod saboteur;
 mod screening;
+mod timeline;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -20,18 +21,22 @@ use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
 use rand::{SeedableRng, rngs::StdRng};
 
-use self::episode::{Episode, RENDERS};
-use self::record::{Histories, Kind, Record, What};
+use self::aftermath::Histories;
+use self::audit::Audit;
+use self::episode::Episode;
+use self::screening::{REELS, Reel};
 use crate::bench::{Report, Settings};
 use crate::studio::{OfficeSize, check_memory};
 use crate::units::{MIB, parse_duration, parse_size};
 use crate::{Lab, Links, Node, Role, Spec, TemporaryLab};
 
 /// Small enough that eviction is constant.
-const CACHE_RENDERS: u64 = 5;
+const CACHE_BYTES: u64 = 96 * MIB;
 const NODE_DISK_BYTES: u64 = 512 * MIB;
-/// A generous bound on what one workstation's small saves add to the store in a second.
-const SAVED_BYTES_PER_SECOND: u64 = MIB / 8;
+/// Nothing is ever removed from a bucket, so a run goes on in a new studio before it is this full.
+const MAX_BUCKET_BYTES: u64 = 8192 * MIB;
+/// A generous bound on what one recorder adds to the bucket in a second.
+const SAVED_BYTES_PER_SECOND: u64 = 4 * MIB;
 const VIOLATIONS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
@@ -51,9 +56,9 @@ pub struct Arguments {
     hubs: usize,
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     stores: u8,
-    /// The size of each episode's large saves
-    #[arg(long = "render", default_value = "24MiB", value_parser = parse_size, value_name = "SIZE")]
-    render_bytes: u64,
+    /// The size of the reel that every workstation streams
+    #[arg(long = "reel", default_value = "96MiB", value_parser = parse_size, value_name = "SIZE")]
+    reel_bytes: u64,
     #[command(flatten)]
     links: Links,
     #[command(flatten)]
@@ -63,117 +68,135 @@ pub struct Arguments {
     json: bool,
 }
 
+struct Run<'a> {
+    arguments: &'a Arguments,
+    random: StdRng,
+    began: Instant,
+    episodes: u64,
+    totals: BTreeMap<String, u64>,
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     ensure!(arguments.episode >= Duration::from_secs(1), "--episode must be 1s or more");
-    ensure!(arguments.render_bytes <= 1024 * MIB, "--render must be 1GiB or less");
+    ensure!((MIB..=1024 * MIB).contains(&arguments.reel_bytes), "--reel must be 1MiB to 1GiB");
+    audit::check_python()?;
     let spec = arguments.settings.apply(Spec {
         offices: arguments.offices.clone(),
         hubs: arguments.hubs,
         stores: arguments.stores.into(),
-        cache_bytes: (CACHE_RENDERS * arguments.render_bytes).max(64 * MIB),
+        cache_bytes: CACHE_BYTES,
         links: Links { namespaces: true, ..arguments.links },
         ..Spec::new(&[])
     });
-    let lab = TemporaryLab::up_after(&spec, |lab| give_disks(lab, &arguments, &spec))?;
-    let report = arguments.settings.finish(&lab, run_episodes(&lab, &arguments))?;
-    report.print(arguments.seed, arguments.json)
+    let mut run = Run {
+        arguments: &arguments,
+        random: StdRng::seed_from_u64(arguments.seed),
+        began: Instant::now(),
+        episodes: 0,
+        totals: BTreeMap::new(),
+    };
+    loop {
+        let lab = TemporaryLab::up_after(&spec, |lab| give_disks(lab, &arguments))?;
+        let report = arguments.settings.finish(&lab, run.use_up(&lab))?;
+        if run.is_over() || report.has_failed() {
+            return report.print(arguments.seed, arguments.json);
+        }
+    }
 }
 
-fn give_disks(lab: &Lab, arguments: &Arguments, spec: &Spec) -> Result<()> {
+fn give_disks(lab: &Lab, arguments: &Arguments) -> Result<()> {
     let state = lab.state()?;
-    let seconds = arguments.duration.saturating_add(arguments.episode).as_secs();
     let workstations = state.with_role(Role::Workstation).count() as u64;
-    let bytes_per_second = workstations * SAVED_BYTES_PER_SECOND
-        + RENDERS as u64 * arguments.render_bytes / arguments.episode.as_secs();
-    let reels_bytes = screening::REELS * screening::RENDERS_PER_REEL * arguments.render_bytes;
+    let saved_in =
+        |time: Duration| (workstations * SAVED_BYTES_PER_SECOND).saturating_mul(time.as_secs());
+    let bucket_bytes = saved_in(arguments.duration)
+        .min(MAX_BUCKET_BYTES)
+        .saturating_add(saved_in(arguments.episode))
+        .saturating_add(REELS.len() as u64 * arguments.reel_bytes);
     let size_of = |node: &Node| match node.role {
         // The first store's disk has the bucket.
-        Role::Store if node.name == "store-1" => {
-            bytes_per_second.saturating_mul(seconds).saturating_add(NODE_DISK_BYTES + reels_bytes)
-        }
+        Role::Store if node.name == "store-1" => bucket_bytes.saturating_add(NODE_DISK_BYTES),
         Role::Hub | Role::Store => NODE_DISK_BYTES,
-        Role::Workstation | Role::Peer => {
-            NODE_DISK_BYTES + spec.cache_bytes + arguments.render_bytes
-        }
+        Role::Workstation | Role::Peer => NODE_DISK_BYTES + CACHE_BYTES + arguments.reel_bytes,
     };
     let total_bytes = state.nodes.iter().map(size_of).fold(0, u64::saturating_add);
-    check_memory(1, total_bytes).context("shorten --for, or lower --render")?;
+    check_memory(1, total_bytes).context("shorten --for or --episode, or lower --reel")?;
     state.nodes.iter().try_for_each(|node| lab.limit_disk(&node.name, size_of(node)))
 }
 
-fn run_episodes(lab: &Lab, arguments: &Arguments) -> Result<Report> {
-    let nodes = lab.state()?.nodes;
-    let mut random = StdRng::seed_from_u64(arguments.seed);
-    let mut totals: BTreeMap<String, u64> = BTreeMap::new();
-    let mut past: Vec<(String, Histories)> = Vec::new();
-    let began = Instant::now();
-    for number in 1.. {
-        let faults = saboteur::plan(&nodes, arguments.episode, &mut random)?;
-        let episode = Episode::new(lab, number, arguments.episode, arguments.render_bytes)?;
-        let outcome = episode.run(&faults, &mut random);
-        let events_only = Record { events: episode.recorder.events(), ..Record::default() };
-        let record_path = lab.logs().join("record.json");
-        fs::write(
-            &record_path,
-            serde_json::to_vec_pretty(outcome.as_ref().unwrap_or(&events_only))?,
-        )?;
-        let record = outcome.with_context(|| format!("episode {number}"))?;
-
-        let mut violations = check::check(&record);
-        if let Some((project, histories)) = past.choose(&mut random) {
-            let now = episode.unless_it_hangs(|| episode.histories(project, &mut random));
-            let now = now.context("rereading an old project")?;
-            violations.extend(check::unchanged(histories, &now));
-        }
-        violations.iter().take(VIOLATIONS_SHOWN).for_each(|violation| eprintln!("{violation}"));
-        ensure!(
-            violations.is_empty(),
-            "episode {number} broke promises {} times: see {}",
-            violations.len(),
-            record_path.display()
-        );
-
-        let fault_names = faults.iter().map(|fault| {
-            format!("faults_{}", serde_json::json!(fault.kind).as_str().unwrap_or_default())
-        });
-        for name in fault_names.chain(tally(&record).map(str::to_owned)) {
-            *totals.entry(name).or_default() += 1;
-        }
-        *totals.entry("of_those_faults_during_a_lan_first_save".to_owned()).or_default() +=
-            u64::from(episode.faults_while_unarchived.load(Ordering::Relaxed));
-        totals.insert("episodes".to_owned(), number);
-        eprintln!(
-            "episode {number} kept every promise: {} faults, {} events",
-            faults.len(),
-            record.events.len()
-        );
-        past.push((episode.project, record.histories));
-        if began.elapsed() >= arguments.duration {
-            break;
-        }
-    }
-    let mut report = Report::default();
-    report.add("seconds", began.elapsed().as_secs());
-    totals.iter().for_each(|(name, count)| report.add(name, count));
-    report.add("violations", 0);
-    Ok(report)
+fn bucket_is_full(lab: &Lab) -> Result<bool> {
+    let usage = rustix::fs::statvfs(lab.node("store-1")?.disk())?;
+    Ok((usage.f_blocks - usage.f_bfree) * usage.f_frsize >= MAX_BUCKET_BYTES)
 }
 
-/// Names one counter for each thing that happened, to show that the run was not idle.
-fn tally(record: &Record) -> impl Iterator<Item = &'static str> {
-    let events = record.events.iter().filter_map(|event| match &event.what {
-        What::Save { errno: None, .. } => Some("saves_acknowledged"),
-        What::Save { .. } => Some("saves_refused_or_cut_short"),
-        What::Read { result: Ok(_), .. } => Some("reads_checked"),
-        What::Read { .. } => Some("reads_failed"),
-        What::Stream { errno: None, .. } => Some("streams_played_out"),
-        What::Stream { .. } => Some("streams_ended_by_an_excusing_fault"),
-        What::Reserve { .. } => Some("reservations_granted"),
-        _ => None,
-    });
-    events.chain(record.histories.values().flatten().map(|version| match version.kind {
-        Kind::Side => "conflict_sides",
-        Kind::Unfinished => "unfinished_saves",
-        _ => "versions",
-    }))
+impl Run<'_> {
+    fn is_over(&self) -> bool {
+        self.episodes > 0 && self.began.elapsed() >= self.arguments.duration
+    }
+
+    fn count(&mut self, name: &str, count: u64) {
+        *self.totals.entry(name.replace([' ', '-'], "_")).or_default() += count;
+    }
+
+    /// Runs episodes until the time is over or the bucket is full, and reports on all so far.
+    fn use_up(&mut self, lab: &Lab) -> Result<Report> {
+        let (state, audit) = (lab.state()?, Audit::unpack(lab)?);
+        let workstations = Vec::from_iter(state.with_role(Role::Workstation));
+        let (mut reels, mut past) = (Vec::new(), Vec::new());
+        self.count("studios", 1);
+        while !self.is_over() && !bucket_is_full(lab)? {
+            let turn = past.len() % REELS.len();
+            if turn == reels.len() {
+                let author = workstations.choose(&mut self.random);
+                let mount = lab.mount(&author.context("chaos needs workstations")?.name)?;
+                reels.push(Reel::write(&audit, &mount, turn, self.arguments.reel_bytes)?);
+            }
+            self.episodes += 1;
+            let (number, length) = (self.episodes, self.arguments.episode);
+            let episode =
+                Episode::new(lab, &audit, &reels[turn], number, length, &mut self.random)?;
+            let histories =
+                self.play(&episode, &state.nodes, &past).context(format!("episode {number}"))?;
+            past.push((episode.project, histories));
+        }
+        let mut report = Report::default();
+        report.add("seconds", self.began.elapsed().as_secs());
+        report.add("episodes", self.episodes);
+        self.totals.iter().for_each(|(name, count)| report.add(name, count));
+        report.add("violations", 0);
+        Ok(report)
+    }
+
+    /// Runs one episode, and rereads one of the `past` ones' projects.
+    fn play(
+        &mut self,
+        episode: &Episode,
+        nodes: &[Node],
+        past: &[(String, Histories)],
+    ) -> Result<Histories> {
+        let faults = saboteur::plan(nodes, episode.length, &mut self.random)?;
+        let (mut verdict, histories) = episode.run(&faults, &mut self.random)?;
+        if let Some((project, then)) = past.choose(&mut self.random) {
+            let now = episode.histories(project, &mut self.random)?;
+            verdict.violations.extend(aftermath::changes(then, &now));
+        }
+        let violations = verdict.violations;
+        violations.iter().take(VIOLATIONS_SHOWN).for_each(|violation| eprintln!("{violation}"));
+        ensure!(violations.is_empty(), "promises broke {} times: see records/", violations.len());
+
+        for fault in &faults {
+            let kind = serde_json::json!(fault.kind);
+            self.count(&format!("faults_{}", kind.as_str().unwrap_or_default()), 1);
+        }
+        let unarchived = episode.faults_while_unarchived.load(Ordering::Relaxed);
+        self.count("of_those_faults_during_a_lan_first_save", unarchived.into());
+        verdict.counts.iter().for_each(|(name, &count)| self.count(name, count));
+        let saves = verdict.counts.get("save").unwrap_or(&0);
+        eprintln!(
+            "episode {} kept every promise: {} faults, {saves} saves",
+            self.episodes,
+            faults.len()
+        );
+        Ok(histories)
+    }
 }

@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::episode::Episode;
-use super::record::{Struck, What};
+use super::timeline::{Struck, What, now};
 use crate::bench::disks;
 use crate::parallel::{self, retry};
 use crate::units::KIB;
@@ -33,7 +33,9 @@ const FULL_DISK_SLACK_BYTES: u64 = 64 * KIB;
 const BLOCKS_DAMAGED: usize = 40;
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     Kill,
@@ -158,17 +160,17 @@ fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> 
 pub fn strike(episode: &Episode, faults: &[Fault]) -> Result<()> {
     let nodes = episode.lab.state()?.nodes;
     let targets: BTreeSet<&String> = faults.iter().map(|fault| &fault.target).collect();
+    let start = now();
     parallel::at_once(&Vec::from_iter(targets), |&target| {
         faults.iter().filter(|fault| fault.target == *target).try_for_each(|fault| {
-            let wait = (fault.at_seconds - episode.recorder.now()).max(0.0);
+            let wait = (start + fault.at_seconds - now()).max(0.0);
             thread::sleep(Duration::from_secs_f64(wait));
             let is_unarchived = !disks::holders(&nodes, |copy| copy.is_protected).is_empty();
             episode.faults_while_unarchived.fetch_add(is_unarchived.into(), Ordering::Relaxed);
-            episode.recorder.note(target, format!("{:?} begins", fault.kind));
-            let began = episode.recorder.now();
+            let began = now();
             fault.carry_out(episode).with_context(|| format!("{fault:?}"))?;
             let struck = fault.struck(&nodes);
-            episode.recorder.record(target, began, What::Fault { kind: fault.kind, struck });
+            episode.timeline.record(target, began, What::Fault { kind: fault.kind, struck });
             Ok(())
         })
     })
@@ -191,18 +193,6 @@ impl Fault {
         let (lab, target) = (episode.lab, [&self.target]);
         let wait = || thread::sleep(Duration::from_secs_f64(self.lasts_seconds));
         let restart = || retry(RECOVERY_PATIENCE, || lab.start(&target));
-        let desk = episode.desks.iter().find(|desk| desk.name == self.target);
-        let local = !matches!(self.kind, Kind::Cut | Kind::Damage);
-        let _no_two_step_saves = desk.filter(|_| local).map(|desk| desk.undisturbed.write());
-        let lose_disk = |since: f64, lose: &dyn Fn() -> Result<()>| {
-            let began = episode.recorder.now();
-            lose()?;
-            desk.inspect(|desk| _ = desk.disk_losses.fetch_add(1, Ordering::SeqCst));
-            // A reply that the node sent before it died is then recorded before its loss.
-            thread::sleep(Duration::from_millis(500));
-            episode.recorder.record(&self.target, began, What::DiskLoss { since });
-            restart()
-        };
         match self.kind {
             Kind::Kill => lab.kill(&target).inspect(|()| wait()).and_then(|()| restart()),
             Kind::KillOffline => {
@@ -220,14 +210,19 @@ impl Fault {
             Kind::Cut | Kind::CutUplink => {
                 lab.cut(&target).inspect(|()| wait()).and_then(|()| lab.heal(&target))
             }
-            Kind::Wipe => lose_disk(0.0, &|| lab.wipe(&target).inspect(|()| wait())),
+            Kind::Wipe => {
+                episode.lose_disk(&self.target, 0.0, || lab.wipe(&target))?;
+                wait();
+                restart()
+            }
             Kind::RollBack => {
-                let since = episode.recorder.now();
                 lab.pause(&target)?;
+                let kept_s = now();
                 lab.back_up_disk(&self.target)?;
                 lab.resume(&target)?;
                 wait();
-                lose_disk(since, &|| lab.roll_back_disk(&self.target))
+                episode.lose_disk(&self.target, kept_s, || lab.roll_back_disk(&self.target))?;
+                restart()
             }
             Kind::FillDisk => {
                 let disk = lab.node(&self.target)?.disk().to_owned();

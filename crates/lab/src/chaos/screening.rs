@@ -1,41 +1,63 @@
 //! The room that streams throughout an episode: one viewer on every workstation, all playing the
-//! same archived reel at a pace that makes it last.
+//! same archived reel of coded pictures at a pace that makes it last.
 
-use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
-use std::thread;
 use std::time::Duration;
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
 
+use super::audit::Audit;
 use super::episode::Episode;
-use super::record::What;
+use super::timeline::{What, now};
+use crate::load::Program;
 use crate::load::program::Handle;
-use crate::load::{Program, Sequence};
 use crate::units::MIB;
 
-/// Episodes take turns among this many reels. Together they overflow the offices' caches, so each is
-/// cold again when its turn comes, and the store does not grow with the length of a run.
-pub const REELS: u64 = 8;
-pub const RENDERS_PER_REEL: u64 = 4;
-const READ_BYTES: u64 = MIB / 2;
+/// Episodes take turns among reels in these formats. What is saved and read in between overflows
+/// the offices' caches, so each is cold again when its turn comes.
+pub const REELS: [&str; 8] = ["v210", "dpx", "v210", "exr", "v210", "dpx", "v210", "exr"];
+const READ_BYTES: usize = MIB as usize / 2;
 /// Well within the second after which a reader no longer counts as streaming.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Reel {
-    pub project: String,
-    pub sequence: Sequence,
+    /// In playing order.
+    pieces: Vec<Piece>,
+    has_frames: bool,
+}
+
+/// What one read must return.
+struct Piece {
+    /// From the top of the drive.
+    file: PathBuf,
+    offset: u64,
+    length: usize,
+    hash: blake3::Hash,
 }
 
 impl Reel {
-    /// Movies and numbered frames alternate.
-    pub fn of_episode(number: u64, render_bytes: u64) -> Reel {
-        let (seed, size_bytes) = (number % REELS, RENDERS_PER_REEL * render_bytes);
-        let sequence = match seed % 2 {
-            1 => Sequence::movie(seed, size_bytes),
-            _ => Sequence::of_frames(seed, size_bytes, 2 * MIB),
-        };
-        Reel { project: format!("reel-{seed}"), sequence }
+    /// Writes one of [`REELS`] as a project of its own.
+    pub fn write(audit: &Audit, mount: &Path, index: usize, size_bytes: u64) -> Result<Reel> {
+        // The expected bytes must not come from the drive.
+        let (plain, project) = (tempfile::tempdir()?, PathBuf::from(format!("reel-{index}")));
+        audit.shoot(plain.path(), REELS[index], size_bytes, index as u64)?;
+        fs::create_dir(mount.join(&project))?;
+        let mut pieces = Vec::new();
+        for entry in walkdir::WalkDir::new(&plain).min_depth(1).sort_by_file_name() {
+            let entry = entry?;
+            let (file, bytes) = (project.join(entry.file_name()), fs::read(entry.path())?);
+            fs::write(mount.join(&file), &bytes)?;
+            pieces.extend(bytes.chunks(READ_BYTES).enumerate().map(|(number, chunk)| Piece {
+                file: file.clone(),
+                offset: (number * READ_BYTES) as u64,
+                length: chunk.len(),
+                hash: blake3::hash(chunk),
+            }));
+        }
+        let has_frames = pieces.iter().filter(|piece| piece.offset == 0).count() > 1;
+        Ok(Reel { pieces, has_frames })
     }
 }
 
@@ -43,57 +65,49 @@ pub struct Viewer<'a> {
     episode: &'a Episode<'a>,
     workstation: &'a str,
     program: Program,
-    /// Which frame is being read, and from where.
-    position: (u64, u64),
+    next_piece: usize,
     open: Option<Handle>,
 }
 
 impl<'a> Viewer<'a> {
     pub fn new(episode: &'a Episode<'a>, workstation: &'a str) -> Result<Self> {
         let program = Program::start(&std::env::current_exe()?)?;
-        Ok(Self { episode, workstation, program, position: (0, 0), open: None })
+        Ok(Self { episode, workstation, program, next_piece: 0, open: None })
     }
 
     /// Records each unbroken stream, from its first byte to the episode's end or to an error.
     pub fn watch(mut self) -> Result<()> {
-        let Episode { recorder, reel, length, over, .. } = self.episode;
-        let share = READ_BYTES as f64 / reel.sequence.size_bytes as f64;
-        let pause = LONGEST_PAUSE.min(length.mul_f64(share));
+        let Episode { timeline, reel, length, over, .. } = self.episode;
+        let pause = LONGEST_PAUSE.min(*length / reel.pieces.len() as u32);
         while !over.load(Ordering::Relaxed) {
             let (mut began, mut errno) = (None, None);
             while errno.is_none() && !over.load(Ordering::Relaxed) {
                 match self.read_on()? {
-                    Ok(()) => _ = began.get_or_insert(recorder.now()),
+                    Ok(()) => _ = began.get_or_insert(now()),
                     Err(error) => errno = Some(error.raw_os_error().context("a viewer died")?),
                 }
                 thread::sleep(pause);
             }
-            let stream = What::Stream { has_frames: reel.sequence.frames > 1, errno };
-            began.inspect(|&began| recorder.record(self.workstation, began, stream));
+            let stream = What::Stream { has_frames: reel.has_frames, errno };
+            began.inspect(|&began| timeline.record(self.workstation, began, stream));
         }
         Ok(())
     }
 
     /// The inner error is the drive's answer.
     fn read_on(&mut self) -> Result<io::Result<()>> {
-        let Reel { project, sequence } = &self.episode.reel;
-        let (index, offset) = self.position;
-        let frame = sequence.frame(&self.episode.lab.mount(self.workstation)?.join(project), index);
-        let opened =
-            self.open.take().map_or_else(|| self.program.open(&frame.path, libc::O_RDONLY), Ok);
+        let pieces = &self.episode.reel.pieces;
+        let Piece { file, offset, length, hash } = &pieces[self.next_piece];
+        let path = self.episode.lab.mount(self.workstation)?.join(file);
+        let opened = self.open.take().map_or_else(|| self.program.open(&path, libc::O_RDONLY), Ok);
         let Ok(file) = opened else { return Ok(opened.map(drop)) };
-        let length = READ_BYTES.min(frame.size_bytes - offset);
-        let read = self.program.read_at(file, offset, length as usize);
+        let read = self.program.read_at(file, *offset, *length);
         if let Ok(bytes) = &read {
-            let is_right = bytes.len() as u64 == length
-                && frame.content.first_difference(offset, bytes).is_none();
-            ensure!(is_right, "whole-reads: wrong bytes at {offset} of {}", frame.path.display());
-            self.position = match offset + length {
-                end if end == frame.size_bytes => ((index + 1) % sequence.frames, 0),
-                end => (index, end),
-            };
+            let is_right = blake3::hash(bytes) == *hash;
+            ensure!(is_right, "whole-reads: wrong bytes at {offset} of {}", path.display());
+            self.next_piece = (self.next_piece + 1) % pieces.len();
         }
-        if read.is_ok() && self.position.1 > 0 {
+        if read.is_ok() && pieces[self.next_piece].offset > 0 {
             self.open = Some(file);
         } else {
             // Its mount may be gone.

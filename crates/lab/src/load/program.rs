@@ -29,7 +29,6 @@ enum Request {
     Save(PathBuf, ByteBuf, SaveStyle),
     Rename(PathBuf, PathBuf),
     Remove(PathBuf),
-    ChangeFolder(PathBuf),
     Run(Vec<String>),
     Open(PathBuf, i32),
     ReadAt(Handle, u64, usize),
@@ -93,12 +92,6 @@ impl Program {
 
     pub fn remove(&mut self, path: impl AsRef<Path>) -> io::Result<()> {
         self.call(Request::Remove(path.as_ref().into()))
-    }
-
-    /// Enters a folder, and fails unless it is on a FUSE mount. Relative paths then reach that
-    /// mount or fail, and never the bare folder beneath it.
-    pub fn enter_mount(&mut self, folder: impl AsRef<Path>) -> io::Result<()> {
-        self.call(Request::ChangeFolder(folder.as_ref().into()))
     }
 
     /// Runs a child to its end, and returns what it printed.
@@ -183,7 +176,6 @@ pub(crate) fn serve() -> Result<()> {
             Request::Save(path, bytes, style) => reply(style.save(&path, &bytes)),
             Request::Rename(from, to) => reply(fs::rename(from, to)),
             Request::Remove(path) => reply(fs::remove_file(path)),
-            Request::ChangeFolder(path) => reply(enter_mount(&path)),
             Request::Run(words) => reply(run_child(&words)),
             Request::Open(path, flags) => reply(files.open(&path, flags)),
             Request::ReadAt(handle, offset, length) => {
@@ -243,14 +235,6 @@ impl OpenFiles {
 
 fn bad_handle() -> io::Error {
     io::Error::from_raw_os_error(libc::EBADF)
-}
-
-fn enter_mount(folder: &Path) -> io::Result<()> {
-    let folder = File::open(folder)?;
-    if rustix::fs::fstatfs(&folder)?.f_type != libc::FUSE_SUPER_MAGIC {
-        return Err(io::Error::from_raw_os_error(libc::ENOTCONN));
-    }
-    Ok(rustix::process::fchdir(&folder)?)
 }
 
 fn read_at(file: &File, offset: u64, length: usize) -> io::Result<ByteBuf> {

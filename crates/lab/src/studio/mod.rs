@@ -8,7 +8,7 @@ pub(crate) mod delay_line;
 mod faults;
 mod mounts;
 mod network;
-mod process;
+pub(crate) mod process;
 pub mod s3;
 mod spec;
 mod start;

@@ -252,13 +252,7 @@ fn a_short_chaos_run_keeps_every_promise() {
     let report: Value =
         serde_json::from_str(&succeed(&mut rushes(&["lab", "chaos", "--for=45s", "--json"])))
             .unwrap();
-    for busy in [
-        "saves_acknowledged",
-        "reads_checked",
-        "streams_played_out",
-        "conflict_sides",
-        "faults_kill",
-    ] {
+    for busy in ["save", "read", "streams_played_out", "version_side", "faults_kill"] {
         assert!(report[busy].as_u64() > Some(0), "{report}");
     }
 }

@@ -1,7 +1,7 @@
 //! A failed read is a violation, unless a fault was under way under which none is promised.
 
-use super::super::record::{Event, Record, Struck, What};
-use super::super::saboteur::Kind;
+use super::saboteur::Kind;
+use super::timeline::{Event, Struck, What};
 
 /// How long after a fault is undone the studio may take to notice.
 const RECOVERY_SECONDS: f64 = 4.0;
@@ -14,9 +14,9 @@ struct Fault<'a> {
     span: std::ops::Range<f64>,
 }
 
-pub fn plays_on(record: &Record) -> Vec<String> {
+pub fn plays_on(events: &[Event]) -> Vec<String> {
     let is_broken = |event: &&Event| {
-        let faults = faults_affecting(record, &event.node);
+        let faults = faults_affecting(events, &event.node);
         let at_the_end = || faults.iter().filter(|fault| fault.span.contains(&event.ended));
         let meanwhile =
             || faults.iter().filter(|it| it.span.start < event.ended && event.began < it.span.end);
@@ -30,21 +30,22 @@ pub fn plays_on(record: &Record) -> Vec<String> {
                 };
                 meanwhile().any(Fault::ends_the_mount) || at_the_end().any(is_no_stream)
             }
-            // A render may be unarchived, in an office that is out of reach.
-            What::Read { file, result: Err(libc::EIO) } if !file.starts_with("renders/") => {
+            What::FailedRead(_) => {
                 meanwhile().any(|fault| fault.ends_the_mount() || fault.takes_offline())
             }
-            _ => true,
+            What::Fault { .. } => true,
         };
         !is_excused
             && !meanwhile().any(Fault::may_lose_a_block)
             && outage_seconds(&faults, event.ended) < PATIENCE_SECONDS
     };
-    let broken = record.events.iter().filter(is_broken);
-    broken.map(|event| format!("a read failed that should have waited: {event:?}")).collect()
+    let broken = events.iter().filter(is_broken);
+    broken
+        .map(|event| format!("plays-on: a read failed that should have waited: {event:?}"))
+        .collect()
 }
 
-fn faults_affecting<'a>(record: &'a Record, node: &str) -> Vec<Fault<'a>> {
+fn faults_affecting<'a>(events: &'a [Event], node: &str) -> Vec<Fault<'a>> {
     let fault = |event: &'a Event| {
         let What::Fault { kind, struck } = &event.what else { return None };
         let is_elsewhere =
@@ -52,7 +53,7 @@ fn faults_affecting<'a>(record: &'a Record, node: &str) -> Vec<Fault<'a>> {
         let span = event.began..event.ended + RECOVERY_SECONDS;
         (!is_elsewhere).then_some(Fault { kind: *kind, struck, span })
     };
-    record.events.iter().filter_map(fault).collect()
+    events.iter().filter_map(fault).collect()
 }
 
 /// For how long before `moment` one fault or another has stood between the machine and a store.
@@ -91,5 +92,36 @@ impl Fault<'_> {
 
     fn may_lose_a_block(&self) -> bool {
         *self.struck == Struck::Store && self.kind == Kind::Damage
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Kind::*;
+    use super::*;
+
+    fn event(node: &str, began: f64, what: What) -> Event {
+        Event { node: node.to_owned(), began, ended: 21.0, what }
+    }
+
+    #[test]
+    fn a_failed_read_is_excused_only_by_a_fault_under_which_none_is_promised() {
+        let stream = event("b", 10.0, What::Stream { has_frames: false, errno: Some(libc::EIO) });
+        let open = event("b", 20.5, What::FailedRead("b.0.1".to_owned()));
+        let on = |node: &str| Struck::Workstations(vec![node.to_owned()]);
+        for (kind, struck, excuses_stream, excuses_open) in [
+            (Kill, Struck::Store, false, false),
+            (Kill, on("a"), false, false),
+            (Cut, on("b"), false, true),
+            (Kill, Struck::Hub, false, true),
+            (Kill, on("b"), true, true),
+            (Damage, Struck::Store, true, true),
+        ] {
+            let fault = event("x", 20.0, What::Fault { kind, struck });
+            for (failure, is_excused) in [(&stream, excuses_stream), (&open, excuses_open)] {
+                let broken = plays_on(&[fault.clone(), failure.clone()]);
+                assert_eq!(broken.is_empty(), is_excused, "{fault:?}");
+            }
+        }
     }
 }
