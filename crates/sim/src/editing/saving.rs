@@ -1,8 +1,9 @@
-//! The ways in which real programs save.
+//! Saves in each style, with what the checkers must know of them.
 
 use std::time::Duration;
 
 use rushes_drive::{Errno, OpenFlags};
+use rushes_save_styles::{SaveStyle, Step};
 
 use super::mount::{Closed, File, Location, Process};
 use super::record::Bytes;
@@ -12,33 +13,33 @@ use super::witness::{Motive, Standing};
 pub const PROMPT_REFILL: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Style {
-    Append,
-    Truncate,
-    /// Write a file with this suffix and rename it over, as rsync does.
-    RenameOver(&'static str),
-    /// Rename the file away, create it, and remove the backup.
-    Vim,
-    /// Write a temporary file, rename the old one to a backup that stays, and rename onto it.
-    Blender,
-    /// Unlink and create, as tar does.
-    Recreate,
+pub struct Style {
+    shape: SaveStyle,
+    /// If set, the temporary file's name has the save's mark and then this.
+    marked_suffix: Option<&'static str>,
 }
 
 impl Style {
+    /// A simulated program that writes in place appends.
+    pub const APPEND: Self = Self::plain(SaveStyle::InPlace);
+
     /// The drive knows `.tmp` for a temporary name, and `.part` looks like any other.
     pub const ALL: [Self; 7] = [
-        Self::Append,
-        Self::Truncate,
-        Self::RenameOver(".tmp"),
-        Self::RenameOver(".part"),
-        Self::Vim,
-        Self::Blender,
-        Self::Recreate,
+        Self::APPEND,
+        Self::plain(SaveStyle::Truncate),
+        Self { shape: SaveStyle::RenameOver, marked_suffix: Some(".tmp") },
+        Self { shape: SaveStyle::RenameOver, marked_suffix: Some(".part") },
+        Self::plain(SaveStyle::RenameAwayAndCreate),
+        Self::plain(SaveStyle::RenameAwayAndOnto),
+        Self::plain(SaveStyle::UnlinkAndCreate),
     ];
 
+    const fn plain(shape: SaveStyle) -> Self {
+        Self { shape, marked_suffix: None }
+    }
+
     pub fn vacates_the_name(self) -> bool {
-        matches!(self, Self::Vim | Self::Blender | Self::Recreate)
+        self.shape.vacates_the_name()
     }
 }
 
@@ -49,59 +50,64 @@ pub enum Ending {
 
 impl Process {
     pub async fn save(&self, at: &Location, style: Style, mark: u32) -> Result<Ending, Errno> {
-        let temporary = match style {
-            Style::RenameOver(suffix) => Some(at.beside(&format!(".{mark}{suffix}"))),
-            Style::Blender => Some(at.beside("@")),
-            _ => None,
+        let temporary = match style.marked_suffix {
+            Some(suffix) => at.beside(&format!(".{mark}{suffix}")),
+            None => at.beside(style.shape.temporary_affixes().1),
         };
-        let mut written = None;
-        if let Some(temporary) = &temporary {
-            let file = self.open(temporary, OpenFlags { append: false, truncate: true }).await?;
-            let Some(closed) = self.fill(file, mark, |_| ()).await else {
-                return Ok(Ending::Killed);
+        let (mut started, mut removal) = (self.world.now(), None);
+        let mut written: Option<Closed> = None;
+        let is_prompt = |started| self.world.now() - started < PROMPT_REFILL;
+        for &step in style.shape.steps() {
+            let is_joined = match step {
+                Step::RenameAway(_) | Step::Unlink => {
+                    started = self.world.now();
+                    removal = self.vacate(at, step).await?;
+                    continue;
+                }
+                Step::RemoveBackup(suffix) => {
+                    _ = self.unlink(&at.beside(suffix)).await;
+                    continue;
+                }
+                Step::WriteTemporary => {
+                    let flags = OpenFlags { append: false, truncate: true };
+                    written = self.fill(self.open(&temporary, flags).await?, mark, |_| ()).await;
+                    false
+                }
+                Step::RenameOnto => {
+                    let writing = written.as_ref().expect("it was written").writing.clone();
+                    self.rename(&temporary, at, Motive::Save(writing)).await?;
+                    is_prompt(started)
+                }
+                Step::Write { truncate } => {
+                    _ = self.stat(at).await;
+                    if style.vacates_the_name() && !is_prompt(started) {
+                        let mut record = self.world.record.borrow_mut();
+                        if let Some(possible) = record.private.get_mut(&at.path) {
+                            possible.extend([Some(vec![]), Some(vec![mark])]);
+                        }
+                    }
+                    let file = self.open(at, OpenFlags { append: !truncate, truncate }).await?;
+                    let is_joined = is_prompt(started);
+                    written = self.fill(file, mark, |_| ()).await;
+                    is_joined
+                }
             };
-            written = Some((temporary, closed));
-        }
-        let started = self.world.now();
-        let removal = self.vacate(at, style).await?;
-        let is_prompt = || self.world.now() - started < PROMPT_REFILL;
-        let (closed, is_joined) = if let Some((temporary, closed)) = written {
-            self.rename(temporary, at, Motive::Save(closed.writing.clone())).await?;
-            (closed, is_prompt())
-        } else {
-            _ = self.stat(at).await;
-            if style.vacates_the_name() && !is_prompt() {
+            let Some(closed) = &written else { return Ok(Ending::Killed) };
+            let is_refilled = is_joined && closed.standing == Standing::InPlace;
+            if let Some(removal) = removal.filter(|_| is_refilled) {
                 let mut record = self.world.record.borrow_mut();
-                let possible = record.private.get_mut(&at.path);
-                possible.into_iter().for_each(|it| it.extend([Some(vec![]), Some(vec![mark])]));
+                record.removals[removal].refilled = Some(record.tick());
             }
-            let append = style == Style::Append;
-            let file = self.open(at, OpenFlags { append, truncate: !append }).await?;
-            let is_joined = is_prompt();
-            let Some(closed) = self.fill(file, mark, |_| ()).await else {
-                return Ok(Ending::Killed);
-            };
-            (closed, is_joined)
-        };
-        if let Some(removal) = removal.filter(|_| is_joined && closed.standing == Standing::InPlace)
-        {
-            let mut record = self.world.record.borrow_mut();
-            record.removals[removal].refilled = Some(record.tick());
         }
-        if style == Style::Vim {
-            _ = self.unlink(&at.beside("~")).await;
-        }
-        Ok(Ending::Saved(closed.bytes))
+        Ok(Ending::Saved(written.expect("every style writes").bytes))
     }
 
-    /// Empties the name, if the style does. Thinking, or finding a stale folder, can then take so
-    /// long that the removal is sent. Returns that removal.
-    async fn vacate(&self, at: &Location, style: Style) -> Result<Option<usize>, Errno> {
-        let removal = match style {
-            Style::Vim => self.rename(at, &at.beside("~"), Motive::Backup).await,
-            Style::Blender => self.rename(at, &at.beside("1"), Motive::Backup).await,
-            Style::Recreate => self.unlink(at).await,
-            _ => return Ok(None),
+    /// Empties the name. Thinking, or finding a stale folder, can then take so long that the
+    /// removal is sent. Returns that removal.
+    async fn vacate(&self, at: &Location, step: Step) -> Result<Option<usize>, Errno> {
+        let removal = match step {
+            Step::RenameAway(suffix) => self.rename(at, &at.beside(suffix), Motive::Backup).await,
+            _ => self.unlink(at).await,
         };
         let removal = match removal {
             Err(Errno::NotFound) => return Ok(None),

@@ -55,9 +55,9 @@ impl Process {
 
     async fn save_alone(&self, at: &Location, before: Option<Bytes>) -> Result<(), Errno> {
         let (style, mark) = (*self.world.pick(&Style::ALL), self.world.next_number());
-        let kept = before.clone().filter(|_| style == Style::Append).unwrap_or_default();
+        let kept = before.clone().filter(|_| style == Style::APPEND).unwrap_or_default();
         let stage = |marks| Some([kept.clone(), vec![mark; marks]].concat());
-        let keeps_halves = style == Style::Append || before.as_ref().is_none_or(Vec::is_empty);
+        let keeps_halves = style == Style::APPEND || before.as_ref().is_none_or(Vec::is_empty);
         let mut possible = vec![before, stage(2)];
         possible.extend([stage(0), stage(1)].into_iter().filter(|_| keeps_halves));
         possible.extend(style.vacates_the_name().then_some(None));

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use rushes_drive::*;
 use rushes_ledger::{AttributePatch, Name};
+use rushes_save_styles::{SaveStyle, Step};
 
 use super::{Station, path};
 
@@ -29,6 +30,17 @@ impl Style {
         Self::Blender,
         Self::Tar,
     ];
+
+    fn shape(self) -> SaveStyle {
+        match self {
+            Self::InPlace => SaveStyle::InPlace,
+            Self::Truncate => SaveStyle::Truncate,
+            Self::Rsync | Self::SlowRename => SaveStyle::RenameOver,
+            Self::Vim => SaveStyle::RenameAwayAndCreate,
+            Self::Blender => SaveStyle::RenameAwayAndOnto,
+            Self::Tar => SaveStyle::UnlinkAndCreate,
+        }
+    }
 }
 
 /// A new process of the workstation's user.
@@ -154,41 +166,42 @@ impl Station {
         style: Style,
     ) -> Result<(), Errno> {
         let (folder, name) = text.rsplit_once('/').unwrap_or(("", text));
-        let beside = |pattern: &str| format!("{folder}/{}", pattern.replace('%', name));
-        let target = match style {
-            Style::Rsync => beside(".%.Xy12zQ"),
-            Style::SlowRename => beside(&format!("%-{}", caller.process.pid)),
-            Style::Blender => beside("%@"),
-            _ => text.into(),
+        let beside = |(prefix, suffix): (&str, &str)| format!("{folder}/{prefix}{name}{suffix}");
+        let temporary = match style {
+            Style::Rsync => beside((".", ".Xy12zQ")),
+            Style::SlowRename => beside(("", &format!("-{}", caller.process.pid))),
+            _ => beside(style.shape().temporary_affixes()),
         };
         let exists = self.stat(text).is_ok();
-        match style {
-            Style::Vim if exists => self.rename(caller, text, &beside("%~"))?,
-            Style::Tar if exists => self.unlink_as(caller, text)?,
-            _ => {}
-        }
-        self.run();
-        let flags = OpenFlags { truncate: style != Style::InPlace, append: false };
-        let opened = self.open(caller, &target, flags)?;
-        self.put(&opened, content);
-        if style == Style::Vim {
-            self.fsync(&opened);
-        }
-        self.close(caller, &opened);
-        self.run();
-        match style {
-            Style::Vim if exists => self.unlink_as(caller, &beside("%~"))?,
-            Style::Blender if exists => {
-                if self.stat(&beside("%1")).is_ok() {
-                    self.unlink_as(caller, &beside("%1"))?;
-                }
-                self.rename(caller, text, &beside("%1"))?;
-                self.run();
+        let write = |station: &mut Self, target: &str, truncate| {
+            station.run();
+            let opened = station.open(caller, target, OpenFlags { truncate, append: false })?;
+            station.put(&opened, content);
+            if style == Style::Vim {
+                station.fsync(&opened);
             }
-            _ => {}
-        }
-        if target != text {
-            self.rename(caller, &target, text)?;
+            station.close(caller, &opened);
+            station.run();
+            Ok::<_, Errno>(())
+        };
+        for &step in style.shape().steps() {
+            match step {
+                Step::Write { truncate } => write(self, text, truncate)?,
+                Step::WriteTemporary => write(self, &temporary, true)?,
+                Step::RenameOnto => self.rename(caller, &temporary, text)?,
+                _ if !exists => {}
+                Step::RenameAway(suffix) if style == Style::Blender => {
+                    let backup = beside(("", suffix));
+                    if self.stat(&backup).is_ok() {
+                        self.unlink_as(caller, &backup)?;
+                    }
+                    self.rename(caller, text, &backup)?;
+                    self.run();
+                }
+                Step::RenameAway(suffix) => self.rename(caller, text, &beside(("", suffix)))?,
+                Step::RemoveBackup(suffix) => self.unlink_as(caller, &beside(("", suffix)))?,
+                Step::Unlink => self.unlink_as(caller, text)?,
+            }
         }
         self.run();
         Ok(())

@@ -5,11 +5,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use libc::{O_CREAT, O_TRUNC, O_WRONLY};
+use rushes_lab::load::save::{Step, beside, if_present};
 
 use super::{Handle, Program, SaveStyle};
 
 #[derive(Debug)]
-enum Step {
+enum Call {
     Open(PathBuf, i32),
     Write,
     Close,
@@ -19,40 +20,34 @@ enum Step {
     RemoveBackup(PathBuf),
 }
 
-/// A program of its own that makes the calls of [`SaveStyle::save`]. In place it cuts nothing off,
+/// A program of its own that makes the calls of a save. In place it cuts nothing off,
 /// so `content` must be no shorter than what is there.
 pub struct SlowSave {
     pub program: Program,
     /// The file that takes the bytes: the saved one, or a temporary one beside it.
     pub written: PathBuf,
     content: &'static str,
-    steps: VecDeque<Step>,
+    steps: VecDeque<Call>,
     handle: Option<Handle>,
 }
 
 impl SlowSave {
     pub fn new(program: Program, path: &Path, content: &'static str, style: SaveStyle) -> SlowSave {
-        let name = path.file_name().unwrap().display();
-        let beside = |prefix, suffix| path.with_file_name(format!("{prefix}{name}{suffix}"));
-        let (before, written, after) = match style {
-            SaveStyle::InPlace | SaveStyle::Truncate => (vec![], path.into(), vec![]),
-            SaveStyle::RenameOver => {
-                (vec![], beside(".", ".tmp"), vec![Step::Rename(beside(".", ".tmp"), path.into())])
-            }
-            SaveStyle::RenameAwayAndCreate => (
-                vec![Step::Rename(path.into(), beside("", "~"))],
-                path.into(),
-                vec![Step::RemoveBackup(beside("", "~"))],
-            ),
-            SaveStyle::RenameAwayAndOnto => {
-                let away = Step::Rename(path.into(), beside("", "1"));
-                (vec![], beside("", "@"), vec![away, Step::Rename(beside("", "@"), path.into())])
-            }
-            SaveStyle::UnlinkAndCreate => (vec![Step::Remove(path.into())], path.into(), vec![]),
+        let temporary = beside(path, style.temporary_affixes());
+        let write = |path: &Path, flags| {
+            vec![Call::Open(path.into(), O_WRONLY | O_CREAT | flags), Call::Write, Call::Close]
         };
-        let flags = O_WRONLY | O_CREAT | if style == SaveStyle::InPlace { 0 } else { O_TRUNC };
-        let writing = [Step::Open(written.clone(), flags), Step::Write, Step::Close];
-        let steps = before.into_iter().chain(writing).chain(after).collect();
+        let calls = |&step| match step {
+            Step::Write { truncate } => write(path, if truncate { O_TRUNC } else { 0 }),
+            Step::WriteTemporary => write(&temporary, O_TRUNC),
+            Step::RenameOnto => vec![Call::Rename(temporary.clone(), path.into())],
+            Step::RenameAway(suffix) => vec![Call::Rename(path.into(), beside(path, ("", suffix)))],
+            Step::RemoveBackup(suffix) => vec![Call::RemoveBackup(beside(path, ("", suffix)))],
+            Step::Unlink => vec![Call::Remove(path.into())],
+        };
+        let steps = style.steps().iter().flat_map(calls).collect();
+        let is_indirect = style.steps().contains(&Step::WriteTemporary);
+        let written = if is_indirect { temporary } else { path.into() };
         SlowSave { program, written, content, steps, handle: None }
     }
 
@@ -60,7 +55,7 @@ impl SlowSave {
     #[track_caller]
     pub fn begun(program: Program, path: &Path, content: &'static str, style: SaveStyle) -> Self {
         let mut save = SlowSave::new(program, path, content, style);
-        while !matches!(save.steps[0], Step::Close) {
+        while !matches!(save.steps[0], Call::Close) {
             save.step().unwrap();
         }
         save
@@ -72,17 +67,14 @@ impl SlowSave {
 
     pub fn step(&mut self) -> io::Result<()> {
         match self.steps.pop_front().expect("the save is over") {
-            Step::Open(path, flags) => {
+            Call::Open(path, flags) => {
                 self.program.open(path, flags).map(|handle| self.handle = Some(handle))
             }
-            Step::Write => self.program.write(self.handle.unwrap(), self.content),
-            Step::Close => self.program.close(self.handle.unwrap()),
-            Step::Rename(from, to) => self.program.rename(from, to),
-            Step::Remove(path) => self.program.remove(path),
-            Step::RemoveBackup(path) => match self.program.remove(path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                removed => removed,
-            },
+            Call::Write => self.program.write(self.handle.unwrap(), self.content),
+            Call::Close => self.program.close(self.handle.unwrap()),
+            Call::Rename(from, to) => self.program.rename(from, to),
+            Call::Remove(path) => self.program.remove(path),
+            Call::RemoveBackup(path) => if_present(self.program.remove(path)),
         }
     }
 
