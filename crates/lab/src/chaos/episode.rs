@@ -129,15 +129,24 @@ impl<'a> Episode<'a> {
     pub fn lose_disk(&self, node: &str, kept_s: f64, lose: impl Fn() -> Result<()>) -> Result<()> {
         let lost_s = now();
         lose()?;
-        let Some(desk) = self.desks.iter().find(|desk| desk.name == node) else { return Ok(()) };
+        self.without_recorder(node, || {
+            let loss = DiskLoss { machine: node.into(), disk: self.disk_of(node), kept_s, lost_s };
+            self.losses.lock().push(loss);
+            Ok(())
+        })
+    }
+
+    /// Kills the node's recorder, if it has one, and starts another after `step`.
+    pub fn without_recorder<T>(&self, node: &str, step: impl FnOnce() -> Result<T>) -> Result<T> {
+        let Some(desk) = self.desks.iter().find(|desk| desk.name == node) else { return step() };
         if let Some(mut recorder) = desk.recorder.lock().take() {
-            ensure!(recorder.try_wait()?.is_none(), "see why {node}-recorder.log ends early");
+            ensure!(recorder.try_wait()?.is_none(), "the recorder failed: see {node}-recorder.log");
             recorder.kill()?;
-            recorder.wait()?;
+            retry(RECOVERY_PATIENCE, || recorder.try_wait()?.context("a call hangs"))?;
         }
-        let loss = DiskLoss { machine: node.to_owned(), disk: self.disk_of(desk), kept_s, lost_s };
-        self.losses.lock().push(loss);
-        self.start_recorder(desk)
+        let result = step()?;
+        self.start_recorder(desk)?;
+        Ok(result)
     }
 
     fn any_desk(&self, random: &mut StdRng) -> Result<&Desk> {
@@ -148,8 +157,8 @@ impl<'a> Episode<'a> {
         Ok(self.lab.mount(&desk.name)?.join(&self.project))
     }
 
-    fn disk_of(&self, desk: &Desk) -> usize {
-        self.losses.lock().iter().filter(|loss| loss.machine == desk.name).count()
+    fn disk_of(&self, node: &str) -> usize {
+        self.losses.lock().iter().filter(|loss| loss.machine == node).count()
     }
 
     /// What each of the audit's scripts for one workstation takes.
@@ -158,7 +167,7 @@ impl<'a> Episode<'a> {
             self.project_on(desk)?,
             self.audit.records(),
             desk.name.clone().into(),
-            format!("--disk={}", self.disk_of(desk)).into(),
+            format!("--disk={}", self.disk_of(&desk.name)).into(),
             format!("--seed={}", self.seed).into(),
         ])
     }

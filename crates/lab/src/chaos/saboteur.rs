@@ -216,10 +216,14 @@ impl Fault {
                 restart()
             }
             Kind::RollBack => {
-                lab.pause(&target)?;
-                let kept_s = now();
-                lab.back_up_disk(&self.target)?;
-                lab.resume(&target)?;
+                // A save under way would finish on one disk and be cut short on the other, and
+                // its record can tell only one story.
+                let kept_s = episode.without_recorder(&self.target, || {
+                    lab.pause(&target)?;
+                    let kept_s = now();
+                    lab.back_up_disk(&self.target)?;
+                    lab.resume(&target).map(|()| kept_s)
+                })?;
                 wait();
                 episode.lose_disk(&self.target, kept_s, || lab.roll_back_disk(&self.target))?;
                 restart()
