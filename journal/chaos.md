@@ -4,6 +4,53 @@ The simulator runs the rules, and cannot see FUSE, SQLite, TLS, the Raft library
 them. `rushes lab chaos` covers those: it records what programs sent and got through real mounts, and
 checks the record afterwards.
 
+## One checker
+
+Chaos began with its own load, record and checker, and the audit later wrote all three again without seeing the code.
+Two copies had to learn every change to the rules. Chaos now runs the audit's recorder, view and survey, and takes its verdict.
+
+| Option | Why, or why not |
+|---|---|
+| Keep the Rust artist, and translate its record | Keeps 250 lines of load and adds a translator. The audit's excuses are tied to how its own recorder names backups and logs gaps, so the translation would have had to fake those |
+| Move chaos's faults into the audit | They reach inside disks and caches, which the audit must not know |
+| **Run the audit's programs under chaos's faults** | The artist and the five checkers go. The audit had to learn two faults: a full disk, and a disk that is put back (`losses.json`) |
+
+Each old check, and the doctored record that shows its successor failing. Tests with no file named are in `audit/test_checks.py`.
+
+| Old check | Now | Shown by |
+|---|---|---|
+| An acknowledged save is in no history | never-dropped | `a_dropped_save`, `a_save_kept_only_as_unfinished` |
+| A wipe excuses only what had not synced | never-dropped | `a_wipe_excuses_only_what_had_not_synced` |
+| A rollback excuses only what followed the copy | never-dropped | `a_disk_that_is_put_back_owes_what_its_copy_had` |
+| A save is in history twice | one-order | `a_save_that_lands_twice` |
+| A save replaced what it had not read | one-order | `a_silent_overwrite` |
+| A workstation ends on another version | one-order | `a_workstation_that_never_catches_up` |
+| The same for backups and temporary files | **Kept**: the audit compares only its working names | `a_stale_missing_or_extra_file_is_caught` in `aftermath.rs` |
+| A version that nobody saved whole | whole-reads | `an_interrupted_rewrite_that_becomes_the_version`, `a_full_disk_cuts_short_only_a_save_at_the_name_itself` |
+| A read of no committed version | whole-reads | `a_read_that_mixes_two_versions`, `a_read_of_someone_elses_uncommitted_save` |
+| A read goes back | whole-reads | `a_read_that_goes_back`, `a_read_from_before_ones_own_save` |
+| A file goes missing | whole-reads | `a_file_that_goes_missing` |
+| Two holds overlap | exclusive-reservations | `nested_reservations` |
+| Somebody else commits in a hold | exclusive-reservations, by the hub's times and so with no need for two reads | `a_commit_in_someone_elses_reservation`, `a_reservation_that_ended_before_its_disk_was_lost` |
+| A version cannot be read | two-losses | `an_unreadable_version` |
+| An old project has changed | **Kept**: the audit sees one project once | `an_old_history_that_changes_is_caught` in `aftermath.rs` |
+| A read fails with no fault to explain it | **Kept**: it needs the faults' times, and the audit compares no clocks | `a_failed_read_is_excused_only_by_a_fault_under_which_none_is_promised` in `plays_on.rs` |
+
+Chaos gains false conflicts, held handles, folder moves, late saves and `admin verify`, and vim-style saves now meet
+faults on their own workstation. What it gave up:
+
+- Large saves used to have names of their own, whose failed reads were not judged. Any name can now take one, so a failed read
+  is not judged from the start of a large save there until the reader has seen a later version.
+- A hold whose disk is lost within its term, or that follows an unanswered release, is certain only up to its last grant.
+- The recorder has no Blender-style save. The simulator and the studio tests do.
+- A disk is copied only between saves. The first run with the audit's checker reported a partial version: the save had finished on the
+  disk that was lost, and on the copy it was a new file open in a crash, which rightly keeps what it has. The recorder is now killed before the copy.
+
+The recorder saves far more bytes than the artist did, so the bucket is capped and a long run takes a new studio when it fills.
+The reels are the audit's pictures, which the codec stores at 28 to 34%, where zstd gets 57 to 89%.
+
+The sections below were written for the first checker, and their runs used it.
+
 ## What is checked against what
 
 The drive is not linearizable, by design: a workstation sees its own queued saves, and works offline.
