@@ -89,9 +89,9 @@ fn stalled_saves(studio: &Studio, a: &Workstation, b: &Workstation) -> Vec<(Stri
 #[track_caller]
 fn assert_bobs_save_is_kept(on: &Workstation, file: &str) {
     let folder = folder_of(file);
-    let trash = on.json(&["trash", &folder]);
+    let trash = on.json(&["trash", folder]);
     let trashed = trash.as_array().unwrap().iter().map(|it| it["file"].as_str().unwrap().into());
-    let beside = names_in(on.path(&folder)).into_iter().map(|name| on.path(&folder).join(name));
+    let beside = names_in(on.path(folder)).into_iter().map(|name| on.path(folder).join(name));
     let is_in_a_file = beside.chain(trashed).any(|path| fs::read(path).unwrap() == b"bob");
     assert!(is_in_a_file || story(on, file).contains(&"bob".into()), "{file}");
 }
