@@ -36,6 +36,8 @@ Each old check, and the doctored record that shows its successor failing. Tests 
 | An old project has changed | **Kept**: the audit sees one project once | `an_old_history_that_changes_is_caught` in `aftermath.rs` |
 | A read fails with no fault to explain it | **Kept**: it needs the faults' times, and the audit compares no clocks | `a_failed_read_is_excused_only_by_a_fault_under_which_none_is_promised` in `plays_on.rs` |
 
+End to end, workstations told to ignore every program's reads failed the first episode 13 times, as one-order.
+
 Chaos gains false conflicts, held handles, folder moves, late saves and `admin verify`, and vim-style saves now meet
 faults on their own workstation. What it gave up:
 
