@@ -37,6 +37,7 @@ Both are kept: the second is the `switch` setting. 80 readers, four switches, 96
 | Learnt, every finding believed (two first crowds) | 1.48, 1.11 | 1.011, 1.012 | 8.4, 2.6 | 1.63, 1.27 | 2.8, 1.4 |
 | Learnt, confirmed: the first crowd | 1.043 | 1.007 | 3.04 | 1.40 | 1.12 |
 | The second crowd | 1.028 | 1.004 | 2.34 | 1.25 | 0.88 |
+| A first crowd, with every change below | 1.022 | 1.005 | 4.20 | 1.28 | 0.67 |
 
 Learning costs the first few blocks, which cross 15 times each and then have to drain. It is the default
 because nobody has to keep a list true. The narrower the trunk, the more those blocks cost: 16 readers on two
@@ -94,6 +95,9 @@ Only sending is timed. A machine that is slow only to receive keeps its slots.
 | Read-ahead hedges after 55 ms (two runs) | 1.37, 1.27 | 1.04, 1.01 | 2.9, 1.7 |
 | Read-ahead is patient, and a dial ends with its link | 1.016 | 1.007 | 0.58 |
 
+With 80 readers in 240 the test machine gave out, at a load of 160 to 390: 3.2 floors and 2.1 copies, against 3.5
+and 2.5 for 8cbe9d0. Processes that stall together still take each other for dead.
+
 - **The long gap was a bug.** A reader that was still dialling a dead keeper lost the link when gossip dropped that
   machine. With no link there is no silence, so it looked prompt again until the dial timed out after 3 s.
 - **Hedging read-ahead sooner was a wrong guess.** On a busy processor a third of all searches met a pause of 50 ms,
@@ -107,3 +111,6 @@ Only sending is timed. A machine that is slow only to receive keeps its slots.
 
 Copies that were merely read are announced once a second, where each cost two messages. A keeper's lease timer ends
 when the reader has the block. A keeper that has been pulling for 100 ms is probed a fifth as often.
+
+No gain has been shown. 16 readers of 384 MiB at 500 Mbit/s cost 2.67 CPU seconds a GB, and 2.51 with 8cbe9d0, one run
+each. A full processor hides the cost of waking, which is what these changes spare. It needs a profile on an idle one.
