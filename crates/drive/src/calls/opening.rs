@@ -72,7 +72,8 @@ impl Drive {
         let unread = unread.or_else(|| {
             let basis =
                 shown.saved.is_none().then(|| self.basis(now, caller, &shown.place, None))?;
-            (!is_appending && !basis.knows_no_file()).then_some(Unread { basis, current: None })
+            // Only a truncation applies it at once, before another save of the draft can outdate it.
+            (flags.truncate && !basis.knows_no_file()).then_some(Unread { basis, current: None })
         });
         let handle = self.add_handle(caller, draft, unread);
         if flags.truncate {
