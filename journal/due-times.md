@@ -66,6 +66,9 @@ the rest at half or less.
 | Seek in a timeline, p99; late frames | 0.48 s; 51 | 0.13 s; 0 | |
 | Different starts: over the floor; wait over the fair share | 1.08; 7.3 | 1.28; 8.1 | 1.04; 3.3 |
 
+A plain crowd of 16 on the slowed links took 1.02 and 1.08 floors, and 8 readers at 80 ms under a default of Reno 1.03.
+A bucket that takes 50 ms, and 2 s for one read in a hundred, gave 0.89 and 0.93 of the link for 512 MiB, and 0.74 for 256.
+
 ## Whose queue is it?
 
 Under load, a slower link, a longer route and somebody's download look alike. When the window rests on such a
