@@ -18,7 +18,7 @@ FOLDER = "folder"
 SYNCED_SUFFIX = ".synced"
 CHANGES_EACH_TREE = 120
 # A large frame commits long after a marker could.
-SIZES = {(100, 4_000): 85, (100_000, 2 << 20): 13, (9 << 20, 10 << 20): 2}
+SIZES = {(100, 4_000): 85, (100_000, 1 << 20): 13, (9 << 20, 10 << 20): 1}
 
 
 class Owner:

@@ -5,12 +5,14 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import faults
 import footage
 from lab import STORES, UNDO, Lab
 from studio import Studio
 
+Result = TypeVar("Result")
 AUTHOR = "leith-1"
 VIEWERS = {
     "soho-1": ["--reel=dpx"],
@@ -22,8 +24,9 @@ VIEWERS = {
 }
 IDLE = "soho-7"
 # Slow enough that the footage is still cold at the last outage.
-UPLINK = "40mbit"
+UPLINK = "20mbit"
 DEFAULT_SECONDS = 30
+# Outages may run into each other, so together they stay well under the 30 s that a read waits.
 MIN_OUTAGE_S, MAX_OUTAGE_S = 1.5, 16
 
 
@@ -42,50 +45,61 @@ def cases(lab: Lab, _: float, settings: dict[str, list[str]] | None = None) -> N
     lab.wait(*[lab.start("cases.py", name, f"--desk={desk}") for desk, name in machines.items()])
 
 
-def screen_take(lab: Lab, take: int, outages: Callable[[], None]) -> None:
+def screen_take(lab: Lab, take: int, outages: Callable[[], Result]) -> Result:
     viewers = [lab.start("viewer.py", m, f"--take={take}", *flags) for m, flags in VIEWERS.items()]
     for viewer in viewers:
         assert viewer.stdout
         viewer.stdout.readline()
-    outages()
+    result = outages()
     # A viewer that a signal kills is a result: its log ends in an unfinished call.
     for viewer in viewers:
         viewer.wait(600)
+    return result
+
+
+def _interrupt(lab: Lab, seconds: float, chance: random.Random) -> tuple[str, str]:
+    """The outages that stall everyone come first, so that the reels are still cold at the rest.
+
+    Returns how to bring back the store that was in use. Until then only the other can serve.
+    """
+    shares = [chance.random() ** 3 for _ in range(3)]
+    lengths_s = [MIN_OUTAGE_S + min(seconds / 4, MAX_OUTAGE_S) * s / sum(shares) for s in shares]
+    peers, both, one = chance.choices(list(UNDO), k=3)
+    bystanders = [IDLE, "hub-1"][: chance.randint(1, 2)]
+    in_use, spare = chance.sample(STORES, 2)
+    unplugged = [machine for machine, flags in VIEWERS.items() if "--unplugged" in flags]
+    unplugged = chance.sample(unplugged, chance.randint(1, len(unplugged)))
+    stalls = [
+        (("cut", "soho"), ("heal", "soho")),
+        ((both, *STORES), (UNDO[both], in_use)),
+    ]
+    chance.shuffle(stalls)
+    together = chance.random() < 0.3
+    for fault, undo in stalls:
+        lab.lab(*fault)
+        if fault is stalls[0][0]:
+            lab.lab(peers, *bystanders)
+        time.sleep(lengths_s.pop())
+        if not together:
+            lab.lab(*undo)
+            time.sleep(chance.uniform(0, 1))
+    for _, undo in stalls if together else []:
+        lab.lab(*undo)
+        time.sleep(chance.uniform(0, 1))
+    lab.lab(UNDO[both], spare)
+    lab.lab(one, in_use)
+    lab.lab("cut", *unplugged)
+    time.sleep(lengths_s.pop())
+    lab.lab("heal", *unplugged)
+    lab.lab(UNDO[peers], *bystanders)
+    return UNDO[one], in_use
 
 
 def _screen_both_takes(lab: Lab, seconds: float) -> None:
-    chance = random.Random(lab.seed)
-    unplugged = [machine for machine, flags in VIEWERS.items() if "--unplugged" in flags]
-
-    def outages(lost: tuple[str, str]) -> None:
-        """One store then stays away, so the reels can only end if the other takes over."""
-        each = [
-            ("cut", ["soho"]),
-            ("cut", chance.sample(unplugged, chance.randint(1, len(unplugged)))),
-            (chance.choice(list(UNDO)), STORES),
-            (chance.choice(list(UNDO)), [IDLE, "hub-1"][: chance.randint(1, 2)]),
-        ]
-        # They may run into each other, so together they stay under the limit. One often has most.
-        shares = [chance.random() ** 3 for _ in each]
-        total_s = min(seconds / 4, MAX_OUTAGE_S)
-        chance.shuffle(each)
-        healed = 0
-        for count, ((verb, nodes), share) in enumerate(zip(each, shares, strict=True), start=1):
-            lab.lab(verb, *nodes)
-            time.sleep(MIN_OUTAGE_S + total_s * share / sum(shares))
-            if count == len(each) or chance.random() < 0.7:
-                for verb, nodes in each[healed:count]:
-                    lab.lab(UNDO[verb], *nodes)
-                healed = count
-                time.sleep(chance.uniform(0, 0.5))
-        lab.lab(*lost)
-
-    for take, store in enumerate(chance.sample(STORES, 2), start=1):
-        if take > 1:
-            lab.run("footage.py", AUTHOR, f"--take={take}")
-        verb = chance.choice(list(UNDO))
-        screen_take(lab, take, partial(outages, (verb, store)))
-        lab.lab(UNDO[verb], store)
+    interrupt = partial(_interrupt, lab, seconds, random.Random(lab.seed))
+    lab.lab(*screen_take(lab, 1, interrupt))
+    lab.run("footage.py", AUTHOR, "--take=2")
+    screen_take(lab, 2, interrupt)
 
 
 def screening(
