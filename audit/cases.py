@@ -1,4 +1,4 @@
-"""Plays one desk's part in every scripted case. Run it on two workstations at once, both online."""
+"""Plays one desk's part in every scripted case. Run it on three workstations at once, online."""
 
 import shutil
 import sys
@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import layout
-from desk import Desk, Stage
+from desk import DESKS, Desk, Stage
 from flags import parser
 from record import Log
 from scripts import PROGRAMS, SCRIPTS
@@ -18,7 +18,7 @@ AT_ONCE = 8
 
 def main() -> None:
     flags = parser(__doc__)
-    flags.add_argument("--desk", choices=["a", "b"], required=True)
+    flags.add_argument("--desk", choices=DESKS, required=True)
     given = flags.parse_args()
 
     def play(case: str) -> None:

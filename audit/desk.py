@@ -1,6 +1,6 @@
-"""Lets two workstations follow one script, each making its own desk's calls.
+"""Lets three workstations follow one script, each making its own desk's calls.
 
-When the script moves to the other desk, the first syncs and makes a folder. The second waits for
+When the script moves to another desk, the last one syncs and makes a folder. The next waits for
 that folder and syncs, so it has heard of all that came before. No clock is involved.
 """
 
@@ -16,6 +16,7 @@ import layout
 from command import CommandError, rushes
 from record import Log
 
+DESKS = ["a", "b", "c"]
 BATON_PATIENCE_S = 120
 
 
@@ -31,11 +32,12 @@ class Stage:
     def turn_to(self, desk: str) -> None:
         if desk == self.acting:
             return
-        self.acting, self.handovers = desk, self.handovers + 1
+        last, self.acting, self.handovers = self.acting, desk, self.handovers + 1
         baton = self.batons / f"{self.folder.name}.{self.handovers}"
-        if desk != self.desk:
+        if last == self.desk:
             rushes("sync", self.folder)
             baton.mkdir()
+        if desk != self.desk:
             return
         deadline_s = time.monotonic() + BATON_PATIENCE_S
         while not baton.exists():

@@ -38,8 +38,8 @@ def work(lab: Lab, seconds: float, inflict: Callable[[Studio, float], None] | No
 
 
 def cases(lab: Lab, _: float, settings: dict[str, list[str]] | None = None) -> None:
-    machines = {"a": "soho-1", "b": "leith-1"}
-    lab.up("soho=1,leith=1", "--hubs=1", "--cache=256MiB")
+    machines = {"a": "soho-1", "b": "leith-1", "c": "soho-2"}
+    lab.up("soho=2,leith=1", "--hubs=1", "--cache=256MiB")
     if settings:
         lab.configure(list(machines.values()), **settings)
     lab.wait(*[lab.start("cases.py", name, f"--desk={desk}") for desk, name in machines.items()])

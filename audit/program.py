@@ -16,7 +16,12 @@ import files
 from command import CommandError, report, rushes
 from tallies import LOCKS
 
-OPEN_FLAGS = {"read": os.O_RDONLY, "update": os.O_RDWR, "append": os.O_WRONLY | os.O_APPEND}
+OPEN_FLAGS = {
+    "create": os.O_WRONLY | os.O_CREAT,
+    "read": os.O_RDONLY,
+    "update": os.O_RDWR,
+    "append": os.O_WRONLY | os.O_APPEND,
+}
 LOCK_MODES = {"shared": fcntl.LOCK_SH, "exclusive": fcntl.LOCK_EX, "none": fcntl.LOCK_UN}
 NOTICE_PATIENCE_S = 10
 
@@ -39,6 +44,9 @@ class Calls:
 
     def touch(self, path: Path) -> None:
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644))
+
+    def linger(self, _: Path) -> None:
+        time.sleep(files.REFILL_S + 0.5)
 
     def rename(self, path: Path, name: str) -> None:
         path.rename(path.with_name(name))
@@ -70,7 +78,7 @@ class Calls:
                 each.read_bytes()
 
     def open(self, path: Path, purpose: str) -> None:
-        self.descriptor = os.open(path, OPEN_FLAGS[purpose])
+        self.descriptor = os.open(path, OPEN_FLAGS[purpose], 0o644)
 
     def lock(self, _: Path, kind: str, mode: str) -> None:
         LOCKS[kind](self.descriptor, LOCK_MODES[mode] | (mode != "none" and fcntl.LOCK_NB))

@@ -45,14 +45,14 @@ class Recorder:
         """Called by a signal handler, so it takes no lock: the interrupted code might hold it."""
         self.stopping = True
 
-    def run(self) -> None:
+    def run(self, slow_heavy: bool = False) -> None:
         steps: dict[Callable[[], object], float] = {
             lambda: self.read(self.any_path()): 30,
             lambda: self.edit(self.random.choice(layout.SHARED + layout.BOOKED)): 16,
             lambda: self.edit(self.random.choice(self.own)): 16,
             lambda: self.edit_under_lock(layout.LOCKED, self.random.choice(["flock", "fcntl"])): 2,
             self.change_trees: 8,
-            self.edit_slowly: 0.5,
+            self.edit_slowly: 4 if slow_heavy else 0.5,
             self.hold: 5,
             self.sync: 2,
             self.book: 1,
@@ -249,12 +249,14 @@ class Recorder:
 
 
 def main() -> None:
-    given = parser(__doc__).parse_args()
+    flags = parser(__doc__)
+    flags.add_argument("--slow-heavy", action="store_true", help="eight times the slow saves")
+    given = flags.parse_args()
     log = Log(given.records, given.machine, given.disk)
     seed = f"{given.seed} {given.machine} {given.disk} {log.calls}"
     recorder = Recorder(given.project, log, seed)
     signal.signal(signal.SIGTERM, lambda *_: recorder.stop())
-    recorder.run()
+    recorder.run(given.slow_heavy)
 
 
 if __name__ == "__main__":

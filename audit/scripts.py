@@ -1,6 +1,6 @@
-"""Cases for two desks, with the outcome that each call must have. No outcome means plain success.
+"""Cases for a few desks, with the outcome that each call must have. No outcome means plain success.
 
-Each desk has heard of all that the other did before its next call.
+Each desk has heard of all that the others did before its next call.
 """
 
 from collections.abc import Callable
@@ -96,6 +96,20 @@ def a_conflict_freezes_its_file(a: Desk, b: Desk) -> None:
         desk.editor("rename", "f", "h", expect="EBUSY")
         desk.editor("rename", "g", "f", expect="EBUSY")
         desk.editor("read", "f", expect="b2")
+
+
+def a_third_desk_creates_the_name_first(a: Desk, b: Desk) -> None:
+    """A slow save has moved away a version that it never read, and then deletes that backup."""
+    c = Desk(a.stage, "c")
+    _falls_behind(a, b)
+    a.editor("rename", "f", "f.old~")
+    a.editor("linger")
+    a.editor("open", "f", "create")
+    c.editor("save", "f", "c1")
+    a.editor("write", "f", "a1")
+    a.editor("close", "f")
+    a.editor("delete", "f.old~")
+    b.editor("history", "f", expect=["saved c1", "side a1", "side b2"])
 
 
 def the_program_renames_first(a: Desk, b: Desk) -> None:
@@ -347,6 +361,7 @@ _PLAIN = [
     no_render_over_a_render,
     placeholders_give_way,
     emptying_is_an_edit,
+    a_third_desk_creates_the_name_first,
     neighbours_are_read_first,
     the_content_comes_back_first,
     the_folder_is_renamed_first,

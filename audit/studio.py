@@ -48,11 +48,13 @@ class Studio:
 
         eventually(whole)
 
-    def start(self, script: str, machine: str) -> subprocess.Popen[bytes]:
-        return self.host.start(script, machine, f"--disk={self.disks[machine]}")
+    def start(self, script: str, machine: str, *flags: str) -> subprocess.Popen[bytes]:
+        return self.host.start(script, machine, f"--disk={self.disks[machine]}", *flags)
 
     def start_recorder(self, machine: str) -> None:
-        self.workers[machine] = [self.start(each, machine) for each in ("recorder.py", "crew.py")]
+        flags = ["--slow-heavy"] if self.host.seed % 3 == 0 else []
+        recorder = self.start("recorder.py", machine, *flags)
+        self.workers[machine] = [recorder, self.start("crew.py", machine)]
 
     def wipe(self, machines: list[str]) -> None:
         self.lab("wipe", *machines)

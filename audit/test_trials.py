@@ -224,6 +224,7 @@ class Cases(Doctored):
         self.call("cases", "ann", "case", "c", desk="a")
         self.expect("cases")
         self.call("cases", "ben", "case", "c", desk="b")
+        self.call("cases", "cat", "case", "c", desk="c")
         step = self.call("cases", "ben", "touch", "c/f", expected="EBUSY")
         self.expect("cases")
         step.result["answer"] = "EBUSY"

@@ -18,7 +18,47 @@ Locks are local while a workstation is offline, and a recorder cannot tell when 
 is judged only on turns that every workstation takes at once after healing. Whether a lock holds
 across a fault is not checked.
 
-## The latest runs
+## Beyond the five promises
+
+Streams through outages, markers, placeholders, re-renders, shared locks and full disks each allow
+different faults, so one load could not judge them all. A failed read is fine under arbitrary faults and
+wrong under a short outage. The options were to match each failure to the fault log by time, or to run
+parts whose faults are all of a kind. The first needs one clock, so there are four parts.
+
+- **Listings and markers are one check.** Each tree has one writer, so its log gives each name a
+  sequence of states, and a walker may only move forward along it. A marker, or a file that says "I have
+  synced", moves other names forward. Causality travels through the drive, and no clock is needed.
+- **Bases are scripted,** because their outcome depends on who had heard what. Desks hand over by
+  syncing and making a folder. Each program is a copy of the interpreter under another name.
+- **Pictures** are gradients with grain, made by XOR on big integers, which is quick enough in Python.
+  OpenImageIO reads the DPX and the EXR. About 70 MB of them took 25 MB in the bucket.
+
+### What it found
+
+Runs were on one machine of 32 cores at a load of 50 to 370, from 6ea3058 to d406d75.
+
+| Fault | Seen | Now |
+|---|---|---|
+| **A silent overwrite, which 8cbe9d0 did not have.** A slow save moves away a version that it never read, and a third workstation creates the name before the refill is closed. The unread version is no side, goes to the trash with the backup, and its author is not told | Slow-heavy seeds 501, 601 and 602, of 6; none of 16 ordinary rounds | Open. `a_third_desk_creates_the_name_first` shows it every time |
+| A read that has waited long succeeds while its machine counts as offline, and the next one, under 2 ms later, fails at once | `screening` seeds 40 and 51, of 10, when one outage ran into another. Three tries with `cat` did not show it | Open |
+| A placeholder made with `O_TRUNC`, after a colleague's frame has arrived, is an empty side and freezes the frame | `placeholders_give_way`, every time | Open |
+| A slow save's deleted backup becomes a deletion side at the name, when a colleague who had read that file creates the name | Seed 602 | Not judged. It may be the manual's "edit and delete" |
+
+All eleven plants were caught. At 8cbe9d0 the scripted cases give 57 wrong outcomes.
+
+### Where the check was wrong
+
+| Mistake | Now |
+|---|---|
+| `history` has a kind `placeholder`, which was taken for a current version: 100 alarms | It is never current. Every workstation's final read still has to match |
+| The reels lasted 4.5 s on the uplink, so a harmless first fault could use them up, and the store that was lost was not always in use. Thirteen clean rounds meant little | The outages that stall everyone come first, on half the rate. The first round after that found the failed read |
+| A plant that only left the ballast in place was missed: the cache shrinks and makes room | It goes on filling the disk |
+
+Two excuses were added for faults that only `lab chaos` makes. A program that closes its file after
+ENOSPC has saved a part, and a disk that was put back may show its earlier queue. Each has doctored
+records that must still fail.
+
+## The runs at 335ab90
 
 **At 335ab90 every promise held in every run**, and the three planted bugs were caught.
 

@@ -1,15 +1,16 @@
-"""Both desks finished every scripted case, and each call had the outcome that its script gives."""
+"""Every desk finished every scripted case, and each call had the outcome that its script gives."""
 
 from collections.abc import Iterator
 
 from cases import ROLE
+from desk import DESKS
 from trials import Trials
 
 
 def check(trials: Trials) -> Iterator[str]:
     played = {(call.path, call.arguments["desk"]) for call in trials.calls(ROLE, "case")}
-    for case in sorted({case for case, desk in played if {(case, "a"), (case, "b")} - played}):
-        yield f"{case} was played at one desk only"
+    for case in sorted({case for case, _ in played if any((case, d) not in played for d in DESKS)}):
+        yield f"{case} was not played at every desk"
     for call in trials.calls(ROLE):
         answer, expected = call.result.get("answer"), call.arguments.get("expected")
         if not call.succeeded:
