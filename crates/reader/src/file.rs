@@ -70,7 +70,6 @@ impl FileReader {
         let (mut reading, due) = self.begin(&range);
         let (bytes, was_pulled) =
             self.stream.ride_out(&self.blocks, || self.gather(&range, due)).await?;
-        self.stream.handle_served(&self.blocks);
         reading.served = Served { bytes: range.end - range.start, was_pulled };
         if let Some(tally) = &self.tally {
             self.blocks.activity.record(tally, range, was_pulled);

@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// How long a silence can last before it is noticed.
 const NOTICE_TIME: Duration = Duration::from_secs(1);
+/// The same for the hub, whose link is probed less often.
+const HUB_NOTICE_TIME: Duration = Duration::from_secs(2);
 /// A peer with the block may come back before the store does.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(10);
@@ -75,11 +77,6 @@ impl Streams {
 }
 
 impl Stream {
-    pub fn handle_served(&self, blocks: &Blocks) {
-        let outage_at = blocks.swarm.outage_noticed_at();
-        self.0.lock().handle_served(Instant::now(), outage_at);
-    }
-
     /// Repeats `attempt` for as long as it fails for an outage that this stream should wait out.
     pub async fn ride_out<T, F: Future<Output = Result<T, ReadError>>>(
         &self,
@@ -90,14 +87,19 @@ impl Stream {
         loop {
             let error = match attempt().await {
                 Err(error @ ReadError::Fetch(FetchError { cause: Cause::Offline, .. })) => error,
-                outcome => return outcome,
+                Err(error) => return Err(error),
+                Ok(value) => {
+                    let outage_at = blocks.swarm.outage_noticed_at();
+                    self.0.lock().handle_served(began, Instant::now(), outage_at);
+                    return Ok(value);
+                }
             };
             let failed_at = Instant::now();
             loop {
                 let outage_at = blocks.swarm.outage_noticed_at();
                 let stall = blocks.swarm.last_stall();
                 let wait = Wait { began, outage_at: outage_at.unwrap_or(failed_at), stall };
-                if !wait.may_go_on(Instant::now(), *self.0.lock(), (blocks.hub_answers)()) {
+                if !wait.may_go_on(Instant::now(), &mut self.0.lock(), (blocks.hub_answers)()) {
                     return Err(error);
                 }
                 sleep(REVIEW_INTERVAL).await;
@@ -112,13 +114,23 @@ impl Stream {
 }
 
 impl Served {
-    fn handle_served(&mut self, now: Instant, outage_at: Option<Instant>) {
+    fn handle_served(&mut self, began: Instant, now: Instant, outage_at: Option<Instant>) {
+        if let Some(outage_at) = outage_at {
+            self.handle_waiting(began, outage_at);
+        }
         self.last_before_outage = outage_at.and_then(|outage_at| self.last_before(outage_at));
         self.last = Some(now);
     }
 
+    /// A process is reading for as long as it waits, so its later reads belong to the stream too.
+    fn handle_waiting(&mut self, began: Instant, outage_at: Instant) {
+        if began + NOTICE_TIME < outage_at {
+            self.last_before_outage = Some(outage_at);
+        }
+    }
+
     fn last_before(&self, outage_at: Instant) -> Option<Instant> {
-        self.last.filter(|last| *last < outage_at).or(self.last_before_outage)
+        self.last.filter(|last| *last < outage_at).max(self.last_before_outage)
     }
 }
 
@@ -132,8 +144,12 @@ struct Wait {
 }
 
 impl Wait {
-    fn may_go_on(&self, now: Instant, served: Served, hub_answers: bool) -> bool {
-        let was_waiting = self.began + NOTICE_TIME < self.outage_at;
+    fn may_go_on(&self, now: Instant, served: &mut Served, hub_answers: bool) -> bool {
+        served.handle_waiting(self.began, self.outage_at);
+        // The uplink was still up when this read began, whatever happens to it next.
+        if hub_answers && self.began + HUB_NOTICE_TIME < now {
+            served.last_before_outage = Some(self.outage_at);
+        }
         let is_recent = |last: Instant| {
             let stalled = self
                 .stall
@@ -142,8 +158,7 @@ impl Wait {
                 .saturating_duration_since(self.stall.start.max(last));
             last + stalled + MAX_PAUSE + NOTICE_TIME >= self.outage_at
         };
-        let was_streaming =
-            was_waiting || served.last_before(self.outage_at).is_some_and(is_recent);
+        let was_streaming = served.last_before(self.outage_at).is_some_and(is_recent);
         // The read's own limit is for a store that keeps coming and going.
         let deadline = self.outage_at.min(self.began + NOTICE_TIME) + PATIENCE;
         (hub_answers || was_streaming) && now < deadline
@@ -160,11 +175,11 @@ mod tests {
         let at = |tenths: u32| start + Duration::from_millis(100) * tenths;
         let mut served = Served::default();
         for &tenths in served_at {
-            served.handle_served(at(tenths), (tenths >= 100).then(|| at(100)));
+            served.handle_served(at(tenths), at(tenths), (tenths >= 100).then(|| at(100)));
         }
         Wait { began: at(began), outage_at: at(100), stall: at(10)..at(40) }.may_go_on(
             at(now),
-            served,
+            &mut served,
             hub_answers,
         )
     }
@@ -177,6 +192,24 @@ mod tests {
         assert!(!waits(&[], 95, 120, false), "it began after the cut");
         assert!(!waits(&[60], 95, 120, false), "it had stopped");
         assert!(!waits(&[60, 110, 115], 116, 120, false), "it began again from the cache");
+    }
+
+    #[test]
+    fn a_long_wait_counts_as_reading() {
+        let start = Instant::now();
+        let at = |seconds: u64| start + Duration::from_secs(seconds);
+        let wait = |began| Wait { began: at(began), outage_at: at(10), stall: start..start };
+
+        let mut served = Served::default();
+        served.handle_served(at(1), at(1), None);
+        served.handle_served(at(1), at(11), Some(at(10)));
+        assert!(wait(11).may_go_on(at(11), &mut served, false), "a peer ended its last wait");
+
+        let mut served = Served::default();
+        assert!(wait(12).may_go_on(at(13), &mut served, true));
+        assert!(!wait(12).may_go_on(at(13), &mut served.clone(), false), "it began after the cut");
+        assert!(wait(12).may_go_on(at(15), &mut served, true));
+        assert!(wait(12).may_go_on(at(16), &mut served, false), "the store went before the uplink");
     }
 
     #[test]

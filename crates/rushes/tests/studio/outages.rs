@@ -58,6 +58,21 @@ fn r11_streams_go_on_when_their_own_cables_are_out() {
 }
 
 #[test]
+fn r11_a_read_that_is_waiting_for_the_store_goes_on_waiting_when_the_uplink_is_cut() {
+    let (studio, author, readers) = room(1);
+    let movie = [(FILE.to_owned(), random_bytes(1, 8 * MIB))];
+    publish(&author, &movie, &readers);
+    studio.kill(&["store-1"]).unwrap();
+    readers[0].wait_for_status("store_reachable", false);
+    thread::scope(|scope| {
+        scope.spawn(|| assert!(readers[0].read(FILE) == movie[0].1));
+        sleep(3 * SECOND);
+        cut_for(&studio, &["soho"], 4 * SECOND);
+        studio.start(&["store-1"]).unwrap();
+    });
+}
+
+#[test]
 fn r11_only_the_process_that_was_playing_waits_for_the_next_frame() {
     let (studio, author, readers) = room(2);
     let (shot, reader) = (frames(60, MIB), &readers[0]);
