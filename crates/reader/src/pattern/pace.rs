@@ -38,7 +38,16 @@ const MIN_RESTING_SHARE: f64 = 0.25;
 const MIN_SILENCE: Duration = Duration::from_millis(150);
 const SILENT_RESTS: u32 = 3;
 const MAX_REST: Duration = Duration::from_secs(2);
+/// A stream is starved once it has read this much, or waited this long.
 const MIN_STARVED_BYTES: u64 = 4 << 20;
+const MIN_STARVED_TIME: Duration = Duration::from_millis(300);
+
+/// A player that is behind never rests, so it looks like a copy, and on a copy's share it would
+/// stay behind. It has this long to catch up, and any new stream has this much to show what it is.
+const CATCH_UP_TIME: Duration = Duration::from_secs(5);
+const TRIAL_BYTES: u64 = 8 << 20;
+/// Meanwhile its blocks fall due at this rate, so that a copy taken for one makes no player late.
+const CATCH_UP_BYTES_PER_S: f64 = 25e6;
 
 /// How a read ended.
 #[derive(Clone, Copy, Default)]
@@ -66,6 +75,8 @@ pub struct Pace {
     /// The window moves on while a read waits, so that one slow block does not idle the link.
     overtaken_bytes: f64,
     cold_bytes_left: u64,
+    /// When it last seemed to be playing, at a rate that an uplink can carry.
+    played_at: Option<Instant>,
 }
 
 impl Pace {
@@ -82,11 +93,20 @@ impl Pace {
             recent_seconds: 0.0,
             overtaken_bytes: 0.0,
             cold_bytes_left: 0,
+            played_at: None,
         }
+    }
+
+    /// For a stream that begins where no copy would.
+    pub fn presume_playing(&mut self) {
+        self.played_at = Some(self.changed_at);
     }
 
     pub fn handle_read(&mut self, now: Instant, bytes: u64) {
         self.advance(now);
+        if self.is_playing() && self.bytes_per_s() < UPLINK_BYTES_PER_S {
+            self.played_at = Some(now);
+        }
         self.reads_under_way += 1;
         self.bytes += bytes;
     }
@@ -147,6 +167,16 @@ impl Pace {
             && self.recent_rest_seconds >= self.recent_seconds * MIN_RESTING_SHARE
     }
 
+    /// How fast its blocks fall due, if it is a player or may be one.
+    fn due_bytes_per_s(&self, now: Instant) -> Option<f64> {
+        let may_be_behind =
+            self.bytes < TRIAL_BYTES || self.played_at.is_some_and(|at| now - at < CATCH_UP_TIME);
+        match self.is_playing() {
+            true => Some(self.own_bytes_per_s()),
+            false => may_be_behind.then_some(CATCH_UP_BYTES_PER_S),
+        }
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.reads_under_way > 0
     }
@@ -168,7 +198,7 @@ impl Pace {
 
     /// For a read that was foreseen.
     pub fn due(&self, now: Instant) -> Due {
-        if self.is_playing() { Due::By(now) } else { Due::NEXT }
+        self.due_bytes_per_s(now).map_or(Due::NEXT, |_| Due::By(now))
     }
 
     /// `trusted_bytes` is how far the stream's pattern can be believed.
@@ -185,14 +215,22 @@ impl Pace {
         (wanted as u64).min(trusted_bytes).min(MAX_WINDOW_BYTES)
     }
 
-    pub fn forecast(&self, spans: Vec<Span>, window_bytes: u64, urgent_bytes: u64) -> Forecast {
-        let is_playing = self.is_playing();
+    pub fn forecast(
+        &self,
+        now: Instant,
+        spans: Vec<Span>,
+        window_bytes: u64,
+        urgent_bytes: u64,
+    ) -> Forecast {
+        let waited =
+            self.waited + if self.is_waiting() { now - self.changed_at } else { Duration::ZERO };
+        let has_lasted = self.bytes > MIN_STARVED_BYTES || waited > MIN_STARVED_TIME;
         Forecast {
             spans,
             window_bytes,
             urgent_bytes,
-            bytes_per_s: is_playing.then(|| self.own_bytes_per_s()),
-            is_starved: !is_playing && self.cold_bytes_left > 0 && self.bytes > MIN_STARVED_BYTES,
+            bytes_per_s: self.due_bytes_per_s(now),
+            is_starved: !self.is_playing() && self.cold_bytes_left > 0 && has_lasted,
         }
     }
 }
@@ -243,6 +281,19 @@ mod tests {
         let mut at = start();
         let mut pace = Pace::new(at.now);
         assert!(read(&mut pace, &mut at, 50, FRAME_TIME, Duration::from_micros(200)) > 100);
+        assert_eq!(pace.due(at.now), Due::NEXT);
+    }
+
+    #[test]
+    fn a_player_that_falls_behind_keeps_its_turn_for_a_while() {
+        let mut at = start();
+        let mut pace = Pace::new(at.now);
+        read(&mut pace, &mut at, 4, 2 * FRAME_TIME, Duration::ZERO);
+        assert_eq!(pace.due(at.now), Due::By(at.now), "it was behind from the start");
+        read(&mut pace, &mut at, 50, Duration::ZERO, FRAME_TIME);
+        read(&mut pace, &mut at, 50, 2 * FRAME_TIME, Duration::ZERO);
+        assert_eq!(pace.due(at.now), Due::By(at.now));
+        read(&mut pace, &mut at, 50, 2 * FRAME_TIME, Duration::ZERO);
         assert_eq!(pace.due(at.now), Due::NEXT);
     }
 

@@ -104,7 +104,10 @@ impl Runs {
         }
         self.runs.iter_mut().for_each(|run| run.is_left = !run.has_resumed);
         self.runs_begun += 1;
-        let (id, span, pace) = (self.runs_begun, read.clone(), Pace::new(now));
+        let (id, span, mut pace) = (self.runs_begun, read.clone(), Pace::new(now));
+        if read.start > REORDER_BYTES {
+            pace.presume_playing();
+        }
         let seeks =
             self.runs.iter().filter(|run| run.span.start > 0 && run.pace.bytes > STREAM_BYTES / 2);
         let lengths = seeks.take(2).map(|run| if run.is_scrub() { run.pace.bytes } else { 0 });
@@ -194,7 +197,7 @@ impl Run {
         let spans: Vec<Span> =
             within.filter(|range| !range.is_empty()).map(|range| Span { file, range }).collect();
         let urgent_bytes = if self.pace.is_playing() { 0 } else { self.urgent_bytes() };
-        (!spans.is_empty()).then(|| self.pace.forecast(spans, window_bytes, urgent_bytes))
+        (!spans.is_empty()).then(|| self.pace.forecast(at.now, spans, window_bytes, urgent_bytes))
     }
 }
 

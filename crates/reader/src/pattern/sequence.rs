@@ -98,9 +98,7 @@ impl Sequence {
         // A root is fetched for each frame, however little of it is read.
         player.pace.handle_read(now, HEAD_BYTES);
         player.pace.handle_served(now, Served { bytes: HEAD_BYTES, was_pulled: false });
-        // A sequence's first frame is taken for the start of play, since over a long link waiting
-        // for a second would idle the uplink.
-        let step = player.opens.step().or((self.visits_begun == 1).then_some(1));
+        let step = self.step(&player);
         let known: HashMap<u64, FileRef> = player.upcoming.drain(..).collect();
         let numbers = step.into_iter().flat_map(|step| player.opens.predict(step));
         let find = |number| known.get(&number).copied().or_else(|| self.folder.frame(number));
@@ -127,6 +125,12 @@ impl Sequence {
         });
         self.players.truncate(MAX_PLAYERS);
         self.visits_begun
+    }
+
+    /// A sequence's first frame is taken for the start of play, since over a long link waiting for a
+    /// second would idle the uplink.
+    fn step(&self, player: &Player) -> Option<i64> {
+        player.opens.step().or((self.visits_begun == 1).then_some(1))
     }
 
     /// Removes the player that goes on to `number`, or makes one.
@@ -200,8 +204,9 @@ impl Sequence {
     /// All that the newest player would come to if it went on, and then began again. That takes a
     /// look-up for each frame, so it is left to the caller to run.
     pub fn horizon(&self) -> Option<impl FnOnce() -> Vec<Span> + use<>> {
-        let player = self.players.front().filter(|player| player.depth() == WHOLE)?;
-        let step = player.opens.step()?;
+        let player = self.players.front()?;
+        player.visits.back().filter(|visit| visit.is_wanted_whole(player.depth()))?;
+        let step = self.step(player)?;
         let (folder, last) = (self.folder.clone(), player.opens.last());
         Some(move || {
             let from_here = |step: i64| {
@@ -299,7 +304,7 @@ impl Player {
         }
         // A frame that has been begun will be finished at once, however slow the play.
         let window_bytes = window_bytes.max(open_bytes);
-        (!spans.is_empty()).then(|| self.pace.forecast(spans, window_bytes, urgent_bytes))
+        (!spans.is_empty()).then(|| self.pace.forecast(at.now, spans, window_bytes, urgent_bytes))
     }
 }
 
@@ -412,7 +417,9 @@ mod tests {
     #[test]
     fn the_horizon_runs_to_the_end_and_then_from_the_start() {
         let mut rig = Rig::new("shot.0001.exr");
-        rig.play([996, 997], SIZE, Duration::ZERO);
+        let visit = rig.open(997);
+        assert!(rig.sequence.horizon().is_none());
+        rig.read(visit, 0..MIB);
         let horizon = rig.sequence.horizon().unwrap()();
         let files: Vec<FileRef> = horizon.iter().take(4).map(|span| span.file).collect();
         assert_eq!(files, [998, 999, 0, 1].map(|number| file(number, SIZE)));
