@@ -90,9 +90,11 @@ impl Sequence {
         self.folder.digits = name.digits;
         self.visits_begun += 1;
         let mut player = self.take_player(now, name.number);
-        let was_foreseen = player.upcoming.iter().any(|(number, _)| *number == name.number);
+        let was_upcoming = player.upcoming.iter().any(|(number, _)| *number == name.number);
         player.opens.handle_open(name.number);
-        if player.opens.step().is_none() && !was_foreseen {
+        // A scrub may land on any of the frames ahead, and is still a scrub.
+        let was_foreseen = was_upcoming && player.opens.step().is_some();
+        if player.opens.step().is_none() && !was_upcoming {
             player.pace.bytes = 0;
         }
         // A root is fetched for each frame, however little of it is read.
@@ -370,6 +372,14 @@ mod tests {
         let [forecast] = &rig.sequence.predict(rig.at)[..] else { panic!() };
         assert_eq!(forecast.spans, [Span { file: file(810, SIZE), range: 0..SIZE }]);
         assert_eq!(forecast.due(rig.at.now, SIZE - 1, 7), Due::Now { behind: 7 });
+    }
+
+    #[test]
+    fn a_scrub_to_a_frame_just_ahead_is_as_urgent_as_any() {
+        let mut rig = Rig::new("shot.0001.exr");
+        rig.play([500], SIZE, FRAME_TIME);
+        let visit = rig.open(509);
+        assert_eq!(rig.read(visit, 0..MIB), Some(Due::NOW));
     }
 
     #[test]
