@@ -39,8 +39,8 @@ Runs were on one machine of 32 cores at a load of 50 to 370, from 6ea3058 to d40
 
 | Fault | Seen | Now |
 |---|---|---|
-| **A silent overwrite, which 8cbe9d0 did not have.** A slow save moves away a version that it never read, and a third workstation creates the name before the refill is closed. The unread version is no side, goes to the trash with the backup, and its author is not told | Slow-heavy seeds 501, 601 and 602, of 6; none of 16 ordinary rounds | Open. `a_third_desk_creates_the_name_first` shows it every time |
-| A read that has waited long succeeds while its machine counts as offline, and the next one, under 2 ms later, fails at once | `screening` seeds 40 and 51, of 10, when one outage ran into another. Three tries with `cat` did not show it | Open |
+| **A silent overwrite, which 8cbe9d0 did not have.** A slow save moves away a version that it never read, and a third workstation creates the name before the refill is closed. The unread version is no side, goes to the trash with the backup, and its author is not told | Five of 8 slow-heavy rounds (501, 503, 601 to 603); none of 18 ordinary ones | Open. `a_third_desk_creates_the_name_first` shows it every time |
+| A read that has waited long succeeds while its machine counts as offline, and the next one, under 2 ms later, fails at once | `screening` seeds 40 and 51, of 12, when one outage ran into another. Three tries with `cat` did not show it | Open |
 | A placeholder made with `O_TRUNC`, after a colleague's frame has arrived, is an empty side and freezes the frame | `placeholders_give_way`, every time | Open |
 | A slow save's deleted backup becomes a deletion side at the name, when a colleague who had read that file creates the name | Seed 602 | Not judged. It may be the manual's "edit and delete" |
 
@@ -51,7 +51,7 @@ All eleven plants were caught. At 8cbe9d0 the scripted cases give 57 wrong outco
 | Mistake | Now |
 |---|---|
 | `history` has a kind `placeholder`, which was taken for a current version: 100 alarms | It is never current. Every workstation's final read still has to match |
-| The reels lasted 4.5 s on the uplink, so a harmless first fault could use them up, and the store that was lost was not always in use. Thirteen clean rounds meant little | The outages that stall everyone come first, on half the rate. The first round after that found the failed read |
+| The reels lasted 4.5 s on the uplink, so a harmless first fault could use them up, and the store that was lost was not always in use. Fourteen clean rounds meant little, and one tested no wait at all | The outages that stall everyone come first, on half the rate. The first round after that found the failed read |
 | A plant that only left the ballast in place was missed: the cache shrinks and makes room | It goes on filling the disk |
 
 Two excuses were added for faults that only `lab chaos` makes. A program that closes its file after
