@@ -51,6 +51,13 @@ faults on their own workstation. What it gave up:
 The recorder saves far more bytes than the artist did, so the bucket is capped and a long run takes a new studio when it fills.
 The reels are the audit's pictures, which the codec stores at 28 to 34%, where zstd gets 57 to 89%.
 
+The first 55 episodes, on a machine with five times more work than cores, raised two more alarms:
+
+| Run | Alarm | Cause |
+|---|---|---|
+| `a4ea757`, seed 8, `--uplink 100mbit` | plays-on | Real. Both stores were cut off for 5 s, then the viewer's own cable. Its stream got EIO 6 s into the outage, the moment that the hub was out of reach |
+| `a4ea757`, seed 6 | one-order | False. A killed save had left its name empty when the disk was copied. The creation that finished it, after the rollback, was judged by that disk's log alone |
+
 The sections below were written for the first checker, and their runs used it.
 
 ## What is checked against what
