@@ -15,7 +15,7 @@ use bytes::{Buf, BufMut, Bytes};
 use rushes_picture::Hint;
 
 use crate::compression::Compression;
-use crate::{BlockError, BlockId, BlockKey, StudioSecret, buffers, compression};
+use crate::{BlockError, BlockId, BlockKey, Sealer, buffers, compression};
 
 pub const BLOCK_VERSION: u8 = 1;
 
@@ -108,14 +108,14 @@ impl VerifiedBlock {
     }
 
     pub(crate) fn seal(
-        secret: &StudioSecret,
+        sealer: &Sealer,
         kind: BlockKind,
         children: &[Child],
         plain: &[u8],
         hint: &Hint,
     ) -> (Self, BlockKey) {
         assert!(plain.len() <= MAX_PLAIN_BYTES && children.len() <= MAX_ENTRIES);
-        let (compression, body) = compression::compress_if_it_pays(plain, hint);
+        let (compression, body) = (sealer.compress)(plain, hint);
         let body = &*body;
 
         let mut header = vec![BLOCK_VERSION, kind as u8, compression as u8];
@@ -127,7 +127,7 @@ impl VerifiedBlock {
         }
 
         // The header states its own length, so no two blocks give the hash the same input.
-        let mut hasher = blake3::Hasher::new_keyed(&secret.0);
+        let mut hasher = blake3::Hasher::new_keyed(&sealer.secret.0);
         let key = BlockKey(hasher.update(&header).update(body).finalize().into());
 
         let mut sealed = Vec::with_capacity(header.len() + body.len() + TAG_BYTES);

@@ -74,7 +74,7 @@ fn estimate(plain: &[u8]) -> Option<usize> {
     Some(zstandard(&samples.concat())?.len() * plain.len() / (SAMPLE_COUNT * SAMPLE_BYTES))
 }
 
-fn zstandard(plain: &[u8]) -> Option<Vec<u8>> {
+pub(crate) fn zstandard(plain: &[u8]) -> Option<Vec<u8>> {
     COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(plain)).ok()
 }
 

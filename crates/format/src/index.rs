@@ -16,8 +16,8 @@ use rushes_picture::Hint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockError, BlockId, BlockKey, BlockKind, Child, FileRef, MAX_ENTRIES, MAX_PLAIN_BYTES,
-    StudioSecret, VerifiedBlock,
+    BlockError, BlockId, BlockKey, BlockKind, Child, FileRef, MAX_ENTRIES, MAX_PLAIN_BYTES, Sealer,
+    VerifiedBlock,
 };
 
 /// The largest size that `stat` can report.
@@ -177,7 +177,7 @@ impl Index {
     }
 
     /// `hint` is for the head.
-    pub(crate) fn seal(&self, secret: &StudioSecret, hint: Hint) -> (VerifiedBlock, BlockKey) {
+    pub(crate) fn seal(&self, sealer: &Sealer, hint: Hint) -> (VerifiedBlock, BlockKey) {
         let mut plain = Vec::with_capacity(4 + self.head.len() + 42 * self.entries.len());
         plain.put_u32_le(self.head.len() as u32);
         plain.put_slice(&self.head);
@@ -194,7 +194,7 @@ impl Index {
             plain.put(self.inline_bytes(entry).unwrap_or_default());
         }
         let children: Vec<Child> = self.entries.iter().filter_map(IndexEntry::child).collect();
-        VerifiedBlock::seal(secret, BlockKind::Index, &children, &plain, &hint.after(4))
+        VerifiedBlock::seal(sealer, BlockKind::Index, &children, &plain, &hint.after(4))
     }
 
     fn parse(mut plain: Bytes, children: Vec<Child>) -> Result<Self, &'static str> {

@@ -12,6 +12,7 @@ mod ids;
 mod index;
 mod machine;
 mod receipt;
+mod released;
 mod tree;
 
 pub use block::{

@@ -1,8 +1,11 @@
 //! Writing files: data into blocks, and entries into a balanced tree of index blocks.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use rushes_picture::Hint;
 
+use crate::compression::{Compression, compress_if_it_pays};
 use crate::{
     BlockKind, FileRef, Index, IndexEntry, StudioSecret, Target, TreeTooLarge, VerifiedBlock, cut,
 };
@@ -17,12 +20,13 @@ const MAX_INLINE_ENTRY_BYTES: usize = 64 << 10;
 /// Seals content under a studio's secret. Equal content gives equal blocks.
 #[derive(Clone, Debug)]
 pub struct Sealer {
-    secret: StudioSecret,
+    pub(crate) secret: StudioSecret,
+    pub(crate) compress: for<'a> fn(&'a [u8], &Hint) -> (Compression, Cow<'a, [u8]>),
 }
 
 impl Sealer {
     pub fn new(secret: StudioSecret) -> Self {
-        Self { secret }
+        Self { secret, compress: compress_if_it_pays }
     }
 
     /// Seals up to [`crate::MAX_PLAIN_BYTES`] as a data block, whatever they are.
@@ -32,7 +36,7 @@ impl Sealer {
 
     /// As [`Self::seal_data`], and smaller if the hint is right.
     pub fn seal_data_hinted(&self, data: &[u8], hint: &Hint) -> (VerifiedBlock, IndexEntry) {
-        let (block, key) = VerifiedBlock::seal(&self.secret, BlockKind::Data, &[], data, hint);
+        let (block, key) = VerifiedBlock::seal(self, BlockKind::Data, &[], data, hint);
         let target = Target::Data { id: block.id(), key };
         (block, IndexEntry { length: data.len() as u64, target })
     }
@@ -144,7 +148,7 @@ impl TreeBuilder {
         if !root.is_within_limits() {
             return Err(TreeTooLarge);
         }
-        let (block, key) = root.seal(&self.sealer.secret, hint);
+        let (block, key) = root.seal(&self.sealer, hint);
         let file = FileRef { root: block.id(), key, size: root.length() };
         self.sealed.push(block);
         Ok((file, self.sealed))
@@ -187,7 +191,7 @@ impl TreeBuilder {
             _ => {
                 let node =
                     Index { head: Bytes::new(), entries, inline: self.inline.clone().into() };
-                let (block, key) = node.seal(&self.sealer.secret, Hint::default());
+                let (block, key) = node.seal(&self.sealer, Hint::default());
                 let target = Target::Index { id: block.id(), key, height: node.height() };
                 self.sealed.push(block);
                 IndexEntry { length: node.length(), target }

@@ -17,6 +17,7 @@ mod early;
 mod extents;
 mod memo;
 mod plan;
+mod released;
 mod seal;
 mod snapshot;
 mod spares;

@@ -172,12 +172,15 @@ impl<S: BlockSource> Sealing<'_, S> {
 }
 
 /// For a few bytes, as it blocks.
-async fn read(slice: &Extents, stored: &StoredFiles<'_, impl BlockSource>) -> io::Result<Bytes> {
+pub(crate) async fn read(
+    slice: &Extents,
+    stored: &StoredFiles<'_, impl BlockSource>,
+) -> io::Result<Bytes> {
     Ok(slice.read_checked(read_stored(slice, stored).await?)?.into())
 }
 
 /// A buffer the size of `slice` with the stored parts filled in, if there are any.
-async fn read_stored(
+pub(crate) async fn read_stored(
     slice: &Extents,
     stored: &StoredFiles<'_, impl BlockSource>,
 ) -> io::Result<Option<Vec<u8>>> {

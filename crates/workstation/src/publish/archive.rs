@@ -55,6 +55,13 @@ impl Archive {
         self.0.borrow().values().flat_map(|save| &save.snapshots).copied().collect()
     }
 
+    /// What the snapshot has been published as, and the hub may therefore know it by.
+    pub(super) fn roots_of(&self, snapshot: SnapshotId) -> Vec<BlockId> {
+        let saves = self.0.borrow();
+        let made_of_it = saves.iter().filter(|(_, save)| save.snapshots.contains(&snapshot));
+        made_of_it.map(|(root, _)| *root).collect()
+    }
+
     pub fn committed(&self) -> Vec<(BlockId, FileId)> {
         self.0.borrow().iter().filter_map(|(root, save)| Some((*root, save.file?))).collect()
     }
@@ -189,12 +196,11 @@ async fn upload(parts: &Parts, root: BlockId, missing: &[BlockId]) -> io::Result
                     .and_then(|save| save.snapshots.first().copied());
                 let snapshot = parts.local.staged.snapshot(staged.ok_or(error)?)?;
                 snapshot.forget_sealed();
-                let sealed = snapshot.seal(&parts.publisher.sealer, &fetcher, &mut store).await?;
+                let sealer = &parts.publisher.sealer;
+                let sealed = snapshot.seal_again(&[root], sealer, &fetcher, &mut store).await?;
                 return match sealed.root == root {
                     true => Ok(()),
-                    false => Err(io::Error::other(
-                        "an earlier release made its blocks; start the machines that hold them",
-                    )),
+                    false => Err(io::Error::other("its staged bytes gave other blocks this time")),
                 };
             }
         }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_drive::{SnapshotId, Source};
-use rushes_format::{FileRef, Receipt, Sealer};
+use rushes_format::{BlockId, FileRef, Receipt, Sealer};
 use rushes_staging::Snapshot;
 use rushes_store::StoreError;
 use rushes_swarm::Publication;
@@ -230,8 +230,12 @@ async fn attempt(
     let snapshot = load()?;
     let publication =
         shared.take().unwrap_or_else(|| parts.swarm.publication(waiting.weigh(work_bytes)));
+    let earlier_roots = match source {
+        Source::Snapshot(id) => parts.archive.roots_of(id),
+        Source::Blocks(_) => Vec::new(),
+    };
     // Boxed, so that a save which is still waiting for its lane takes little memory.
-    Box::pin(seal(parts, &snapshot, publication, lane))
+    Box::pin(seal(parts, &snapshot, &earlier_roots, publication, lane))
         .await
         .inspect_err(|_| snapshot.forget_sealed())
 }
@@ -239,12 +243,13 @@ async fn attempt(
 async fn seal(
     parts: &Parts,
     snapshot: &Snapshot,
+    earlier_roots: &[BlockId],
     publication: Publication,
     mut lane: SemaphorePermit<'_>,
 ) -> io::Result<(FileRef, Receipt)> {
     let (publisher, fetcher) = (&parts.publisher, Fetcher(&parts.swarm));
     let mut sink = Sink { publication: &publication, publisher };
-    let file = snapshot.seal(&publisher.sealer, &fetcher, &mut sink).await?;
+    let file = snapshot.seal_again(earlier_roots, &publisher.sealer, &fetcher, &mut sink).await?;
     // A receipt takes round trips and little memory, so the next frames move meanwhile.
     if lane.num_permits() > 1 {
         publication.drain().await;

@@ -151,6 +151,18 @@ fn a_released_office_archives_the_render_of_an_author_who_never_returns() {
 }
 
 #[test]
+fn an_author_archives_its_released_render_from_staged_bytes_when_every_block_is_lost() {
+    let studio = released_studio("8cbe9d0.tar.xz");
+    let author = studio.workstation("soho-1");
+    fs::remove_dir_all(author.data.join("cache/blocks")).unwrap();
+    studio.start(&[&HUB_AND_STORE[..], &SOHO[..1]].concat()).unwrap();
+    // It first gives the holders a minute.
+    author.rushes(&["sync", "--archived", "--timeout", "100s"]);
+    studio.wipe(&SOHO).unwrap();
+    assert!(newcomer(&studio, "leith-2").read("film/render") == lines("render", 12_000_000));
+}
+
+#[test]
 fn a_released_backup_restores_with_its_recovery_key() {
     for studio in ARCHIVES.into_iter().map(released_studio) {
         restore_hub(&studio, &HUB_AND_STORE[..3]);
