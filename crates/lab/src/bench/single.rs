@@ -92,7 +92,8 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
     bench.report.add("author_memory_with_files_mib", meters::memory_mib(&bench.author)?);
     bench.report.add("reader_memory_with_files_mib", meters::memory_mib(&bench.reader)?);
     bench.large_file(arguments.size_bytes).context("the large file")?;
-    bench.seeks_then_offline().context("seeks")?;
+    bench.seeks().context("seeks")?;
+    bench.offline().context("reading offline")?;
     bench.report.add("machine_busy_fraction", load.busy_fraction_since()?);
     Ok(bench.report)
 }
@@ -241,7 +242,7 @@ impl Bench<'_> {
         (0..count).map(file).try_for_each(|(name, bytes)| expect(&there.join(name), &bytes))
     }
 
-    fn seeks_then_offline(&mut self) -> Result<()> {
+    fn seeks(&mut self) -> Result<()> {
         let sequence = Sequence::movie(self.random.random(), SEEKS * SEEK_SPACING_BYTES);
         let footage = Footage::publish(self.lab, "seeks", sequence)?;
         self.settle()?;
@@ -251,7 +252,6 @@ impl Bench<'_> {
             .map(|offset| offset.next_multiple_of(4 * KIB))
             .collect();
         places.shuffle(&mut self.random);
-        let uncached = places.split_off(places.len() - 2);
 
         let (mut times, mut most_bytes) = (Samples::default(), 0);
         for offset in places {
@@ -262,12 +262,21 @@ impl Bench<'_> {
         }
         self.report.add_latencies("cold_4kib_read", &times);
         self.report.add("cold_4kib_read_most_mib_moved", most_bytes as f64 / MIB as f64);
+        Ok(())
+    }
 
+    /// The file is one that this process was not reading, as a stream waits out a cut instead.
+    fn offline(&mut self) -> Result<()> {
+        let sequence = Sequence::movie(self.random.random(), 2 * SEEK_SPACING_BYTES);
+        let footage = Footage::publish(self.lab, "unread", sequence)?;
+        self.settle()?;
+        let movie = sequence.frame(&footage.folder(&self.reader), 0);
+        fs::metadata(&movie.path)?;
         self.lab.cut(&[ROOM])?;
-        for (name, offset) in ["after_silent_cut", "offline"].into_iter().zip(uncached) {
+        for name in ["after_silent_cut", "offline"] {
             let began = Instant::now();
-            let error =
-                movie.sample(offset, 4 * KIB).err().context("an uncached read worked offline")?;
+            let error = movie.sample(SEEK_SPACING_BYTES, 4 * KIB).err();
+            let error = error.context("an uncached read worked offline")?;
             self.report.add(
                 &format!("uncached_read_fails_{name}_ms"),
                 began.elapsed().as_secs_f64() * 1e3,
