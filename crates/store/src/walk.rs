@@ -17,8 +17,8 @@ use crate::protocol::MAX_IDS;
 const REQUESTS_AT_ONCE: usize = 128;
 /// Marking a subtree costs a synced write, which pays only if it saves this many checks.
 const MIN_MARKED_CHILDREN: usize = 32;
-/// A 64 TB file.
-const MAX_INDEXES_WALKED: usize = 1 << 18;
+/// A movie with much sound has an index block for each frame, and this is a day of them.
+const MAX_INDEXES_WALKED: usize = 1 << 21;
 
 pub struct Walk<'a> {
     bucket: &'a Bucket,
