@@ -34,6 +34,8 @@ pub(crate) enum Compression {
     Picture = 2,
 }
 
+pub(crate) type Compress = for<'a> fn(&'a [u8], &Hint) -> (Compression, Cow<'a, [u8]>);
+
 pub(crate) fn compress_if_it_pays<'a>(
     plain: &'a [u8],
     hint: &Hint,

@@ -1,11 +1,9 @@
 //! Writing files: data into blocks, and entries into a balanced tree of index blocks.
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
 use rushes_picture::Hint;
 
-use crate::compression::{Compression, compress_if_it_pays};
+use crate::compression::{Compress, compress_if_it_pays};
 use crate::{
     BlockKind, FileRef, Index, IndexEntry, StudioSecret, Target, TreeTooLarge, VerifiedBlock, cut,
 };
@@ -21,7 +19,7 @@ const MAX_INLINE_ENTRY_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug)]
 pub struct Sealer {
     pub(crate) secret: StudioSecret,
-    pub(crate) compress: for<'a> fn(&'a [u8], &Hint) -> (Compression, Cow<'a, [u8]>),
+    pub(crate) compress: Compress,
 }
 
 impl Sealer {
