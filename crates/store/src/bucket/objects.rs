@@ -63,7 +63,8 @@ pub struct Objects {
     hedges: Semaphore,
     reads: Latency,
     writes: Latency,
-    /// Requests that carry no block.
+    /// Empty writes, which are quicker than a block's and slower than a lookup.
+    marks: Latency,
     lookups: Latency,
 }
 
@@ -79,9 +80,10 @@ impl Objects {
             }
         };
         let opening = async {
-            let (health, reads, writes, lookups) = Default::default();
+            let (health, reads, writes, marks, lookups) = Default::default();
             let hedges = Semaphore::new(MAX_HEDGES);
-            let objects = Self { store: store?, folder, health, hedges, reads, writes, lookups };
+            let objects =
+                Self { store: store?, folder, health, hedges, reads, writes, marks, lookups };
             let named = timeout(OPENING_PATIENCE, objects.name()).await;
             let id = named.map_err(|_| anyhow!(objects.health.cause()))??;
             anyhow::Ok((objects, id))
@@ -155,7 +157,7 @@ impl Objects {
 
     /// Returns once the object is on stable storage.
     pub async fn write(&self, path: &Path, bytes: &Bytes) -> Result<()> {
-        let latency = if bytes.is_empty() { &self.lookups } else { &self.writes };
+        let latency = if bytes.is_empty() { &self.marks } else { &self.writes };
         self.request(latency, || self.store.put(path, bytes.clone().into())).await.map(drop)
     }
 
