@@ -10,8 +10,13 @@ fn named_by_its_hash(bytes: Vec<u8>) -> VerifiedBlock {
 }
 
 fn open_as_index(children: &[Child], plain: &[u8]) -> Result<Index, BlockError> {
-    let (block, key) =
-        VerifiedBlock::seal(&SECRET, BlockKind::Index, children, plain, &Default::default());
+    let (block, key) = VerifiedBlock::seal(
+        &Sealer::new(SECRET),
+        BlockKind::Index,
+        children,
+        plain,
+        &Default::default(),
+    );
     block.open_index(&key)
 }
 
@@ -99,9 +104,9 @@ proptest! {
         plain in prop::collection::vec(prop_oneof![4 => Just(0u8), 2 => 1..3u8, 1 => any::<u8>()], 0..100),
     ) {
         let children: Vec<_> = kinds.into_iter().map(|kind| Child { id: BlockId([1; 32]), kind }).collect();
-        let (block, key) = VerifiedBlock::seal(&SECRET, BlockKind::Index, &children, &plain, &Default::default());
+        let (block, key) = VerifiedBlock::seal(&Sealer::new(SECRET), BlockKind::Index, &children, &plain, &Default::default());
         if let Ok(index) = block.open_index(&key) {
-            prop_assert_eq!(index.seal(&SECRET, Default::default()).0, block);
+            prop_assert_eq!(index.seal(&Sealer::new(SECRET), Default::default()).0, block);
         }
     }
 
