@@ -69,6 +69,11 @@ pub fn departed(folder: FileId, name: &Name) -> Key {
     [b"d", &folder.0[..], &name.key().0].concat()
 }
 
+/// The last few versions that were taken from a name.
+pub fn removals(folder: FileId, name: &Name) -> Key {
+    [b"g", &folder.0[..], &name.key().0].concat()
+}
+
 /// When a user was last told that their frames in a folder are being rendered again.
 pub fn rerendered(folder: FileId, user: &str) -> Key {
     [b"r", &folder.0[..], &label(user)].concat()

@@ -58,7 +58,7 @@ impl Drive {
                 (Base::Unread(version), None)
             }
             (Some(Target { version, .. }), _) => match recalled() {
-                Some((base, _)) => (base, None),
+                Some(recalled) => recalled,
                 None if self.has_missed(now, caller, place, &memory) => (Base::Nothing, None),
                 None => (Base::Unread(version), None),
             },
@@ -114,14 +114,14 @@ impl Drive {
             || above.any(|folder| shows_miss(&self.bases.get(&folder.spot(), &[caller.process])))
     }
 
-    /// Whether the caller is a renderer that found this frame missing, and has not saved it yet.
+    /// Whether the caller is a renderer that has made a placeholder for this frame, and not filled it.
     pub(super) fn is_filling_frame(&self, now: Now, caller: &Caller, place: &Place) -> bool {
         let own = self
             .bases
             .get(&place.spot(), &[caller.process])
             .of(Owner::Process(caller.process), now);
         self.settings.is_render(&caller.program, &place.name)
-            && own.is_some_and(|it| it.origin == Origin::Missing)
+            && own.is_some_and(|it| it.has_claimed)
     }
 
     /// Whose bases count for a caller, in order.
@@ -197,7 +197,11 @@ impl Drive {
     /// A child's save counts as its ancestors', if they have a base there.
     pub(super) fn note_save(&mut self, now: Now, author: &Caller, saved: &Seen, purpose: Purpose) {
         if purpose == Purpose::Placeholder {
-            return self.note_miss(now, author, &saved.at);
+            self.note_miss(now, author, &saved.at);
+            return self.bases.update(&saved.at.spot(), &[author.process], |memory| {
+                let own = memory.of(Owner::Process(author.process), now);
+                own.inspect(|own| memory.set(Record { has_claimed: true, ..*own }));
+            });
         }
         let (owners, base, family) =
             (self.owners(author), Base::Edited(saved.version), family(author));

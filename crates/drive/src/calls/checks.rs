@@ -24,6 +24,12 @@ impl Drive {
         self.refuse(now, place, objection)
     }
 
+    /// The same, for a save that may join the file's conflict.
+    pub(super) fn check_right_to_write(&mut self, now: Now, shown: &Shown) -> Result<(), Stop> {
+        let objection = self.lack_of_right(&shown.place, Some(shown.file));
+        self.refuse(now, &shown.place, objection)
+    }
+
     /// The same, for a folder that is being made, moved or deleted.
     pub(super) fn check_folder(
         &mut self,
@@ -77,6 +83,10 @@ impl Drive {
                 "it has an open conflict; save under another name, or see `rushes conflicts`";
             return Some((Errno::Busy, reason.into()));
         }
+        self.lack_of_right(place, file)
+    }
+
+    fn lack_of_right(&self, place: &Place, file: Option<FileId>) -> Option<Objection> {
         let lineage: Vec<_> = file.into_iter().chain(self.lineage(place.folder)).collect();
         let is_project = place.folder == FileId::ROOT && file.is_some_and(|it| self.is_folder(it));
         let project = match lineage[..] {

@@ -243,12 +243,13 @@ impl Drive {
         if shown.is_folder() {
             return Err(Errno::IsFolder.because("it is a folder"));
         }
-        // A renderer's save began when it found the frame missing, so it joins a conflict that has
+        // A renderer's save began when it made its placeholder, so it joins a conflict that has
         // opened since. Refusing it would end the whole render.
         let has_begun = self.is_conflicted(shown.file)
             && caller.is_some_and(|it| self.is_filling_frame(now, it, &shown.place));
-        if !has_begun {
-            self.check(now, &shown.place, Some(&shown))?;
+        match has_begun {
+            true => self.check_right_to_write(now, &shown)?,
+            false => self.check(now, &shown.place, Some(&shown))?,
         }
         Ok(shown)
     }

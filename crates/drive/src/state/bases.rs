@@ -30,6 +30,9 @@ pub(crate) struct Record {
     pub outlasts_file: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub until_ns: Option<i64>,
+    /// Its owner has made a placeholder there, and has yet to fill it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_claimed: bool,
 }
 
 /// How an owner came by its base.
@@ -46,7 +49,7 @@ pub(crate) enum Origin {
 impl Record {
     pub fn new(owner: Owner, base: Base, origin: Origin) -> Self {
         let outlasts_file = has_loaded(owner, origin);
-        Self { owner, base, origin, outlasts_file, until_ns: None }
+        Self { owner, base, origin, outlasts_file, until_ns: None, has_claimed: false }
     }
 
     pub fn holds_at(&self, wall_ns: i64) -> bool {

@@ -272,13 +272,14 @@ fn r3_a_conflict_at_an_empty_name_brings_back_the_last_file_that_had_it() {
         sync(&mut a, &mut b);
         a.save(&editor, "p/f", "ann", style).unwrap();
         sync(&mut a, &mut b);
+        let sides = if ann_removes { &["ann", "old"][..] } else { &["ann"] };
         assert_eq!(b.peek("p/f"), "new", "{style:?} {ann_removes} {renames}");
-        assert_eq!(b.sides("p"), ["ann"], "{style:?} {ann_removes} {renames}");
+        assert_eq!(b.sides("p"), sides, "{style:?} {ann_removes} {renames}");
     }
 }
 
 #[test]
-fn c2_a_slow_save_conflicts_with_a_third_workstation_that_takes_the_name_first() {
+fn c2_an_unseen_save_joins_the_conflict_when_a_third_workstation_takes_the_name_first() {
     for (style, renames) in REFILLS.map(|it| [(it, false), (it, true)]).concat() {
         let (hub, mut a, mut b) = pair_with_file();
         let editor = process();
@@ -292,13 +293,13 @@ fn c2_a_slow_save_conflicts_with_a_third_workstation_that_takes_the_name_first()
         a.is_lagging = false;
         sync(&mut a, &mut b);
         assert_eq!(b.peek("p/f"), "cy", "{style:?} {renames}");
-        assert_eq!(b.sides("p"), ["ann"], "{style:?} {renames}");
-        assert!(a.was_told("conflict"), "{style:?} {renames}");
+        assert_eq!(b.sides("p"), ["ann", "bob"], "{style:?} {renames}");
+        assert!(a.was_told("conflict") && b.was_told("conflict"), "{style:?} {renames}");
     }
 }
 
 #[test]
-fn c2_a_slow_save_conflicts_with_a_third_workstations_file_that_it_replaces() {
+fn c2_an_unseen_save_joins_the_conflict_when_a_refill_replaces_a_third_workstations_file() {
     for style in Style::ALL {
         let (hub, mut a, mut b) = pair_with_file();
         let editor = process();
@@ -311,7 +312,7 @@ fn c2_a_slow_save_conflicts_with_a_third_workstations_file_that_it_replaces() {
         a.save(&editor, "p/f", "ann", style).unwrap();
         sync(&mut a, &mut b);
         assert_eq!(b.peek("p/f"), "cy", "{style:?}");
-        assert_eq!(b.sides("p"), ["ann"], "{style:?}");
+        assert_eq!(b.sides("p"), ["ann", "bob"], "{style:?}");
         assert_eq!(b.peek("p/f.bak"), "bob", "{style:?}");
     }
 }
@@ -574,7 +575,7 @@ fn c2_choosing_a_version_of_the_names_new_file_does_not_hide_a_save_that_a_progr
     a.request(Change::Restore { file: entry.id, version: 1, base: Some(entry.made_by) });
     a.write(&editor, "p/f", "ann");
     sync(&mut a, &mut b);
-    assert_eq!(b.sides("p"), ["ann"]);
+    assert_eq!(b.sides("p"), ["ann", "bob"]);
 }
 
 #[test]

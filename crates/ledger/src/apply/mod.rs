@@ -13,6 +13,7 @@ mod orders;
 mod put;
 mod read_ahead;
 pub mod released;
+mod removals;
 mod replacing;
 mod reservations;
 mod spots;

@@ -67,7 +67,11 @@ impl<T: TablesMut> Step<'_, T> {
         put.from.iter().try_for_each(|from| self.require_clearable(op, from))?;
         let receipt = self.check_receipt(op.caller, &site, put, receipt)?;
 
-        let verdict = self.land(op, &site, put, target, item);
+        let removed = self.removed_unread(op, &site, put);
+        let verdict = self.land(op, &site, put, target, item.clone());
+        if let Verdict::Conflict { file, .. } = verdict {
+            self.show_removed(op, file, removed, put.base, &item);
+        }
         self.note_receipt_of(op, put, receipt, &verdict);
         // A save that has followed its file to the name it came from must not delete itself.
         if let Some(from) = &put.from

@@ -80,13 +80,16 @@ impl<T: TablesMut> Step<'_, T> {
         present.or_else(|| holding(self.last_at(site, at)?.file))
     }
 
-    /// `stored file` is about to leave its name, by a move or a deletion.
+    /// The file is about to leave its name, by a move or a deletion.
     pub(super) fn vacate(&mut self, op: &Op, stored: &Stored) {
         let (entry, emptied_by) = (&stored.entry, Some(op.caller.author.machine));
         let row = Departed { emptied_by, ..Departed::of(entry) };
         match entry.purpose {
             Purpose::Placeholder => self.lead(&entry.place(), row),
-            _ if entry.has_version() => self.leave(&entry.place(), row),
+            _ if entry.has_version() => {
+                self.leave(&entry.place(), row);
+                self.note_removal(op, entry);
+            }
             _ => {}
         }
     }

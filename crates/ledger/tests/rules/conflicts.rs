@@ -267,6 +267,23 @@ fn a_slow_refill_on_an_outdated_base_shows_the_save_that_it_missed() {
 }
 
 #[test]
+fn a_refill_of_a_taken_name_shows_the_unseen_save() {
+    let (mut studio, refill) = buried();
+    studio.create(C, studio.project, "f", 3);
+    let file = studio.conflict(A, refill);
+    assert_eq!(sides(&file), [Some(bytes(4)), Some(bytes(2))]);
+    assert_eq!(studio.notices(B), [NoticeKind::Conflict(ConflictReason::OutdatedBase)]);
+}
+
+#[test]
+fn a_conflict_leaves_out_what_was_removed_before_its_base() {
+    let (mut studio, _) = buried();
+    let heir = studio.create(C, studio.project, "f", 3);
+    studio.commit(C, save_of(&heir, 5));
+    assert_eq!(sides(&studio.conflict(A, save_of(&heir, 4))), [Some(bytes(4))]);
+}
+
+#[test]
 fn r3_a_conflict_brings_back_what_a_file_held_when_it_left_the_name() {
     let (mut studio, refill) = buried();
     let visitor = studio.create(C, studio.project, "f", 3);

@@ -85,17 +85,6 @@ fn stalled_saves(studio: &Studio, a: &Workstation, b: &Workstation) -> Vec<(Stri
     styles.map(stall).into()
 }
 
-/// In the name's history, at the backup's name, or in the trash, as after any `mv` or `rm`.
-#[track_caller]
-fn assert_bobs_save_is_kept(on: &Workstation, file: &str) {
-    let folder = folder_of(file);
-    let trash = on.json(&["trash", folder]);
-    let trashed = trash.as_array().unwrap().iter().map(|it| it["file"].as_str().unwrap().into());
-    let beside = names_in(on.path(folder)).into_iter().map(|name| on.path(folder).join(name));
-    let is_in_a_file = beside.chain(trashed).any(|path| fs::read(path).unwrap() == b"bob");
-    assert!(is_in_a_file || story(on, file).contains(&"bob".into()), "{file}");
-}
-
 #[test]
 fn r3_a_slow_save_does_not_take_its_name_back_past_a_file_that_came_and_went() {
     let (studio, a, b) = Studio::pair();
@@ -106,13 +95,12 @@ fn r3_a_slow_save_does_not_take_its_name_back_past_a_file_that_came_and_went() {
         converge(&b, &a);
         save.finish().unwrap();
         converge(&a, &b);
-        assert_conflict(&[&a, &b], &file, "later", &["ann"]);
-        assert_bobs_save_is_kept(&b, &file);
+        assert_conflict(&[&a, &b], &file, "later", &["ann", "bob"]);
     }
 }
 
 #[test]
-fn c2_a_slow_save_that_finds_its_name_taken_conflicts_and_keeps_the_save_that_it_removed() {
+fn c2_a_slow_save_that_finds_its_name_taken_still_shows_the_save_that_it_removed() {
     let studio = Studio::with_offices(&[("soho", 1), ("leith", 2)]);
     let [a, b, c] = ["soho-1", "leith-1", "leith-2"].map(|name| studio.workstation(name));
     for (file, save) in stalled_saves(&studio, &a, &b) {
@@ -120,10 +108,9 @@ fn c2_a_slow_save_that_finds_its_name_taken_conflicts_and_keeps_the_save_that_it
         converge(&c, &a);
         save.finish().unwrap();
         converge(&a, &b);
-        assert_conflict(&[&a, &b], &file, "cy", &["ann"]);
-        assert_bobs_save_is_kept(&b, &file);
+        assert_conflict(&[&a, &b], &file, "cy", &["ann", "bob"]);
     }
-    assert_told(&c, "conflict");
+    assert_told(&b, "conflict");
 }
 
 #[test]
