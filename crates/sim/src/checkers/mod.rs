@@ -3,6 +3,7 @@
 pub mod exclusive_reservations;
 pub mod names;
 pub mod never_dropped;
+pub mod never_quiet;
 pub mod one_order;
 pub mod two_losses;
 pub mod whole_reads;

@@ -5,8 +5,8 @@ use std::fmt;
 
 use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, ConflictReason, Entry, FileId, NameKey, News, NoticeKind, OpId, Operation,
-    Place, Purpose, Time, Update, Verdict,
+    Applied, Change, ConflictReason, Entry, FileId, NameKey, News, Notice, OpId, Operation, Place,
+    Purpose, Time, Update, Verdict,
 };
 
 use crate::editing::record::{Bytes, Store};
@@ -23,8 +23,11 @@ pub struct Step {
     pub saved_at: Option<NameKey>,
     /// The version that it says a program unlinked or renamed.
     pub taken: Option<OpId>,
-    /// It told someone that their version has been replaced unread.
-    pub has_told: bool,
+    /// The version or side that it says a save is built on.
+    pub base: Option<OpId>,
+    /// What it saves.
+    pub content: Option<Bytes>,
+    pub notices: Vec<Notice>,
     pub turns: Vec<Turn>,
     /// The versions and sides that those names show afterwards.
     pub shown: Vec<Bytes>,
@@ -53,6 +56,9 @@ pub struct Turn {
 #[derive(Clone, Copy)]
 pub struct Emptying {
     pub by: MachineId,
+    /// What left, and whose that was.
+    pub version: OpId,
+    pub author: MachineId,
     pub is_deletion: bool,
     /// By a resolve, and not by a program.
     pub is_chosen: bool,
@@ -62,6 +68,8 @@ pub struct Shown {
     pub op: OpId,
     pub bytes: Bytes,
     pub author: MachineId,
+    pub user: String,
+    pub committed: Time,
     /// An empty creation only claims a name: what was there before is still its last version.
     pub is_placeholder: bool,
     pub sides: Vec<Side>,
@@ -72,6 +80,8 @@ pub struct Side {
     pub op: OpId,
     /// `None` for a deletion.
     pub bytes: Option<Bytes>,
+    pub author: MachineId,
+    pub user: String,
 }
 
 impl Step {
@@ -158,15 +168,28 @@ impl Names {
             Verdict::Conflict { reason, .. } => Some(*reason),
             _ => None,
         };
-        let has_told = applied.events.iter().any(|event| {
-            matches!(&event.news, News::Notice(it) if matches!(it.kind, NoticeKind::ReplacedUnread { .. }))
+        let notices = applied.events.iter().filter_map(|event| match &event.news {
+            News::Notice(notice) => Some((**notice).clone()),
+            _ => None,
         });
-        let (op, time) = (operation.id, applied.time);
-        let saved_at = match &operation.change {
-            Change::Put(put) => Some(put.at.name.key()),
+        let put = match &operation.change {
+            Change::Put(put) => Some(put),
             _ => None,
         };
-        Step { machine, op, time, saved_at, choice, conflict, taken, has_told, turns, shown }
+        Step {
+            machine,
+            op: operation.id,
+            time: applied.time,
+            saved_at: put.map(|it| it.at.name.key()),
+            base: put.and_then(|it| it.base.version()),
+            content: put.and_then(|it| store.open(&it.content)),
+            notices: notices.collect(),
+            choice,
+            conflict,
+            taken,
+            turns,
+            shown,
+        }
     }
 
     fn turn(&self, store: &Store, key: Key, old: Option<Entry>) -> Turn {
@@ -174,11 +197,15 @@ impl Names {
             let side = |side: &rushes_ledger::Side| Side {
                 op: side.op,
                 bytes: side.content.as_ref().and_then(|it| store.open(it)),
+                author: side.author.machine,
+                user: side.author.user.clone(),
             };
             Some(Shown {
                 op: entry.made_by,
                 bytes: store.open(&entry.content).filter(|_| entry.has_version())?,
                 author: entry.author.machine,
+                user: entry.author.user.clone(),
+                committed: entry.committed,
                 is_placeholder: entry.purpose == Purpose::Placeholder,
                 sides: entry.sides.iter().map(side).collect(),
             })
@@ -199,11 +226,13 @@ impl Names {
 
     fn remember(&mut self, machine: MachineId, turn: &Turn, is_chosen: bool) {
         let key = (turn.folder, turn.name.clone());
-        if turn.before.as_ref().is_some_and(|old| !old.is_placeholder)
+        if let Some(old) = turn.before.as_ref().filter(|old| !old.is_placeholder)
             && turn.after.as_ref().is_none_or(|new| new.is_placeholder)
         {
             let is_deletion = self.places.get(&self.lasts[&key].0).is_none_or(|it| *it == key);
-            self.emptyings.insert(key.clone(), Emptying { by: machine, is_deletion, is_chosen });
+            let (by, version, author) = (machine, old.op, old.author);
+            let emptying = Emptying { by, version, author, is_deletion, is_chosen };
+            self.emptyings.insert(key.clone(), emptying);
         }
         match (self.entries.get(&key), &turn.after) {
             (Some(entry), Some(new)) if !new.is_placeholder => {

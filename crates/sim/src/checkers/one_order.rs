@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, ConflictReason, Entry, FileId, News, OpId, Submission, Update, VersionKind,
+    Applied, Change, ConflictReason, Entry, FileId, News, NoticeKind, OpId, Submission, Update,
+    VersionKind,
 };
 
 use super::names::{Choice, Shown, Step, Turn};
@@ -103,10 +104,10 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
             require!(is_allowed, "{:?} silently replaced {lost:?}", new.bytes);
             let is_unread = writings.iter().all(|it| it.unread == Some(old.op));
             let is_news = is_unread && old.author != step.machine && !lost.is_empty();
-            require!(
-                !is_news || step.has_told,
-                "nobody was told that {lost:?} was replaced unread"
-            );
+            let has_told = step.notices.iter().any(|it| {
+                it.user == old.user && matches!(it.kind, NoticeKind::ReplacedUnread { .. })
+            });
+            require!(!is_news || has_told, "nobody was told that {lost:?} was replaced unread");
         }
         // A rename carries the newest version, seen or not.
         (Some(old), None) => require!(
@@ -136,16 +137,18 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
 }
 
 /// The base is what the process last read or saved at the name, or its finding nothing there; else
-/// what its user last read or saved; else what was there.
+/// what its user last read, saved or found missing; else what was there.
 fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Shown) -> bool {
     let was_here_by =
         |tick| record.met.get(&(machine, old.bytes.clone())).is_some_and(|it| *it < tick);
-    let is_base = |Grounds { own, users, at }: &Grounds| {
+    let is_base = |Grounds { own, users, users_miss, at }: &Grounds| {
         let has = |contents: &Contents| contents.borrow().contains(&old.bytes);
         // A miss is about colleagues' files, and not one that a program here made or removed.
         let is_own_doing = |missed| old.author == machine || was_here_by(missed);
         match (&own.contents, own.missed) {
-            (None, None) => users.as_ref().map_or(was_here_by(*at), has),
+            (None, None) => {
+                users.as_ref().map_or(users_miss.map_or(was_here_by(*at), is_own_doing), has)
+            }
             (contents, missed) => contents.iter().any(has) || missed.is_some_and(is_own_doing),
         }
     };

@@ -77,6 +77,7 @@ pub async fn trouble(machine: Rc<Machine>) {
         }
         if world.fault(faults.clock_jump) {
             machine.clock_error_ms.set(world.between(0..2 * DAY_MS) as i64 - DAY_MS as i64);
+            world.record.borrow_mut().note_clock_jump(machine.id);
             world.count("clock jumps");
         }
         if world.fault(faults.old_disk) {

@@ -11,6 +11,7 @@ use super::record::Store;
 use super::{HubFile, World};
 use crate::checkers::exclusive_reservations::Scopes;
 use crate::checkers::names::{Names, Step};
+use crate::checkers::never_quiet::Notices;
 use crate::checkers::one_order::Order;
 use crate::checkers::{one_order, whole_reads};
 use crate::executor::trace;
@@ -38,6 +39,7 @@ pub struct Hub {
     pub era: u64,
     pub order: Order,
     names: Names,
+    notices: Notices,
     /// Operations that it has decided, and those that it is holding, with their senders.
     decided: BTreeSet<OpId>,
     held: BTreeMap<OpId, MachineId>,
@@ -243,6 +245,7 @@ fn judge(world: &World, hub: &mut Hub, step: &Step) {
     let mut record = world.record.borrow_mut();
     record.decided.insert(step.op);
     world.check(Promise::OneOrder, one_order::check_step(&record, step));
+    world.check(Promise::OneOrder, hub.notices.check_step(&record, step));
     world.check(Promise::WholeReads, whole_reads::check_step(&record, step));
     if !hub.held.values().any(|&sender| sender == step.machine) {
         world.check(Promise::WholeReads, whole_reads::check_marker(&record, step, &hub.decided));

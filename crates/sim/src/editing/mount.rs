@@ -232,7 +232,7 @@ impl Process {
             if optional(self.lookup(drive, now, at))?.is_none() && !exists {
                 trace!(self.world, "{} finds no {}", self.label(), at.path);
                 self.world.count("files found missing");
-                self.note_miss(drive, at);
+                self.note_look(drive, at);
             }
             Ok(exists)
         })
@@ -285,7 +285,15 @@ impl Process {
     pub async fn open(&self, at: &Location, flags: OpenFlags) -> Result<File, Errno> {
         self.open_with(at, flags, |drive, now| match optional(self.lookup(drive, now, at))? {
             Some(stat) => {
-                Ok((self.shown(&stat), drive.open_write(now, &self.caller, stat.node, flags)?))
+                let opened = drive.open_write(now, &self.caller, stat.node, flags)?;
+                // A renderer that has claimed a frame has begun its save.
+                let has_claimed = self.caller.program == super::renderer::PROGRAM
+                    && self.memory.borrow().get(drive, at).missed.is_some();
+                if stat.conflicted && !has_claimed {
+                    self.world
+                        .fail(Promise::OneOrder, format!("{} is frozen, and opened", at.path));
+                }
+                Ok((self.shown(&stat), opened))
             }
             None => Ok((None, drive.create(now, &self.caller, at.folder, &at.name, 0o644)?)),
         })

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use rushes_drive::ProcessId;
 use rushes_format::{BlockId, BlockKey, FileRef, MachineId};
 use rushes_ledger::{Content, FileId, Name, NameKey, OpId, Reservation, ReservationId, Time};
 
@@ -74,6 +75,8 @@ pub struct Grounds {
     pub own: Knowledge,
     /// What its user last read or saved there, where that is certain.
     pub users: Option<Contents>,
+    /// Set if its user has since found the name empty.
+    pub users_miss: Option<Tick>,
     pub at: Tick,
 }
 
@@ -99,11 +102,13 @@ pub struct Writing {
 #[derive(Debug)]
 pub struct Removal {
     pub machine: MachineId,
+    pub process: ProcessId,
     pub name: NameKey,
     /// The file's last save and its draft.
     pub shown: Vec<Bytes>,
     pub version: Option<OpId>,
     pub time: Duration,
+    pub at: Tick,
     /// Where it was renamed to.
     pub to: Option<NameKey>,
     /// Set once the save that it began has been made, if that refilled the name promptly.
@@ -145,6 +150,7 @@ pub struct Record {
     pub met: BTreeMap<(MachineId, Bytes), Tick>,
     /// Those that a program other than a previewer has read or saved there.
     pub familiar: BTreeSet<(MachineId, Bytes)>,
+    clock_jumps: BTreeMap<MachineId, Tick>,
     pub placeholders: BTreeSet<OpId>,
     /// Versions that are a renderer's alone, and contents that one was the last to write to.
     pub renders: BTreeSet<OpId>,
@@ -166,6 +172,16 @@ impl Record {
     pub fn tick(&mut self) -> Tick {
         self.clock += 1;
         self.clock
+    }
+
+    pub fn note_clock_jump(&mut self, machine: MachineId) {
+        let now = self.tick();
+        self.clock_jumps.insert(machine, now);
+    }
+
+    /// A jump may end what the drive remembers only for some minutes, such as a user's miss.
+    pub fn has_clock_jumped(&self, machine: MachineId, since: Tick) -> bool {
+        self.clock_jumps.get(&machine).is_some_and(|at| *at > since)
     }
 
     pub fn meet(&mut self, machine: MachineId, bytes: &Bytes) {

@@ -12,6 +12,9 @@ use super::witness::{Motive, Standing};
 /// A name that is refilled within this time was never missing for anyone else.
 pub const PROMPT_REFILL: Duration = Duration::from_millis(1_500);
 
+/// After this long, filling a name is no longer taken for the second step of a save.
+pub const SLOWEST_REFILL: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Style {
     shape: SaveStyle,

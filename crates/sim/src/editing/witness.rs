@@ -10,8 +10,10 @@ use rushes_format::MachineId;
 use rushes_ledger::{FileId, NameKey};
 
 use super::mount::{Location, Process, Shown};
-use super::record::{Bytes, Contents, Grounds, Knowledge, LastSave, Removal, Save, Writing, grant};
-use super::saving::PROMPT_REFILL;
+use super::record::{
+    Bytes, Contents, Grounds, Knowledge, LastSave, Record, Removal, Save, Writing, grant,
+};
+use super::saving::{PROMPT_REFILL, SLOWEST_REFILL};
 use super::workstation::Run;
 use super::{previewer, renderer};
 
@@ -126,6 +128,27 @@ impl Process {
         self.memory.borrow_mut().set(drive, at, known);
     }
 
+    /// A program has looked for a file, which binds its user's other programs too.
+    pub fn note_look(&self, drive: &Drive, at: &Location) {
+        self.note_miss(drive, at);
+        let missed = self.memory.borrow().get(drive, at).missed;
+        let known = Knowledge { missed, ..self.run.user.borrow().get(drive, at) };
+        self.run.user.borrow_mut().set(drive, at, known);
+    }
+
+    /// The content that the process has unlinked or made a backup of, as a save's first step.
+    fn just_removed(&self, record: &Record, at: &Location) -> Option<Shown> {
+        let (machine, name) = (self.run.machine.id, at.name.key());
+        let removal = record.removals(machine, &name).last().filter(|it| {
+            it.process == self.caller.process
+                && it.to.as_ref().is_none_or(|to| to.0.starts_with(&name.0))
+                && self.world.now() - it.time < SLOWEST_REFILL
+                && !record.has_clock_jumped(machine, it.at)
+        })?;
+        let bytes = removal.shown.first().filter(|it| !it.is_empty())?.clone();
+        Some(Shown { version: removal.version?, bytes })
+    }
+
     /// The process begins to replace `present`, the last save at a name.
     fn begin(&self, drive: &Drive, at: &Location, present: Option<&Shown>) -> Writing {
         let mut record = self.world.record.borrow_mut();
@@ -139,16 +162,24 @@ impl Process {
             true => present.map(|it| it.version).filter(|it| record.renders.contains(it)),
             false => own.version.filter(|_| own.missed.is_none()),
         };
-        let users = self.run.user.borrow().get(drive, at).contents.filter(|_| !is_rerender);
+        let user = Some(self.run.user.borrow().get(drive, at)).filter(|_| !is_rerender);
+        let Knowledge { contents: users, missed, .. } = user.unwrap_or_default();
+        let users_miss = missed.filter(|at| !record.has_clock_jumped(self.run.machine.id, *at));
         self.run.user.borrow_mut().set(drive, at, Knowledge::default());
         let is_unread =
             |it: &&Shown| !record.familiar.contains(&(self.run.machine.id, it.bytes.clone()));
-        // A render is announced once for its folder.
-        let unread = present.filter(is_unread).filter(|_| self.caller.program != renderer::PROGRAM);
+        // A second render is announced once for its folder.
+        let is_rerendered = |it: &&Shown| {
+            self.caller.program == renderer::PROGRAM && record.rendered.contains(&it.bytes)
+        };
+        let removed = self
+            .just_removed(&record, at)
+            .filter(|_| own.contents.is_none() && own.missed.is_none());
+        let unread = present.or(removed.as_ref()).filter(is_unread).filter(|it| !is_rerendered(it));
         Writing {
             unread: unread.map(|it| it.version),
             name: at.name.key(),
-            grounds: vec![Grounds { own, users, at: record.tick() }],
+            grounds: vec![Grounds { own, users, users_miss, at: record.tick() }],
             extends: Vec::new(),
             is_partial: false,
             entitled,
@@ -176,7 +207,7 @@ impl Process {
             // It extends what is there, whatever it once read.
             let contents = present.map(|it| only(&it.bytes));
             writing.grounds[0].own = Knowledge { contents, ..Knowledge::default() };
-            writing.grounds[0].users = None;
+            (writing.grounds[0].users, writing.grounds[0].users_miss) = (None, None);
             (writing.entitled, writing.unread) = (present.map(|it| it.version), None);
         }
         let scopes = [at.folder, node].map(|node| drive.file_id(node));
@@ -359,8 +390,19 @@ impl Process {
         shown.iter().for_each(|bytes| record.meet(machine, bytes));
         record.vacated.extend(shown.first().map(|bytes| (from.path.clone(), bytes.clone())));
         let (version, time) = (was.saved.as_ref().map(|it| it.version), self.world.now());
+        let (process, at) = (self.caller.process, record.tick());
         let (name, to) = (from.name.key(), to.map(|it| it.name.key()));
-        record.removals.push(Removal { machine, name, shown, version, time, to, refilled: None });
+        record.removals.push(Removal {
+            machine,
+            process,
+            at,
+            name,
+            shown,
+            version,
+            time,
+            to,
+            refilled: None,
+        });
         record.removals.len() - 1
     }
 
@@ -400,7 +442,8 @@ impl Process {
             // The file that arrives may be newer than the one that was seen.
             Motive::Move => writing.entitled = None,
             Motive::Backup => {
-                (writing.grounds[0].own, writing.grounds[0].users) = Default::default();
+                let Grounds { own, users, users_miss, .. } = &mut writing.grounds[0];
+                (*own, *users, *users_miss) = Default::default();
                 (writing.entitled, writing.unread) = (None, None);
             }
         }

@@ -1,0 +1,95 @@
+//! A conflict is never quiet: its sides show until a person resolves it, and people are told.
+//! Nor is a second render.
+
+use std::collections::BTreeMap;
+
+use rushes_ledger::{NoticeKind, Time};
+
+use super::names::{Step, Turn};
+use super::require;
+use crate::editing::record::Record;
+
+/// Follows the hub's notices.
+#[derive(Clone, Default)]
+pub struct Notices {
+    /// When each user was last told that a frame of theirs had been replaced.
+    of_frames: BTreeMap<String, Time>,
+}
+
+impl Notices {
+    pub fn check_step(&mut self, record: &Record, step: &Step) -> Result<(), String> {
+        for notice in &step.notices {
+            if matches!(notice.kind, NoticeKind::Rerendered | NoticeKind::ReplacedUnread { .. }) {
+                self.of_frames.insert(notice.user.clone(), step.time);
+            }
+        }
+        if let Some(bytes) = step.content.as_ref().filter(|_| step.conflict.is_some()) {
+            require!(step.shown.contains(bytes), "{step}: its conflict does not show {bytes:?}");
+        }
+        step.turns.iter().filter(|_| step.choice.is_none()).try_for_each(|turn| {
+            let verdict = check_sides(step, turn)
+                .and(check_refill(record, step, turn))
+                .and(self.check_render(record, step, turn));
+            verdict.map_err(|reason| format!("{step}, at {}: {reason}", turn.label))
+        })
+    }
+
+    /// One notice covers the frames that its user had by then.
+    fn check_render(&self, record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
+        let (Some(old), Some(new)) = (&turn.before, &turn.after) else { return Ok(()) };
+        let is_rerender = old.op != new.op
+            && old.author != step.machine
+            && !old.bytes.is_empty()
+            && step.conflict.is_none()
+            && [old.op, new.op].iter().all(|op| record.renders.contains(op));
+        require!(
+            !is_rerender || self.of_frames.get(&old.user).is_some_and(|at| old.committed <= *at),
+            "{} was not told that {:?} was rendered again",
+            old.user,
+            old.bytes
+        );
+        Ok(())
+    }
+}
+
+/// Only its own workstation takes a side away, by carrying it on. A workstation's first side is
+/// announced to its author, and to the author of the current version.
+fn check_sides(step: &Step, turn: &Turn) -> Result<(), String> {
+    let Some(old) = &turn.before else { return Ok(()) };
+    let sides = turn.after.as_ref().map_or(&[][..], |new| &new.sides);
+    let added: Vec<_> = sides.iter().filter(|it| old.sides.iter().all(|s| s.op != it.op)).collect();
+    let gone = old.sides.iter().filter(|it| sides.iter().all(|side| side.op != it.op));
+    for side in gone {
+        let is_carried_on =
+            side.bytes.is_none() || [step.base, step.taken].contains(&Some(side.op));
+        require!(
+            side.author == step.machine && is_carried_on && !added.is_empty(),
+            "{side:?} left its conflict unresolved"
+        );
+    }
+    let is_told = |user: &String| {
+        step.notices.iter().any(|it| it.user == *user && matches!(it.kind, NoticeKind::Conflict(_)))
+    };
+    let current = turn.after.iter().map(|new| &new.user);
+    let is_first = !added.is_empty() && old.sides.iter().all(|it| it.author != step.machine);
+    let untold = added.iter().map(|it| &it.user).chain(current).find(|user| !is_told(user));
+    require!(!is_first || untold.is_none(), "{untold:?} was not told of a conflict");
+    Ok(())
+}
+
+/// Replacing a colleague's version unread is announced, also when that takes two slow steps.
+fn check_refill(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
+    let (None, Some(new), Some(left)) = (&turn.before, &turn.after, turn.emptied) else {
+        return Ok(());
+    };
+    let writings = record.writings(step.machine, &new.bytes, &turn.name);
+    let is_news = left.by == step.machine
+        && left.author != step.machine
+        && step.conflict.is_none()
+        && !writings.is_empty()
+        && writings.iter().all(|it| it.name == turn.name && it.unread == Some(left.version));
+    let has_told =
+        step.notices.iter().any(|it| matches!(it.kind, NoticeKind::ReplacedUnread { .. }));
+    require!(!is_news || has_told, "nobody was told that {:?} was replaced unread", left.version);
+    Ok(())
+}
