@@ -41,6 +41,10 @@ impl Notices {
             && old.author != step.machine
             && !old.bytes.is_empty()
             && step.conflict.is_none()
+            && record
+                .writings(step.machine, &new.bytes, &turn.name)
+                .iter()
+                .all(|it| it.entitled == Some(old.op))
             && [old.op, new.op].iter().all(|op| record.renders.contains(op));
         require!(
             !is_rerender || self.of_frames.get(&old.user).is_some_and(|at| old.committed <= *at),

@@ -141,7 +141,7 @@ impl Process {
         let (machine, name) = (self.run.machine.id, at.name.key());
         let removal = record.removals(machine, &name).last().filter(|it| {
             it.process == self.caller.process
-                && it.to.as_ref().is_none_or(|to| to.0.starts_with(&name.0))
+                && it.to.as_ref().is_none_or(|to| *to != name && to.0.starts_with(&name.0))
                 && self.world.now() - it.time < SLOWEST_REFILL
                 && !record.has_clock_jumped(machine, it.at)
         })?;
