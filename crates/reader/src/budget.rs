@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rushes_format::BlockId;
+use rushes_format::FileRef;
 
 /// Decoded just ahead of programs: enough blocks to keep several cores busy.
 pub const DECODED_BYTES: u64 = 8 << 20;
@@ -14,7 +14,9 @@ pub const DECODED_BYTES: u64 = 8 << 20;
 pub const MEMORY_BYTES: u64 = 40 << 20;
 
 const START_TIME: Duration = Duration::from_secs(2);
-const MAX_STARTS: usize = 64;
+const MAX_STARTS: usize = 1024;
+/// Enough to keep a link busy for a program that waits for each file in turn.
+const TURNS_AHEAD: usize = 16;
 
 /// Something scarce, shared in proportion to what each wants when there is too little.
 #[derive(Default)]
@@ -37,14 +39,21 @@ pub(crate) struct Budget {
 /// The files that have lately been begun. They share one head start, or a program that dips into
 /// hundreds would fetch them all.
 #[derive(Default)]
-pub(crate) struct Starts(Mutex<VecDeque<(Instant, BlockId)>>);
+pub(crate) struct Starts(Mutex<VecDeque<(Instant, FileRef)>>);
 
 impl Starts {
-    pub fn record(&self, now: Instant, root: BlockId) {
+    pub fn record(&self, now: Instant, file: FileRef) {
         let mut starts = self.0.lock();
-        starts.retain(|(_, other)| *other != root);
+        starts.retain(|(_, other)| *other != file);
         starts.truncate(MAX_STARTS - 1);
-        starts.push_front((now, root));
+        starts.push_front((now, file));
+    }
+
+    /// The few that were begun just after `file`, in order.
+    pub fn after(&self, file: FileRef) -> Vec<FileRef> {
+        let starts = self.0.lock();
+        let files = starts.iter().rev().map(|(_, other)| *other);
+        files.skip_while(|other| *other != file).skip(1).take(TURNS_AHEAD).collect()
     }
 
     pub fn count(&self, now: Instant) -> usize {

@@ -12,7 +12,7 @@ use rushes_wire::Due;
 use crate::activity::Tally;
 use crate::outage::Stream;
 use crate::pattern::{FrameName, Runs, STREAM_BYTES, Sequence, Served};
-use crate::subject::Subject;
+use crate::subject::{Subject, Subjects};
 use crate::tree::Part;
 use crate::{Blocks, ReadError};
 
@@ -24,6 +24,7 @@ static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 /// Reads one content of a file.
 pub struct FileReader {
     blocks: Arc<Blocks>,
+    subjects: Arc<Subjects>,
     file: FileRef,
     runs: Arc<Subject<Runs>>,
     /// Its sequence, and the number of this visit to it.
@@ -43,8 +44,8 @@ struct Reading<'a> {
 impl FileReader {
     pub(crate) fn new(
         blocks: Arc<Blocks>,
+        subjects: Arc<Subjects>,
         file: FileRef,
-        runs: Arc<Subject<Runs>>,
         sequence: Option<(FrameName, Arc<Subject<Sequence>>)>,
         stream: Arc<Stream>,
         tally: Option<Tally>,
@@ -54,7 +55,8 @@ impl FileReader {
             sequence.wake(&blocks);
             (sequence, visit)
         });
-        Self { blocks, file, runs, frame, stream, tally, bytes_read: 0.into() }
+        let runs = subjects.file(file);
+        Self { blocks, subjects, file, runs, frame, stream, tally, bytes_read: 0.into() }
     }
 
     pub fn file(&self) -> FileRef {
@@ -67,9 +69,10 @@ impl FileReader {
         if range.is_empty() {
             return Ok(Vec::new());
         }
-        let (mut reading, due) = self.begin(&range);
+        let (began, (mut reading, due)) = (Instant::now(), self.begin(&range));
         let (bytes, was_pulled) =
             self.stream.ride_out(&self.blocks, || self.gather(&range, due)).await?;
+        tracing::trace!(file = ?self.file.root, ?range, ?due, took = ?began.elapsed(), "read");
         reading.served = Served { bytes: range.end - range.start, was_pulled };
         if let Some(tally) = &self.tally {
             self.blocks.activity.record(tally, range, was_pulled);
@@ -90,9 +93,12 @@ impl FileReader {
         let (run, due) = match as_frame {
             Some(due) if read.start > 0 => (None, due),
             _ => {
+                if as_frame.is_none() && self.runs.pattern.lock().is_next_turn(now, read) {
+                    self.expect_later_turns(now);
+                }
                 let (run, due) = self.runs.pattern.lock().handle_read(now, read);
                 if as_frame.is_none() && is_waking && read.start < STREAM_BYTES {
-                    self.blocks.budget.starts.record(now, self.file.root);
+                    self.blocks.budget.starts.record(now, self.file);
                 }
                 if as_frame.is_none() && (is_waking || due == Due::NOW) {
                     self.runs.wake(&self.blocks);
@@ -101,6 +107,15 @@ impl FileReader {
             }
         };
         (Reading { reader: self, run, served: Served::default() }, due)
+    }
+
+    /// A program that comes back to the first of many files will come back to the others.
+    fn expect_later_turns(&self, now: Instant) {
+        for file in self.blocks.budget.starts.after(self.file) {
+            let runs = self.subjects.file(file);
+            runs.pattern.lock().expect_turn(now);
+            runs.wake(&self.blocks);
+        }
     }
 
     /// Also says whether the bytes had only just come over the uplink.

@@ -113,8 +113,14 @@ impl Readers {
             stream.ride_out(&self.blocks, root).await?;
         }
         let tally = place.as_ref().map(|place| Tally::new(place, file.size));
-        let runs = self.subjects.file(file);
-        Ok(FileReader::new(self.blocks.clone(), file, runs, sequence, stream, tally))
+        Ok(FileReader::new(
+            self.blocks.clone(),
+            self.subjects.clone(),
+            file,
+            sequence,
+            stream,
+            tally,
+        ))
     }
 
     /// What programs have read since the last call.

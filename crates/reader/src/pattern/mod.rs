@@ -57,6 +57,8 @@ pub struct Forecast {
     pub urgent_bytes: u64,
     /// A player's rate. A program that reads flat out has none.
     pub bytes_per_s: Option<f64>,
+    /// How much of the spans falls due at that rate.
+    pub promised_bytes: u64,
     /// It has read long, and spends its time waiting for the uplink.
     pub is_starved: bool,
 }
@@ -64,7 +66,10 @@ pub struct Forecast {
 impl Forecast {
     /// For a block `distance` bytes ahead of the program, with `behind` of those yet to arrive.
     pub fn due(&self, now: Instant, distance: u64, behind: u64) -> Due {
-        let time_left = self.bytes_per_s.map(|rate| distance as f64 / rate);
+        let time_left = self
+            .bytes_per_s
+            .filter(|_| distance < self.promised_bytes)
+            .map(|rate| distance as f64 / rate);
         match time_left.filter(|seconds| *seconds < MAX_PROMISED_TIME.as_secs_f64()) {
             _ if distance < self.urgent_bytes => Due::Now { behind },
             Some(seconds) => Due::By(now + Duration::from_secs_f64(seconds)),

@@ -34,6 +34,9 @@ const MIN_KEPT: f64 = 0.75;
 /// A player rests at least this long between frames, and for at least this share of the time.
 const MIN_REST: Duration = Duration::from_millis(4);
 const MIN_RESTING_SHARE: f64 = 0.25;
+/// A loader that works between reads rests too, while it is fed. So a stream that could fill the
+/// uplink is a player only once it has rested this long, and longer than it has waited.
+const FAST_PLAY_TIME: Duration = Duration::from_secs(1);
 /// A stream has stopped once it is silent for this long, and for several of its longest rests.
 const MIN_SILENCE: Duration = Duration::from_millis(150);
 const SILENT_RESTS: u32 = 3;
@@ -68,6 +71,9 @@ pub struct Pace {
     pub rested: Duration,
     waited: Duration,
     longest_rest: Duration,
+    /// What it has asked for since its last rest, and between that and the one before.
+    burst_bytes: u64,
+    last_burst_bytes: u64,
     /// These three fade together.
     recent_bytes: f64,
     recent_rest_seconds: f64,
@@ -88,6 +94,8 @@ impl Pace {
             rested: Duration::ZERO,
             waited: Duration::ZERO,
             longest_rest: Duration::ZERO,
+            burst_bytes: 0,
+            last_burst_bytes: 0,
             recent_bytes: 0.0,
             recent_rest_seconds: 0.0,
             recent_seconds: 0.0,
@@ -103,8 +111,12 @@ impl Pace {
     }
 
     pub fn handle_read(&mut self, now: Instant, bytes: u64) {
+        if !self.is_waiting() && now - self.changed_at >= MIN_REST.max(self.longest_rest / 2) {
+            self.last_burst_bytes = std::mem::take(&mut self.burst_bytes);
+        }
+        self.burst_bytes += bytes;
         self.advance(now);
-        if self.is_playing() && self.bytes_per_s() < UPLINK_BYTES_PER_S {
+        if self.is_playing() && self.own_bytes_per_s() < UPLINK_BYTES_PER_S {
             self.played_at = Some(now);
         }
         self.reads_under_way += 1;
@@ -163,18 +175,23 @@ impl Pace {
     }
 
     pub fn is_playing(&self) -> bool {
+        let has_kept_up = self.rested >= FAST_PLAY_TIME.max(self.waited);
         self.longest_rest >= MIN_REST
+            && (self.own_bytes_per_s() < UPLINK_BYTES_PER_S || has_kept_up)
             && self.recent_rest_seconds >= self.recent_seconds * MIN_RESTING_SHARE
     }
 
     /// How fast its blocks fall due, if it is a player or may be one.
     fn due_bytes_per_s(&self, now: Instant) -> Option<f64> {
-        let may_be_behind =
-            self.bytes < TRIAL_BYTES || self.played_at.is_some_and(|at| now - at < CATCH_UP_TIME);
+        let may_be_behind = self.bytes < TRIAL_BYTES || self.has_lately_played(now);
         match self.is_playing() {
             true => Some(self.own_bytes_per_s()),
             false => may_be_behind.then_some(CATCH_UP_BYTES_PER_S),
         }
+    }
+
+    fn has_lately_played(&self, now: Instant) -> bool {
+        self.played_at.is_some_and(|at| now - at < CATCH_UP_TIME)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -210,7 +227,8 @@ impl Pace {
         }
         let lead = (self.rested / PLAYED_PER_LEAD).min(MAX_LEAD);
         let lead = lead.max(MIN_LEAD + MIN_LEAD_ROUND_TRIPS * at.round_trip);
-        let lead_bytes = self.own_bytes_per_s() * lead.max(self.longest_rest * 5 / 4).as_secs_f64();
+        let burst_bytes = self.burst_bytes.max(self.last_burst_bytes) as f64;
+        let lead_bytes = burst_bytes.max(self.own_bytes_per_s() * lead.as_secs_f64());
         let wanted = link_bytes.min(lead_bytes) + self.overtaken_bytes_at(at.now);
         (wanted as u64).min(trusted_bytes).min(MAX_WINDOW_BYTES)
     }
@@ -225,11 +243,13 @@ impl Pace {
         let waited =
             self.waited + if self.is_waiting() { now - self.changed_at } else { Duration::ZERO };
         let has_lasted = self.bytes > MIN_STARVED_BYTES || waited > MIN_STARVED_TIME;
+        let is_on_trial = !self.is_playing() && !self.has_lately_played(now);
         Forecast {
             spans,
             window_bytes,
             urgent_bytes,
             bytes_per_s: self.due_bytes_per_s(now),
+            promised_bytes: if is_on_trial { TRIAL_BYTES } else { u64::MAX },
             is_starved: !self.is_playing() && self.cold_bytes_left > 0 && has_lasted,
         }
     }
@@ -295,6 +315,16 @@ mod tests {
         assert_eq!(pace.due(at.now), Due::By(at.now));
         read(&mut pace, &mut at, 50, 2 * FRAME_TIME, Duration::ZERO);
         assert_eq!(pace.due(at.now), Due::NEXT);
+    }
+
+    #[test]
+    fn a_loader_is_not_taken_for_a_player_while_it_is_fed_but_a_fast_player_is() {
+        let mut at = start();
+        let mut pace = Pace::new(at.now);
+        read(&mut pace, &mut at, 50, Duration::ZERO, MIN_REST);
+        assert_eq!(pace.due(at.now), Due::NEXT);
+        read(&mut pace, &mut at, 250, Duration::ZERO, MIN_REST);
+        assert_eq!(pace.due(at.now), Due::By(at.now));
     }
 
     #[test]

@@ -26,6 +26,9 @@ const MAX_SCRUB_BYTES: u64 = 8 << 20;
 /// A seek that read more, or took its time, was not for one frame.
 const MAX_FRAME_BYTES: u64 = 64 << 20;
 const MAX_SCRUB_REST: Duration = Duration::from_millis(30);
+/// A program that takes turns among files reads no more than this of each at a time.
+const MAX_TURN_BYTES: u64 = 4 << 20;
+const MAX_TURN_WAIT: Duration = Duration::from_secs(1);
 
 struct Run {
     id: u64,
@@ -38,6 +41,8 @@ struct Run {
     /// Another run has begun since its last read, and it has never come back from that.
     is_left: bool,
     has_resumed: bool,
+    /// It has stopped, but its turn is expected before then.
+    turn_by: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,6 +67,7 @@ impl Runs {
     /// Returns the run to name in [`Self::handle_served`], and when the read is due.
     pub fn handle_read(&mut self, now: Instant, read: &Range<u64>) -> (u64, Due) {
         let mut run = self.take_run(now, read);
+        run.turn_by = None;
         let is_seeking = run.urgent_bytes() > 0;
         run.span.end = run.span.end.max(read.end);
         run.pace.handle_read(now, read.end - read.start);
@@ -74,6 +80,18 @@ impl Runs {
     pub fn handle_served(&mut self, now: Instant, id: u64, served: Served) {
         if let Some(run) = self.runs.iter_mut().find(|run| run.id == id) {
             run.pace.handle_served(now, served);
+        }
+    }
+
+    /// Whether `read` goes on from a brief run that seemed to have ended.
+    pub fn is_next_turn(&self, now: Instant, read: &Range<u64>) -> bool {
+        self.runs.front().is_some_and(|run| run.has_had_a_turn(now) && run.span.end == read.start)
+    }
+
+    /// A file that was begun just before this one has had its next turn.
+    pub fn expect_turn(&mut self, now: Instant) {
+        if let Some(run) = self.runs.front_mut().filter(|run| run.has_had_a_turn(now)) {
+            run.turn_by = Some(now + MAX_TURN_WAIT);
         }
     }
 
@@ -112,12 +130,23 @@ impl Runs {
             self.runs.iter().filter(|run| run.span.start > 0 && run.pace.bytes > STREAM_BYTES / 2);
         let lengths = seeks.take(2).map(|run| if run.is_scrub() { run.pace.bytes } else { 0 });
         let scrub_bytes = lengths.min().unwrap_or(0);
-        Run { id, span, steps: None, pace, scrub_bytes, is_left: false, has_resumed: false }
+        Run {
+            id,
+            span,
+            steps: None,
+            pace,
+            scrub_bytes,
+            is_left: false,
+            has_resumed: false,
+            turn_by: None,
+        }
     }
 
     pub fn predict(&self, at: Moment) -> Vec<Forecast> {
-        let is_live =
-            |run: &&Run| (!run.is_left || run.pace.is_waiting()) && !run.pace.has_stopped(at.now);
+        let is_live = |run: &&Run| {
+            (!run.is_left || run.pace.is_waiting()) && !run.pace.has_stopped(at.now)
+                || run.is_expected(at.now)
+        };
         self.runs.iter().filter(is_live).filter_map(|run| run.predict(self.file, at)).collect()
     }
 
@@ -139,6 +168,14 @@ impl Run {
         let slack = if self.steps.is_some() { length / 2 } else { length * 2 };
         read.start >= self.span.start
             && read.start.abs_diff(self.span.end) <= slack.min(REORDER_BYTES)
+    }
+
+    fn has_had_a_turn(&self, now: Instant) -> bool {
+        self.steps.is_none() && self.pace.bytes <= MAX_TURN_BYTES && self.pace.has_stopped(now)
+    }
+
+    fn is_expected(&self, now: Instant) -> bool {
+        self.turn_by.is_some_and(|time| now < time)
     }
 
     fn is_step_to(&self, offset: u64, step: i64) -> bool {
@@ -176,7 +213,9 @@ impl Run {
     }
 
     fn predict(&self, file: FileRef, at: Moment) -> Option<Forecast> {
-        let window_bytes = self.pace.window_bytes(at, self.trusted_bytes(at));
+        let is_expected = self.is_expected(at.now);
+        let trusted_bytes = if is_expected { self.pace.bytes } else { self.trusted_bytes(at) };
+        let window_bytes = self.pace.window_bytes(at, trusted_bytes);
         let reach_bytes = 2 * window_bytes;
         let mut ranges = Vec::new();
         match self.steps {
@@ -196,7 +235,8 @@ impl Run {
         let within = ranges.into_iter().map(|range| range.start..range.end.min(file.size));
         let spans: Vec<Span> =
             within.filter(|range| !range.is_empty()).map(|range| Span { file, range }).collect();
-        let urgent_bytes = if self.pace.is_playing() { 0 } else { self.urgent_bytes() };
+        let urgent_bytes =
+            if self.pace.is_playing() || is_expected { 0 } else { self.urgent_bytes() };
         (!spans.is_empty()).then(|| self.pace.forecast(at.now, spans, window_bytes, urgent_bytes))
     }
 }
@@ -271,6 +311,18 @@ mod tests {
         let reads: Vec<u64> = (0..4).flat_map(|turn| tracks.map(|start| start + turn)).collect();
         let expected: Vec<Vec<u64>> = tracks.iter().rev().map(|start| vec![start + 4]).collect();
         assert_eq!(predicted(&reads), expected);
+    }
+
+    #[test]
+    fn a_file_whose_turn_is_coming_is_led_by_one_turn_for_a_while() {
+        let (mut runs, mut at) = after(&[0]);
+        at.now += 50 * FRAME_TIME;
+        assert!(runs.is_next_turn(at.now, &(MIB..2 * MIB)) && runs.predict(at).is_empty());
+        runs.expect_turn(at.now);
+        let forecast = runs.predict(at).remove(0);
+        assert_eq!((forecast.window_bytes, forecast.urgent_bytes), (MIB, 0));
+        at.now += MAX_TURN_WAIT;
+        assert!(runs.predict(at).is_empty());
     }
 
     #[test]
