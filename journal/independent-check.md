@@ -39,9 +39,9 @@ Runs were on one machine of 32 cores at a load of 50 to 370, from 6ea3058 to d40
 
 | Fault | Seen | Now |
 |---|---|---|
-| **A silent overwrite, which 8cbe9d0 did not have.** A slow save moves away a version that it never read, and a third workstation creates the name before the refill is closed. The unread version is no side, goes to the trash with the backup, and its author is not told | Five of 8 slow-heavy rounds (501, 503, 601 to 603); none of 18 ordinary ones | Open. `a_third_desk_creates_the_name_first` shows it every time |
-| A read that has waited long succeeds while its machine counts as offline, and the next one, under 2 ms later, fails at once | `screening` seeds 40 and 51, of 12, when one outage ran into another. Three tries with `cat` did not show it | Open |
-| A placeholder made with `O_TRUNC`, after a colleague's frame has arrived, is an empty side and freezes the frame | `placeholders_give_way`, every time | Open |
+| **A silent overwrite, which 8cbe9d0 did not have.** A slow save moves away a version that it never read, and a third workstation creates the name before the refill is closed. The unread version is no side, goes to the trash with the backup, and its author is not told | Five of 8 slow-heavy rounds (501, 503, 601 to 603); none of 18 ordinary ones | `a_third_desk_creates_the_name_first` showed it every time. a2724d5 is meant to fix it, and has not been through this check yet |
+| A read that has waited long succeeds while its machine counts as offline, and the next one, under 2 ms later, fails at once | `screening` seeds 40 and 51, of 12, when one outage ran into another. Three tries with `cat` did not show it | Fixed in 499d004; 15 rounds held after it, those seeds among them |
+| A placeholder made with `O_TRUNC`, after a colleague's frame has arrived, is an empty side and freezes the frame | `placeholders_give_way`, every time | The case passes in a build from just after 499d004 |
 | A slow save's deleted backup becomes a deletion side at the name, when a colleague who had read that file creates the name | Seed 602 | Not judged. It may be the manual's "edit and delete" |
 
 All eleven plants were caught. At 8cbe9d0 the scripted cases give 57 wrong outcomes.
