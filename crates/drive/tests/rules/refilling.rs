@@ -745,20 +745,25 @@ fn r3_a_queued_save_shows_where_it_was_opened_once_the_backup_that_it_followed_i
 
 #[test]
 fn r3_a_conflict_brings_back_a_save_that_was_made_at_the_name_and_followed_its_file_away() {
-    let (hub, mut a, mut b, editor) = replaced();
-    let mut c = third(&hub);
-    c.read(&process(), "p/f");
-    c.disconnect();
-    c.write(&process(), "p/f", "cy");
-    empty(&mut b, &process(), true);
-    c.connect();
-    c.sync();
-    assert_eq!(hub.history("p/f.bak"), ["bob", "cy"]);
-    a.is_lagging = false;
-    a.run();
-    a.write(&editor, "p/f", "ann");
-    sync(&mut a, &mut c);
-    assert_eq!((c.peek("p/f"), c.sides("p")), ("cy".into(), vec!["ann".into()]));
+    for has_heard in [false, true] {
+        let (hub, mut a, mut b, editor) = replaced();
+        let mut c = third(&hub);
+        c.read(&process(), "p/f");
+        c.disconnect();
+        c.write(&process(), "p/f", "cy");
+        empty(&mut b, &process(), true);
+        c.connect();
+        c.sync();
+        assert_eq!(hub.history("p/f.bak"), ["bob", "cy"]);
+        a.is_lagging = !has_heard;
+        a.run();
+        a.write(&editor, "p/f", "ann");
+        sync(&mut a, &mut c);
+        // A save that found the name filled follows the rename too (C13).
+        let file = if has_heard { "/p/f" } else { "/p/f.bak" };
+        assert_eq!(hub.conflicts(), [file]);
+        assert_eq!((c.peek(file), c.sides("p")), ("cy".into(), vec!["ann".into()]));
+    }
 }
 
 #[test]

@@ -293,6 +293,25 @@ fn r3_a_conflict_brings_back_what_a_file_held_when_it_left_the_name() {
 }
 
 #[test]
+fn a_refill_is_judged_by_the_file_that_left_and_not_by_a_backup_that_it_collided_with() {
+    for is_outdated in [false, true] {
+        let (mut studio, v1) = with_file();
+        studio.create(C, studio.project, "f.bak", 9);
+        if is_outdated {
+            studio.commit(B, save_of(&v1, 2));
+        }
+        studio.conflict(A, rename_of(&v1, studio.project, "f.bak"));
+        let refill = Put { base: Base::Refilled(v1.made_by), ..save_of(&v1, 4) };
+        let file = studio.attempt(A, refill).unwrap().file().unwrap();
+        let file = studio.file(file).entry;
+        assert_eq!(file.name, name("f"));
+        let expected =
+            if is_outdated { (vec![Some(bytes(4))], bytes(2)) } else { (vec![], bytes(4)) };
+        assert_eq!((sides(&file), file.content), expected);
+    }
+}
+
+#[test]
 fn s1_a_slow_unlink_and_refill_keep_one_history() {
     let (mut studio, v1) = with_file();
     studio.commit(A, delete_of(&v1));
