@@ -30,6 +30,8 @@ const MIN_CUT: Duration = Duration::from_millis(100);
 const HEARTBEAT: Duration = Duration::from_millis(150);
 /// How long a machine that has just arrived waits to hear from the office that it remembers.
 const MEETING_TIME: Duration = Duration::from_millis(500);
+/// The same when the store cannot stand in. An office that is silent for this long is out of reach.
+const LONGEST_MEETING_TIME: Duration = Duration::from_millis(1500);
 /// Long enough for a whole office to have noticed that the store has gone, or come back.
 const STEADYING_TIME: Duration = Duration::from_millis(1200);
 
@@ -102,7 +104,9 @@ impl Swarm {
     /// A machine that has just arrived is alone until gossip has answered.
     pub(crate) async fn meet_office(&self) {
         if !self.has_peers() && self.0.office.knows_of_others() {
-            let deadline = *self.0.absence.arrived_at.borrow() + MEETING_TIME;
+            let is_serving = *self.0.store.reach().borrow() == Reach::Reachable;
+            let patience = if is_serving { MEETING_TIME } else { LONGEST_MEETING_TIME };
+            let deadline = *self.0.absence.arrived_at.borrow() + patience;
             let mut rosters = self.0.office.watch();
             let met = rosters.wait_for(|roster| roster.members().len() > 1);
             let _ = timeout_at(deadline.into(), met).await;
