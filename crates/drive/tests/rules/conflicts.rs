@@ -335,6 +335,27 @@ fn c13_a_rename_and_an_edit_both_apply() {
 }
 
 #[test]
+fn c2_a_base_outlasts_the_merging_of_its_folder() {
+    for style in Style::ALL {
+        let (hub, mut a, mut b) = pair();
+        let editor = process();
+        a.names("p");
+        a.disconnect();
+        a.mkdir("p/d").unwrap();
+        a.write(&editor, "p/d/f", "v1");
+        b.mkdir("p/d").unwrap();
+        b.sync();
+        a.connect();
+        sync(&mut a, &mut b);
+        b.write(&process(), "p/d/f", "bob");
+        sync(&mut b, &mut a);
+        a.save(&editor, "p/d/f", "ann", style).unwrap();
+        a.sync();
+        assert_eq!(hub.history("p/d/f"), ["v1", "bob", "side:ann"], "{style:?}");
+    }
+}
+
+#[test]
 fn c14_files_of_one_name_conflict_and_folders_merge() {
     let (hub, mut a, mut b) = pair();
     for (station, who) in [(&mut a, "ann"), (&mut b, "bob")] {
