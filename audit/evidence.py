@@ -4,6 +4,7 @@ import json
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import replace
 from datetime import datetime
 from pathlib import Path
 
@@ -32,8 +33,8 @@ class Evidence:
         self.open_sides: list[Json] = survey["open_sides"]
         self.verification = verification
         self.all_histories = [_history(history, self.saves) for history in survey["histories"]]
-        mark_recalled(self.all_histories, self.saves)
-        self.histories = without_copies(self.all_histories, self.saves)
+        mark_recalled(self.all_histories, self.saves, self.is_own)
+        self.histories = without_copies(self.all_histories, self.saves, self.is_own)
         self.versions = [version for history in self.histories for version in history.versions]
         self.versions_with: dict[str | None, list[Version]] = defaultdict(list)
         for version in self.versions:
@@ -68,6 +69,20 @@ class Evidence:
         """Whether the save may be in the queue on the later call's disk."""
         same = save.machine == later.machine and save.disk <= later.disk
         return same and save.started_s < self.kept_s(save, later.disk)
+
+    def calls_before(self, later: Call) -> list[Call]:
+        """What a call's disk had been through, in order. A copy cut off the calls under way."""
+        copied = [
+            call if (call.ended_s or 0) < self.kept_s(call, later.disk) else _cut_off(call)
+            for call in self.calls
+            if call.disk < later.disk and self.is_own(call, later)
+        ]
+        log = next(log for log in self.logs if later in log)
+        return sorted(copied, key=lambda call: call.disk) + log[: log.index(later)]
+
+
+def _cut_off(call: Call) -> Call:
+    return replace(call, ended_s=None)
 
 
 def _history(found: Json, saves: dict[str, Call]) -> History:

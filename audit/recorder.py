@@ -194,7 +194,12 @@ class Recorder:
             if style in files.VACATING_STYLES:
                 # A size tells which save is there without being a read of it.
                 call.result["removed_bytes"] = (self.project / path).stat().st_size
-            files.save(self.project / path, style, call.id, data, pause_s, vacant_s, finish)
+            try:
+                files.save(self.project / path, style, call.id, data, pause_s, vacant_s, finish)
+            except OSError as error:
+                # Only calls that take a name give one back, and they come before any write.
+                call.result["never_opened"] = error.filename is not None and style != "rename-over"
+                raise
             self.bases[path] = call.id
         if call.succeeded and style == "rename-away":
             with suppress(OSError):

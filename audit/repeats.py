@@ -1,5 +1,6 @@
 """Finds where a history rightly holds a save's content a second time."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
@@ -11,8 +12,11 @@ from files import may_have_vacated
 from history import RECALLED, History, Version
 from record import Call
 
+# Whether a save may be in the queue on a later call's disk.
+IsOwn = Callable[[Call, Call], bool]
 
-def mark_recalled(histories: list[History], saves: dict[str, Call]) -> None:
+
+def mark_recalled(histories: list[History], saves: dict[str, Call], is_own: IsOwn) -> None:
     """When a slow save meets a newer file, a save that it took away unread becomes a side too.
 
     That side comes straight after the slow save's, and repeats the last content of an earlier file.
@@ -21,7 +25,7 @@ def mark_recalled(histories: list[History], saves: dict[str, Call]) -> None:
         others = [other for other in histories if other is not history]
         for index, (before, side) in enumerate(pairwise(history.versions), start=1):
             if _follows_refill(before, side, saves) and any(
-                _ends_with(other, side, saves) for other in others
+                _ends_with(other, side, saves, is_own) for other in others
             ):
                 history.versions[index] = replace(side, kind=RECALLED)
 
@@ -36,19 +40,19 @@ def _follows_refill(before: Version, side: Version, saves: dict[str, Call]) -> b
     )
 
 
-def _ends_with(history: History, side: Version, saves: dict[str, Call]) -> bool:
+def _ends_with(history: History, side: Version, saves: dict[str, Call], is_own: IsOwn) -> bool:
     """Whether that was a file at the side's name, and had the side's content last until then."""
     if layout.original(history.path) != layout.original(side.path):
         return False
     had = [v for v in history.current if v.content and v.time_s <= side.time_s]
     return any(
         (last.content, last.machine) == (side.content, side.machine)
-        and not (last.number == 1 and _may_overtake(last, saves))
+        and not (last.number == 1 and _may_overtake(last, saves, is_own))
         for last in had[-1:]
     )
 
 
-def _may_overtake(backup: Version, saves: dict[str, Call]) -> bool:
+def _may_overtake(backup: Version, saves: dict[str, Call], is_own: IsOwn) -> bool:
     """Whether the log shows a backup of a save that may still have been queued beside it.
 
     Saves of different files do not wait for each other, so such a copy can be committed first.
@@ -58,14 +62,16 @@ def _may_overtake(backup: Version, saves: dict[str, Call]) -> bool:
     if not copied or copied.arguments["style"] == files.CREATE or may_have_vacated(copied):
         return False
     return backup.machine == copied.machine and any(
-        (save.machine, save.disk) == (copied.machine, copied.disk)
+        is_own(copied, save)
         and (save.arguments["style"], save.arguments["base"]) == ("rename-away", copied.id)
         and files.backup_of(Path(copied.path), save.id) == Path(backup.path)
         for save in saves.values()
     )
 
 
-def without_copies(histories: list[History], saves: dict[str, Call]) -> list[History]:
+def without_copies(
+    histories: list[History], saves: dict[str, Call], is_own: IsOwn
+) -> list[History]:
     """Leaves out empty lock files, and temporary files and backups, which would repeat a save.
 
     A file that was renamed away for good has a backup's name too, and is kept: its content was
@@ -78,7 +84,7 @@ def without_copies(histories: list[History], saves: dict[str, Call]) -> list[His
         if not history.path.endswith(layout.BACKUP_SUFFIX) or len(history.contents) != 1:
             return False
         first = history.versions[0]
-        overtakes = _may_overtake(first, saves)
+        overtakes = _may_overtake(first, saves, is_own)
         return any(
             version.content == first.content
             and version.is_landing

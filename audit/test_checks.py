@@ -42,8 +42,8 @@ class DoctoredRecords(unittest.TestCase):
         log.append(Call(f"{machine}.{disk}.{len(log)}", machine, disk, action, path, ended_s=0))
         return log[-1]
 
-    def save(self, machine: str, base: str | None) -> Call:
-        call = self.call(machine, "save", self.path)
+    def save(self, machine: str, base: str | None, disk: int = 0) -> Call:
+        call = self.call(machine, "save", self.path, disk)
         call.arguments = {"style": "truncate", "base": base, "size": 100}
         call.result = {"written_s": 0}
         return call
@@ -56,8 +56,8 @@ class DoctoredRecords(unittest.TestCase):
         self.versions.append(version | {"workstation": save.machine, "content": save.id})
         return save.id
 
-    def reserve(self, machine: str, scope: str, number: int, at_s: float) -> None:
-        call = self.call(machine, "reserve", scope)
+    def reserve(self, machine: str, scope: str, number: int, at_s: float, disk: int = 0) -> None:
+        call = self.call(machine, "reserve", scope, disk)
         call.arguments["term_s"] = 10
         times = {"since": hub_time(at_s), "until": hub_time(at_s + 10)}
         call.result["answer"] = times | {"number": number}
@@ -107,6 +107,9 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(self.save("dan", None), "saved", 40)
         self.commit(refill, "side", 41)
         return refill
+
+    def put_back(self, machine: str, kept_s: float) -> None:
+        self.losses = [{"machine": machine, "disk": 0, "kept_s": kept_s, "lost_s": 9}]
 
     def expect(self, *promises: str) -> None:
         survey = {"histories": [*self.earlier_files, self.history()], "open_sides": []}
@@ -191,6 +194,51 @@ class DoctoredRecords(unittest.TestCase):
         self.losses = [{"machine": "ben", "disk": 0, "kept_s": 4, "lost_s": 9}]
         self.expect()
 
+    def test_a_disk_that_was_put_back_finishes_only_a_save_that_its_copy_had_begun(self) -> None:
+        begun = self.save("ann", self.second)
+        begun.arguments["style"], begun.started_s, begun.ended_s = "unlink", 3, None
+        self.commit(self.save("ann", None, disk=1), "saved", 40)
+        self.expect("one-order")
+        self.put_back("ann", 2)
+        self.expect("one-order")
+        self.put_back("ann", 4)
+        self.expect()
+        for doctored in ({"base": self.first}, {"style": "truncate"}):
+            with patch.dict(begun.arguments, doctored):
+                self.expect("one-order")
+        begun.ended_s = 5
+        self.expect()
+        begun.ended_s = 3.5
+        self.expect("one-order", "never-dropped")
+
+    def test_a_disk_that_was_put_back_may_back_up_a_save_in_its_queue(self) -> None:
+        _, killed = self.early_backup()
+        self.logs["ann", 1], killed.disk = [self.logs["ann", 0].pop()], 1
+        self.expect("one-order")
+        self.put_back("ann", 4)
+        self.expect()
+
+    def test_a_disk_that_was_put_back_may_refill_from_its_own_side(self) -> None:
+        side = self.save("ann", self.second)
+        side.arguments["size"] = 200
+        self.commit(side, "side", 35)
+        self.begin_file(PATH)
+        refill = self.save("ann", side.id, disk=1)
+        refill.result["removed_bytes"] = 100
+        self.commit(refill, "saved", 40)
+        self.expect("one-order")
+        self.put_back("ann", 4)
+        self.expect()
+
+    def test_a_disk_that_was_put_back_may_extend_its_reservation(self) -> None:
+        self.reserve("ann", "booked", 1, 40)
+        self.commit(self.save("ann", self.second), "saved", 51)
+        self.put_back("ann", 4)
+        self.reserve("ann", "booked", 2, 45, disk=1)
+        self.expect("exclusive-reservations")
+        self.logs["ann", 1][0].result["answer"]["number"] = 1
+        self.expect()
+
     def test_a_reservation_that_ended_before_its_disk_was_lost(self) -> None:
         self.reserve("ben", "booked", 1, 15)
         self.losses = [{"machine": "ben", "disk": 0, "kept_s": 0, "lost_s": 9}]
@@ -206,6 +254,8 @@ class DoctoredRecords(unittest.TestCase):
         save.arguments["style"] = "rename-over"
         self.expect("whole-reads")
         save.arguments["style"] = "truncate"
+        with patch.dict(save.result, {"never_opened": True}):
+            self.expect("whole-reads")
         part = self.versions.pop()["content"]
         self.read("ann", part)
         self.expect()

@@ -79,6 +79,10 @@ def holds(evidence: Evidence, log: list[Call]) -> list[Hold]:
 def check(evidence: Evidence) -> Iterator[str]:
     every = [hold for log in evidence.logs for hold in holds(evidence, log)]
     for one, other in combinations(every, 2):
+        if (one.number, one.machine) == (other.number, other.machine):
+            # A disk that was put back went on with its reservation.
+            one.until_s = other.until_s = max(one.until_s, other.until_s)
+            one.resolved_paths = other.resolved_paths = one.resolved_paths | other.resolved_paths
         nested = within(one.scope, other.scope) or within(other.scope, one.scope)
         start_s = max(one.since_s, other.since_s)
         end_s = min(one.certain_until_s, other.certain_until_s)

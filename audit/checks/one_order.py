@@ -99,7 +99,7 @@ def _sizes_known(evidence: Evidence, refill: Call, base: Call) -> Iterator[int]:
     yield base.arguments["size"]
     earlier = evidence.saves.get(base.arguments["base"])
     lost = all(version.kind == "side" for version in evidence.versions_with[base.id])
-    if earlier and lost and len({(c.machine, c.disk) for c in (refill, base, earlier)}) == 1:
+    if earlier and lost and evidence.is_own(base, refill) and evidence.is_own(earlier, refill):
         yield from _sizes_known(evidence, refill, earlier)
 
 
@@ -144,9 +144,8 @@ def _read_before_deletion(evidence: Evidence, create: Call, replaced: Version) -
 
 
 def _earlier_calls(evidence: Evidence, later: Call) -> list[Call]:
-    """What that disk's log has at the same name before a call, the latest first."""
-    log = next(log for log in evidence.logs if later in log)
-    return [call for call in reversed(log[: log.index(later)]) if call.path == later.path]
+    """What that disk had at the same name before a call, the latest first."""
+    return [call for call in reversed(evidence.calls_before(later)) if call.path == later.path]
 
 
 def _once_each(evidence: Evidence) -> Iterator[str]:

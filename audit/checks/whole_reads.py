@@ -30,7 +30,8 @@ def _emptied_since(evidence: Evidence, path: str, seen: Version) -> bool:
 
 def _is_cut_short(save: Call) -> bool:
     """A program that was refused a write, and closed its file, has saved what it had written."""
-    return save.error == "ENOSPC" and save.arguments["style"] != "rename-over"
+    opened = not save.result.get("never_opened")
+    return save.error == "ENOSPC" and opened and save.arguments["style"] != "rename-over"
 
 
 def _is_own_part(evidence: Evidence, read: Call, found: str) -> bool:
