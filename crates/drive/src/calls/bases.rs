@@ -314,6 +314,11 @@ impl Drive {
         self.bases.update(spot, &[], |memory| {
             let records = memory.records.iter_mut().filter(|it| it.base.version() == Some(old));
             records.for_each(|record| record.base = Base::Edited(new));
+            if let Some(Departure::File { version: Some(version), .. }) = &mut memory.departure
+                && *version == old
+            {
+                *version = new;
+            }
         });
     }
 

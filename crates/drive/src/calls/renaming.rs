@@ -114,7 +114,7 @@ impl Drive {
         target: Option<Target>,
     ) {
         let is_respelt = source.place.spot() == to.spot();
-        let basis = match source.saved.as_ref().map(|it| &it.content) {
+        let mut basis = match source.saved.as_ref().map(|it| &it.content) {
             _ if is_respelt => Basis { purpose: source.purpose, ..Base::Nothing.into() },
             Some(Content::Symlink(_)) => unread_basis(target),
             _ => self.basis(now, caller, &to, target),
@@ -133,6 +133,10 @@ impl Drive {
         let is_backup = !is_scratch
             && self.is_backup_name(&to.name, &left.at.name)
             && (is_unclaimed || is_alike(&to.name, &left.at.name));
+        // The last one may have been removed here long ago, and others have come and gone since.
+        if is_backup && target.is_none() && matches!(basis.base, Base::Unread(_)) {
+            basis.base = Base::Nothing;
+        }
         let is_local = target.is_none() && self.settings.is_local(&to.name);
         let unsent = self.unsent_scratch(&left.at, &to).filter(|_| !is_respelt || source.is_local);
         // A file that comes back to its name as it left is no new version of anything.

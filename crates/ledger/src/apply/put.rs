@@ -139,9 +139,8 @@ impl<T: TablesMut> Step<'_, T> {
             return missed.map_or(Target::Free(None), |last| Target::Contested(last, None));
         }
         let Some(mut last) = last else { return Target::Free(None) };
-        // A refused move leads only the saves that were made of its file.
-        if last.emptied_by.is_none()
-            && base == last.version.op
+        // A refused move, or a placeholder, leads only the saves that were made of its file.
+        if base == last.version.op
             && let Some(origin) = self.tables.stored(last.origin)
         {
             last.file = origin;
@@ -284,7 +283,14 @@ impl<T: TablesMut> Step<'_, T> {
             Some(_) => ConflictReason::EditedAndDeleted,
             None => ConflictReason::OutdatedBase,
         };
-        let is_current = put.base.version() == Some(last.version.op) && !op.is_late;
+        let is_base = |it: &Last| put.base.version() == Some(it.version.op) && !op.is_late;
+        let is_current = is_base(&last);
+        // What it missed is in a replaced folder, and showing that would take this name back.
+        if !is_current && self.last_at(site, &put.at).is_some_and(|it| is_base(&it)) {
+            self.add_version(&mut stored, item);
+            self.settle(op, old.as_ref(), &mut stored, folder);
+            return self.add_side(op, &stored, None, shown_again(last.version), reason);
+        }
         self.add_version(
             &mut stored,
             if is_current { item.clone() } else { shown_again(last.version) },

@@ -24,17 +24,20 @@ struct Removal {
     file: FileId,
     /// Its number in that file's history.
     version: u64,
+    /// How long that history was then. Sides can come after the version.
+    history_length: u64,
 }
 
 impl<T: TablesMut> Step<'_, T> {
-    pub(super) fn note_removal(&mut self, op: &Op, entry: &Entry) {
+    pub(super) fn note_removal(&mut self, op: &Op, stored: &Stored) {
+        let (entry, history_length) = (&stored.entry, stored.history_length);
         if entry.content == Content::Empty {
             return;
         }
         let key = keys::removals(entry.parent, &entry.name);
         let mut removals: Vec<Removal> = self.tables.row(&key).unwrap_or_default();
         let by = op.caller.author.machine;
-        removals.push(Removal { by, file: entry.id, version: entry.version });
+        removals.push(Removal { by, file: entry.id, version: entry.version, history_length });
         removals.drain(..removals.len().saturating_sub(MAX_REMOVALS));
         self.tables.put_row(&key, &removals);
     }
@@ -75,12 +78,12 @@ impl<T: TablesMut> Step<'_, T> {
         missed
     }
 
-    /// The first that took `base`, or a later version of its file.
+    /// The first that took the file of `base`, once that had been saved.
     fn first_removal_from(&self, removals: &[Removal], base: OpId) -> Option<usize> {
         removals.iter().position(|removal| {
             let file = self.tables.stored(removal.file);
             let base = file.and_then(|it| self.tables.version_made_by(&it, base));
-            base.is_some_and(|it| it.number <= removal.version)
+            base.is_some_and(|it| it.number <= removal.history_length)
         })
     }
 

@@ -85,10 +85,15 @@ impl<T: TablesMut> Step<'_, T> {
         let (entry, emptied_by) = (&stored.entry, Some(op.caller.author.machine));
         let row = Departed { emptied_by, ..Departed::of(entry) };
         match entry.purpose {
-            Purpose::Placeholder => self.lead(&entry.place(), row),
+            // Removing a placeholder does not make an earlier deletion one's own.
+            Purpose::Placeholder => {
+                let earlier = self.tables.departed(entry.parent, &entry.name);
+                let emptied_by = earlier.and_then(|it| it.emptied_by).or(emptied_by);
+                self.lead(&entry.place(), Departed { emptied_by, ..row })
+            }
             _ if entry.has_version() => {
                 self.leave(&entry.place(), row);
-                self.note_removal(op, entry);
+                self.note_removal(op, stored);
             }
             _ => {}
         }

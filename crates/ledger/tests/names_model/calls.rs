@@ -183,7 +183,11 @@ impl Caller<'_> {
         let (seen, bug) = (self.shown(from)?, self.bug);
         if seen.has_content() {
             self.bases().note_removal(path, from, seen, bug);
-            let tie = &mut self.witness().ties[path];
+            let witness = self.witness();
+            if witness.ties[path].is_some() && !witness.seen.contains(seen.bytes) {
+                witness.removed_unread[path].insert(seen.bytes);
+            }
+            let tie = &mut witness.ties[path];
             if *tie == Some(Tie::Missed) {
                 *tie = Some(Tie::Bound(from.folder));
             }

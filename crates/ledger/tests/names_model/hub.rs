@@ -1,7 +1,8 @@
 //! The hub's rules.
 
 use crate::terms::{
-    Bug, BySpot, Folder, Id, Label, Leaving, MAX_FOLDERS, Machine, NOBODY, Op, Put, Spot, Version,
+    Bug, BySpot, Folder, Id, IdSet, Label, Leaving, MAX_FOLDERS, Machine, NOBODY, Op, Put, Spot,
+    Version,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,8 +77,18 @@ enum FolderState {
     MergedInto(Folder),
 }
 
+/// A version that was deleted or renamed away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Removal {
+    by: Machine,
+    version: Version,
+    /// What has been saved at the spot, or moved there, since.
+    later: IdSet,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Hub {
+    removals: BySpot<Vec<Removal>>,
     pub spots: BySpot<Record>,
     folders: [FolderState; MAX_FOLDERS],
 }
@@ -131,6 +142,8 @@ impl Hub {
 
     /// Returns where the operation put content with no conflict.
     pub fn apply(&mut self, turn: Turn, op: Op) -> Option<Spot> {
+        let left = op.leaving().map(|it| self.site(it.from));
+        let left = left.and_then(|at| Some((at, self.spots[at].content()?)));
         let landed = match op {
             Op::Put(put) => self.put_and_clear(turn, put),
             Op::Move { source, to, kind } => {
@@ -150,8 +163,28 @@ impl Hub {
                 None
             }
         };
+        if let Some((at, version)) = op.arriving() {
+            let at = self.site(at);
+            let arrived = [version].into_iter().chain(self.spots[at].content()).map(|it| it.id);
+            self.removals[at].iter_mut().for_each(|it| it.later.extend(arrived.clone()));
+        }
+        if let Some((at, version)) = left.filter(|(at, _)| self.spots[*at].content().is_none()) {
+            self.removals[at].push(Removal { by: turn.by, version, later: IdSet::default() });
+        }
         self.revive_folders();
         landed
+    }
+
+    /// A save's conflict also shows what its workstation has taken from the spot since its base.
+    fn show_removed(&mut self, by: Machine, at: Spot, base: Id) {
+        let is_missed =
+            |it: &mut Removal| it.by == by && it.version.id != base && !it.later.contains(base);
+        let record = &mut self.spots[at];
+        for Removal { version, .. } in self.removals[at].extract_if(.., is_missed) {
+            if record.last != Some(version) {
+                record.swap(NOBODY, None, Some(version));
+            }
+        }
     }
 
     fn put_and_clear(&mut self, turn: Turn, put: Put) -> Option<Spot> {
@@ -168,6 +201,12 @@ impl Hub {
             true => self.put(turn, at, put.base, put.new),
             false => self.put_placeholder(turn, at, put.new),
         };
+        let is_conflict =
+            landed.is_none() && put.new.has_content() && !self.spots[at].sides.is_empty();
+        if let Some(base) = put.base.filter(|_| is_conflict && !turn.has(Bug::RemovalsAreForgotten))
+        {
+            self.show_removed(turn.by, at, base);
+        }
         if let Some(source) = put.source.filter(|it| landed != Some(self.site(it.from))) {
             self.clear(turn, source);
         }

@@ -72,6 +72,7 @@ fn every_planted_bug_is_caught() {
         (Bug::EmptySpotForgetsItsVersion, FILES, OutdatedSaveCommitted),
         (Bug::FollowingLeavesTheOldSpotBehind, FILES, OutdatedSaveCommitted),
         (Bug::ClearIsUnchecked, FILES, ContentBuriedUnseen),
+        (Bug::RemovalsAreForgotten, in_turn(FILES, 1, 4), ContentBuriedUnseen),
         (Bug::RefillIsAMove, in_turn(FILES, 2, 4), OutdatedSaveCommitted),
         (Bug::ViewPrefersTheHub, FILES, QueuedSaveHidden),
         (Bug::MissIsNoBase, in_turn(FILES, 2, 3), ContentBuriedUnseen),

@@ -31,6 +31,7 @@ pub enum Tie {
 pub struct Expectation {
     seen: IdSet,
     folder: Folder,
+    removed_unread: IdSet,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -38,18 +39,20 @@ pub struct Witness {
     pub ties: ByPath<Option<Tie>>,
     /// The bytes that the long-lived program has read or written.
     pub seen: IdSet,
+    /// Other bytes that it has unlinked or renamed away, since it last read or wrote there.
+    pub removed_unread: ByPath<IdSet>,
 }
 
 impl Witness {
     pub fn bind(&mut self, path: Path, spot: Spot, version: Version) {
         self.ties[path] = Some(Tie::Bound(spot.folder));
-
+        self.removed_unread[path] = IdSet::default();
         self.seen.insert(version.bytes);
     }
 
     pub fn expectation(&self, path: Path) -> Option<Expectation> {
         let Some(Tie::Bound(folder)) = self.ties[path] else { return None };
-        Some(Expectation { seen: self.seen, folder })
+        Some(Expectation { seen: self.seen, folder, removed_unread: self.removed_unread[path] })
     }
 
     pub fn ties_below(&mut self, label: Label, change: impl Fn(Option<Tie>) -> Option<Tie>) {
@@ -76,6 +79,8 @@ pub struct Observer {
     arrived: IdSet,
     /// Bytes that someone knowingly replaced or removed.
     pub dismissed: IdSet,
+    /// Bytes that each workstation has taken from each spot, which has not shown them since.
+    taken: [BySpot<IdSet>; MAX_WORKSTATIONS],
     /// Versions that became a side, or whose move was refused. Their authors are told.
     lost: IdSet,
     /// Versions that a person has moved to, or chosen at, each spot.
@@ -102,7 +107,7 @@ impl Observer {
             return Err(Breach::PlaceholderMadeAConflict);
         }
         let Some((at, version)) = arriving.filter(|it| it.1.has_content()) else { return Ok(()) };
-        if let (Some(landed), Some(Expectation { seen, folder })) = (landed, expectation) {
+        if let (Some(landed), Some(Expectation { seen, folder, .. })) = (landed, expectation) {
             let at_its_path = self.newest[at.moved_to(before.after_merges(folder))];
             if self.newest[landed].or(at_its_path).is_some_and(|it| !seen.contains(it)) {
                 return Err(Breach::OutdatedSaveCommitted);
@@ -127,6 +132,32 @@ impl Observer {
             }
         }
         Ok(())
+    }
+
+    /// Removing a file is no licence to bury it, if that turns out to be the first half of a save.
+    pub fn judge_removals(
+        &mut self,
+        machine: usize,
+        Queued { op, expectation, .. }: Queued,
+        [before, after]: [&Hub; 2],
+    ) -> Result<(), Breach> {
+        for spot in op.own_spots().map(|it| before.site(it)) {
+            let record = &after.spots[spot];
+            let shown = record.sides.iter().filter_map(|side| side.version).chain(record.content());
+            for version in shown {
+                self.taken.iter_mut().for_each(|it| it[spot].remove(version.bytes));
+            }
+            let left = before.spots[spot].content().filter(|_| record.content().is_none());
+            self.taken[machine][spot].extend(left.map(|it| it.bytes));
+        }
+        match (op, expectation) {
+            (Op::Put(put), Some(it))
+                if it.removed_unread.meets(self.taken[machine][before.site(put.at)]) =>
+            {
+                Err(Breach::ContentBuriedUnseen)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn judge_hub(&mut self, hub: &Hub, may_conflict: bool) -> Result<(), Breach> {

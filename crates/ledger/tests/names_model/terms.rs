@@ -80,6 +80,14 @@ impl IdSet {
         self.0 |= 1 << id;
     }
 
+    pub fn remove(&mut self, id: Id) {
+        self.0 &= !(1 << id);
+    }
+
+    pub fn meets(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+
     pub fn contains(self, id: Id) -> bool {
         self.0 >> id & 1 == 1
     }
@@ -254,6 +262,7 @@ pub enum Bug {
     EmptySpotForgetsItsVersion,
     FollowingLeavesTheOldSpotBehind,
     ClearIsUnchecked,
+    RemovalsAreForgotten,
     RefillIsAMove,
     ViewPrefersTheHub,
     MissIsNoBase,

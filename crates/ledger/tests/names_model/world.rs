@@ -110,7 +110,9 @@ impl World {
                 let sent = &mut next.workstations[machine].queue[turn];
                 (sent.is_applied, sent.expectation) = (true, None);
                 let landed = next.hub.apply(Turn { by: machine as u8, guess, bug }, op);
-                let verdict = next.observer.judge_operation(queued, landed, [&self.hub, &next.hub]);
+                let hubs = [&self.hub, &next.hub];
+                let verdict = next.observer.judge_operation(queued, landed, hubs);
+                let verdict = verdict.and(next.observer.judge_removals(machine, queued, hubs));
                 let next = verdict.and_then(|()| next.judged(scenario));
                 steps.push((Step::Apply { machine, op, guess }, next));
             }

@@ -51,6 +51,8 @@ pub struct Turn {
     /// The versions that it had had before that one.
     pub former: Vec<Bytes>,
     pub emptied: Option<Emptying>,
+    /// Colleagues' versions that each machine has taken from it, and that it has not shown since.
+    pub taken: Vec<(MachineId, Bytes)>,
 }
 
 #[derive(Clone, Copy)]
@@ -109,6 +111,7 @@ pub struct Names {
     lasts: BTreeMap<Key, (FileId, usize)>,
     versions: BTreeMap<Key, Vec<Bytes>>,
     emptyings: BTreeMap<Key, Emptying>,
+    taken: BTreeMap<Key, Vec<(MachineId, Bytes)>>,
 }
 
 impl Names {
@@ -219,6 +222,7 @@ impl Names {
             label: format!("{:?}/{}", key.0, String::from_utf8_lossy(&key.1.0)),
             former: versions.iter().filter(|it| Some(*it) != versions.last()).cloned().collect(),
             emptied: self.emptyings.get(&key).copied(),
+            taken: self.taken.get(&key).cloned().unwrap_or_default(),
             folder: key.0,
             name: key.1,
         }
@@ -226,6 +230,16 @@ impl Names {
 
     fn remember(&mut self, machine: MachineId, turn: &Turn, is_chosen: bool) {
         let key = (turn.folder, turn.name.clone());
+        let taken = self.taken.entry(key.clone()).or_default();
+        match (&turn.before, &turn.after) {
+            (_, Some(new)) => taken.retain(|(_, it)| {
+                *it != new.bytes && new.sides.iter().all(|side| side.bytes.as_ref() != Some(it))
+            }),
+            (Some(old), None) if old.author != machine && !old.bytes.is_empty() && !is_chosen => {
+                taken.push((machine, old.bytes.clone()))
+            }
+            _ => {}
+        }
         if let Some(old) = turn.before.as_ref().filter(|old| !old.is_placeholder)
             && turn.after.as_ref().is_none_or(|new| new.is_placeholder)
         {

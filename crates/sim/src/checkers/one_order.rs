@@ -12,7 +12,7 @@ use rushes_ledger::{
 use super::names::{Choice, Shown, Step, Turn};
 use super::require;
 use crate::editing::HubFile;
-use crate::editing::record::{Contents, Grounds, Record, Writing};
+use crate::editing::record::{Bytes, Contents, Grounds, Record, Writing};
 
 /// Follows the hub's log.
 #[derive(Clone, Default)]
@@ -67,7 +67,9 @@ pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
     step.turns.iter().try_for_each(|turn| {
         let verdict = match step.choice {
             Some(Choice { current, ref seen }) => check_choice(turn, current, seen),
-            None => check_turn(record, step, turn).and(check_conflict(record, step, turn)),
+            None => check_turn(record, step, turn)
+                .and(check_conflict(record, step, turn))
+                .and(check_removed(record, step, turn)),
         };
         verdict.map_err(|reason| format!("{step}, at {}: {reason}", turn.label))
     })
@@ -141,11 +143,12 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
 fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Shown) -> bool {
     let was_here_by =
         |tick| record.met.get(&(machine, old.bytes.clone())).is_some_and(|it| *it < tick);
-    let is_base = |Grounds { own, users, users_miss, at }: &Grounds| {
+    let is_base = |Grounds { own, users, users_miss, carried, at }: &Grounds| {
         let has = |contents: &Contents| contents.borrow().contains(&old.bytes);
         // A miss is about colleagues' files, and not one that a program here made or removed.
         let is_own_doing = |missed| old.author == machine || was_here_by(missed);
         match (&own.contents, own.missed) {
+            (None, None) if carried.contains(&old.bytes) => true,
             (None, None) => {
                 users.as_ref().map_or(users_miss.map_or(was_here_by(*at), is_own_doing), has)
             }
@@ -183,6 +186,28 @@ fn may_refill(writing: &Writing, step: &Step, turn: &Turn) -> bool {
         || turn.last.first().is_none_or(Vec::is_empty)
         || writing.extends.iter().any(|it| turn.last.contains(it))
         || writing.grounds.iter().any(is_current)
+}
+
+/// A save's conflict shows what its first step removed unread, whoever has filled the name since.
+fn check_removed(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
+    let sides = turn.after.iter().flat_map(|new| &new.sides);
+    let Some(own) = sides.filter(|it| it.op == step.op).find_map(|it| it.bytes.as_ref()) else {
+        return Ok(());
+    };
+    let writings = record.writings(step.machine, own, &turn.name);
+    let has_removed = |lost: &Bytes, writing: &Writing| {
+        let removed = |it: &Grounds| it.own.removed_unread.as_ref() == Some(lost);
+        writing.name == turn.name && writing.grounds.iter().all(removed)
+    };
+    for (_, lost) in turn.taken.iter().filter(|(by, _)| *by == step.machine) {
+        require!(
+            writings.is_empty()
+                || !writings.iter().all(|it| has_removed(lost, it))
+                || step.shown.contains(lost),
+            "the save of {own:?} removed {lost:?} unread, and its conflict leaves that out"
+        );
+    }
+    Ok(())
 }
 
 /// No conflict is opened by a save on the current version, a second render, or a placeholder.

@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
-use rushes_ledger::{FileId, Name, NameKey, OpId};
+use rushes_ledger::{FileId, Name, NameKey, OpId, Time};
 
 use super::names::Step;
 use super::require;
+use crate::editing::hub::EPOCH;
 use crate::editing::record::{Bytes, Record};
 use crate::editing::{HubFile, Tree};
 
@@ -83,6 +84,16 @@ pub fn check_own_save(
     Ok(())
 }
 
+/// A save that a second writer of its draft has gone on from reaches the hub as part of theirs.
+pub fn note_superseded(record: &mut Record, step: &Step) {
+    let saves = &record.saves;
+    record.last_saves.retain(|(machine, _, name), last| {
+        *machine != step.machine
+            || step.saved_at.as_ref() != Some(name)
+            || !saves[last.index].contents.borrow()[1..].iter().any(|it| step.shown.contains(it))
+    });
+}
+
 /// Content is never replaced by the empty or half-written start of a save.
 pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
     for turn in step.turns.iter().filter(|_| step.choice.is_none()) {
@@ -116,6 +127,7 @@ pub struct Gap {
     name: NameKey,
     /// The version that its program removed.
     seen: Option<OpId>,
+    time: Time,
     story: String,
 }
 
@@ -126,15 +138,21 @@ pub fn gaps(steps: &[Step]) -> impl Iterator<Item = Gap> {
     last.into_values().filter_map(|(step, turn)| {
         let old = turn.before.as_ref().filter(|_| turn.after.is_none() && step.choice.is_none())?;
         let story = format!("{step}, at {}: {:?}", turn.label, old.bytes);
-        Some(Gap { machine: step.machine, name: turn.name.clone(), seen: step.taken, story })
+        Some(Gap {
+            machine: step.machine,
+            name: turn.name.clone(),
+            seen: step.taken,
+            time: step.time,
+            story,
+        })
     })
 }
 
 /// A save that refills its name promptly never shows its file to others as missing.
 pub fn check_gaps(record: &Record, gaps: &[Gap]) -> Result<(), String> {
-    for Gap { machine, name, seen, story } in gaps {
+    for Gap { machine, name, seen, time, story } in gaps {
         let causes = record.removals(*machine, name).filter(|it| it.version == *seen);
-        let causes: Vec<_> = causes.collect();
+        let causes: Vec<_> = causes.filter(|it| EPOCH + it.time <= *time).collect();
         require!(
             causes.is_empty() || causes.iter().any(|it| it.refilled.is_none()),
             "{story} went missing in the middle of a save"

@@ -6,7 +6,7 @@
 mod artist;
 mod clerk;
 mod faults;
-mod hub;
+pub mod hub;
 mod link;
 mod memory;
 mod mount;

@@ -67,6 +67,8 @@ pub struct Knowledge {
     pub follows: Vec<Bytes>,
     /// Set if it has since found the name empty.
     pub missed: Option<Tick>,
+    /// What it has since unlinked or renamed away, if that was some other content.
+    pub removed_unread: Option<Bytes>,
 }
 
 /// What a program knew when it began to change a name.
@@ -77,6 +79,8 @@ pub struct Grounds {
     pub users: Option<Contents>,
     /// Set if its user has since found the name empty.
     pub users_miss: Option<Tick>,
+    /// If it knows nothing there: what it had under other names, and programs here have moved there.
+    pub carried: Vec<Bytes>,
     pub at: Tick,
 }
 

@@ -26,8 +26,8 @@ pub struct OpenFile {
     /// It was opened to replace content, which half a save must leave alone.
     is_replacing: bool,
     writing: Writing,
-    /// Its last `fsync`: how many stages the draft had had, and the save's index.
-    synced: Option<(usize, usize)>,
+    /// Its last `fsync`: the save's index, until it writes again.
+    synced: Option<usize>,
 }
 
 /// What other programs here have done to an open file.
@@ -176,10 +176,19 @@ impl Process {
             .just_removed(&record, at)
             .filter(|_| own.contents.is_none() && own.missed.is_none());
         let unread = present.or(removed.as_ref()).filter(is_unread).filter(|it| !is_rerendered(it));
+        // What it has read goes along when another program here renames the file.
+        let arrivals = record.removals.iter().filter(|it| {
+            it.machine == self.run.machine.id
+                && it.to.as_ref() == Some(&at.name.key())
+                && own.contents.is_none()
+        });
+        let carried =
+            arrivals.flat_map(|it| &it.shown).filter(|it| self.memory.borrow().has_had(it));
+        let carried = carried.cloned().collect();
         Writing {
             unread: unread.map(|it| it.version),
             name: at.name.key(),
-            grounds: vec![Grounds { own, users, users_miss, at: record.tick() }],
+            grounds: vec![Grounds { own, users, users_miss, carried, at: record.tick() }],
             extends: Vec::new(),
             is_partial: false,
             entitled,
@@ -208,6 +217,7 @@ impl Process {
             let contents = present.map(|it| only(&it.bytes));
             writing.grounds[0].own = Knowledge { contents, ..Knowledge::default() };
             (writing.grounds[0].users, writing.grounds[0].users_miss) = (None, None);
+            writing.grounds[0].carried.clear();
             (writing.entitled, writing.unread) = (present.map(|it| it.version), None);
         }
         let scopes = [at.folder, node].map(|node| drive.file_id(node));
@@ -238,7 +248,10 @@ impl Process {
 
     /// Returns the record of what the draft holds now.
     pub fn note_write(&self, handle: HandleId, is_complete: bool) -> Writing {
-        self.note_stage(&self.run.open_files.borrow()[&handle], is_complete)
+        let mut files = self.run.open_files.borrow_mut();
+        let file = files.get_mut(&handle).expect("it is open");
+        file.synced = None;
+        self.note_stage(file, is_complete)
     }
 
     fn note_stage(&self, file: &OpenFile, is_complete: bool) -> Writing {
@@ -268,16 +281,16 @@ impl Process {
 
     /// Follows an `fsync` or a `close`. Returns the save's index.
     pub fn note_flush(&self, drive: &Drive, handle: HandleId, shown: Option<&Shown>) -> usize {
-        self.note_write(handle, true);
+        self.note_stage(&self.run.open_files.borrow()[&handle], true);
         let (mut files, mut drafts) =
             (self.run.open_files.borrow_mut(), self.run.drafts.borrow_mut());
         let file = files.get_mut(&handle).expect("it is open");
         let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
         // A `close` with nothing written since the `fsync` is no second save.
-        if let Some((_, save)) = file.synced.filter(|it| it.0 == draft.stages.len()) {
+        if let Some(save) = file.synced {
             return save;
         }
-        file.synced = Some((draft.stages.len(), self.world.record.borrow().saves.len()));
+        file.synced = Some(self.world.record.borrow().saves.len());
         let contents = only(draft.stages.last().expect("so was its first stage"));
         draft.saves.push(contents.clone());
         let standing = if draft.is_cut_short { Standing::Nameless } else { file.standing };
@@ -293,10 +306,13 @@ impl Process {
                 record.last_saves.remove(&key);
             }
         }
+        let is_shared = draft.openers > 1;
         drop(drafts);
         if standing != Standing::InPlace {
-            // What it knows of the name that it opened is no longer certain.
-            self.memory.take();
+            // What it knows is no longer certain, unless it wrote alone, and to no name at all.
+            if file.standing != Standing::Nameless || is_shared {
+                self.memory.take();
+            }
             self.run.note_remains(drive, file);
         }
         let shown = shown.filter(|_| standing == Standing::InPlace);
@@ -383,7 +399,20 @@ impl Process {
     }
 
     /// Returns the removal's index.
-    fn note_removal(&self, from: &Location, was: &Occupant, to: Option<&Location>) -> usize {
+    fn note_removal(
+        &self,
+        drive: &Drive,
+        from: &Location,
+        was: &Occupant,
+        to: Option<&Location>,
+    ) -> usize {
+        let mut known = self.memory.borrow().get(drive, from);
+        if let (Some(contents), Some(saved), None) = (&known.contents, &was.saved, known.missed)
+            && !contents.borrow().contains(&saved.bytes)
+        {
+            known.removed_unread = Some(saved.bytes.clone());
+            self.memory.borrow_mut().set(drive, from, known);
+        }
         let (machine, mut record) = (self.run.machine.id, self.world.record.borrow_mut());
         let saved = was.saved.iter().map(|it| it.bytes.clone());
         let shown: Vec<_> = saved.chain(was.draft.clone()).collect();
@@ -416,7 +445,7 @@ impl Process {
         {
             self.note_miss(drive, at);
         }
-        self.note_removal(at, was, None)
+        self.note_removal(drive, at, was, None)
     }
 
     /// Returns the removal's index, and the save's if it is one.
@@ -428,7 +457,7 @@ impl Process {
         arrived: Option<&Shown>,
         motive: &Motive,
     ) -> (usize, Option<usize>) {
-        let removal = self.note_removal(from, moved, Some(to));
+        let removal = self.note_removal(drive, from, moved, Some(to));
         if from.is(drive, to) {
             let mut record = self.world.record.borrow_mut();
             let last = self.run.key(drive, to).and_then(|key| record.last_saves.get_mut(&key));
@@ -469,7 +498,8 @@ impl Process {
             .collect();
         drop(record);
         let travelling = match motive {
-            Motive::Move => {
+            // A new file that has never been saved is not the one that it read.
+            Motive::Move if moved.saved.is_some() => {
                 Knowledge { contents: known.contents, follows: earlier, ..Knowledge::default() }
             }
             _ => Knowledge::default(),
