@@ -101,6 +101,10 @@ class Calls:
         rushes("sync", path.parent)
         rushes("restore", path, *flags)
 
+    def resolve(self, path: Path, keep: str) -> None:
+        rushes("sync", path.parent)
+        rushes("resolve", path, "--keep", keep)
+
     def notices(self, path: Path) -> int:
         """How many name this folder, once there is one."""
         deadline_s = time.monotonic() + NOTICE_PATIENCE_S

@@ -112,6 +112,21 @@ def a_third_desk_creates_the_name_first(a: Desk, b: Desk) -> None:
     b.editor("history", "f", expect=["saved c1", "side a1", "side b2"])
 
 
+def a_deleted_backup_meets_a_save(a: Desk, b: Desk) -> None:
+    """The refill, and not the deletion before it, stands for the slow save's author."""
+    a.editor("save", "f", "a1")
+    b.editor("read", "f", expect="a1")
+    a.editor("rename", "f", "f.old~")
+    a.editor("linger")
+    a.editor("open", "f", "create")
+    a.editor("write", "f", "a2")
+    a.editor("delete", "f.old~")
+    b.editor("save", "f", "b1")
+    a.editor("close", "f")
+    a.editor("resolve", "f", "mine")
+    b.editor("read", "f", expect="a2")
+
+
 def the_program_renames_first(a: Desk, b: Desk) -> None:
     _falls_behind(a, b)
     a.editor("rename", "f", "g")
@@ -362,6 +377,7 @@ _PLAIN = [
     placeholders_give_way,
     emptying_is_an_edit,
     a_third_desk_creates_the_name_first,
+    a_deleted_backup_meets_a_save,
     neighbours_are_read_first,
     the_content_comes_back_first,
     the_folder_is_renamed_first,

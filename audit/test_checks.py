@@ -495,6 +495,30 @@ class DoctoredRecords(unittest.TestCase):
             with patch.dict(target, doctored):
                 self.expect("one-order")
 
+    def test_a_deleted_backup_is_a_side_only_of_the_save_that_next_fills_its_name(self) -> None:
+        slow = self.save("ben", self.second)
+        slow.arguments["style"], slow.ended_s = "rename-away", 3
+        self.path = f"{PATH}.{slow.id}~"
+        self.commit(slow, "deleted", 40)
+        deletion = self.versions[-1]
+        self.begin_file(PATH)
+        self.commit(self.save("cat", None), "saved", 41)
+        self.commit(slow, "side", 41)
+        self.commit(slow, "side", 42)
+        creation, side, refill = self.versions
+        deletion["content"] = side["content"] = None
+        self.expect()
+        for target, doctored in (
+            (deletion, {"time": hub_time(43)}),
+            (deletion, {"workstation": "ann"}),
+            (creation, {"workstation": "ben"}),
+            (creation, {"time": hub_time(40)}),
+        ):
+            with patch.dict(target, doctored):
+                self.expect("one-order")
+        side["content"], refill["content"] = slow.id, None
+        self.expect("one-order")
+
     def test_a_deletion_that_nobody_made(self) -> None:
         interrupted = self.save("ben", self.second)
         interrupted.arguments["style"], interrupted.ended_s = "rename-away", None

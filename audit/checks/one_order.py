@@ -170,6 +170,7 @@ def _deletions(evidence: Evidence, history: History) -> Iterator[str]:
             explained |= may_have_vacated(save) and (
                 save.arguments["style"] == "unlink"
                 or _brought_back(evidence, history, deletion, save)
+                or _backup_met_a_save(evidence, history, deletion, save)
             )
             if save.id in landed:
                 if landed[save.id] > deletion.number:
@@ -193,6 +194,21 @@ def _brought_back(evidence: Evidence, history: History, deletion: Version, slow:
         and slow.succeeded
         and slow.result.get("removed_bytes") in sizes
         and any(version.content and version.machine != deletion.machine for version in later[:1])
+    )
+
+
+def _backup_met_a_save(evidence: Evidence, history: History, side: Version, slow: Call) -> bool:
+    """A colleague's save of a file that went to the trash as a backup is edit against delete."""
+    first, backup = history.versions[0], str(files.backup_of(Path(slow.path), slow.id))
+    return (
+        history.versions[1:2] == [side]
+        and (first.kind, side.kind, first.time_s) == ("saved", "side", side.time_s)
+        and first.machine != side.machine
+        and any(
+            (v.path, v.kind, v.machine) == (backup, "deleted", side.machine)
+            and v.time_s <= side.time_s
+            for v in evidence.versions
+        )
     )
 
 
