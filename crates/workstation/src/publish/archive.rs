@@ -17,7 +17,7 @@ use rushes_staging::{BlockSink, BlockSource};
 use rushes_store::{StoreClient, Walked};
 use rushes_wire::Due;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
 use super::blocks::Fetcher;
@@ -30,6 +30,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REST_PER_CHECK_TIME: u32 = 4;
 const MAX_REST: Duration = Duration::from_secs(20);
 const WALKS_AT_ONCE: usize = 32;
+const UPLOADS_AT_ONCE: usize = 32;
 
 /// With nothing arriving for this long at a store that is in reach, the holders are taken for gone.
 const HOLDERS_PATIENCE: Duration = Duration::from_secs(60);
@@ -146,11 +147,7 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         if last_missing.iter().any(|(root, ids)| missing.get(root) != Some(ids)) {
             last_progress = Instant::now();
         } else if last_progress.elapsed() > HOLDERS_PATIENCE {
-            for (root, ids) in &missing {
-                if let Err(error) = upload(&parts, *root, ids).await {
-                    tracing::warn!(%error, "cannot archive a committed save");
-                }
-            }
+            upload_all(&parts, &missing).await;
         }
         last_missing = missing;
         sleep(rest).await;
@@ -181,13 +178,31 @@ async fn finish(parts: &Parts, mut whole: Vec<(BlockId, Receipt)>) {
     }
 }
 
+/// Finding that nobody has a block takes seconds, so a render's frames wait together. Sealing
+/// takes memory, so they take turns at that.
+async fn upload_all(parts: &Parts, missing: &HashMap<BlockId, Vec<BlockId>>) {
+    let sealing = &Mutex::new(());
+    let upload = |(root, ids): (BlockId, Vec<BlockId>)| async move {
+        if let Err(error) = upload(parts, root, &ids, sealing).await {
+            tracing::warn!(%error, "cannot archive a committed save");
+        }
+    };
+    stream::iter(missing.clone()).for_each_concurrent(UPLOADS_AT_ONCE, upload).await;
+}
+
 /// From the office if it still has them, and otherwise sealed again from the staged bytes.
-async fn upload(parts: &Parts, root: BlockId, missing: &[BlockId]) -> io::Result<()> {
+async fn upload(
+    parts: &Parts,
+    root: BlockId,
+    missing: &[BlockId],
+    sealing: &Mutex<()>,
+) -> io::Result<()> {
     let (fetcher, mut store) = (Fetcher(&parts.swarm), StoreSink(parts.swarm.store()));
     for &id in missing {
         match fetcher.fetch(id).await {
             Ok(block) => store.add(block).await?,
             Err(error) => {
+                let _turn = sealing.lock().await;
                 let staged = parts
                     .archive
                     .0
