@@ -4,8 +4,7 @@
 use std::sync::LazyLock;
 use std::thread::available_parallelism;
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
-use tokio::sync::oneshot;
+use tokio::runtime::{Builder, Runtime};
 
 /// Enough for the picture codec to outrun a 10 GbE port and a fast disk together.
 pub(crate) const MAX_THREADS: usize = 8;
@@ -13,18 +12,17 @@ pub(crate) const MAX_THREADS: usize = 8;
 /// A tenth of a contended core, so that saves still leave a machine that is rendering flat out.
 const NICENESS: i32 = 10;
 
-static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-    ThreadPoolBuilder::new()
-        .num_threads(available_parallelism().map_or(1, usize::from).min(MAX_THREADS))
-        .thread_name(|_| "sealer".into())
+/// Only its blocking threads are used. They sleep as soon as they are idle, and never spin.
+static POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .max_blocking_threads(available_parallelism().map_or(1, usize::from).min(MAX_THREADS))
+        .thread_name("sealer")
         // On Linux this is the calling thread's alone. Failing costs only the courtesy.
-        .start_handler(|_| _ = rustix::process::nice(NICENESS))
+        .on_thread_start(|| _ = rustix::process::nice(NICENESS))
         .build()
-        .expect("cannot start threads")
+        .expect("it has no drivers to fail")
 });
 
 pub(crate) async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let (sender, receiver) = oneshot::channel();
-    POOL.spawn_fifo(move || _ = sender.send(work()));
-    receiver.await.expect("a panic in the pool ends the process")
+    POOL.spawn_blocking(work).await.expect("a panic in the pool ends the process")
 }
