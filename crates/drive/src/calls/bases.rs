@@ -286,6 +286,19 @@ impl Drive {
         });
     }
 
+    /// A save has renamed its scratch file onto its target. The next will write over whatever a killed
+    /// program has left at that name, and a conflict there would freeze every save in that style.
+    pub(super) fn forget_scratch(&mut self, caller: &Caller, spot: &Spot) {
+        let family = family(caller);
+        self.bases.update(spot, &family, |memory| {
+            memory.records.retain(|record| match record.owner {
+                Owner::Process(it) => !family.contains(&it) || record.origin == Origin::Reading,
+                Owner::User(uid) => uid != caller.uid || record.origin == Origin::Reading,
+            });
+            memory.misses.retain(|(uid, _)| *uid != caller.uid);
+        });
+    }
+
     pub(super) fn is_colleagues(&self, file: FileId, version: OpId) -> bool {
         let entry = self.mirror.entry(file).filter(|it| it.made_by == version);
         entry.is_some_and(|it| it.author.machine != self.machine)

@@ -192,6 +192,9 @@ impl Drive {
             self.note_emptied(now, caller, &source, is_finished);
             self.vacate(now, op, &left.at, !is_scratch);
         }
+        if is_finished && is_scratch {
+            self.forget_scratch(caller, &left.at.spot());
+        }
         self.move_drafts(source.node, file, &to, Some((left.version, version)));
     }
 

@@ -133,6 +133,35 @@ fn s4_a_replacement_cut_short_is_kept_as_unfinished() {
 }
 
 #[test]
+fn s4_a_scratch_file_that_a_killed_colleague_has_left_freezes_nothing() {
+    for (is_new_process, is_slow) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let save = |station: &mut Station, editor: &Caller, content| {
+            station.read(editor, "p/f");
+            station.write(editor, "p/f@", content);
+            if is_slow {
+                hub.pass(std::time::Duration::from_secs(10));
+                station.sync();
+            }
+            station.rename(editor, "p/f", "p/f1").unwrap();
+            station.rename(editor, "p/f@", "p/f").unwrap();
+        };
+        let (editor, killed) = (process(), process());
+        save(&mut a, &editor, "first");
+        sync(&mut a, &mut b);
+        let opened = b.open_empty(&killed, "p/f@").unwrap();
+        b.put(&opened, "ha");
+        b.kill(&killed, &opened);
+        sync(&mut b, &mut a);
+        save(&mut a, &if is_new_process { process() } else { editor }, "second");
+        sync(&mut a, &mut b);
+        assert_eq!(hub.conflicts(), [""; 0], "{is_new_process} {is_slow}");
+        assert_eq!(b.names("p"), ["f", "f1"]);
+        assert_eq!(hub.history("p/f"), ["v1", "first", "unfinished:ha", "second"]);
+    }
+}
+
+#[test]
 fn s4_a_killed_command_spoils_its_shells_redirection_but_a_killed_worker_spoils_nothing() {
     for (opener, expected) in [(shell(), "unfinished:v2"), (process(), "v2")] {
         let (hub, mut a, _b) = pair_with_file();

@@ -45,10 +45,6 @@ impl Process {
         self.abandon(self.create(&lock).await?, false).await;
         self.world.count("lock files taken");
         _ = self.read(&bin).await;
-        // A killed clerk leaves its scratch file, and writing over that unread would be a conflict.
-        if self.read(&bin.beside("@")).await.is_ok() {
-            _ = self.unlink(&bin.beside("@")).await;
-        }
         let ending = self.save(&bin, *self.world.pick(&Style::ALL), self.world.next_number()).await;
         if let Ok(Ending::Killed) = ending {
             *self = Self::new(self.run.clone(), "database");

@@ -506,7 +506,8 @@ impl Process {
         };
         self.memory.borrow_mut().set(drive, to, travelling);
         if let Motive::Save(_) = motive {
-            self.note_miss(drive, from);
+            // It is finished with its scratch file, and has not looked there since.
+            self.memory.borrow_mut().set(drive, from, Knowledge::default());
         }
         // The draft outlasts `close` by a moment, and matters only if someone has changed it since.
         let is_whole = |it: &&Shown| moved.draft.as_ref().is_none_or(|draft| *draft == it.bytes);
