@@ -12,6 +12,8 @@ use tokio::time::{sleep, timeout};
 use crate::{Parts, ask, scopes, space};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Longer than it takes to give up on a silent hub.
+const MAX_FIRST_ANSWER_WAIT: Duration = Duration::from_secs(3);
 
 /// Steers the feed, and tells how far it has been applied.
 pub(crate) struct Following {
@@ -24,6 +26,7 @@ struct State {
     /// `None` while offline, or while what a gap in the feed hid is being asked for again.
     applied: Option<Position>,
     unlisted: HashSet<FileId>,
+    has_had_answer: bool,
     /// Counts the times that the hub has lost history, which makes positions incomparable.
     histories_lost: u64,
 }
@@ -31,6 +34,12 @@ struct State {
 impl Following {
     pub fn new(feed: &Feed) -> Self {
         Self { watcher: feed.watcher(), state: watch::Sender::default() }
+    }
+
+    /// The drive starts as if online. This returns once the hub has answered, or failed to.
+    pub async fn first_answer(&self) {
+        let mut state = self.state.subscribe();
+        drop(timeout(MAX_FIRST_ANSWER_WAIT, state.wait_for(|state| state.has_had_answer)).await);
     }
 
     pub fn list(&self, folder: FileId) {
@@ -96,10 +105,10 @@ pub(crate) async fn run(parts: Arc<Parts>, mut feed: Feed) {
             follower.has_gap = false;
         }
         let applied = follower.position.filter(|_| !follower.has_gap);
-        parts
-            .following
-            .state
-            .send_if_modified(|state| std::mem::replace(&mut state.applied, applied) != applied);
+        parts.following.state.send_if_modified(|state| {
+            !std::mem::replace(&mut state.has_had_answer, true)
+                | (std::mem::replace(&mut state.applied, applied) != applied)
+        });
     }
 }
 

@@ -22,6 +22,7 @@ const CONFLICT_NOTICE: &str = "has a conflict";
 
 pub(super) async fn status(context: &Context<'_>) -> Status {
     let parts = context.parts;
+    parts.following.first_answer().await;
     let notices = parts.local.peek(|drive| drive.status(FileId::ROOT)).notices;
     let (conflicts, notices, office) = tokio::join!(
         timeout(HUB_PATIENCE, conflicts::count(context)),
@@ -64,8 +65,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         user: member.user.clone().unwrap_or_default(),
         office: member.office.clone().unwrap_or_default(),
         mount: parts.mount.to_string_lossy().into_owned(),
-        // The drive starts as if online, while the hub is still being dialled.
-        online: queue.online && parts.hub.is_online(),
+        online: queue.online,
         offline_reason: parts
             .hub
             .offline_reason()
