@@ -47,7 +47,7 @@ REQUIRED_IN_PART = {
     "work": ["owner marker", "walker walk", "racer fill", "frames in conflict", "tally append"],
     "cases": ["cases case"],
     "screening": ["viewer view", "viewer waited"],
-    "full": ["failed full save", "full final-read-back"],
+    "full": ["failed full save", "failed full hold", "full final-read-back"],
 }
 LONG_WAIT_S = 1
 MAX_SHOWN = 10

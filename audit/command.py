@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections.abc import Sequence
 from typing import Any
 
 
@@ -9,9 +10,8 @@ class CommandError(Exception):
     pass
 
 
-def rushes(*arguments: object, timeout_s: float = 120, netns: str | None = None) -> str:
-    inside = ["nsenter", f"--net=/run/netns/{netns}"] if netns else []
-    words = [*inside, "rushes", *map(str, arguments)]
+def rushes(*arguments: object, timeout_s: float = 120, under: Sequence[str] = ()) -> str:
+    words = [*under, "rushes", *map(str, arguments)]
     try:
         done = subprocess.run(words, capture_output=True, text=True, timeout=timeout_s)
     except subprocess.TimeoutExpired as error:

@@ -8,10 +8,11 @@ import errno
 import os
 import shutil
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import content
+import files
 import layout
 from command import report, rushes
 from flags import parser
@@ -21,6 +22,10 @@ ROLE = "full"
 SAVE_BYTES = 3 << 20
 RECOVERY_S = 15
 MAX_DISK_BYTES = 2 << 30
+# The limit to give the mount for --handles. This program's own must be higher.
+MOUNT_DESCRIPTORS = 256
+# Much smaller files need no descriptor.
+HELD_BYTES = 300_000
 
 
 def fill(ballast: Path) -> None:
@@ -67,6 +72,21 @@ def overfill(folder: Path, log: Log, ballast: Path | None) -> None:
     probe(folder, log, "*" if ballast else f"{log.machine}.*")
 
 
+def exhaust(folder: Path, log: Log) -> None:
+    """Keeps written files open until one is refused. Each is saved when it is closed."""
+    with ExitStack() as handles:
+        for _ in range(MOUNT_DESCRIPTORS):
+            with log.ending(log.begin("hold", f"{log.next_id}.dat")) as call:
+                descriptor = os.open(folder / call.path, os.O_WRONLY | os.O_CREAT, 0o644)
+                handles.enter_context(files.closing(descriptor))
+                os.write(descriptor, content.make(call.id, HELD_BYTES))
+            if not call.succeeded:
+                break
+        probe(folder, log)
+        with log.ending(log.begin("close", "")):
+            handles.close()
+
+
 def recover(folder: Path, log: Log) -> None:
     with log.ending(log.begin("drain", "")):
         rushes("sync", folder, "--archived", "--timeout", "100s")
@@ -84,6 +104,7 @@ def recover(folder: Path, log: Log) -> None:
 if __name__ == "__main__":
     flags = parser(__doc__)
     flags.add_argument("--ballast", type=Path, help="fill the disk with this file, not the queue")
+    flags.add_argument("--handles", action="store_true", help="use up descriptors, not space")
     flags.add_argument("--freed", action="store_true", help="the ballast, if any, is deleted")
     flags.add_argument("--read", action="store_true", help="only read, as a colleague, at the end")
     given = flags.parse_args()
@@ -92,6 +113,8 @@ if __name__ == "__main__":
     if given.read:
         rushes("sync", folder)
         probe(folder, log, action="final-read-back")
+    elif given.handles:
+        exhaust(folder, log)
     elif given.freed:
         recover(folder, log)
     else:

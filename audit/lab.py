@@ -5,7 +5,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from command import CommandError, rushes
@@ -38,10 +38,10 @@ class Lab:
         self.records.mkdir(parents=True)
         self.scripts: list[subprocess.Popen[bytes]] = []
 
-    def lab(self, verb: str, *arguments: str) -> None:
+    def lab(self, verb: str, *arguments: str, under: Sequence[str] = ()) -> None:
         with (self.records / "faults.log").open("a") as log:
             print(f"{time.monotonic():.3f}", verb, *arguments, file=log)
-        rushes("lab", verb, "--dir", self.folder, *arguments)
+        rushes("lab", verb, "--dir", self.folder, *arguments, under=under)
 
     def project(self, machine: str) -> Path:
         return self.folder / "mounts" / machine / PROJECT
@@ -52,7 +52,8 @@ class Lab:
     def admin(self, hub: str, *arguments: str) -> Json:
         nodes = json.loads((self.folder / "lab.json").read_text())["nodes"]
         netns = next(node["netns"] for node in nodes if node["name"] == hub)
-        answer = rushes("admin", *arguments, "--data", self.data(hub), "--json", netns=netns)
+        inside = ["nsenter", f"--net=/run/netns/{netns}"]
+        answer = rushes("admin", *arguments, "--data", self.data(hub), "--json", under=inside)
         return dict(json.loads(answer))
 
     def up(self, offices: str, *flags: str) -> None:

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 import faults
 import footage
+from full import MOUNT_DESCRIPTORS
 from lab import STORES, UNDO, Lab
 from studio import Studio
 
@@ -120,10 +121,10 @@ def screening(
 
 
 def full(lab: Lab, _: float, free: Callable[[Path], None] = Path.unlink) -> None:
-    """One workstation's queue fills its disk, and another program fills the next one's."""
-    queued, crowded, colleague = "soho-1", "soho-2", "leith-1"
+    """One workstation's queue fills its disk, another program the next's. One lacks descriptors."""
+    queued, crowded, starved, colleague = "soho-1", "soho-2", "soho-3", "leith-1"
     ballast = lab.data(crowded).with_name("ballast")
-    lab.up("soho=2,leith=1", "--hubs=1", "--tmpfs=160MiB", "--cache=64MiB")
+    lab.up("soho=3,leith=1", "--hubs=1", "--tmpfs=160MiB", "--cache=64MiB")
     stop = random.Random(lab.seed).choice(["kill", "stop"])
 
     def overfill(machine: str, *flags: str) -> None:
@@ -139,6 +140,10 @@ def full(lab: Lab, _: float, free: Callable[[Path], None] = Path.unlink) -> None
     overfill(crowded, f"--ballast={ballast}")
     free(ballast)
     lab.run("full.py", crowded, "--freed")
+    lab.lab("stop", starved)
+    lab.lab("start", starved, under=["prlimit", f"--nofile={MOUNT_DESCRIPTORS}"])
+    lab.run("full.py", starved, "--handles")
+    lab.run("full.py", starved, "--freed")
     lab.run("full.py", colleague, "--read")
 
 

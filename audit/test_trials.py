@@ -251,6 +251,14 @@ class FullDisks(Doctored):
         self.refused.error = "EIO"
         self.expect("full-disk")
 
+    def test_a_lack_of_descriptors(self) -> None:
+        self.refused.action = "hold"
+        self.expect("full-disk")
+        self.refused.error = "EMFILE"
+        self.expect()
+        self.refused.error = None
+        self.expect("full-disk")
+
     def test_a_save_that_is_lost_or_cannot_be_read(self) -> None:
         for read in self.reads:
             with patch.dict(read.result, clear=True):
