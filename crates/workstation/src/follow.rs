@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rushes_drive::NodeId;
 use rushes_hub_api::{Feed, FeedItem, HubError, Step, Watcher};
 use rushes_ledger::{Answer, FileId, News, Position, Query};
 use tokio::sync::watch;
@@ -185,7 +186,11 @@ impl Follower<'_> {
     fn go_online(&mut self, resumed: bool) {
         tracing::info!("online");
         self.parts.swarm.store().try_again();
-        self.parts.local.with_drive(|drive, now| drive.handle_online(now, resumed));
+        self.parts.local.with_drive(|drive, now| {
+            drive.handle_online(now, resumed);
+            // Every path starts here, so the first program need not wait for this listing.
+            let _ = drive.list(now, NodeId::ROOT, None, 1);
+        });
         self.has_followed = true;
         self.has_gap |= !resumed;
         self.parts.scopes.review_all();

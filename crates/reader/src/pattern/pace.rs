@@ -34,6 +34,8 @@ const MIN_KEPT: f64 = 0.75;
 /// A player rests at least this long between frames, and for at least this share of the time.
 const MIN_REST: Duration = Duration::from_millis(4);
 const MIN_RESTING_SHARE: f64 = 0.25;
+/// A pause that is this many times shorter than its rests falls within a frame.
+const PAUSES_PER_REST: u32 = 8;
 /// A loader that works between reads rests too, while it is fed. So a stream that could fill the
 /// uplink is a player only once it has rested this long, and longer than it has waited.
 const FAST_PLAY_TIME: Duration = Duration::from_secs(1);
@@ -111,7 +113,9 @@ impl Pace {
     }
 
     pub fn handle_read(&mut self, now: Instant, bytes: u64) {
-        if !self.is_waiting() && now - self.changed_at >= MIN_REST.max(self.longest_rest / 2) {
+        if !self.is_waiting()
+            && now - self.changed_at >= MIN_REST.max(self.longest_rest / PAUSES_PER_REST)
+        {
             self.last_burst_bytes = std::mem::take(&mut self.burst_bytes);
         }
         self.burst_bytes += bytes;
