@@ -1,6 +1,7 @@
 //! Carries out a [`Search`]: its requests, its probes and its clock.
 
 use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -55,6 +56,8 @@ struct Finder<'a> {
     running: FuturesUnordered<BoxFuture<'a, (Attempt, Finding)>>,
     keepers_asked: Vec<MachineId>,
     steps: Vec<(Instant, Attempt)>,
+    /// The source of a `Get` that may be waiting for its turn, and when that was sent.
+    queued: Option<(MachineId, Arc<OnceLock<Instant>>)>,
     /// Whether this machine's directory can be trusted to know the block's holders.
     is_settled: bool,
     /// Whether a canvass asks every machine, when the directory cannot be trusted.
@@ -131,6 +134,7 @@ impl<'a> Finder<'a> {
             running,
             keepers_asked: Vec::new(),
             steps: Vec::new(),
+            queued: None,
             is_settled,
             is_thorough,
             has_intent: false,
@@ -220,6 +224,10 @@ impl<'a> Finder<'a> {
                 usual = usual.max(USUAL_CROSSING);
             }
         }
+        if let Some((source, sent_at)) = &self.queued {
+            self.search.handle_queued(*source, sent_at.get().copied().unwrap_or_else(Instant::now));
+        }
+        self.queued.take_if(|(_, sent_at)| sent_at.get().is_some());
         let patience = self.swarm.0.transfers.patience();
         // A suspect is hedged at once, but only this machine's own probe can make it overdue.
         let roster = self.swarm.0.office.roster();
@@ -242,9 +250,9 @@ impl<'a> Finder<'a> {
             }
             if let Attempt::Get(peer) = slow
                 && links.silence(peer, None) <= SLOW_SILENCE
-                && let Some((began, _)) = self.steps.iter().rfind(|(_, it)| *it == slow)
+                && let Some(age) = self.search.age(Instant::now(), slow)
             {
-                self.swarm.handle_slow_source(peer, began.elapsed());
+                self.swarm.handle_slow_source(peer, age);
             }
         }
         // Machines often go together. Finding out one after another would add up the waits.
@@ -278,7 +286,13 @@ impl<'a> Finder<'a> {
                 )
                 .boxed()
             }
-            Attempt::Get(source) => get(swarm, self.contacts[&source], id, urgency).boxed(),
+            Attempt::Get(source) => {
+                // A hedge needs no turn: the transfers that it would relieve may hold them all.
+                let is_hedge = self.search.transfer_count() > 1 && self.queued.is_none();
+                let sent_at =
+                    (!is_hedge).then(|| self.queued.insert((source, Arc::default())).1.clone());
+                get(swarm, self.contacts[&source], id, urgency, sent_at).boxed()
+            }
             Attempt::Canvass => {
                 let (tried, asking) = (self.search.tried().to_vec(), self.search.asking());
                 let whole_office = self.is_thorough && !self.is_settled;
@@ -373,20 +387,24 @@ async fn ask(
     }
 }
 
+/// With `turn_at`, it first waits for a turn, and notes there when that came.
 async fn get(
     swarm: &Swarm,
     source: Contact,
     id: BlockId,
     mut urgency: watch::Receiver<Due>,
+    turn_at: Option<Arc<OnceLock<Instant>>>,
 ) -> Finding {
-    let (links, transfers, started) = (&swarm.0.links, &swarm.0.transfers, Instant::now());
-    let _turn = transfers.patient_turns.enter(&mut urgency, Due::is_pressing).await;
+    let (links, transfers) = (&swarm.0.links, &swarm.0.transfers);
+    let needs_no_turn = |due: Due| turn_at.is_none() || due.is_pressing();
+    let _turn = transfers.patient_turns.enter(&mut urgency, needs_no_turn).await;
     let (request, sent_at) = (Request::Get { id, due: *urgency.borrow() }, Instant::now());
+    turn_at.inspect(|turn_at| _ = turn_at.set(sent_at));
     match links.ask(source, request, Bytes::new(), Priority::Waiting).await {
         Ok(reply) if matches!(reply.head, Response::No) => return Finding::Nothing,
         Ok(reply) => match VerifiedBlock::verify(id, reply.payload) {
             Ok(block) => {
-                transfers.record(started.elapsed());
+                transfers.record(sent_at.elapsed());
                 swarm.time_transfer(block.bytes().len(), sent_at.elapsed());
                 return Finding::Block(block);
             }

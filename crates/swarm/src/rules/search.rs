@@ -164,6 +164,16 @@ impl Search {
         }
     }
 
+    /// A `Get` has waited here for its turn until `time`, which says nothing of its source.
+    pub fn handle_queued(&mut self, source: MachineId, time: Instant) {
+        self.running.entry(Attempt::Get(source)).and_modify(|(started, _)| *started = time);
+    }
+
+    /// How long ago a running attempt began in earnest.
+    pub fn age(&self, now: Instant, attempt: Attempt) -> Option<Duration> {
+        self.running.get(&attempt).map(|(started, _)| now - *started)
+    }
+
     pub fn handle_failed(&mut self, attempt: Attempt) {
         self.has_just_canvassed = attempt == Attempt::Canvass;
         self.running.remove(&attempt);
@@ -266,7 +276,7 @@ impl Search {
         Some(if canvass_is_stale && can_canvass { Attempt::Canvass } else { Attempt::Pull })
     }
 
-    fn transfer_count(&self) -> usize {
+    pub fn transfer_count(&self) -> usize {
         self.running.keys().filter(|attempt| matches!(attempt, Attempt::Get(_))).count()
     }
 
@@ -312,6 +322,19 @@ mod tests {
         assert_eq!(search.handle_tick(later, USUAL, 1, |_| Duration::ZERO), [Get(C)]);
         expect(&mut search, later, &[Ask(A)]);
         assert_eq!(search.tried(), [C]);
+    }
+
+    #[test]
+    fn a_source_is_not_blamed_for_the_wait_for_a_turn() {
+        let (mut search, now) = (Search::new(vec![], vec![A, B], true), Instant::now());
+        expect(&mut search, now, &[Get(A)]);
+        let sent_at = now + Duration::from_secs(1);
+        search.handle_queued(A, sent_at);
+        let mut slow_after = |millis| {
+            let now = sent_at + Duration::from_millis(millis);
+            search.handle_tick(now, USUAL, 1, |_| Duration::ZERO)
+        };
+        assert_eq!((slow_after(10), slow_after(100)), (vec![], vec![Get(A)]));
     }
 
     #[test]
