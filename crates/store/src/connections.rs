@@ -3,16 +3,18 @@
 //! One is not enough on a long link: Linux's default socket buffers hold it to about 3 MB a round
 //! trip. But each starts cold, and takes a third of a second over a block that may be the next one
 //! due. So pulls use another only once this machine is receiving enough to need it, and it has been
-//! primed. Padding goes last, so that happens promptly only while the uplink has room to spare.
+//! primed. That takes eight round trips, so it begins as soon as many pulls are queued. Padding goes
+//! last, so it ends promptly only while the uplink has room to spare.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rushes_format::Role;
-use rushes_wire::{Connection, Due, Expect, Identity, Result};
+use rushes_wire::{Connection, Due, Expect, Identity, Result, RoundTrip};
 use tokio::sync::{Mutex, watch};
 
-use crate::line::prime;
+use crate::line::{MIN_PRIMED_ROUND_TRIP, prime};
 use crate::protocol::Store;
 use crate::uplink::TARGET_QUEUE;
 
@@ -21,14 +23,18 @@ const MAX_CONNECTIONS: usize = 5;
 const BLOCKS_SHARING: usize = 8;
 /// Under half of what one connection can carry, so that more are opened before it is the limit.
 const BYTES_PER_ROUND_TRIP: f64 = 1.4e6;
+/// A machine that asks for this many at once may well need every connection. It also keeps the
+/// padding to 2% of what has been asked for.
+const MIN_BACKLOG_BLOCKS: usize = 48;
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(100);
 
 pub(crate) struct Connections {
     identity: Identity,
     address: String,
     first: Connection<Store>,
-    lanes: [Arc<Mutex<Option<Connection<Store>>>>; MAX_CONNECTIONS],
+    lanes: [Arc<Lane>; MAX_CONNECTIONS],
     intake: parking_lot::Mutex<Intake>,
+    /// The lanes that are both needed and primed.
     pub is_warm: watch::Sender<[bool; MAX_CONNECTIONS]>,
 }
 
@@ -37,17 +43,53 @@ struct Intake {
     bytes: usize,
     /// It never falls, as a connection that has been used stays warm.
     lanes_needed: usize,
+    lanes_begun: usize,
+    is_primed: [bool; MAX_CONNECTIONS],
+}
+
+struct Lane {
+    connection: Mutex<Option<Connection<Store>>>,
+    /// The numbers of its loads, which rise in order of arrival.
+    loads: parking_lot::Mutex<BTreeSet<u64>>,
+}
+
+impl Lane {
+    fn new(connection: Option<Connection<Store>>) -> Arc<Self> {
+        Arc::new(Self { connection: connection.into(), loads: Default::default() })
+    }
+
+    fn load_count(&self) -> usize {
+        self.loads.lock().len()
+    }
+
+    fn load(self: &Arc<Self>) -> Load {
+        let mut loads = self.loads.lock();
+        let number = loads.last().map_or(0, |last| last + 1);
+        loads.insert(number);
+        Load { lane: self.clone(), number }
+    }
 }
 
 /// Counts one transfer against its connection until it is dropped.
-pub(crate) struct Load(Arc<Mutex<Option<Connection<Store>>>>);
+pub(crate) struct Load {
+    lane: Arc<Lane>,
+    number: u64,
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.lane.loads.lock().remove(&self.number);
+    }
+}
 
 impl Connections {
     pub async fn open(identity: &Identity, address: &str) -> Result<Self> {
         let first = dial(identity, address).await?;
-        let lanes = std::array::from_fn(|n| Arc::new(Mutex::new((n == 0).then(|| first.clone()))));
-        let is_warm = watch::Sender::new(std::array::from_fn(|n| n == 0));
-        let intake = Intake { since: Instant::now(), bytes: 0, lanes_needed: 1 }.into();
+        let lanes = std::array::from_fn(|n| Lane::new((n == 0).then(|| first.clone())));
+        let is_primed = std::array::from_fn(|n| n == 0);
+        let is_warm = watch::Sender::new(is_primed);
+        let since = Instant::now();
+        let intake = Intake { since, bytes: 0, lanes_needed: 1, lanes_begun: 1, is_primed }.into();
         Ok(Self {
             identity: identity.clone(),
             address: address.into(),
@@ -71,12 +113,23 @@ impl Connections {
             let round_trip = self.first.round_trip().unwrap_or_default().minimum + TARGET_QUEUE;
             let bytes = intake.bytes as f64 * round_trip.div_duration_f64(elapsed);
             let needed = (bytes / BYTES_PER_ROUND_TRIP).ceil() as usize;
-            let lanes_needed = needed.clamp(intake.lanes_needed, MAX_CONNECTIONS);
-            for n in std::mem::replace(&mut intake.lanes_needed, lanes_needed)..lanes_needed {
-                tokio::spawn(self.clone().warm(n));
-            }
+            intake.lanes_needed = needed.clamp(intake.lanes_needed, MAX_CONNECTIONS);
             (intake.since, intake.bytes) = (Instant::now(), 0);
+            self.begin_lanes(&mut intake, needed);
+            self.offer_lanes(&intake);
         }
+    }
+
+    fn begin_lanes(self: &Arc<Self>, intake: &mut Intake, count: usize) {
+        let count = count.clamp(intake.lanes_begun, MAX_CONNECTIONS);
+        for n in std::mem::replace(&mut intake.lanes_begun, count)..count {
+            tokio::spawn(self.clone().warm(n));
+        }
+    }
+
+    fn offer_lanes(&self, intake: &Intake) {
+        let now = std::array::from_fn(|n| n < intake.lanes_needed && intake.is_primed[n]);
+        self.is_warm.send_if_modified(|is_warm| std::mem::replace(is_warm, now) != now);
     }
 
     /// If this fails, the first pull to use the lane dials it again.
@@ -86,20 +139,29 @@ impl Connections {
         {
             let _ = prime(&connection).await;
         }
-        self.is_warm.send_modify(|is_warm| is_warm[number] = true);
+        let mut intake = self.intake.lock();
+        intake.is_primed[number] = true;
+        self.offer_lanes(&intake);
     }
 
     /// What is due now overtakes any load, so it takes the first, which is the warmest.
-    pub async fn for_pull(&self, due: Due) -> Result<(Connection<Store>, Load)> {
+    pub async fn for_pull(self: &Arc<Self>, due: Due) -> Result<(Connection<Store>, Load)> {
+        let is_long = |path: RoundTrip| path.minimum >= MIN_PRIMED_ROUND_TRIP;
+        if self.lanes[0].load_count() > MIN_BACKLOG_BLOCKS
+            && self.first.round_trip().is_some_and(is_long)
+        {
+            self.begin_lanes(&mut self.intake.lock(), MAX_CONNECTIONS);
+        }
         let (is_due_now, is_warm) = (matches!(due, Due::Now { .. }), *self.is_warm.borrow());
         self.least_loaded(|n| if is_due_now { n == 0 } else { is_warm[n] }).await
     }
 
-    /// Whether a pull that is still queued would be better off on another lane.
+    /// Whether a pull that is still queued would be better off on another lane. The first few
+    /// stay, as their bytes may be on the way.
     pub fn is_crowded(&self, load: &Load) -> bool {
         let warm = self.lanes.iter().zip(*self.is_warm.borrow()).filter(|(_, is_warm)| *is_warm);
-        let least = warm.map(|(lane, _)| Arc::strong_count(lane)).min().unwrap_or_default();
-        Arc::strong_count(&load.0) > least + BLOCKS_SHARING
+        let least = warm.map(|(lane, _)| lane.load_count()).min().unwrap_or_default();
+        load.lane.loads.lock().range(..load.number).count() > least + BLOCKS_SHARING
     }
 
     pub async fn for_upload(&self) -> Result<(Connection<Store>, Load)> {
@@ -111,9 +173,9 @@ impl Connections {
         may_use: impl Fn(usize) -> bool,
     ) -> Result<(Connection<Store>, Load)> {
         let lanes = (0..MAX_CONNECTIONS).filter(|n| may_use(*n)).map(|n| &self.lanes[n]);
-        let lane = lanes.min_by_key(|lane| Arc::strong_count(lane).max(BLOCKS_SHARING));
-        let load = Load(lane.expect("there are lanes").clone());
-        let mut lane = load.0.lock().await;
+        let lane = lanes.min_by_key(|lane| (lane.load_count() + 1).max(BLOCKS_SHARING));
+        let load = lane.expect("there are lanes").load();
+        let mut lane = load.lane.connection.lock().await;
         let connection = match lane.take_if(|open| !open.is_closed()) {
             Some(open) => open,
             None => dial(&self.identity, &self.address).await?,
@@ -126,7 +188,7 @@ impl Connections {
     pub fn close(&self) {
         self.first.close();
         // A lane that is locked is dialling, and has no transfer to end.
-        let lanes = self.lanes.iter().filter_map(|lane| lane.try_lock().ok()?.take());
+        let lanes = self.lanes.iter().filter_map(|lane| lane.connection.try_lock().ok()?.take());
         lanes.for_each(|connection| connection.close());
     }
 }

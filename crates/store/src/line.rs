@@ -26,7 +26,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Attempts overlap, so that the end of a cut is noticed without waiting for one to time out.
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 /// Over a shorter path than this, TCP's slow start costs too little to be worth priming for.
-const MIN_PRIMED_ROUND_TRIP: Duration = Duration::from_millis(10);
+pub(crate) const MIN_PRIMED_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub(crate) struct State {

@@ -7,10 +7,13 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::net::TcpStream;
 
 /// The kernel times arrivals by its tick, so two reports of one arrival may differ by this much.
 const ARRIVAL_PRECISION: Duration = Duration::from_millis(15);
+/// What a send buffer holds once it has grown to Linux's default limit.
+const STOCK_BUFFERED_BYTES: u64 = 3 << 20;
 
 // The 32-bit words of the kernel's `struct tcp_info`, a stable interface. The libc crate's copy of
 // it stops before `tcpi_min_rtt`.
@@ -31,7 +34,7 @@ const RECEIVER_WINDOW_WORD: usize = 57;
 pub struct RoundTrip {
     pub smoothed: Duration,
     pub minimum: Duration,
-    /// How much TCP will send in one round trip, by both ends' windows and its pacing.
+    /// How much TCP will send in one round trip, by both ends' windows, its pacing and its buffer.
     pub window_bytes: u64,
     /// The rate at which the other end last acknowledged what this one sent.
     pub delivered_bytes_per_s: u64,
@@ -84,7 +87,7 @@ impl Gauge {
         let word = |word: usize| u64::from(info[word]);
         let paced_bytes_per_s = word(PACING_RATE_WORD) | word(PACING_RATE_WORD + 1) << 32;
         let paced_bytes = paced_bytes_per_s.saturating_mul(word(RTT_WORD)) / 1_000_000;
-        Some(RoundTrip {
+        let mut path = RoundTrip {
             smoothed: micros(RTT_WORD),
             minimum: micros(MIN_RTT_WORD),
             delivered_bytes_per_s: word(DELIVERY_RATE_WORD) | word(DELIVERY_RATE_WORD + 1) << 32,
@@ -94,7 +97,14 @@ impl Gauge {
             window_bytes: paced_bytes
                 .min(2 * word(WINDOW_SEGMENTS_WORD) * word(SEGMENT_BYTES_WORD))
                 .min(word(RECEIVER_WINDOW_WORD)),
-        })
+        };
+        if path.window_bytes > STOCK_BUFFERED_BYTES {
+            // A quarter of the buffer goes on the kernel's own records.
+            let buffer_bytes = SockRef::from(&*self.stream.upgrade()?).send_buffer_size().ok()?;
+            let buffered_bytes = STOCK_BUFFERED_BYTES.max(buffer_bytes as u64 / 4 * 3);
+            path.window_bytes = path.window_bytes.min(buffered_bytes);
+        }
+        Some(path)
     }
 
     #[allow(unsafe_code)]
