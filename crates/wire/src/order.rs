@@ -13,6 +13,9 @@ use crate::Due;
 const BYTES_YIELDED: [i64; Due::CLASSES] = [0, 16, 16, 16, 64, 64, 256];
 /// A class takes its share once it is owed this much, so a short burst ahead of it is not broken up.
 const MIN_OWED_BYTES: i64 = 256 << 10;
+/// How far what is due now may get ahead of the rest, before they share the link equally. Only a
+/// program that seeks for ever gets so far, such as one that copies frames in no order.
+const MAX_URGENT_LEAD_BYTES: u64 = 64 << 20;
 
 /// Where a transfer stands. It keeps its place while it is out of the [`Order`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +38,7 @@ impl Place {
 pub struct Order<T> {
     classes: [Class<T>; Due::CLASSES],
     arrivals: u64,
+    urgent_lead_bytes: u64,
 }
 
 struct Class<T> {
@@ -47,7 +51,7 @@ struct Class<T> {
 impl<T> Default for Order<T> {
     fn default() -> Self {
         let class = |_| Class { waiting: BTreeMap::new(), clock_bytes: 0, yielded_bytes: 0 };
-        Self { classes: std::array::from_fn(class), arrivals: 0 }
+        Self { classes: std::array::from_fn(class), arrivals: 0, urgent_lead_bytes: 0 }
     }
 }
 
@@ -76,19 +80,26 @@ impl<T> Order<T> {
 
     /// Everything that waits, with whose turn it is first.
     pub fn iter(&self) -> impl Iterator<Item = (Place, &T)> {
-        let classes = |are_owed| {
-            let classes = self.classes.iter().zip(BYTES_YIELDED);
+        let passed_over = usize::from(self.urgent_lead_bytes > MAX_URGENT_LEAD_BYTES);
+        let classes = move |are_owed| {
+            let classes = self.classes.iter().zip(BYTES_YIELDED).skip(passed_over);
             classes.filter(move |(class, yielded)| {
                 (*yielded > 0 && class.yielded_bytes >= yielded * MIN_OWED_BYTES) == are_owed
             })
         };
-        let waiting = classes(true).chain(classes(false)).flat_map(|(class, _)| &class.waiting);
+        let classes = classes(true).chain(classes(false)).map(|(class, _)| class);
+        let waiting = classes.chain(&self.classes[..passed_over]).flat_map(|class| &class.waiting);
         waiting.map(|(place, item)| (*place, item))
     }
 
     pub fn handle_moved(&mut self, place: Place, bytes: u64) {
         let (class, later) =
             self.classes[place.class()..].split_first_mut().expect("its own class");
+        self.urgent_lead_bytes = match place.is_due_now() {
+            true if later.iter().all(|class| class.waiting.is_empty()) => 0,
+            true => self.urgent_lead_bytes + bytes,
+            false => self.urgent_lead_bytes.saturating_sub(bytes),
+        };
         if let Due::Now { behind } | Due::Share { behind } = place.due {
             // No faster than the link, or a far block that found it idle would put off all others.
             class.clock_bytes += bytes.min(behind.saturating_sub(class.clock_bytes));
@@ -152,8 +163,25 @@ mod tests {
     }
 
     #[test]
+    fn seeking_for_ever_gets_a_whole_frame_ahead_and_then_half_the_link() {
+        let (mut order, dues) = (Order::default(), [Due::NOW, Due::NEXT]);
+        dues.iter().for_each(|due| add(&mut order, *due, *due));
+        let mut seeks_among = |turns| {
+            let turn = |_: &u32| {
+                let due = serve(&mut order);
+                add(&mut order, due, due);
+                due == Due::NOW
+            };
+            (0..turns).filter(turn).count()
+        };
+        assert!(seeks_among(68) >= 63);
+        assert!((495..=510).contains(&seeks_among(1000)));
+    }
+
+    #[test]
     fn no_class_starves_and_chores_take_little() {
-        let dues = [Due::NOW, Due::NEXT, Due::Save, Due::Pinning, Due::Repair, Due::Warming];
+        let play = Due::By(Instant::now());
+        let dues = [play, Due::NEXT, Due::Save, Due::Pinning, Due::Repair, Due::Warming];
         let (mut order, mut counts) = (Order::default(), [0; 6]);
         dues.iter().enumerate().for_each(|(n, due)| add(&mut order, *due, n));
         for _ in 0..10_000 {

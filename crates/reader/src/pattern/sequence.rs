@@ -28,6 +28,8 @@ const PASSED_VISITS: usize = 4;
 const MAX_FRAME_BYTES: u64 = 160 << 20;
 /// So is one that the program is still reading after this much of its own time.
 const MAX_FRAME_TIME: Duration = Duration::from_millis(500);
+/// A 4K frame of 16 bits. The rest of a larger file takes its turn, as it holds up a whole office.
+const MAX_URGENT_BYTES: u64 = 52 << 20;
 /// More than a header, and than what the kernel adds to one.
 const BODY_BYTES: u64 = 4 * HEAD_BYTES;
 /// A player is trusted for this many times what it has read.
@@ -181,7 +183,8 @@ impl Sequence {
         visit.is_frame &= player.pace.rested - visit.opened_after < MAX_FRAME_TIME;
         player.is_side_by_side |= !is_newest && !visit.is_frame;
         let visit = &player.visits[index];
-        let due = if visit.was_foreseen { player.pace.due(now) } else { Due::NOW };
+        let is_urgent = read.start < visit.urgent_end() || visit.file.size <= BODY_BYTES;
+        let due = if is_urgent { Due::NOW } else { player.pace.due(now) };
         let is_header = visit.was_foreseen && visit.position <= HEAD_BYTES;
         (is_header || visit.is_wanted_whole(player.depth())).then_some(due)
     }
@@ -245,6 +248,11 @@ fn frames(
 }
 
 impl Visit {
+    /// How far into it somebody is looking at a blank screen.
+    fn urgent_end(&self) -> u64 {
+        if self.was_foreseen { 0 } else { self.file.size.min(MAX_URGENT_BYTES) }
+    }
+
     fn depth(&self) -> u64 {
         if self.bytes_read >= self.file.size / 2 { WHOLE } else { self.prefix_bytes }
     }
@@ -275,7 +283,7 @@ impl Player {
             unfinished.partition(|visit| visit.is_wanted_whole(depth));
         whole.sort_by_key(|visit| visit.was_foreseen);
         let left = |visit: &&Visit| visit.file.size - visit.position;
-        let urgent_bytes = whole.iter().filter(|visit| !visit.was_foreseen).map(left).sum();
+        let urgent_bytes = whole.iter().map(|it| it.urgent_end().saturating_sub(it.position)).sum();
         let rest =
             |visit: &&Visit| Span { file: visit.file, range: visit.position..visit.file.size };
         let mut spans: Vec<Span> = whole.iter().map(rest).collect();
@@ -372,6 +380,15 @@ mod tests {
         let [forecast] = &rig.sequence.predict(rig.at)[..] else { panic!() };
         assert_eq!(forecast.spans, [Span { file: file(810, SIZE), range: 0..SIZE }]);
         assert_eq!(forecast.due(rig.at.now, SIZE - 1, 7), Due::Now { behind: 7 });
+    }
+
+    #[test]
+    fn a_small_file_is_due_now_even_if_it_was_foreseen() {
+        let mut rig = Rig::new("note.0001.txt");
+        rig.play(1..5, HEAD_BYTES, Duration::ZERO);
+        rig.name.number = 5;
+        let visit = rig.sequence.handle_open(rig.at.now, &rig.name, file(5, HEAD_BYTES));
+        assert_eq!(rig.read(visit, 0..HEAD_BYTES), Some(Due::NOW));
     }
 
     #[test]

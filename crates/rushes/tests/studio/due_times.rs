@@ -63,8 +63,8 @@ fn a_first_frame_overtakes_those_who_are_loading() {
 #[test]
 fn a_long_read_that_begins_late_neither_takes_the_link_nor_queues_for_it() {
     let reel = random_bytes(100, REEL_BYTES);
-    beside_loaders("show/late.mov", &reel, |_, desk, counts| {
-        let mut file = File::open(desk.path("show/late.mov")).unwrap();
+    beside_loaders("show/shot.1001.dpx", &reel, |_, desk, counts| {
+        let mut file = File::open(desk.path("show/shot.1001.dpx")).unwrap();
         let mut read = |range: std::ops::Range<u64>| {
             for expected in
                 reel.chunks(MIB as usize).take(range.end as usize).skip(range.start as usize)
