@@ -36,7 +36,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Port {
-    /// By the last test; 0 before the first.
+    /// By the last test, or the best of the last ones if it is plainly fast; 0 before the first.
     bytes_per_s: AtomicU64,
     doubted: Notify,
 }
@@ -82,12 +82,8 @@ impl Swarm {
             *peers.iter().min_by_key(|peer| (roster.is_slow(peer.id), rand::random::<u32>()))?;
         let mut own = self.time_sample(first).await;
         if own < AMPLE_BYTES_PER_S {
-            let mut others = join_all(peers.iter().map(|peer| self.ask_port_rate(*peer))).await;
-            others.retain(|rate| *rate > 0);
-            others.sort();
-            // Twice as fast to come back, so that a port near the limit does not flap.
-            let limit = others.get(others.len() / 3).map(|usual| usual / SLOW_DIVISOR);
-            let limit = limit.map(|limit| AMPLE_BYTES_PER_S.min(limit << u32::from(was_slow)));
+            let others = join_all(peers.iter().map(|peer| self.ask_port_rate(*peer))).await;
+            let limit = slow_limit(others, was_slow);
             if limit.is_some_and(|limit| own < limit) {
                 let promptest = self.0.office.promptest_peers().await;
                 own = 0;
@@ -101,7 +97,8 @@ impl Swarm {
             self.0.port.bytes_per_s.store(own, Relaxed);
             return limit.filter(|_| own > 0).map(|limit| own < limit);
         }
-        self.0.port.bytes_per_s.store(own, Relaxed);
+        // Peers compare themselves with this, and a lower figure is mostly a busier processor.
+        self.0.port.bytes_per_s.fetch_max(own, Relaxed);
         Some(false)
     }
 
@@ -134,5 +131,34 @@ impl Swarm {
             Ok(Ok(Response::PortRate { bytes_per_s })) => bytes_per_s,
             _ => 0,
         }
+    }
+}
+
+/// The rate under which a port is slow among `others`. Busy peers understate theirs, so coming back
+/// takes twice as much, measured against the faster of them.
+fn slow_limit(mut others: Vec<u64>, was_slow: bool) -> Option<u64> {
+    others.retain(|rate| *rate > 0);
+    others.sort();
+    let last = others.len().checked_sub(1)?;
+    let usual = if was_slow { 2 * others[last - last / 4] } else { others[last / 2] };
+    Some(AMPLE_BYTES_PER_S.min(usual / SLOW_DIVISOR))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1_000_000;
+
+    #[test]
+    fn a_slow_port_stays_slow_beside_peers_that_are_slow_or_busy() {
+        let others = [6, 3, 31, 35, 900, 1100, 1200].map(|rate| rate * MB).to_vec();
+        assert!(slow_limit(others, true) > Some(6 * MB));
+    }
+
+    #[test]
+    fn a_port_like_most_is_not_slow() {
+        let others = [11, 12, 12, 12, 900, 1100, 1200].map(|rate| rate * MB).to_vec();
+        assert!(slow_limit(others, false) < Some(11 * MB));
     }
 }
