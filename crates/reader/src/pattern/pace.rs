@@ -51,6 +51,8 @@ const MIN_STARVED_TIME: Duration = Duration::from_millis(300);
 /// stay behind. It has this long to catch up, and any new stream has this much to show what it is.
 const CATCH_UP_TIME: Duration = Duration::from_secs(5);
 const TRIAL_BYTES: u64 = 8 << 20;
+/// Less rest than this may be a loader's wait for a processor, and earns no time to catch up.
+const MIN_PLAYED_SECONDS: f64 = 0.1;
 /// Meanwhile its blocks fall due at this rate, so that a copy taken for one makes no player late.
 const CATCH_UP_BYTES_PER_S: f64 = 25e6;
 
@@ -120,7 +122,10 @@ impl Pace {
         }
         self.burst_bytes += bytes;
         self.advance(now);
-        if self.is_playing() && self.own_bytes_per_s() < UPLINK_BYTES_PER_S {
+        if self.is_playing()
+            && self.own_bytes_per_s() < UPLINK_BYTES_PER_S
+            && self.recent_rest_seconds >= MIN_PLAYED_SECONDS
+        {
             self.played_at = Some(now);
         }
         self.reads_under_way += 1;
@@ -318,6 +323,15 @@ mod tests {
         read(&mut pace, &mut at, 50, 2 * FRAME_TIME, Duration::ZERO);
         assert_eq!(pace.due(at.now), Due::By(at.now));
         read(&mut pace, &mut at, 50, 2 * FRAME_TIME, Duration::ZERO);
+        assert_eq!(pace.due(at.now), Due::NEXT);
+    }
+
+    #[test]
+    fn a_loader_that_stalls_once_is_not_taken_for_a_player_that_is_behind() {
+        let mut at = start();
+        let mut pace = Pace::new(at.now);
+        read(&mut pace, &mut at, 2, Duration::ZERO, 5 * MIN_REST);
+        read(&mut pace, &mut at, 20, FRAME_TIME, Duration::ZERO);
         assert_eq!(pace.due(at.now), Due::NEXT);
     }
 
