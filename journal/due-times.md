@@ -14,8 +14,16 @@ no clock is trusted.
 
 "Now" is a class and not a time, because players that are already late would otherwise go before a seek.
 A class leaves a part for each later one that waits: a sixteenth for players, shares and saves, a 64th for
-pins and repair, and a 256th for warming. So a program that seeks for ever starves nobody, though it
-can take most of the link: beside one first frame of 72 MiB, four loaders got a MiB each.
+pins and repair, and a 256th for warming.
+
+Beside one first frame of 72 MiB, four loaders got a MiB each. That is exactly their sixteenth, so the order was
+right, but nothing ended it: frames copied in no order are all "first". Now only a frame's first 52 MiB are due
+now, and once that class is 64 MiB ahead of the rest it gets half the link. The same test then showed a worse
+fault. One stall of 4 ms made a loader a player that had fallen behind, for five seconds. In one trace, a crowd of
+16 went as players from start to end. That grace now takes 0.1 s of recent rest.
+
+A small file that read-ahead had guessed at kept a loader's class even once its program waited, and so stood behind
+every player. It is now due at once.
 
 ## Fair share
 
@@ -49,11 +57,24 @@ BBR was not built, since it starts slowly after every idle spell.
 hundred are always queued. A block that was due next then crept over a new connection for 330 ms, while
 later ones passed it. Opening by the rate received still left one such block in a run, at 260 ms. Now a connection is also primed before
 any pull uses it. That took a lone reader at 80 ms from 1.08 floors to 2.5, as its whole window queued on the first
-connection. So queued pulls now move once another is ready, which gives 1.23 for a first read of 512 MiB. Letting the store choose a connection for each piece would be better still, but changes
+connection. So queued pulls now move once another is ready, which gave 1.23 for a first read of 512 MiB. Letting the store choose a connection for each piece would be better still, but changes
 what a lost connection means, and was not built.
 
 Priming with 1 MiB in place of 256 KiB showed no gain: 0.70 s against 0.54 s for the longest wait, one run
 each on a saturated machine. It was not kept.
+
+**A lone reader at 80 ms.** 512 MiB at 1 Gbit/s, one run each at a load of 60 to 85:
+
+| | Over the floor | Uplink bytes | The trace |
+|---|---|---|---|
+| `8cbe9d0` | 1.06 | 1.002 | |
+| Primed connections, and moving | 1.24 | 1.019 | |
+| Priming begins once 48 pulls are queued | 1.23 | 1.014 | The guess that it began too late was wrong. The first connection had been granted 12 MB, where its send buffer carries 3 a round trip. That filled the window, and the padding waited for up to a second |
+| Grants bounded by the buffer; the head of a queue stays put | 1.15 | 1.006 | The link is full after 1.9 s, where it took 2.6 |
+
+The rest is a miss. Read-ahead opens 0.5 s in, and the other connections then need a handshake and a slow start. It is paid
+once for each connection, and only where a few machines must fill a long link. Priming them all in advance, in an office of
+so few machines, would close it. The store's client does not know the office's size, so that was not built.
 
 ## Figures so far
 

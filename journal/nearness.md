@@ -65,6 +65,11 @@ sources that are slow but answer probes now set it at once, and a peer may then 
 is replaced. Stretching the silence before a hedge too, by the average transfer, was wrong: a reader that filled
 its own port waited 330 ms for a frozen peer. In each run above the uplink carried one copy, even the one that learnt badly.
 
+A reader beside two peers at 500 kbit/s once waited 560 ms, at a load over 200. That run was not traced, and it has not
+recurred, but the code had a fault that fits. Read-ahead has six turns on the LAN, and the slow peers could hold all six.
+A transfer's clock ran while it waited for a turn, so healthy peers were then shunned, and counted as witnesses of a slow
+LAN, which put hedges off. And a hedge needed a turn itself. The clock now starts when the request is sent, and a hedge needs none.
+
 ## Slow ports
 
 | Way | Verdict |
@@ -82,6 +87,10 @@ The clock cannot time the sample on a busy processor, so the kernel's delivery r
 burst through a shaper it showed 1,158 Mbit/s for a 50 Mbit/s port. And when a starved process had sent nothing,
 it showed the handshake's 3 Mbit/s, and 13 healthy machines of 240 stepped down. A rate now counts only
 if the connection was kept fed and bytes were acknowledged, and a fast one only if the clock agrees.
+
+The test of this failed now and then, and the logs showed why. Both slow machines stepped down, and a second later came back
+at 36 and 46 Mbit/s: they compared themselves with the lower third of their peers, whose figures a busy processor had
+lowered. A port now steps down against the median and comes back only against the upper quarter, and a fast one reports its best figure.
 
 Only sending is timed. A machine that is slow only to receive keeps its slots.
 
@@ -114,3 +123,20 @@ when the reader has the block. A keeper that has been pulling for 100 ms is prob
 
 No gain has been shown. 16 readers of 384 MiB at 500 Mbit/s cost 2.67 CPU seconds a GB, and 2.51 with 8cbe9d0, one run
 each. A full processor hides the cost of waking, which is what these changes spare. It needs a profile on an idle one.
+
+On one that was 68% busy, `perf` took 5,480 samples of the runtime, gossip and FUSE threads of every node: 16 readers of 256 MiB
+at 500 Mbit/s, which cost 3.8 CPU seconds a GB under the profiler.
+
+| | Share, % |
+|---|---|
+| Code of Rushes and its libraries, in which no function has over 1.1 | 27 |
+| Writing the cache (tmpfs) | 15 |
+| TCP, with the lab's routers | 15 |
+| Sleeping and waking | 12 |
+| BLAKE3 and AES | 9 |
+| Copying and `malloc` | 8 |
+| FUSE | 5 |
+| Page faults and other kernel work | 8 |
+
+Nothing was changed for it. The largest single item is the kernel filling new cache files, which falls once the cache is
+full and its files are reused. Asking for several blocks in one message is still the way to cut the rest.
