@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use rushes_format::BlockId;
 use rushes_wire::Due;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use crate::Blocks;
 use crate::pattern::Span;
@@ -42,8 +42,11 @@ pub(crate) async fn glean<P: Pattern>(blocks: Arc<Blocks>, subject: Arc<Subject<
     let mut gleaner =
         Gleaner { blocks, spans: Vec::new(), missing: Vec::new(), seen: HashSet::new() };
     let mut surveyed_at_bytes = None;
+    let mut swept_at = Instant::now();
     loop {
-        sleep(pause).await;
+        // Counted from the sweep's start, so that a machine which is behind does not pause at all.
+        sleep_until(swept_at + pause).await;
+        swept_at = Instant::now();
         let blocks = &gleaner.blocks;
         let forecasts = subject.pattern.lock().predict(blocks.moment());
         let is_starved = forecasts.iter().any(|forecast| forecast.is_starved);
