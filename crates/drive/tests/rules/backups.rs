@@ -162,3 +162,31 @@ fn what_is_written_to_a_file_after_it_went_with_a_temporary_backup_is_kept() {
     a.sync();
     assert_eq!(hub.history("p/f~"), ["v1", "deleted", "unfinished:late"]);
 }
+
+#[test]
+fn a_backup_does_not_conflict_with_one_that_came_and_went() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/f~", "first");
+    sync(&mut a, &mut b);
+    b.unlink("p/f~").unwrap();
+    sync(&mut b, &mut a);
+    a.write(&process(), "p/f~", "second");
+    a.sync();
+    a.unlink("p/f~").unwrap();
+    sync(&mut a, &mut b);
+    b.rename(&process(), "p/f", "p/f~").unwrap();
+    b.sync();
+    assert_eq!((b.peek("p/f~"), hub.conflicts().len()), ("v1".into(), 0));
+}
+
+#[test]
+fn c6_a_name_whose_copy_was_removed_can_be_filled_again() {
+    let (hub, _a, mut b) = pair_with_file();
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    b.unlink("p/g").unwrap();
+    b.write(&process(), "p/f", "bob");
+    b.sync();
+    b.write(&process(), "p/g", "new");
+    b.sync();
+    assert_eq!((b.peek("p/g"), hub.conflicts().len()), ("new".into(), 0));
+}

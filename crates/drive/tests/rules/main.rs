@@ -10,6 +10,7 @@ mod offline;
 mod pruning;
 mod refilling;
 mod rendering;
+mod resending;
 mod reservations;
 mod restarting;
 mod reviving;

@@ -67,6 +67,40 @@ fn c21_a_renderer_that_has_claimed_a_frame_joins_the_conflict_of_two_other_fills
 }
 
 #[test]
+fn c10_a_renderer_that_has_only_looked_is_refused_by_a_conflict() {
+    let (hub, mut a, mut b) = pair();
+    let (mut c, cys) = (third(&hub), renderer());
+    assert!(c.look(&cys, FRAME).is_err());
+    b.names("p");
+    b.disconnect();
+    b.write(&renderer(), FRAME, "bob");
+    a.write(&renderer(), FRAME, "ann");
+    b.connect();
+    sync(&mut b, &mut c);
+    assert_eq!(c.open_empty(&cys, FRAME).err(), Some(Errno::Busy));
+}
+
+#[test]
+fn c11_moving_a_placeholder_away_does_not_hide_the_deletion_before_it() {
+    let (_hub, mut a, mut b) = pair();
+    let painter = process();
+    b.write(&renderer(), FRAME, "bob");
+    sync(&mut b, &mut a);
+    a.read(&painter, FRAME);
+    b.unlink(FRAME).unwrap();
+    b.sync();
+    let bobs = renderer();
+    let claim = b.open_empty(&bobs, FRAME).unwrap();
+    b.close(&bobs, &claim);
+    sync(&mut b, &mut a);
+    a.rename(&painter, FRAME, "p/shot.1001.exr1").unwrap();
+    a.sync();
+    a.write(&painter, FRAME, "ann");
+    a.sync();
+    assert!(a.was_told("deleted on another"));
+}
+
+#[test]
 fn c21_a_placeholder_yields_to_a_frame_that_came_between_the_look_and_the_open() {
     let (hub, mut a, mut b) = pair();
     let script = process();

@@ -276,6 +276,34 @@ fn a_refill_of_a_taken_name_shows_the_unseen_save() {
 }
 
 #[test]
+fn a_save_on_a_side_that_lost_shows_the_version_that_it_removed() {
+    let (mut studio, v1) = with_file();
+    studio.commit(B, save_of(&v1, 2));
+    let file = studio.conflict(A, save_of(&v1, 3));
+    let base = Base::Refilled(file.sides[0].op);
+    let file = studio.commit(B, resolve_of(&file, Keep::Current));
+    studio.commit(A, delete_of(&file));
+    studio.create(C, studio.project, "f", 5);
+    let file = studio.conflict(A, Put { base, ..save_of(&v1, 4) });
+    assert_eq!(sides(&file), [Some(bytes(4)), Some(bytes(2))]);
+}
+
+#[test]
+fn what_a_save_missed_in_a_replaced_folder_is_shown_and_takes_no_name_back() {
+    for is_taken in [false, true] {
+        let (mut studio, v1) = with_file();
+        let old = studio.folder(B, studio.project, "old");
+        studio.create(B, old.id, "f", 2);
+        studio.commit(A, delete_of(&v1));
+        is_taken.then(|| studio.create(C, studio.project, "f", 3));
+        let (base, replaced) = (Base::Refilled(v1.made_by), Some(old.id));
+        let file = studio.conflict(A, Put { base, replaced, ..save_of(&v1, 4) });
+        assert_eq!(file.content, bytes(if is_taken { 3 } else { 4 }));
+        assert_eq!(sides(&file).last(), Some(&Some(bytes(2))));
+    }
+}
+
+#[test]
 fn a_conflict_leaves_out_what_was_removed_before_its_base() {
     let (mut studio, _) = buried();
     let heir = studio.create(C, studio.project, "f", 3);
