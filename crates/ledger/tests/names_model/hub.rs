@@ -176,10 +176,10 @@ impl Hub {
     }
 
     /// A save's conflict also shows what its workstation has taken from the spot since its base.
-    fn show_removed(&mut self, by: Machine, at: Spot, base: Id) {
+    fn show_removed(&mut self, by: Machine, at: Spot, base: Id, conflict: Spot) {
         let is_missed =
             |it: &mut Removal| it.by == by && it.version.id != base && !it.later.contains(base);
-        let record = &mut self.spots[at];
+        let record = &mut self.spots[conflict];
         for Removal { version, .. } in self.removals[at].extract_if(.., is_missed) {
             if record.last != Some(version) {
                 record.swap(NOBODY, None, Some(version));
@@ -201,11 +201,15 @@ impl Hub {
             true => self.put(turn, at, put.base, put.new),
             false => self.put_placeholder(turn, at, put.new),
         };
-        let is_conflict =
-            landed.is_none() && put.new.has_content() && !self.spots[at].sides.is_empty();
-        if let Some(base) = put.base.filter(|_| is_conflict && !turn.has(Bug::RemovalsAreForgotten))
+        let has_it = |spot: &Spot| {
+            let Record { last, sides, .. } = &self.spots[*spot];
+            let mut all = sides.iter().map(|side| side.version).chain([*last]);
+            !sides.is_empty() && all.any(|it| it == Some(put.new))
+        };
+        if let Some((base, conflict)) = put.base.zip(Spot::all().find(has_it))
+            && !turn.has(Bug::RemovalsAreForgotten)
         {
-            self.show_removed(turn.by, at, base);
+            self.show_removed(turn.by, at, base, conflict);
         }
         if let Some(source) = put.source.filter(|it| landed != Some(self.site(it.from))) {
             self.clear(turn, source);

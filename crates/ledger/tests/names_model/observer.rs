@@ -143,8 +143,10 @@ impl Observer {
     ) -> Result<(), Breach> {
         for spot in op.own_spots().map(|it| before.site(it)) {
             let record = &after.spots[spot];
-            let shown = record.sides.iter().filter_map(|side| side.version).chain(record.content());
-            for version in shown {
+            // The save's conflict may be at a name that it has followed a rename to.
+            let sides = Spot::all().flat_map(|it| &after.spots[it].sides);
+            let sides = sides.filter_map(|side| side.version);
+            for version in sides.chain(record.content()) {
                 self.taken.iter_mut().for_each(|it| it[spot].remove(version.bytes));
             }
             let left = before.spots[spot].content().filter(|_| record.content().is_none());

@@ -283,7 +283,7 @@ fn a_save_on_a_side_that_lost_shows_the_version_that_it_removed() {
     let base = Base::Refilled(file.sides[0].op);
     let file = studio.commit(B, resolve_of(&file, Keep::Current));
     studio.commit(A, delete_of(&file));
-    studio.create(C, studio.project, "f", 5);
+    studio.conflict(C, save_of(&file, 5));
     let file = studio.conflict(A, Put { base, ..save_of(&v1, 4) });
     assert_eq!(sides(&file), [Some(bytes(4)), Some(bytes(2))]);
 }
