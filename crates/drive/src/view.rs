@@ -184,7 +184,8 @@ impl Drive {
     /// A node has one name. Where work done here and the hub disagree about that name, each shows a
     /// file, and the hub's gets a new node.
     pub(crate) fn keep_apart(&mut self, node: NodeId) {
-        if let Some(here) = self.spot_here(node)
+        // Once it has left one file, it stands for the file whose id it is.
+        while let Some(here) = self.spot_here(node)
             && let Some(file) = self.nodes.file(node)
             && self.mirror.entry(file).is_some_and(|entry| entry.place().spot() != here)
         {
@@ -193,12 +194,24 @@ impl Drive {
         }
     }
 
+    /// From now on `node` shows `file`. The files that this gives other nodes are kept apart too.
+    pub(crate) fn bind_node(&mut self, node: NodeId, file: FileId) {
+        let (former, released) = (self.nodes.file(node), self.nodes.node(file));
+        self.nodes.bind(node, file);
+        if released != node {
+            self.keep_apart(released);
+        }
+        if let Some(former) = former.filter(|it| *it != file) {
+            self.keep_apart(self.nodes.node(former));
+        }
+    }
+
     /// The last save at `place`, if there is one. From now on it shows as `node`.
     pub(crate) fn show_beneath(&mut self, place: &Place, node: NodeId) -> Option<Shown> {
         let shown = self.shown_before(&place.spot(), Turn::MAX).filter(|it| !it.is_folder())?;
         match self.queue.last_at(&place.spot()) {
             Some(turn) => self.queue.rewrite(turn, |op| op.show_as(node)),
-            None => self.nodes.bind(node, shown.file),
+            None => self.bind_node(node, shown.file),
         }
         Some(Shown { node, ..shown })
     }

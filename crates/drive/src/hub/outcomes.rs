@@ -138,8 +138,12 @@ impl Drive {
             if let Verdict::Refused(refusal) = verdict {
                 return drive.refused(now, *op, &refusal);
             }
-            for file in named.into_iter().filter(|it| !drive.mirror.entries.contains_key(it)) {
-                drive.nodes.forget(file);
+            for file in named {
+                if !drive.mirror.entries.contains_key(&file) {
+                    let released = drive.nodes.node(file);
+                    drive.nodes.forget(file);
+                    drive.keep_apart(released);
+                }
             }
             drive.keep_looks(&op, landed);
             if let (
@@ -154,15 +158,23 @@ impl Drive {
             }
             // A restart forgets what a moved save was sealed as, and the move must still be kept.
             if let Action::Move { from, filling, .. } = &mut op.action
-                && let Some(entry) =
-                    drive.mirror.entry(landed).filter(|it| it.made_by == from.version)
+                && matches!(filling.content, Content::Staged { .. })
+                && let Some(content) = drive.sealed_as(landed, from.version)
             {
-                filling.content = entry.content.clone().into();
+                filling.content = content;
             }
             if !matches!(op.content(), Some(Content::Staged { .. })) {
                 drive.queue.remember(turn, op, now.wall());
             }
         });
+    }
+
+    /// The content of a version of `file` that was saved here, and has been decided.
+    fn sealed_as(&self, file: FileId, version: OpId) -> Option<Content> {
+        match self.mirror.entry(file).filter(|it| it.made_by == version) {
+            Some(entry) => Some(entry.content.clone().into()),
+            None => self.queue.recent.values().rfind(|op| op.id == version)?.content().cloned(),
+        }
     }
 
     /// A file's inode and ctime must not change when its save commits, or tar and git see a change.
@@ -177,15 +189,11 @@ impl Drive {
         if let Some((at, _, filling)) = op.filling()
             && known.entry.place().spot() == at.spot()
             && !known.entry.is_folder()
-// Otherwise the node may have gone on to another name, whose verdict came first.
-&& self.queue.last_at(&at.spot()).is_none()
+            // Otherwise the node may have gone on to another name, whose verdict came first.
+            && self.queue.last_at(&at.spot()).is_none()
         {
-            let former = self.nodes.file(filling.node);
-            self.nodes.bind(filling.node, file);
+            self.bind_node(filling.node, file);
             self.keep_apart(filling.node);
-            if let Some(former) = former {
-                self.keep_apart(self.nodes.node(former));
-            }
         }
     }
 

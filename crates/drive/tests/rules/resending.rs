@@ -27,12 +27,13 @@ fn a_move_that_was_decided_after_a_restart_is_sent_again() {
     a.divert_next_batch = true;
     a.write(&editor, "p/f", "v2");
     a.rename(&editor, "p/f", "p/g").unwrap();
+    a.write(&editor, "p/g", "v3");
     a.answer_only_first();
     let backup = hub.0.borrow().log.clone();
     a.restart();
     a.sync();
     a.sync();
-    assert_eq!(hub.history("p/g"), ["v1", "v2"]);
+    assert_eq!(hub.history("p/g"), ["v1", "v2", "v3"]);
     hub.0.borrow_mut().log = backup;
     a.connect();
     a.sync();
@@ -40,36 +41,49 @@ fn a_move_that_was_decided_after_a_restart_is_sent_again() {
 }
 
 #[test]
-fn a_change_that_is_sent_again_does_not_lead_a_save_to_its_files_backup() {
-    let (hub, mut a, _b) = pair_with_file();
-    let (backup, editor) = (hub.0.borrow().log.clone(), process());
-    a.write(&editor, "p/f", "v2");
-    a.disconnect();
-    a.rename(&editor, "p/f", "p/g").unwrap();
-    a.connect();
-    a.sync();
-    a.write(&editor, "p/f", "new");
+fn a_change_that_is_sent_again_does_not_take_the_node_of_a_file_that_has_moved() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.rename(&process(), "p/f", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    let (backup, node) = (hub.0.borrow().log.clone(), a.stat("p/g").unwrap().node);
+    a.mkdir("p/lost").unwrap();
     a.sync();
     hub.0.borrow_mut().log = backup;
     a.connect();
     a.divert_next_batch = true;
     a.run();
-    assert_ne!(a.stat("p/f").unwrap().node, a.stat("p/g").unwrap().node);
-    a.write(&editor, "p/f", "newer");
-    a.answer_only_first();
-    a.sync();
-    assert_eq!([a.peek("p/f"), a.peek("p/g")], ["newer", "v2"]);
+    assert_eq!(a.stat("p/g").unwrap().node, node);
+    assert_ne!(a.stat("p/f").map(|it| it.node), Ok(node));
 }
 
 #[test]
-fn a_late_verdict_does_not_give_two_names_one_node() {
+fn a_scratch_file_that_comes_back_does_not_share_the_node_that_it_left_with() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let (anns, bobs) = (process(), process());
+    b.write(&bobs, "p/f@", "bob");
+    sync(&mut b, &mut a);
+    a.read(&anns, "p/f@");
+    b.rename(&bobs, "p/f@", "p/f").unwrap();
+    sync(&mut b, &mut a);
+    a.write(&anns, "p/f@", "ann");
+    sync(&mut a, &mut b);
+    b.rename(&bobs, "p/f", "p/g").unwrap();
+    a.read(&anns, "p/f");
+    a.write(&anns, "p/f", "again");
+    b.run();
+    assert_ne!(b.stat("p/f@").unwrap().node, b.stat("p/g").unwrap().node);
+}
+
+#[test]
+fn a_late_verdict_does_not_take_a_node_back_from_another_name() {
     let (hub, mut a, _b) = pair_with_file();
     let editor = process();
     a.disconnect();
     a.write(&editor, "p/f", "v2");
     a.rename(&editor, "p/f", "p/g").unwrap();
-    a.sync();
     a.write(&editor, "p/f", "new");
+    let node = a.stat("p/g").unwrap().node;
+    a.sync();
     a.connect();
     a.divert_next_batch = true;
     a.sync();
@@ -82,7 +96,8 @@ fn a_late_verdict_does_not_give_two_names_one_node() {
     let outcomes: Vec<_> = ids.into_iter().zip(outcomes).collect();
     for at in [1, 0, 2] {
         a.drive.handle_outcomes(a.now(), hub.position(), [outcomes[at].clone()]);
-        assert_ne!(a.stat("p/f").unwrap().node, a.stat("p/g").unwrap().node);
+        assert_eq!(a.stat("p/g").unwrap().node, node);
+        assert_ne!(a.stat("p/f").unwrap().node, node);
     }
     a.write(&editor, "p/g", "v3");
     a.sync();
