@@ -17,7 +17,7 @@ save got. Mending seeds one at a time did not converge: six were still known, an
 | **Names that keep their last version, and only an edit follows** | Chosen: [docs/saves.md](../docs/saves.md) |
 
 It was checked as a model first (`crates/ledger/tests/names_model`, from ca01cac), with folders, misses, renders and placeholders.
-The model catches each of 21 planted bugs within five calls.
+The model catches each of 22 planted bugs within five calls.
 
 ## The two designs
 
@@ -40,11 +40,24 @@ The model catches each of 21 planted bugs within five calls.
 The redesign was expected to remove about 600 lines, and did not. The rules for ids went, but misses, renders, placeholders,
 markers and bases on disk came with it, and the old rules stay, [frozen](frozen-replay.md), for old log entries.
 
-## What it gave up
+## A wrong guess: one version is enough for a name
 
-A name remembers one version. If a slow save removes a colleague's version unread, and a third person fills the name meanwhile,
-the save conflicts with the third person's file. The removed version is in the trash or at the backup's name, as after any `rm`
-or `mv`. The old design also showed it as a side.
+At first a name remembered one version. If a slow save removed a colleague's version unread, and a third person filled the name
+meanwhile, the save conflicted with the third person's file alone. The removed version went to the trash, "as after any `rm`", and
+seven tests that had required it as a side were changed to fit. The audit then reported it as a silent overwrite in five of eight
+rounds of slow saves. The tests were right, and have their assertions back.
+
+Neither check of the design had seen it. The model's observer took every unlink for a person's decision to bury the file. The
+simulator's checker judged a step only if the name's version changed, and a save that becomes a side changes none.
+
+| Option | Why not |
+|---|---|
+| The save names the version that it removed | It must be carried through bases, drafts and the queue, and a second removal hides the first |
+| Tell the author at every unread deletion | `rm -r` of a shot would notify everyone who ever rendered there, and the version would still be in no conflict |
+| **The hub keeps each name's last 16 removals** | Chosen. A save's conflict shows those that its workstation made since its base |
+
+The first version ordered a removal against the base by version number. The new checker failed 5 of 25,000 crowded seeds: a base
+can be a side, which is numbered after the version that beat it. A removal now records how long the history was.
 
 ## What the simulator found afterwards
 

@@ -249,7 +249,7 @@ A wrong guess: noting the deletion under a placeholder from what the name showed
 frame, which then became the base. It failed one seed in 250 at once.
 
 Real Blender found one more. When two machines had both filled a frame, a third that had claimed it got EBUSY and died. A renderer
-that found a frame missing now joins the conflict, like a program that already has the file open.
+that has made its placeholder now joins the conflict, like a program that already has the file open.
 
 ### Each change to a checker or a program
 
@@ -267,3 +267,27 @@ that found a frame missing now joins the conflict, like a program that already h
 | What a program moves to a name follows what its machine had removed there, as what it reads or saves does | A rename that was undone looked like an outdated refill | Looser by that |
 | `Seen` skips a read at a name with a queued rename, as it did one with a queued save | The name shows what was renamed, while the file's newer version shows where a colleague put it | Looser by file id; no name goes back |
 | The clerk reads and removes a killed clerk's `bin@`, and is a new process once killed | Writing over it unread is a conflict by the rules for misses. `check_locked` is unchanged | A change of workload |
+
+## The last ten seeds
+
+About one seed in 20,000 still failed. Five of the ten known ones were the rules' faults, and longer runs found two more. Each
+has a test of the rules, which was seen to fail without its fix.
+
+| Seed | Fault | Rule now |
+|---|---|---|
+| `editing` 71950 | Renaming a colleague's placeholder away hid their deletion from an edit | A placeholder changes nothing that its name remembers of content |
+| `editing` 34840, 76888 | A conflict with a replaced folder's file showed that as current, and took the name back | If the base is the name's own last version, the save is current and the other is the side |
+| `editing` 1000657 | A backup was based on the one that its workstation had removed, and conflicted with one that had come and gone | A backup at an empty name has no base |
+| `crowded` 40415 | A save at the name of a removed copy was based on the original, and conflicted with its own workstation | The name remembers the copy |
+| `crowded` 508260 | **Two names showed one node.** A node that left one file fell back to the file whose id it is | Every node that is released is kept apart again |
+| `crowded` 517260 | A move decided after a restart was lost at a hub's restore, if its file had been saved since | It takes its content from the save that it moved |
+
+| Change to a checker | Why | Stricter, or not |
+|---|---|---|
+| `check_removed`: a save's conflict shows what its program removed unread | [The design had dropped that](a-save-belongs-to-a-name.md#a-wrong-guess-one-version-is-enough-for-a-name) | New |
+| A process whose own draft had lost its name keeps what it knew (26034, 11228) | It replaced its own last save, and was held to its user's | Stricter: it is held to its own base |
+| A `close` is no second save if that handle has not written since its `fsync` (56717) | Another writer's bytes were taken for its base | The same: that writer's `close` is owed |
+| A save stops being "queued" once the hub shows what a second writer made of its draft (41771) | It was superseded unsent, so it never got a verdict | Looser only after that verdict |
+| `check_gaps` leaves out removals made after the gap (40415) | A later, prompt save of the same version was blamed | Looser by that |
+| A process that renames a file that has never been saved carries no base with it (22093) | It is not the file that it read, and C22 is about that file | Looser by that; its user's base still counts |
+| A process with no base at a name may replace what it had read or saved, if a local program moved that there (58261) | Bases go along with a rename | Looser by that |

@@ -144,15 +144,22 @@ impl Observer {
         for spot in op.own_spots().map(|it| before.site(it)) {
             let record = &after.spots[spot];
             // The save's conflict may be at a name that it has followed a rename to.
-            let sides = Spot::all().flat_map(|it| &after.spots[it].sides);
-            let sides = sides.filter_map(|side| side.version);
+            let conflicts =
+                Spot::all().map(|it| &after.spots[it]).filter(|it| !it.sides.is_empty());
+            let sides = conflicts
+                .flat_map(|it| it.sides.iter().filter_map(|side| side.version).chain(it.content()));
             for version in sides.chain(record.content()) {
                 self.taken.iter_mut().for_each(|it| it[spot].remove(version.bytes));
             }
             let left = before.spots[spot].content().filter(|_| record.content().is_none());
             self.taken[machine][spot].extend(left.map(|it| it.bytes));
         }
+        // If what the program knew has been moved back, the removal was a deletion like any other.
+        let is_back = |at, seen: IdSet| {
+            before.spots[before.site(at)].content().is_some_and(|it| seen.contains(it.bytes))
+        };
         match (op, expectation) {
+            (Op::Put(put), Some(it)) if is_back(put.at, it.seen) => Ok(()),
             (Op::Put(put), Some(it))
                 if it.removed_unread.meets(self.taken[machine][before.site(put.at)]) =>
             {
