@@ -148,3 +148,53 @@ first replica's flags; raising the limit on open files; in the lab, joining a th
 - A listing that was asked for before a reset of the feed can be older than the workstation's position. It is then
   dropped, and for a second a folder that was never opened gives EIO. This was found by reading, and not reproduced.
 - Chaos counts reads that fail during its faults, and sets no limit on them. Only the final reads must succeed.
+
+## Are the tests as strict as at 8cbe9d0?
+
+A model that wrote none of the changes reviewed them after saves came to belong to names. These are its verdicts.
+
+### The simulator
+
+The old excuses are gone, the programs look for missing files, scan and render, and only `check_locked` depends on the
+seed: locks exclude only online. The rewritten checkers were stricter but for one hole, the first row below. The loosenings
+in [simulator.md](simulator.md) follow from the cases or the rules, except for the clerk's.
+
+| Was weaker | What that hid | Now |
+|---|---|---|
+| Nothing judged a slow save that landed as a side at a taken name. Seven older tests of it had been cut down to match | The version that it removed unread went to the trash unannounced | Fixed, with `check_removed` and the old assertions |
+| The clerk cleared away a killed clerk's `bin@` before saving | After a colleague was killed in a Blender-style save, the next such save got EBUSY half way. The file was missing everywhere, and its scratch name frozen | Fixed in 5f0548a, and the clerk no longer does that |
+| Any held operation, anywhere, excused its workstation's markers | Nothing | Only one of a frame does |
+
+Bugs were then planted in the drive and the ledger, one at a time, for 1,000 to 1,500 `editing` seeds each.
+
+| Planted | Caught by |
+|---|---|
+| A process's miss ignored; a base dropped at a rename, or when it left memory; a user's read ignored; a thumbnailer's counted; no notice of an unread replacement; a render over a painted frame; a second render refused; a placeholder that wins, or conflicts; a side never added; a resolve of unseen sides; no markers; an outdated delete; an edit of a deleted file | The checkers as they were: 15 bugs, in 3 of 1,000 seeds at the rarest |
+| Earlier sides lost; a workstation's own side lost; no notice of a conflict, of a second render, or of a slow unread replacement; a user's miss ignored; a frozen file opened | **Nothing.** Now `never_quiet.rs`, `may_replace` and the simulator's `open` |
+| A version removed unread left out of the conflict | `check_removed`, in only 1 of 1,200 seeds, and the rule tests |
+| Bases dropped when folders merge | **Nothing,** not even a rule test. Now a rule test |
+| A renderer's read ignored; a scratch name's miss kept | Rule tests only. The simulator's renderers never read |
+
+A jump of the clock may end a user's miss, or the minute in which a refill counts as a save's second step. The checkers allow both.
+
+### Other tests
+
+| Changed | Verdict |
+|---|---|
+| `damage`, `lan_first`, `warm`, `s3`, staging's early seal | Sound. Counts come from the cutter, and the last block cannot be cut before the file ends. The sparse file's marks grew so that they are still blocks |
+| `s8_small_saves`: 14 MiB, from 2 | Sound. The database now holds the 12 MiB of headroom, and the saves add over 10 |
+| `s4_*` | Stricter |
+| `ffmpeg_loses_no_edit` | Follows from C20 |
+| `reviving`, `c2_a_new_file`, `c5_a_users_base` | Sound. A slow unlink and refill keep one history, so `reviving` needs its own program's unlink to get two files |
+| Late saves and removals in `refilling`, `offline` and the ledger's `conflicts` | Follow from C13, and from deletions not following renames. Two cases had been dropped without need, and are back |
+| The tests of earlier editions | Replaced by digests of logs that 8cbe9d0 applied |
+| `a_damaged_row_is_an_error` | A damaged base now stops the process when it is read, and not at the start |
+| The reader's and the console's unit tests | Went with their code |
+| The fairness test reads a movie, where it read a frame | A change of workload after a failure. Nothing tests that a huge numbered picture shares the link |
+| Chaos | **Narrower in four ways,** which [chaos.md](chaos.md) lists. No Blender-style save meets a real fault, and no disk is copied during a save that then finishes. Only the simulator covers those |
+
+### One departure from C10
+
+A renderer that has made a frame's placeholder may fill it although a conflict has opened there, and joins that conflict. C10 does not
+list this. It is like a save whose first step has succeeded, and nothing is overwritten. At first any miss was enough, and
+reservations and access went unchecked; a2724d5 ended both.

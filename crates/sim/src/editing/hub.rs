@@ -40,7 +40,7 @@ pub struct Hub {
     pub order: Order,
     names: Names,
     notices: Notices,
-    /// Operations that it has decided, and those that it is holding, with their senders.
+    /// Operations that it has decided, and those of frames that it is holding, with their senders.
     decided: BTreeSet<OpId>,
     held: BTreeMap<OpId, MachineId>,
     scopes: Scopes,
@@ -225,7 +225,7 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
         let (index, what) = (entry.applied.position.index, describe(world, operation));
         trace!(world, "hub {index} from {}: {what} => {verdict:?}", machine.0);
         let Ok(verdict) = verdict else {
-            hub.held.insert(operation.id, machine);
+            hub.held.extend(is_of_frame(&operation.change).then_some((operation.id, machine)));
             continue;
         };
         let step = hub.step(&world.store.borrow(), machine, submission, verdict);
@@ -239,6 +239,16 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
     world.check(Promise::OneOrder, hub.order.observe(sent, &entry.applied));
     world.check(Promise::ExclusiveReservations, hub.scopes.observe(machine, sent, &entry.applied));
     (entry.applied.position, outcomes.clone())
+}
+
+/// Only such a change, if held, can keep a frame from the marker that follows it.
+fn is_of_frame(change: &Change) -> bool {
+    let at = match change {
+        Change::Put(put) => &put.at,
+        Change::Clear(from) | Change::Move { from, .. } => &from.at,
+        _ => return false,
+    };
+    at.name.to_string().contains(".exr")
 }
 
 fn judge(world: &World, hub: &mut Hub, step: &Step) {
