@@ -190,7 +190,7 @@ A jump of the clock may end a user's miss, or the minute in which a refill count
 | The tests of earlier editions | Replaced by digests of logs that 8cbe9d0 applied |
 | `a_damaged_row_is_an_error` | A damaged base now stops the process when it is read, and not at the start |
 | The reader's and the console's unit tests | Went with their code |
-| The fairness test reads a movie, where it read a frame | A change of workload after a failure. Nothing tests that a huge numbered picture shares the link |
+| The fairness test read a movie, where it had read a frame | A change of workload after a failure. The frame is back, and what is due now is bounded |
 | Chaos | **Narrower in four ways,** which [chaos.md](chaos.md) lists. No Blender-style save meets a real fault, and no disk is copied during a save that then finishes. Only the simulator covers those |
 
 ### One departure from C10

@@ -8,7 +8,7 @@ import files
 import layout
 from evidence import READS, Evidence
 from files import may_have_vacated
-from history import RECALLED, Version
+from history import Version
 from record import Call
 
 
@@ -77,16 +77,6 @@ def _partial_versions(evidence: Evidence) -> Iterator[str]:
                 had_content = bool(content.author_save(found))
 
 
-def _lost_to(evidence: Evidence, save: Version, found: str) -> bool:
-    """Whether a queued save followed its file into a backup, and is a side against that content."""
-    return any(
-        [v.content for v in history.current if v.number < side.number][-1:] == [found]
-        for history in evidence.histories
-        for side in history.versions
-        if (side.kind, side.content) == (RECALLED, save.content)
-    )
-
-
 def _reads(evidence: Evidence, log: list[Call], vacated: set[str]) -> Iterator[str]:
     seen: dict[str, Version] = {}
     vacated_here: set[str] = set()
@@ -123,9 +113,6 @@ def _reads(evidence: Evidence, log: list[Call], vacated: set[str]) -> Iterator[s
         elif not places:
             yield f"{call.id}: {call.path} gave {found}, which was never its current version"
         elif newest and all(place.precedes(newest) for place in places):
-            if newest.machine == call.machine and _lost_to(evidence, newest, found):
-                seen[call.path] = places[-1]
-                continue
             yield f"{call.id}: {call.action} went back to {places[-1]}, after {newest}"
         else:
             seen[call.path] = next(v for v in places if not (newest and v.precedes(newest)))
