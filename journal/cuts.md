@@ -52,7 +52,9 @@ longer blocks; it took over twice as long to fall into step, for a tenth fewer b
 
 The ceiling is 1 MiB so that a cold 4 KiB read stays under 1.25 MiB with its index blocks. Cuts are no longer
 aligned, so about one such read in 180 lies across a cut and moves two blocks. Avoiding that would take
-blocks of half the size.
+blocks of half the size, or cuts on multiples of 4 KiB, which an insertion would all move. So the goal is
+missed there: the worst of 22 reads of noise moved 1.68 MiB, and 2 is possible. Across a cut in 10-bit DPX, three
+reads fetched 1.01 to 1.02 MiB, and inside a block 0.47 to 0.52. Pictures that keep over three fifths of their size would miss it too.
 
 Uncompressed pixels never shift within a frame, so cuts by content gain nothing there. They are cut every
 1 MiB from the first pixel, which also suits the codec.
@@ -67,6 +69,15 @@ A block for the sound and wrapper bytes after each frame would double a movie's 
 as a new kind of entry, up to 64 KiB a node. Filling nodes greedily stored a trimmed reel's sound again (0.069
 for DNxHR LB), so a node now also ends where the id of its last block says. The price is an index block for
 every five to ten frames of a movie with sound, and the store's walk reads each.
+
+By reckoning, not by measurement: 200 GB of HD ProRes has about 40,000 of them and 300,000 data blocks. A store
+that received them remembers both, so its walk makes only some 160 marks. One that restarted during the upload must ask for each, 128 at a
+time: about 150 s at 50 ms, where fixed cuts took 75. Blocks of 157 KiB outgrow its memory of a million at about 160 GB.
+Marking subtrees as they arrive would close both. With eight channels of sound each frame has an index block, so the
+walk's limit of 262,144 would have refused three hours of it for good. It is now eight times that.
+
+Each mark was also sent twice. Marks were timed with lookups, which are quicker, so every one looked late and was raced. The spare
+ones were answered after the receipt, and a test counted them against the next save. They now have their own estimate: 16 requests for 16 marks, not 32.
 
 ## Cutting while the program writes
 
@@ -91,6 +102,21 @@ that other work kept 99% busy.
 | Until a colleague has read it | 1.99, 2.07 | 2.74, 2.61 | 2.26, 2.97 |
 
 With no core to spare, the colleague still waits for the coding, about 2 s of CPU for each GB.
+
+That courtesy cost noise too. On a saturated machine the sealing threads waited 16 times as long as they ran, and
+the runtime's 5.5 times. Now only blocks with rows to code go to them. Seconds from `close` to the commit, for 512 MiB of noise, with no idle core:
+
+| 8cbe9d0 | Every block gives way | Only pictures |
+|---|---|---|
+| 0.23, 0.32 | 0.65, 0.62, 0.61, 0.61 | |
+| 0.41, 0.27, 0.67 | | 0.19, 0.38, 0.66 |
+
+The first guess, from the steady 0.6, was a timer. The pool was also rayon's, whose idle threads spun for 3% of the writer's CPU.
+
+**Pictures still miss the goal on a busy machine.** In three pairs of runs, `close` took 1.1, 1.1 and 1.6 s against
+8cbe9d0's 2.3, 1.0 and 2.1, but the colleague had read them after 2.1, 2.4 and 4.2 s against 3.2, 1.5 and 2.6. The sealing threads' profile is
+55% the codec's vector loops, 11% BLAKE3, at least 7% Huffman coding and 4% the allocator, so no one fix is large. Eight idle cores would hide it.
+Dropping the niceness once nothing is being written would help on a busy one, but a thread cannot take its priority back, so that needs a second pool.
 
 ## Appends
 

@@ -160,6 +160,20 @@ separate machines each reader needs 0.6 GB/s.
 
 Slower machines miss all three goals. The verdicts are in [performance.md](../docs/performance.md).
 
+### Since the new cuts and the codec
+
+All on a machine with no idle core, so only the CPU figures mean much.
+
+- **A cold read of noise costs more than in 8cbe9d0:** 1.54 s a GB against 1.33, with 15,300 context switches against 12,700 for 1.5 GB.
+  Hashing, decrypting and copying took about the same samples in both, and waking threads nearly twice as many. Blocks now average 740 KiB, so there
+  are 1.4 times as many, and each is handed between threads to be fetched, opened and cached. Nothing was changed. Writing
+  several blocks to the cache in one hand-over is the next thing to try. Longer blocks were rejected in [cuts.md](cuts.md).
+- **One warm reader of DPX** on four cores took 1.6 CPU seconds a GB in one run and 2.6 in `bench play`, and reached 1.0 and 0.7 GB/s against a goal
+  of 1.5. The codec's vector loops are 35% of the profile, and nothing else is over 5%. Four free cores would allow 1.5 to 2.4 GB/s, which is unconfirmed.
+- **With `dd`,** 1.5 GB of noise read cold at 0.8 to 1.9 GB/s and from the cache at 1.7 to 3.0, and was written at 0.6 to 1.0.
+  8cbe9d0, in turn, gave 0.8 to 1.4, 2.2 to 3.3 and 0.4 to 0.8. On tmpfs the writer's largest items are `fallocate` (15%) and reading the spool back (11%), which the cutter
+  does once more for two thirds of it. Sealing from the buffers that `write` brought would remove the second.
+
 ## Threads and listings
 
 The kernel wakes FUSE threads in turn, so each request finds a colder one as there are more. With

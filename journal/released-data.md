@@ -19,3 +19,31 @@ Two things in the data belong to the time and place of its making.
 
 The first archive had no unfinished draft, though the script seemed to leave one: a shell's `>&3`
 closes a copy of the descriptor, and that is a save.
+
+## Saves that the release had published
+
+An author keeps a save's staged bytes until the store has its blocks, and seals them again if the
+holders are lost. New cuts and the picture codec gave another root, and the first answer was a step in
+the changelog. A machine that is killed takes no steps. So it was tried in a lab: 8cbe9d0 saved noise, a
+v210 movie, a DPX and a sparse edit of a stored file, every node was killed, and the new binary started.
+
+| What 8cbe9d0 had done | Then lost | Before | Now |
+|---|---|---|---|
+| Committed on the office's receipt | The holders, and the author's cache | Unreadable, and retried without end | Archived in 70 s |
+| The same, but the reply was lost | The same | **Unreadable, though `sync --archived` succeeded** | Archived in 1 s |
+| Committed on the store's receipt, reply lost | Nothing | Whole, but uploaded twice | Not changed |
+
+In the second row the author sealed the save anew and sent it again. The hub answered from memory, for
+the old root, and the author then watched the new one.
+
+`staging/src/released.rs` and `format/src/released.rs` freeze the old cuts and the old choice of
+compression. A snapshot from before a restart that has an unarchived root is first sealed that way, with
+its blocks discarded. If the root matches, that is how it is sealed, both to commit and to archive. Asking
+the hub to swap one root for another would need no frozen code, but the hub cannot check that two roots hold the
+same bytes. The trial costs one more pass over such saves after any restart.
+
+A later change of the cuts, the tree, the picture encoder or Zstandard's output must do the same. The test
+that archives the released render from staged bytes alone would not notice a change to today's way.
+
+The 70 s are a minute's patience with the holders, and 8 s to learn that nobody has a block. Files used to
+spend those 8 s in turn, and now do so 32 at a time. Only the first row has a test; the others were run once each.
