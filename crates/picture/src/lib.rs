@@ -27,6 +27,14 @@ use processor::Processor;
 #[derive(Debug, PartialEq, Eq)]
 pub struct Malformed;
 
+impl Hint {
+    /// The rows that [`encode`] would try to code, if there are any. Given these, it makes the same bytes.
+    pub fn rows_in(self, block: &[u8]) -> Option<Self> {
+        let found = if self.pieces.is_empty() { formats::v210::find(block) } else { self };
+        (!found.pieces.is_empty()).then_some(found)
+    }
+}
+
 /// Codes a block, unless it holds no rows that prediction would shrink. The result has been decoded
 /// and compared with the block. It depends only on the block and the hint, whatever the processor.
 pub fn encode(block: &[u8], hint: &Hint) -> Option<Vec<u8>> {

@@ -1,5 +1,6 @@
-//! The threads that seal blocks. They give way to the program that is writing, and to the threads
-//! that answer it: coding a picture takes several times the CPU that writing it does.
+//! The threads that seal pictures. They give way to the program that is writing, and to the threads
+//! that answer it: coding a picture takes several times the CPU that writing it does. Other blocks
+//! are cheap, and on a busy machine would only commit later here.
 
 use std::sync::LazyLock;
 use std::thread::available_parallelism;
@@ -23,6 +24,10 @@ static POOL: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("it has no drivers to fail")
 });
 
-pub(crate) async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    POOL.spawn_blocking(work).await.expect("a panic in the pool ends the process")
+/// The work starts at once, whether or not its result is awaited yet.
+pub(crate) fn run<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    let running = POOL.spawn_blocking(work);
+    async { running.await.expect("a panic in the pool ends the process") }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::{Either, ready};
 use rushes_cutter::{Cutter, REACH_BYTES};
 use rushes_format::cut::MAX_INLINE_BYTES;
 use rushes_format::{IndexEntry, Sealer, VerifiedBlock};
@@ -104,11 +105,16 @@ impl Content {
         sealer: &Sealer,
     ) -> io::Result<(Option<VerifiedBlock>, IndexEntry)> {
         let (slice, cutter, sealer) = (self.slice(&range), cutter.clone(), sealer.clone());
-        let sealing = background::run(move || {
+        let sealing = spawn_blocking(move || {
             let bytes = slice.read_checked(stored_bytes)?;
-            io::Result::Ok(sealer.seal_sparse(&bytes, &cutter.hint(range.start, &bytes)))
+            io::Result::Ok(match cutter.hint(range.start, &bytes).rows_in(&bytes) {
+                None => Either::Left(ready(sealer.seal_sparse(&bytes, &Default::default()))),
+                Some(hint) => {
+                    Either::Right(background::run(move || sealer.seal_sparse(&bytes, &hint)))
+                }
+            })
         });
-        let (block, entry) = sealing.await?;
+        let (block, entry) = sealing.await??.await;
         let is_known = self.memo.as_ref().is_some_and(|memo| memo.has_sealed(range.start, entry));
         Ok((block.filter(|_| !is_known), entry))
     }
