@@ -431,7 +431,7 @@ class DoctoredRecords(unittest.TestCase):
         self.commit(refill, "side", 41)
         self.expect("one-order")
 
-    def test_a_queued_save_that_lands_in_a_backup_gives_way_to_the_names_file(self) -> None:
+    def test_a_queued_save_that_lands_in_a_backup_still_does_not_go_back(self) -> None:
         self.begin_file(layout.SLOW[0])
         winner = self.commit(self.save("dan", None), "saved", 40)
         name = self.versions
@@ -446,7 +446,7 @@ class DoctoredRecords(unittest.TestCase):
         self.earlier_files[-1], self.versions = self.history(), name
         self.commit(refill, "side", 43)
         self.commit(queued, "side", 43)
-        self.expect()
+        self.expect("whole-reads")
         for machine, found in (("ann", [base]), ("ben", [queued.id, winner])):
             with patch.dict(self.logs, {(machine, 0): self.logs[machine, 0][:-1]}):
                 for each in found:
