@@ -122,3 +122,36 @@ Four readers of 2 GiB took 2.1 floors on a half-busy machine, before the two cha
 needed 0.8 s to reach its rate: 0.25 s in BBR's pause, 0.1 s on new connections, and the rest in the ramp from 40 MB/s.
 After that no pull was waiting at the store. The readers were the limit, at 4.9 CPU seconds for each GB, with
 ports no faster than the uplink. A quicker ramp would save about 0.2 s, but overflows a slow link, and was not built.
+
+With no added round trip, on a machine that was 99% busy, it took 2.8 floors and `8cbe9d0` took 3.1, one run each. So **the goal is
+not shown**. After 0.2 s the store had no pull waiting, and the queue was 1 to 3 ms. At 2.5 CPU seconds a GB, four readers at the link's
+rate need 12 cores and the store 2 more. It needs an idle machine, or separate ones.
+
+## The standing rows
+
+At `9d5a544`, 16 readers, one run each, on a machine that other work kept 100% busy (load 100 to 190). All but the
+bystander's are 192 MiB at 250 Mbit/s. Uplink bytes were 1.004 copies at most.
+
+| | Over the floor | First byte, s |
+|---|---|---|
+| `file`; `frames`; `frames+staggered` | 1.059; 1.010; 1.039 | 0.07; 0.07; 0.10 |
+| `file`, with caches of a quarter | 1.071 | 0.11 |
+| `file`; `frames`, at 80 ms | 1.043; 0.951 | 0.29; 0.18 |
+| `file` at 80 ms, under a default of Reno | 1.030 | 0.28 |
+| Real pictures | 0.508 | 0.04 |
+
+The bystander's p99 in ms, for 512 MiB at 1 Gbit/s and 20 ms, where the goal is 140. It follows the load more than the code:
+
+| Load | Code | Small file | Seek |
+|---|---|---|---|
+| 70 | `8cbe9d0` | 152 | 165 |
+| 85 | Before small files were due at once | 139 | 191 |
+| 100 | `9d5a544` | 85 | 143 |
+| 190 | `9d5a544`; the crowd took 3.0 floors | 274 | 264 |
+| 205, side by side | `9d5a544`; 2.8 floors | 1,762 | 1,550 |
+| | `8cbe9d0`; 2.8 floors | 695 | 886 |
+
+The slowest seek in the one trace that was read was the first. It needs a listing, a root and a block while the crowd is starting.
+Two things in the traces are not mended. While the crowd makes way its window still grows, so the queue stays at 10 to 20 ms and not 3.
+And a connection opened under load reports a least round trip 7 or 8 ms too long, which hides as much queue. On a full
+processor, some of a crowd's loaders are also still taken for players.

@@ -92,6 +92,12 @@ The test of this failed now and then, and the logs showed why. Both slow machine
 at 36 and 46 Mbit/s: they compared themselves with the lower third of their peers, whose figures a busy processor had
 lowered. A port now steps down against the median and comes back only against the upper quarter, and a fast one reports its best figure.
 
+**The test still fails in another way at a load over 120:** one run of two pulled 1.11 copies, against a limit of 1.10. One
+slow machine stepped down 4.8 s after it started, and the other never did. In three further labs, three slow machines of six first judged
+themselves fast, while the office was still forming, and were right a second later. The pause before the next try doubles after a
+wrong or empty verdict too, so a few in a row last into the first crowd. Its readers then presumably replace keepers that have pulls under way.
+Backing off only once most peers have given a figure should close it. That is not built.
+
 Only sending is timed. A machine that is slow only to receive keeps its slots.
 
 ## Losing machines in a large office
