@@ -77,3 +77,61 @@ fn lying_frames_cannot_make_many_blocks() {
         assert!(pieces(&file).len() <= 2 * file.len() / (64 << 10) + 2, "{length}");
     }
 }
+
+/// An author may have to seal a committed save again, to the same root. If this fails, freeze the
+/// present way of sealing beside the released one in `rushes-staging`, and only then change the roots.
+#[test]
+fn files_seal_to_the_roots_that_they_always_have() {
+    // `StdRng` may change with its crate's version.
+    let mix = |at: usize| {
+        let spread = (at as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((spread ^ spread >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 40) as u32
+    };
+    let fixed =
+        |from: usize, length: usize| Vec::from_iter((from..from + length).map(|at| mix(at) as u8));
+    let with_sound = |n: usize| {
+        [
+            &300_012u32.to_be_bytes()[..],
+            b"icpf\0\x94\0\0",
+            &fixed(n << 20, 300_000),
+            &fixed(n, 6001),
+        ]
+        .concat()
+    };
+    let mut dpx = vec![0; 2048];
+    for (at, field) in [
+        (0, *b"SDPX"),
+        (4, [0, 0, 8, 0]),
+        (768, [0, 0, 0, 1]),
+        (772, [0, 0, 4, 0]),
+        (776, [0, 0, 2, 0]),
+        (800, [50, 0, 0, 10]),
+        (804, [0, 1, 0, 0]),
+        (808, [0, 0, 8, 0]),
+    ] {
+        dpx[at..at + 4].copy_from_slice(&field);
+    }
+    let sample =
+        |at: usize, colour: usize| (at % 1024 + at / 1024) as u32 / 2 + mix(3 * at + colour) % 8;
+    let pixel = |at| (sample(at, 0) << 22 | sample(at, 1) << 12 | sample(at, 2) << 2).to_be_bytes();
+    dpx.extend((0..1024 * 512).flat_map(pixel));
+    let log = (0..200_000).flat_map(|at| format!("frame {}\n", mix(at)).into_bytes()).collect();
+    let mov = MOV.iter().copied().chain((0..12).flat_map(with_sound)).collect();
+
+    let sealer = rushes_format::Sealer::new(rushes_format::StudioSecret([7; 32]));
+    let seal = |file: Vec<u8>| {
+        let mut stored = 0;
+        let count = |block: rushes_format::VerifiedBlock| stored += block.bytes().len();
+        let root = seal_source(&sealer, &&file[..], file.len() as u64, count).unwrap().root;
+        format!("{} {}%", &root.to_string()[..16], stored * 100 / file.len())
+    };
+    assert_eq!(
+        [fixed(0, 5 << 20), log, mov, dpx].map(seal),
+        [
+            "ef70efeb9ed83aab 100%",
+            "fa1441a63453bfdc 28%",
+            "40f32c454f07b155 99%",
+            "ef701df9e47ab109 31%"
+        ]
+    );
+}
