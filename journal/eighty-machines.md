@@ -1,0 +1,77 @@
+# What eighty real machines showed
+
+One test machine cannot play 80 readers at 1 Gbit/s, so the rooms had been tuned with eight to twelve. These runs
+put each reader on a virtual machine of its own. [The figures](../docs/performance.md#a-crowd-on-80-separate-machines)
+have the method. Each number here is one run.
+
+## A mixed room of 80 does not fit the link
+
+With four machines lost, `mixed` seed 8 had 2,189 late frames of 5,698, a played frame of 13 s, and a p99 of 4.6 s for
+a scrub (`d406d75`). The first suspects were frozen peers, and urgent blocks stuck behind gleaning on the LAN. The
+searches' log cleared both: no transfer between peers took over 0.55 s, while pulls waited up to 17 s at the store.
+
+So the room's tasks were replayed on a model of a perfect link: 1 Gbit/s, no delay, a free LAN, and every
+program's purpose known. Players look 0.25 s ahead. The model was a throwaway script, and is not in the repository.
+
+| Seeds 8 and 11 to 15, scrubs first | Urgent share of the bytes | Late frames, of about 6,000 | Scrub p99, s |
+|---|---|---|---|
+| As drawn | 71 to 84% | 1,775 to 3,103 | 0.42 to 0.98 |
+| On a link twice as fast (12 to 15) | 36 to 54% | 0 to 39 | 0.10 to 0.38 |
+
+The room limits each player's rate as if there were twelve people, so 80 ask for more than the link has. **Late frames
+were mostly the room's doing.** With `--uplink 500mbit` people work at half pace and the room fits: it then had one late
+frame in 5,620. But the model's slowest frame on seed 8 was 5.7 s and its scrub 0.93 s, so two faults were ours.
+
+- **A player that fell behind was taken for a copy.** Rests tell them apart, and a late player has none. It dropped to a
+  copy's share and stayed there: several had 136 of 144 frames late. Now a stream that has been playing, or that begins in
+  mid-file, keeps a player's turn for five seconds, and any new stream does for 8 MiB. Its blocks fall due at 25 MB/s, so
+  a wrong guess costs little. The first version did guess wrong, for any loader that paused once
+  ([due-times.md](due-times.md)).
+- **A scrub could pass for read-ahead.** After a first frame the next 128 are guessed at, and a jump to a near one counted
+  as foreseen. Now a frame is foreseen only if the opens also keep to a step.
+
+With both (`0df19b3`), seed 13 without faults had a scrub p99 of 0.87 s and 1,502 late frames, against the model's 0.49 s
+and 1,860. Its slowest played frame was still 10.8 s, against 3.8 s. That was not traced. A player loses its turn after
+five seconds, and one whose first frame is large and late is never seen to rest.
+
+## Who should wait when it does not fit
+
+`8cbe9d0` has far fewer late frames in the overloaded room, and slower scrubs. It served everybody who waited alike,
+and a scrub to a 30 MB frame needs much more than a player does. The model shows one curve, with no free point. For seed 14:
+
+| Players' share while scrubs wait | Late frames | Scrub p99, s | First frame p99, s |
+|---|---|---|---|
+| A sixteenth | 2,254 | 1.2 | 1.3 |
+| A third | 1,614 | 2.2 | 2.3 |
+| Half | 1,134 | 2.7 | 2.7 |
+| Two thirds | 108 | 4.5 | 4.8 |
+| All that they ask | 0 | 4.5 | 4.4 |
+
+The store gives players a sixteenth, and half once what is due now is 64 MiB ahead. Players first, from that point on,
+looks better than half: it would end the late frames for two more seconds of scrub. It was not built.
+
+## Readers who start at different frames
+
+With 80 readers and 80 frames, the whole sequence is somebody's first frame, and all arrive together near the end.
+Gleaning began only after a second frame had shown the direction. So the uplink was full while ports idled for five
+seconds, and then each reader needed everything over the LAN.
+
+Gleaning now starts once a stream has waited 0.3 s, and takes a sequence's first frame for the start of play, as
+read-ahead already did. At 850 MiB the slowest reader went from 1.58 and 1.77 floors to 1.13, and the median took 1.05.
+The last reader's port had been half idle, so the pause between sweeps now counts from a sweep's start.
+
+The price is that somebody who waits for one cold frame may be sent others from the office that they never read. That
+costs the LAN and the cache, and ends with the wait. What is left is the program reading its own cache after the last
+block has come.
+
+First frames take nearly the whole floor, since they share the link equally. Serving them one at a time would halve the
+mean, but a seek for one block would then wait behind every large frame.
+
+## Gaps
+
+In an office of 232 with twelve lost, nearly every reader's longest gap was 0.5 to 0.67 s. The log shows why: read-ahead
+probes a keeper every 0.3 s, and replaces it after 0.4 s of silence. Shorter times were tried before, and made a busy
+office worse ([nearness.md](nearness.md#losing-machines-in-a-large-office)).
+
+Runs with no fault also had gaps of 0.47 and 0.66 s, in which single healthy sources took most of a second over a block.
+A stall of the virtual machine or of its disk would do that. It was not traced.
