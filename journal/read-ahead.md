@@ -55,21 +55,65 @@ the floor at most. Whether it lengthens the longest wait needs a quiet machine.
   read-ahead: three identical scrubs pulled 33, 23 and 22 MB. Counting only new bytes made that 34, 0 and 0.
 - 200 clips read in turn were pulled 3.4 times over, through a cache that they overran. The first two guesses blamed the
   head start that a cold stream gets, which is now shared. Then the pace was found to fade with time alone, so that after a
-  rest of seconds one read looked like a burst. With that mended it is 2.0, and **still worse than 8cbe9d0**: the
-  first halves of 4 MiB clips take 13 s and pull the whole of each, against 5.3 s and 1.29. The rest was not traced. Each clip is
-  led by two or three reads, rounded up to a block, and its first 512 KiB earn it no lead at all.
+  rest of seconds one read looked like a burst. With that mended it was still 2.0, in 13 s, against 1.29 and 5.3 s for 8cbe9d0.
+  A trace of every read (`RUSHES_LOG=rushes_reader=trace`) put 9 s in the second turn: each clip had seemed to stop, and waited
+  30 to 55 ms behind the others' read-ahead. Now a file that is resumed wakes the 16 that were begun after it, and a
+  stream that reads seldom is led by one burst. That gives 1.49 to 1.58 and 5.1 to 6.3 s. **The bytes are still worse
+  than 8cbe9d0's:** each 2 MiB read ends with one burst and part of a block unread.
+- **Loaders were taken for players.** One that checks what it reads seems to rest while it is being fed. Its whole window then
+  went first, which kept it fed. In a room with no player, most bytes were granted by time, and the others waited
+  up to 1.1 s for a MiB. Now a stream that could fill the uplink must keep up for a second first. The trial that a new
+  stream gets had the same effect, at 25 MB for each loader, and now covers 8 MiB.
 
 ## Where it stands
 
-`--length 0.4` or `0.5`, with 1 Gbit/s and 20 ms. The figures for 8cbe9d0 above are from full-length rooms.
+`--length 0.5`, with 1 Gbit/s and 20 ms. The cores were 94 to 100% busy, except in the starred runs, which had half of them
+free. Those came before the trial was cut and the root was listed early. The figures for 8cbe9d0 above are from full-length rooms.
 
 | | Runs | Goal |
 |---|---|---|
-| Timelines: uplink over distinct bytes | 1.09, 1.11 | 1.2 |
-| Late frames; seek p99 in ms | 0, 1; 214, 120 | 0; 150 |
-| Scrub or first frame, p99 in ms | 504, 601 | 300 |
-| 200 files, peak MiB | 146 to 164 | 200 |
-| A bucket of 50 ms, with 2 s for 1%: Mbit/s | 737, against 897 with no delay | 0.9 of the link |
+| Timelines: uplink over distinct bytes | 1.11, 1.11, 1.10 | 1.2 |
+| Late frames; seek p99 in ms | 0, 0, 0; 148, 145, 140 | 0; 150 |
+| Scrub or first frame, p99 in ms | 331*, 420, 373, 348, 345, 587 | 300 |
+| Different starts: longest wait over the fair share | 5.6*, 5.2, 7.2, 8.4 | 2 |
+| Their slowest, over the floor | 1.06*, 1.56, 1.18, 1.56 | 1.10 |
+| 200 files, peak MiB | 134, 146 | 200 |
+| Crowds of 4 and 8 on pictures, peak MiB | 101, 105, 107 | 120 |
+| A bucket of 50 ms, with 2 s for 1%: share of the link | 0.93, 0.98 for 1 GiB; 0.86, 0.92 for 512 MiB | 0.9 |
+
+| `mixed --idle 0 --lose 0`, seeds 21 and 22, side by side | Now | 8cbe9d0 |
+|---|---|---|
+| Scrub in ms: p50; p99 | 143, 97; 644, 451 | 120, 155; 1,544, 600 |
+| First frame in ms: p50; p99 | 241, 292; 1,294, 945 | 445, 213; 1,880, 1,431 |
+| Slowest person, s | 25.7, 22.9 | 28.5, 23.4 |
+| Longest wait for a MiB, s | 0.82, 0.29 | 0.43, 0.29 |
+| Uplink over distinct bytes | 1.09, 1.04 | 1.14, 1.18 |
+
+The longer wait was not traced. The likely cause is large first frames, beside which loaders share a sixteenth of the link.
+
+**Half of a first frame is its path.** In the starred run the reads took 135 to 150 ms: 37 for the root block, and 105 for data
+that the link needs 67 for, after a round trip. The other 155 ms came before the first read, and match four folder listings
+in turn, at 37 ms each behind the link's queue. The root folder is now listed on coming online, which leaves three. To close the
+gap, the hub would send the listings of a few small subfolders with a folder that a path passes through. Asking
+ahead cannot help, since the program asks for each listing as soon as the last has come.
+
+**The longest wait in `spread` is the first MiB.** It includes the listings, and eight first frames on a link that is still
+ramping up. Five round trips and eight MiB are 2.5 fair shares already. In the one run traced since the trial was cut, later reads waited
+165 ms at most, which is 2.5 shares. The slowest reader's time is CPU: after the uplink finishes, each has seven eighths of the
+sequence still to read and check. Three rooms at once on saturated cores took 1.9 to 2.9 floors, and 8cbe9d0 took 2.1 to 2.2.
+
+**The bucket** loses half a second to the root, an index and the first blocks in turn. After that the link stays nearly full.
+
+**Not measured again:** the 10 Gbit/s uplink, which needs idle cores. A peak of 185 MiB, seen once in a crowd of pictures, did not recur.
+
+## Planted bugs
+
+Each unit test of the patterns and the budget failed under at least one of 26 planted bugs. So did the studio tests for
+clips, seeks, reopening, loops, gleaning and holes. Two are weaker than they look:
+
+- The test of 200 streams **has not been seen to fail**. With the budget unshared and every lead at its longest, and a
+  rest added after each turn, it peaks at 168 MiB against 122, and its limit is 250.
+- The test of a first frame fails when no read is urgent, but not when only the rest of the frame loses its urgency. A unit test covers that.
 
 ## Holes
 
