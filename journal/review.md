@@ -163,7 +163,12 @@ in [simulator.md](simulator.md) follow from the cases or the rules, except for t
 |---|---|---|
 | Nothing judged a slow save that landed as a side at a taken name. Seven older tests of it had been cut down to match | The version that it removed unread went to the trash unannounced | Fixed, with `check_removed` and the old assertions |
 | The clerk cleared away a killed clerk's `bin@` before saving | After a colleague was killed in a Blender-style save, the next such save got EBUSY half way. The file was missing everywhere, and its scratch name frozen | Fixed in 5f0548a, and the clerk no longer does that |
+| The audit's `_lost_to` still excused a read that went back | Nothing, in three rounds without it | Gone |
 | Any held operation, anywhere, excused its workstation's markers | Nothing | Only one of a frame does |
+
+One of the audit's slow rounds found more of the first kind: a late save that had followed the rename into the backup was left out too.
+The name's record of that removal now follows such a save. `check_removed` now asks for that later save in place of the removed one, which
+8cbe9d0's checker also took. The reviewer wrote this change, so nobody else has checked it.
 
 Bugs were then planted in the drive and the ledger, one at a time, for 1,000 to 1,500 `editing` seeds each.
 

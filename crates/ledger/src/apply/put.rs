@@ -184,6 +184,7 @@ impl<T: TablesMut> Step<'_, T> {
         {
             let at = Place { folder: site.folder(), name: put.at.name.clone() };
             self.leave(&at, Departed { emptied_by, ..Departed::of(&stored.entry) });
+            self.note_followed(&at, &stored);
         }
         verdict
     }

@@ -14,7 +14,7 @@ use crate::limits::{MAX_REMOVALS, MAX_SIDES};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Base, ConflictReason, Content, Entry, FileId, OpId, Put, TablesMut, Version,
+    Access, Base, ConflictReason, Content, Entry, FileId, OpId, Place, Put, TablesMut, Version,
     VersionKind, keys,
 };
 
@@ -40,6 +40,17 @@ impl<T: TablesMut> Step<'_, T> {
         removals.push(Removal { by, file: entry.id, version: entry.version, history_length });
         removals.drain(..removals.len().saturating_sub(MAX_REMOVALS));
         self.tables.put_row(&key, &removals);
+    }
+
+    /// A save at `at` has followed its file away, so whoever moved that has taken this version too.
+    pub(super) fn note_followed(&mut self, at: &Place, stored: &Stored) {
+        let key = keys::removals(at.folder, &at.name);
+        let mut removals: Vec<Removal> = self.tables.row(&key).unwrap_or_default();
+        if let Some(removal) = removals.iter_mut().rfind(|it| it.file == stored.entry.id) {
+            removal.version = stored.entry.version;
+            removal.history_length = stored.history_length;
+            self.tables.put_row(&key, &removals);
+        }
     }
 
     /// The versions that the sender has taken from the save's path unread, each with its file.

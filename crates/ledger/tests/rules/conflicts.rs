@@ -304,6 +304,20 @@ fn what_a_save_missed_in_a_replaced_folder_is_shown_and_takes_no_name_back() {
 }
 
 #[test]
+fn a_refill_of_a_taken_name_shows_the_save_that_followed_its_file_into_the_backup() {
+    for is_outdated in [false, true] {
+        let (mut studio, v1) = with_file();
+        let moved = if is_outdated { studio.commit(B, save_of(&v1, 2)) } else { v1.clone() };
+        studio.commit(A, rename_of(&moved, studio.project, "f.bak"));
+        studio.commit(B, save_of(&moved, 5));
+        studio.create(C, studio.project, "f", 3);
+        let file = studio.conflict(A, Put { base: Base::Refilled(v1.made_by), ..save_of(&v1, 4) });
+        assert_eq!(sides(&file), [Some(bytes(4)), Some(bytes(5))], "{is_outdated}");
+        assert_eq!(studio.notices(B), [NoticeKind::Conflict(ConflictReason::OutdatedBase)]);
+    }
+}
+
+#[test]
 fn a_conflict_leaves_out_what_was_removed_before_its_base() {
     let (mut studio, _) = buried();
     let heir = studio.create(C, studio.project, "f", 3);

@@ -52,7 +52,8 @@ pub struct Turn {
     pub former: Vec<Bytes>,
     pub emptied: Option<Emptying>,
     /// Colleagues' versions that each machine has taken from it, and that it has not shown since.
-    pub taken: Vec<(MachineId, Bytes)>,
+    /// The second content is that file's latest, as saves at this name may have followed it.
+    pub taken: Vec<(MachineId, Bytes, Bytes)>,
 }
 
 #[derive(Clone, Copy)]
@@ -111,7 +112,7 @@ pub struct Names {
     lasts: BTreeMap<Key, (FileId, usize)>,
     versions: BTreeMap<Key, Vec<Bytes>>,
     emptyings: BTreeMap<Key, Emptying>,
-    taken: BTreeMap<Key, Vec<(MachineId, Bytes)>>,
+    taken: BTreeMap<Key, Vec<(MachineId, Bytes, Bytes)>>,
 }
 
 impl Names {
@@ -155,6 +156,9 @@ impl Names {
             before.into_iter().map(|(key, old)| self.turn(store, key, old)).collect();
         let is_chosen = matches!(operation.change, Change::Resolve { .. });
         turns.iter().for_each(|turn| self.remember(machine, turn, is_chosen));
+        if let Change::Put(put) = &operation.change {
+            turns.iter().for_each(|turn| self.note_followed(&put.at.name.key(), turn));
+        }
         let choice = match &operation.change {
             Change::Resolve { current, seen, .. } => {
                 Some(Choice { current: Some(*current), seen: seen.clone() })
@@ -228,15 +232,23 @@ impl Names {
         }
     }
 
+    fn note_followed(&mut self, saved_at: &NameKey, turn: &Turn) {
+        let (Some(old), Some(new)) = (&turn.before, &turn.after) else { return };
+        let names = self.taken.iter_mut().filter(|(key, _)| key.1 == *saved_at);
+        for (.., latest) in names.flat_map(|(_, it)| it).filter(|it| it.2 == old.bytes) {
+            latest.clone_from(&new.bytes);
+        }
+    }
+
     fn remember(&mut self, machine: MachineId, turn: &Turn, is_chosen: bool) {
         let key = (turn.folder, turn.name.clone());
         let taken = self.taken.entry(key.clone()).or_default();
         match (&turn.before, &turn.after) {
-            (_, Some(new)) => taken.retain(|(_, it)| {
+            (_, Some(new)) => taken.retain(|(.., it)| {
                 *it != new.bytes && new.sides.iter().all(|side| side.bytes.as_ref() != Some(it))
             }),
             (Some(old), None) if old.author != machine && !old.bytes.is_empty() && !is_chosen => {
-                taken.push((machine, old.bytes.clone()))
+                taken.push((machine, old.bytes.clone(), old.bytes.clone()))
             }
             _ => {}
         }

@@ -199,11 +199,11 @@ fn check_removed(record: &Record, step: &Step, turn: &Turn) -> Result<(), String
         let removed = |it: &Grounds| it.own.removed_unread.as_ref() == Some(lost);
         writing.name == turn.name && writing.grounds.iter().all(removed)
     };
-    for (_, lost) in turn.taken.iter().filter(|(by, _)| *by == step.machine) {
+    for (_, lost, latest) in turn.taken.iter().filter(|(by, ..)| *by == step.machine) {
         require!(
             writings.is_empty()
                 || !writings.iter().all(|it| has_removed(lost, it))
-                || step.shown.contains(lost),
+                || step.shown.contains(latest),
             "the save of {own:?} removed {lost:?} unread, and its conflict leaves that out"
         );
     }
