@@ -80,12 +80,16 @@ impl Drive {
             Action::Clear(_) => drop(self.queue.remove(turn)),
             _ => self.leave_copy(now, turn, place),
         }
-        self.note_taken_back(caller, &spot, version);
         // A colleague may have changed the name meanwhile, which is for the hub to judge.
         let beneath = self.shown_at(&spot).filter(|it| !it.is_folder());
         let file = beneath.as_ref().map_or_else(|| self.new_file_id(), |it| it.file);
         let same = beneath.filter(|it| it.version() == Some(version));
-        Some(Target { file, version, purpose: same.map_or(Purpose::Edit, |it| it.purpose) })
+        let purpose = same.map_or(Purpose::Edit, |it| it.purpose);
+        // Removing a placeholder changed no base.
+        if purpose != Purpose::Placeholder {
+            self.note_taken_back(caller, &spot, version);
+        }
+        Some(Target { file, version, purpose })
     }
 
     /// A program whose save fails puts the old file back, and then nothing has happened.
@@ -96,14 +100,16 @@ impl Drive {
         else {
             return false;
         };
-        let (back, node) = (seen.clone(), filling.node);
+        let (back, node, purpose) = (seen.clone(), filling.node, filling.purpose);
         let (version, left) = (back.version, Seen { at: moved_to.clone(), ..back });
         if self.shown_at(from).is_none_or(|it| it.node != node) {
             return false;
         }
         self.queue.remove(turn);
-        self.note_taken_back(caller, &to.spot(), version);
-        self.carry_bases(now, caller, &left, &back, false);
+        if purpose != Purpose::Placeholder {
+            self.note_taken_back(caller, &to.spot(), version);
+            self.carry_bases(now, caller, &left, &back, false);
+        }
         self.note_withdrawn(now, Some(caller), from, &[version]);
         self.show_beneath(to, node);
         true

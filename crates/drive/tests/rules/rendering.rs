@@ -101,6 +101,22 @@ fn c11_moving_a_placeholder_away_does_not_hide_the_deletion_before_it() {
 }
 
 #[test]
+fn c2_replacing_a_placeholder_in_two_steps_keeps_the_base_of_the_frame_before_it() {
+    let (_hub, mut a, mut b) = pair();
+    let (painter, anns) = (process(), renderer());
+    a.write(&painter, FRAME, "ann");
+    sync(&mut a, &mut b);
+    b.write(&renderer(), FRAME, "bob");
+    sync(&mut b, &mut a);
+    a.unlink(FRAME).unwrap();
+    let claim = a.open_empty(&anns, FRAME).unwrap();
+    a.close(&anns, &claim);
+    a.save(&painter, FRAME, "again", Style::Tar).unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!((b.peek(FRAME), b.sides("p")), ("bob".into(), vec!["again".into()]));
+}
+
+#[test]
 fn c21_a_placeholder_yields_to_a_frame_that_came_between_the_look_and_the_open() {
     let (hub, mut a, mut b) = pair();
     let script = process();

@@ -154,9 +154,10 @@ impl Observer {
             let left = before.spots[spot].content().filter(|_| record.content().is_none());
             self.taken[machine][spot].extend(left.map(|it| it.bytes));
         }
-        // If what the program knew has been moved back, the removal was a deletion like any other.
+        // If the program has read the last version after all, or that was moved back, the removal
+        // was a deletion like any other.
         let is_back = |at, seen: IdSet| {
-            before.spots[before.site(at)].content().is_some_and(|it| seen.contains(it.bytes))
+            before.spots[before.site(at)].last.is_some_and(|it| seen.contains(it.bytes))
         };
         match (op, expectation) {
             (Op::Put(put), Some(it)) if is_back(put.at, it.seen) => Ok(()),
