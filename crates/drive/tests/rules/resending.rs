@@ -78,12 +78,13 @@ fn a_scratch_file_that_comes_back_does_not_share_the_node_that_it_left_with() {
 fn a_late_verdict_does_not_take_a_node_back_from_another_name() {
     let (hub, mut a, _b) = pair_with_file();
     let editor = process();
+    a.write(&editor, "p/g", "old");
     a.disconnect();
     a.write(&editor, "p/f", "v2");
     a.rename(&editor, "p/f", "p/g").unwrap();
+    a.sync();
     a.write(&editor, "p/f", "new");
     let node = a.stat("p/g").unwrap().node;
-    a.sync();
     a.connect();
     a.divert_next_batch = true;
     a.sync();
