@@ -270,7 +270,7 @@ that has made its placeholder now joins the conflict, like a program that alread
 
 ## The last ten seeds
 
-About one seed in 20,000 still failed. Five of the ten known ones were the rules' faults, and longer runs found two more. Each
+About one seed in 20,000 still failed. Five of the ten known ones were the rules' faults, and longer runs found more. Each
 has a test of the rules, which was seen to fail without its fix.
 
 | Seed | Fault | Rule now |
@@ -281,6 +281,7 @@ has a test of the rules, which was seen to fail without its fix.
 | `crowded` 40415 | A save at the name of a removed copy was based on the original, and conflicted with its own workstation | The name remembers the copy |
 | `crowded` 508260 | **Two names showed one node.** A node that left one file fell back to the file whose id it is | Every node that is released is kept apart again |
 | `crowded` 517260 | A move decided after a restart was lost at a hub's restore, if its file had been saved since | It takes its content from the save that it moved |
+| `crowded` 19835 | Taking back a placeholder's removal reset the name's bases, so an outdated save passed for a new file | That removal changes no base, and nor does taking it back |
 
 | Change to a checker | Why | Stricter, or not |
 |---|---|---|
@@ -291,3 +292,4 @@ has a test of the rules, which was seen to fail without its fix.
 | `check_gaps` leaves out removals made after the gap (40415) | A later, prompt save of the same version was blamed | Looser by that |
 | A process that renames a file that has never been saved carries no base with it (22093) | It is not the file that it read, and C22 is about that file | Looser by that; its user's base still counts |
 | A process with no base at a name may replace what it had read or saved, if a local program moved that there (58261) | Bases go along with a rename | Looser by that |
+| An unlink and a creation are no save if the folder was deleted and made again in between (`editing` 54668) | C8 goes by the version present, and the hub had merely merged the two folders | Looser by that |

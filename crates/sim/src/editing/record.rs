@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use rushes_drive::ProcessId;
+use rushes_drive::{NodeId, ProcessId};
 use rushes_format::{BlockId, BlockKey, FileRef, MachineId};
 use rushes_ledger::{Content, FileId, Name, NameKey, OpId, Reservation, ReservationId, Time};
 
@@ -106,6 +106,7 @@ pub struct Writing {
 #[derive(Debug)]
 pub struct Removal {
     pub machine: MachineId,
+    pub folder: NodeId,
     pub process: ProcessId,
     pub name: NameKey,
     /// The file's last save and its draft.

@@ -141,6 +141,7 @@ impl Process {
         let (machine, name) = (self.run.machine.id, at.name.key());
         let removal = record.removals(machine, &name).last().filter(|it| {
             it.process == self.caller.process
+                && it.folder == at.folder
                 && it.to.as_ref().is_none_or(|to| *to != name && to.0.starts_with(&name.0))
                 && self.world.now() - it.time < SLOWEST_REFILL
                 && !record.has_clock_jumped(machine, it.at)
@@ -423,6 +424,7 @@ impl Process {
         let (name, to) = (from.name.key(), to.map(|it| it.name.key()));
         record.removals.push(Removal {
             machine,
+            folder: from.folder,
             process,
             at,
             name,
