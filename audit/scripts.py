@@ -112,6 +112,26 @@ def a_third_desk_creates_the_name_first(a: Desk, b: Desk) -> None:
     b.editor("history", "f", expect=["saved c1", "side a1", "side b2"])
 
 
+def a_late_save_follows_a_slow_one(a: Desk, b: Desk, name: str) -> None:
+    """The version that the slow save moved away unread is no side: a later one was built on it."""
+    c = Desk(a.stage, "c")
+    _falls_behind(a, b)
+    c.editor("read", "f", expect="b2")
+    c.editor("open", "f", "create")
+    c.editor("write", "f", "c1")
+    a.editor("rename", "f", "f.old~")
+    a.editor("linger")
+    c.editor("close", "f")
+    a.editor("open", "f", "create")
+    if name == "taken":
+        b.run("player")("save", "f", "b3")
+    a.editor("write", "f", "a1")
+    a.editor("close", "f")
+    a.editor("delete", "f.old~")
+    histories = {"free": ["restored c1", "side a1"], "taken": ["saved b3", "side a1", "side c1"]}
+    b.editor("history", "f", expect=histories[name])
+
+
 def a_deleted_backup_meets_a_save(a: Desk, b: Desk) -> None:
     """The refill, and not the deletion before it, stands for the slow save's author."""
     a.editor("save", "f", "a1")
@@ -398,6 +418,7 @@ _VARIED: dict[Callable[[Desk, Desk, str], None], list[str]] = {
     rendered_in_turn: STYLES,
     a_log_is_replaced_before_the_lock: STYLES,
     the_name_looks_temporary: ["f.tmp", "f~"],
+    a_late_save_follows_a_slow_one: ["free", "taken"],
     open_lock_append: list(LOCKS),
     shared_locks: list(LOCKS),
 }
