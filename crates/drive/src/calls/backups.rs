@@ -52,7 +52,12 @@ impl Drive {
             self.queue.remove(obsolete);
         }
         let (file, node) = (self.new_file_id(), filling.node);
-        let put = Put::creation(to.clone(), filling, Some(SaveKind::Ordinary));
+        // A move back would have brought the newest version to its old name. A copy does not.
+        let is_back = (self.queue.index.names.before(&spot, turn))
+            .filter_map(|it| self.queue.ops[&it].taken())
+            .any(|it| it.version == from.version && it.at.spot() == spot);
+        let base = if is_back { Base::Refilled(from.version) } else { Base::Nothing };
+        let put = Put { base, ..Put::creation(to.clone(), filling, Some(SaveKind::Ordinary)) };
         let mut op = self.new_op(now, file, Action::Put(put));
         delay(&mut op, now);
         op.progress.base_as_backup = Some(Base::Nothing);
@@ -69,7 +74,10 @@ impl Drive {
             });
         }
         self.replace_version(&spot, from.version, op.id);
-        self.move_drafts(node, file, &to, Some((from.version, op.id)));
+        // An open file may have gone on to be a backup of the copy.
+        if self.drafts.of(node).all(|(_, draft)| draft.place.spot() == spot) {
+            self.move_drafts(node, file, &to, Some((from.version, op.id)));
+        }
         self.queue.insert(turn, op.into());
     }
 

@@ -190,3 +190,35 @@ fn c6_a_name_whose_copy_was_removed_can_be_filled_again() {
     b.sync();
     assert_eq!((b.peek("p/g"), hub.conflicts().len()), ("new".into(), 0));
 }
+
+#[test]
+fn r3_a_copy_that_goes_back_to_its_files_old_name_is_judged_there() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.disconnect();
+    b.write(&process(), "p/f", "bob");
+    a.rename(&editor, "p/f", "p/g").unwrap();
+    a.sync();
+    a.rename(&editor, "p/g", "p/f").unwrap();
+    a.write(&editor, "p/g", "ann");
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!([b.peek("p/f"), b.peek("p/g")], ["bob", "bob"]);
+}
+
+#[test]
+fn an_open_file_stays_at_its_backups_name_when_its_first_name_is_refilled() {
+    let (_hub, mut a, _b) = pair_with_file();
+    let (writer, editor) = (process(), process());
+    a.rename(&editor, "p/f", "p/g").unwrap();
+    a.write(&editor, "p/g", "v2");
+    let opened = a.open_empty(&writer, "p/g").unwrap();
+    a.put(&opened, "late");
+    a.rename(&editor, "p/g", "p/g.bak").unwrap();
+    a.write(&editor, "p/g", "new");
+    a.write(&editor, "p/f", "other");
+    a.close(&writer, &opened);
+    a.sync();
+    assert_eq!([a.peek("p/f"), a.peek("p/g"), a.peek("p/g.bak")], ["other", "new", "late"]);
+}

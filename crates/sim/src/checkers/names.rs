@@ -157,7 +157,10 @@ impl Names {
         let is_chosen = matches!(operation.change, Change::Resolve { .. });
         turns.iter().for_each(|turn| self.remember(machine, turn, is_chosen));
         if let Change::Put(put) = &operation.change {
-            turns.iter().for_each(|turn| self.note_followed(&put.at.name.key(), turn));
+            let name = put.at.name.key();
+            let elsewhere =
+                turns.iter().filter(|it| (it.folder, &it.name) != (put.at.folder, &name));
+            elsewhere.for_each(|turn| self.note_followed(&name, turn));
         }
         let choice = match &operation.change {
             Change::Resolve { current, seen, .. } => {

@@ -203,6 +203,7 @@ fn check_removed(record: &Record, step: &Step, turn: &Turn) -> Result<(), String
         require!(
             writings.is_empty()
                 || !writings.iter().all(|it| has_removed(lost, it))
+                || turn.before.as_ref().is_some_and(|it| it.bytes == *lost)
                 || step.shown.contains(latest),
             "the save of {own:?} removed {lost:?} unread, and its conflict leaves that out"
         );

@@ -76,8 +76,15 @@ pub fn check_own_save(
         return Ok(());
     };
     let own = record.saves[last.index].contents.borrow();
+    // Its next save at the path may be in a new folder, which the hub has merged with this one.
+    let is_next = |bytes: &Bytes| {
+        let path = &record.saves[last.index].at.path;
+        record.saves[last.index..].iter().any(|it| {
+            it.machine == machine && it.at.path == *path && it.contents.borrow().contains(bytes)
+        })
+    };
     require!(
-        shown.is_some_and(|it| own.contains(it) || last.remains.contains(it)),
+        shown.is_some_and(|it| is_next(it) || last.remains.contains(it)),
         "workstation {} shows {shown:?} at {name}, where its own {own:?} is queued",
         machine.0
     );

@@ -245,7 +245,9 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
 fn is_of_frame(change: &Change) -> bool {
     let at = match change {
         Change::Put(put) => &put.at,
-        Change::Clear(from) | Change::Move { from, .. } => &from.at,
+        Change::Clear(from)
+        | Change::Move { from, .. }
+        | Change::SetAttributes { of: from, .. } => &from.at,
         _ => return false,
     };
     at.name.to_string().contains(".exr")

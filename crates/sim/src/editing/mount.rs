@@ -366,7 +366,9 @@ impl Process {
             let shown = shown.and_then(|stat| self.shown(&stat));
             let save = self.note_flush(drive, file.opened.handle, shown.as_ref());
             self.peek(drive, now, &file.at);
-            (save, shown.map(|it| it.version))
+            // After an `fsync` that lost, the name shows a colleague's version.
+            let own = &self.run.machine.disk.borrow().drafts[&file.opened.draft];
+            (save, shown.filter(|it| it.bytes == *own).map(|it| it.version))
         })
     }
 

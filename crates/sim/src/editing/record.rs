@@ -129,7 +129,7 @@ pub struct Save {
     pub acknowledged: Option<Tick>,
     /// Another program had unlinked or replaced the open file, or died while writing to it.
     pub is_spoilt: bool,
-    /// It is a temporary file that has been removed or replaced since.
+    /// It is a temporary or an empty file that has been removed or replaced since.
     pub is_scrapped: bool,
 }
 

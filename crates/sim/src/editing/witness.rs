@@ -150,6 +150,17 @@ impl Process {
         Some(Shown { version: removal.version?, bytes })
     }
 
+    /// Renaming the file back then leaves both names as if nothing had happened.
+    fn was_just_renamed(&self, from: &Location, to: &Location) -> bool {
+        let record = self.world.record.borrow();
+        record.removals(self.run.machine.id, &from.name.key()).last().is_some_and(|it| {
+            it.folder == from.folder
+                && it.to == Some(to.name.key())
+                && it.name != to.name.key()
+                && self.world.now() - it.time < SLOWEST_REFILL
+        })
+    }
+
     /// The process begins to replace `present`, the last save at a name.
     fn begin(&self, drive: &Drive, at: &Location, present: Option<&Shown>) -> Writing {
         let mut record = self.world.record.borrow_mut();
@@ -177,14 +188,16 @@ impl Process {
             .just_removed(&record, at)
             .filter(|_| own.contents.is_none() && own.missed.is_none());
         let unread = present.or(removed.as_ref()).filter(is_unread).filter(|it| !is_rerendered(it));
-        // What it has read goes along when another program here renames the file.
+        // What it has read goes along when the file is renamed here, and its own rename is a save.
         let arrivals = record.removals.iter().filter(|it| {
             it.machine == self.run.machine.id
                 && it.to.as_ref() == Some(&at.name.key())
                 && own.contents.is_none()
         });
-        let carried =
-            arrivals.flat_map(|it| &it.shown).filter(|it| self.memory.borrow().has_had(it));
+        let carried = arrivals.flat_map(|removal| {
+            let is_own = removal.process == self.caller.process;
+            removal.shown.iter().filter(move |it| is_own || self.memory.borrow().has_had(it))
+        });
         let carried = carried.cloned().collect();
         Writing {
             unread: unread.map(|it| it.version),
@@ -311,7 +324,10 @@ impl Process {
         drop(drafts);
         if standing != Standing::InPlace {
             // What it knows is no longer certain, unless it wrote alone, and to no name at all.
-            if file.standing != Standing::Nameless || is_shared {
+            // A miss may have been only a step of this save.
+            let has_missed = self.memory.borrow().get(drive, &file.at).missed.is_some();
+            let was_renamed = file.writing.grounds.len() > 1;
+            if file.standing != Standing::Nameless || was_renamed || is_shared || has_missed {
                 self.memory.take();
             }
             self.run.note_remains(drive, file);
@@ -382,11 +398,12 @@ impl Process {
         let mut record = self.world.record.borrow_mut();
         self.run.key(drive, at).and_then(|key| record.last_saves.remove(&key));
         self.run.user.borrow_mut().set(drive, at, Knowledge::default());
-        if at.looks_temporary() {
-            let is_there =
-                |it: &&mut Save| it.machine == self.run.machine.id && it.at.is(drive, at);
-            record.saves.iter_mut().filter(is_there).for_each(|it| it.is_scrapped = true);
-        }
+        let is_scrap = |it: &&mut Save| {
+            it.machine == self.run.machine.id
+                && (at.looks_temporary() || it.contents.borrow().iter().all(Vec::is_empty))
+                && it.at.is(drive, at)
+        };
+        record.saves.iter_mut().filter(is_scrap).for_each(|it| it.is_scrapped = true);
         let mut files = self.run.open_files.borrow_mut();
         let files = files.iter_mut().filter(|(_, file)| {
             file.standing != Standing::Nameless
@@ -459,7 +476,11 @@ impl Process {
         arrived: Option<&Shown>,
         motive: &Motive,
     ) -> (usize, Option<usize>) {
+        let is_undoing = self.was_just_renamed(to, from);
         let removal = self.note_removal(drive, from, moved, Some(to));
+        if is_undoing && self.memory.borrow().get(drive, from).contents.is_some() {
+            self.note_miss(drive, from);
+        }
         if from.is(drive, to) {
             let mut record = self.world.record.borrow_mut();
             let last = self.run.key(drive, to).and_then(|key| record.last_saves.get_mut(&key));
