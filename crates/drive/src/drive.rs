@@ -139,9 +139,9 @@ impl Drive {
             drive.queue.uploads.hold(&mark.saved.content);
         }
         let queued = drive.queue.ops.values().filter_map(|op| Some(op.filling()?.2.node));
-        for node in Vec::from_iter(queued.chain(drive.drafts.all.values().map(|it| it.node))) {
-            drive.keep_apart(node);
-        }
+        let in_use = Vec::from_iter(queued.chain(drive.drafts.all.values().map(|it| it.node)));
+        in_use.iter().for_each(|node| drive.nodes.note_in_use(*node));
+        in_use.into_iter().for_each(|node| drive.keep_apart(node));
         if drive.own_reservations().next().is_some() {
             drive.next_warning_check = Some(Duration::ZERO);
         }

@@ -71,6 +71,8 @@ impl Drive {
                 (Some((base @ Base::Unread(_), None)), Some(Departure::File { .. })) => {
                     (base, None)
                 }
+                // Having finished with a file in a former folder says nothing of the one removed here.
+                (Some((Base::Nothing, Some(_))), Some(left)) => (left.base(now), None),
                 (Some((base, replaced)), _) => {
                     base.version().map_or((base, None), |it| (Base::Refilled(it), replaced))
                 }

@@ -49,6 +49,13 @@ impl Nodes {
             .for_each(|file| self.settle(file));
     }
 
+    /// A queued change or a draft has brought `node` from the last run, so it must not be made again.
+    pub fn note_in_use(&mut self, node: NodeId) {
+        if is_spare(node) {
+            self.spares_made = self.spares_made.max(node.0 - FIRST_SPARE + 1);
+        }
+    }
+
     pub fn merge(&mut self, from: FileId, into: FileId) {
         self.merged.insert(self.node(from), into);
     }
@@ -130,6 +137,16 @@ mod tests {
     #[test]
     fn every_file_keeps_a_node_that_shows_no_other() {
         explore(&mut Vec::new(), 4);
+    }
+
+    #[test]
+    fn a_spare_from_the_last_run_is_not_made_again() {
+        let ([kept, scratch, target, _], old) = (files(), NodeId(FIRST_SPARE));
+        let mut nodes = Nodes::default();
+        nodes.note_in_use(old);
+        nodes.bind(old, kept);
+        nodes.bind(scratch.into(), target);
+        assert_eq!(nodes.file(nodes.node(kept)), Some(kept));
     }
 
     #[test]

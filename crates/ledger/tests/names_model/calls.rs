@@ -280,7 +280,12 @@ impl Caller<'_> {
         self.fill_label(to);
         for at in Spot::within(folder) {
             let [old, new] = [from, to].map(|label| Path { label, name: at.name });
-            let Some(seen) = self.content(at) else { continue };
+            let Some(seen) = self.content(at) else {
+                // A miss goes along with its folder.
+                let ties = &mut self.witness().ties;
+                ties[new] = ties[new].or(ties[old].filter(|it| *it == Tie::Missed));
+                continue;
+            };
             if let Some((base, former)) = self.workstation().bases.in_former_folder(new, at) {
                 self.queue(Op::Succeed { at, former, base: base.id() }, None);
             }

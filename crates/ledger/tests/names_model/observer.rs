@@ -4,7 +4,7 @@
 use crate::hub::Hub;
 use crate::terms::{
     Bug, ByPath, BySpot, Folder, Id, IdSet, Label, MAX_IDS, MAX_NAMES, MAX_WORKSTATIONS, Op, Path,
-    Spot, Version,
+    Put, Spot, Version,
 };
 use crate::workstation::{Queued, Workstation};
 
@@ -161,6 +161,11 @@ impl Observer {
         };
         match (op, expectation) {
             (Op::Put(put), Some(it)) if is_back(put.at, it.seen) => Ok(()),
+            (Op::Put(Put { at, base: Some(base), .. }), _)
+                if self.placed[before.site(at)].contains(base) =>
+            {
+                Ok(())
+            }
             (Op::Put(put), Some(it))
                 if it.removed_unread.meets(self.taken[machine][before.site(put.at)]) =>
             {
