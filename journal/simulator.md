@@ -271,7 +271,7 @@ that has made its placeholder now joins the conflict, like a program that alread
 ## The last ten seeds
 
 About one seed in 20,000 still failed. Five of the ten known ones were the rules' faults, and longer runs found more. Each
-has a test of the rules, which was seen to fail without its fix.
+but the last has a test, which was seen to fail without its fix.
 
 | Seed | Fault | Rule now |
 |---|---|---|
@@ -282,6 +282,10 @@ has a test of the rules, which was seen to fail without its fix.
 | `crowded` 508260 | **Two names showed one node.** A node that left one file fell back to the file whose id it is | Every node that is released is kept apart again |
 | `crowded` 517260 | A move decided after a restart was lost at a hub's restore, if its file had been saved since | It takes its content from the save that it moved |
 | `crowded` 19835 | Taking back a placeholder's removal reset the name's bases, so an outdated save passed for a new file | That removal changes no base, and nor does taking it back |
+| `crowded` 2021138 | **A save went to the wrong file.** Refilling a moved file's first name pulled its open draft back from a backup, onto a newer save | Only drafts that are still at the copy's name go with it |
+| `crowded` 2054999 | **Two names showed one node.** A queued change brought a spare node from the last run, which was then made again | Spares count on from those in use |
+| `crowded` 2006457 | A move back to a file's old name became a copy, which put old content there unchecked | That copy has the moved version as its base |
+| `editing` 2040049 | A base in a former folder hid the version that had just been removed, so its author was not told | What was removed at the name comes first |
 
 | Change to a checker | Why | Stricter, or not |
 |---|---|---|
@@ -293,3 +297,14 @@ has a test of the rules, which was seen to fail without its fix.
 | A process that renames a file that has never been saved carries no base with it (22093) | It is not the file that it read, and C22 is about that file | Looser by that; its user's base still counts |
 | A process with no base at a name may replace what it had read or saved, if a local program moved that there (58261) | Bases go along with a rename | Looser by that |
 | An unlink and a creation are no save if the folder was deleted and made again in between (`editing` 54668) | C8 goes by the version present, and the hub had merely merged the two folders | Looser by that |
+| A held change of a frame's attributes excuses a marker, as a held save does (75917) | The frame waits behind it, and S13 does not wait for held saves | Looser by that |
+| A `close` is noted under a version only if the name shows its bytes (89286) | After an `fsync` that lost, a marker was made to wait for a colleague's version | The same |
+| A process that renames a file straight back has a miss at the name that it only visited (76045) | The drive takes both renames back | Looser only for its own workstation's saves |
+| A process may replace what it has itself renamed to a name (74265) | A rename over a file is a save there | Looser by that |
+| A save at a name is not taken to follow a file of that name in another folder (65914), and a joined save removes nothing (2034246) | `check_removed` demanded the wrong content | The same |
+| A name may show its machine's next save at that path (91268) | The folder had been made again, and merged | Looser by that |
+| An empty file is not owed once a program there has removed it, or if the machine crashed before its release (2014634, 2058601) | The first holds no work, and the second is a stated limit | Looser, but any empty version anywhere used to satisfy this check |
+
+The model's long bounds needed three corrections to its observer, and none to its rules: a conflict can be at the name that a save
+followed a rename to, a miss goes along with its folder, and a removal is a plain deletion if the base is then moved to the name.
+With the hub's memory of removals switched off, `check_removed` fails 4 of 2,000 seeds.

@@ -82,6 +82,18 @@ impl Run {
         let drive = self.drive.borrow();
         self.open_files.borrow().values().for_each(|file| self.note_remains(&drive, file));
         let record = &mut *self.world.record.borrow_mut();
+        // An empty file is saved only at the release, which follows `close`.
+        if self.machine.disk.borrow().drafts.values().any(Vec::is_empty) {
+            let is_empty = |it: &&mut Save| {
+                it.machine == self.machine.id && it.contents.borrow().iter().all(Vec::is_empty)
+            };
+            record
+                .saves
+                .iter_mut()
+                .rfind(is_empty)
+                .into_iter()
+                .for_each(|it| it.is_scrapped = true);
+        }
         let is_acknowledged = |last: &LastSave| record.saves[last.index].acknowledged.is_some();
         record.last_saves.retain(|key, last| key.0 != self.machine.id || is_acknowledged(last));
     }
