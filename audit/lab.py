@@ -52,7 +52,7 @@ class Lab:
     def admin(self, hub: str, *arguments: str) -> Json:
         nodes = json.loads((self.folder / "lab.json").read_text())["nodes"]
         netns = next(node["netns"] for node in nodes if node["name"] == hub)
-        inside = ["nsenter", f"--net=/run/netns/{netns}"]
+        inside = ["nsenter", f"--net=/run/netns/{netns}"] if netns else []
         answer = rushes("admin", *arguments, "--data", self.data(hub), "--json", under=inside)
         return dict(json.loads(answer))
 
