@@ -4,6 +4,7 @@
 //! answers, as then only the store is away, or if its process was reading that file or sequence when
 //! the silence fell. Any other fails at once, and so does every read once the outage is 30 s old.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,6 +27,8 @@ const HUB_NOTICE_TIME: Duration = Duration::from_secs(2);
 /// A peer with the block may come back before the store does.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(10);
+/// Spells are over a second apart, so these outlast any outage that is waited for.
+const MAX_SPELLS: usize = 32;
 /// About a thousand streams. An open file keeps its own whatever happens here.
 const REMEMBERED_BYTES: usize = 256 << 10;
 
@@ -34,14 +37,12 @@ pub type HubAnswers = Box<dyn Fn() -> bool + Send + Sync>;
 
 /// One process's reading of one file, or of one sequence.
 #[derive(Default)]
-pub(crate) struct Stream(Mutex<Served>);
+pub(crate) struct Stream(Mutex<Spells>);
 
-/// When a stream's reads were last answered.
-#[derive(Clone, Copy, Default)]
-struct Served {
-    last: Option<Instant>,
-    last_before_outage: Option<Instant>,
-}
+/// When a stream was reading, latest last. The start of an outage is known only afterwards, and
+/// moves when a second fault follows the first.
+#[derive(Clone, Default)]
+struct Spells(VecDeque<Range<Instant>>);
 
 #[derive(PartialEq, Eq, Hash)]
 enum Subject {
@@ -89,8 +90,7 @@ impl Stream {
                 Err(error @ ReadError::Fetch(FetchError { cause: Cause::Offline, .. })) => error,
                 Err(error) => return Err(error),
                 Ok(value) => {
-                    let outage_at = blocks.swarm.outage_noticed_at();
-                    self.0.lock().handle_served(began, Instant::now(), outage_at);
+                    self.0.lock().handle_served(began, Instant::now());
                     return Ok(value);
                 }
             };
@@ -113,24 +113,24 @@ impl Stream {
     }
 }
 
-impl Served {
-    fn handle_served(&mut self, began: Instant, now: Instant, outage_at: Option<Instant>) {
-        if let Some(outage_at) = outage_at {
-            self.handle_waiting(began, outage_at);
-        }
-        self.last_before_outage = outage_at.and_then(|outage_at| self.last_before(outage_at));
-        self.last = Some(now);
+impl Spells {
+    /// A process is reading for as long as it waits, but a short wait may have begun after a cut.
+    fn handle_served(&mut self, began: Instant, now: Instant) {
+        self.add(now.min(began + NOTICE_TIME)..now);
     }
 
-    /// A process is reading for as long as it waits, so its later reads belong to the stream too.
-    fn handle_waiting(&mut self, began: Instant, outage_at: Instant) {
-        if began + NOTICE_TIME < outage_at {
-            self.last_before_outage = Some(outage_at);
+    fn add(&mut self, mut spell: Range<Instant>) {
+        while let Some(last) = self.0.pop_back_if(|last| last.end + MAX_PAUSE >= spell.start) {
+            spell = spell.start.min(last.start)..spell.end.max(last.end);
         }
+        if self.0.len() == MAX_SPELLS {
+            self.0.pop_front();
+        }
+        self.0.push_back(spell);
     }
 
-    fn last_before(&self, outage_at: Instant) -> Option<Instant> {
-        self.last.filter(|last| *last < outage_at).max(self.last_before_outage)
+    fn last_before(&self, moment: Instant) -> Option<Instant> {
+        self.0.iter().rfind(|spell| spell.start < moment).map(|spell| spell.end.min(moment))
     }
 }
 
@@ -144,11 +144,12 @@ struct Wait {
 }
 
 impl Wait {
-    fn may_go_on(&self, now: Instant, served: &mut Served, hub_answers: bool) -> bool {
-        served.handle_waiting(self.began, self.outage_at);
-        // The uplink was still up when this read began, whatever happens to it next.
+    fn may_go_on(&self, now: Instant, spells: &mut Spells, hub_answers: bool) -> bool {
         if hub_answers && self.began + HUB_NOTICE_TIME < now {
-            served.last_before_outage = Some(self.outage_at);
+            // The uplink was still up when this read began, whatever happens to it next.
+            spells.add(self.outage_at - REVIEW_INTERVAL..now);
+        } else if self.began + NOTICE_TIME < self.outage_at {
+            spells.add(self.began + NOTICE_TIME..now);
         }
         let is_recent = |last: Instant| {
             let stalled = self
@@ -158,7 +159,7 @@ impl Wait {
                 .saturating_duration_since(self.stall.start.max(last));
             last + stalled + MAX_PAUSE + NOTICE_TIME >= self.outage_at
         };
-        let was_streaming = served.last_before(self.outage_at).is_some_and(is_recent);
+        let was_streaming = spells.last_before(self.outage_at).is_some_and(is_recent);
         // The read's own limit is for a store that keeps coming and going.
         let deadline = self.outage_at.min(self.began + NOTICE_TIME) + PATIENCE;
         (hub_answers || was_streaming) && now < deadline
@@ -173,9 +174,9 @@ mod tests {
     fn waits(served_at: &[u32], began: u32, now: u32, hub_answers: bool) -> bool {
         let start = Instant::now();
         let at = |tenths: u32| start + Duration::from_millis(100) * tenths;
-        let mut served = Served::default();
+        let mut served = Spells::default();
         for &tenths in served_at {
-            served.handle_served(at(tenths), at(tenths), (tenths >= 100).then(|| at(100)));
+            served.handle_served(at(tenths), at(tenths));
         }
         Wait { began: at(began), outage_at: at(100), stall: at(10)..at(40) }.may_go_on(
             at(now),
@@ -195,17 +196,23 @@ mod tests {
     }
 
     #[test]
+    fn a_stream_that_played_on_from_peers_waits_when_they_go_too() {
+        let steadily = Vec::from_iter((50..=130).step_by(2));
+        assert!(waits(&steadily, 131, 140, false), "the outage was dated back to among its reads");
+    }
+
+    #[test]
     fn a_long_wait_counts_as_reading() {
         let start = Instant::now();
         let at = |seconds: u64| start + Duration::from_secs(seconds);
         let wait = |began| Wait { began: at(began), outage_at: at(10), stall: start..start };
 
-        let mut served = Served::default();
-        served.handle_served(at(1), at(1), None);
-        served.handle_served(at(1), at(11), Some(at(10)));
+        let mut served = Spells::default();
+        served.handle_served(at(1), at(1));
+        served.handle_served(at(1), at(11));
         assert!(wait(11).may_go_on(at(11), &mut served, false), "a peer ended its last wait");
 
-        let mut served = Served::default();
+        let mut served = Spells::default();
         assert!(wait(12).may_go_on(at(13), &mut served, true));
         assert!(!wait(12).may_go_on(at(13), &mut served.clone(), false), "it began after the cut");
         assert!(wait(12).may_go_on(at(15), &mut served, true));
