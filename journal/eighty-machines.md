@@ -36,7 +36,7 @@ five seconds, and one whose first frame is large and late is never seen to rest.
 
 ## Who should wait when it does not fit
 
-`8cbe9d0` has far fewer late frames in the overloaded room, and slower scrubs. It served everybody who waited alike,
+`8cbe9d0` had far fewer late frames in an overloaded room than `0df19b3`, and slower scrubs. It served everybody who waited alike,
 and a scrub to a 30 MB frame needs much more than a player does. The model shows one curve, with no free point. For seed 14:
 
 | Players' share while scrubs wait | Late frames | Scrub p99, s | First frame p99, s |
@@ -48,7 +48,10 @@ and a scrub to a 30 MB frame needs much more than a player does. The model shows
 | All that they ask | 0 | 4.5 | 4.4 |
 
 The store gives players a sixteenth, and half once what is due now is 64 MiB ahead. Players first, from that point on,
-looks better than half: it would end the late frames for two more seconds of scrub. It was not built.
+looks better than half in the model: it would end the late frames for two more seconds of scrub. It was not built.
+
+The real store did not land on the model's "half". At `7e25f98`, with twelve of 240 lost, seed 14 had 232 late frames and a scrub p99 of
+5.3 s, which is about where `8cbe9d0` stands. A guess is that loaders take whatever players leave of their half.
 
 ## Readers who start at different frames
 
@@ -58,7 +61,8 @@ seconds, and then each reader needed everything over the LAN.
 
 Gleaning now starts once a stream has waited 0.3 s, and takes a sequence's first frame for the start of play, as
 read-ahead already did. At 850 MiB the slowest reader went from 1.58 and 1.77 floors to 1.13, and the median took 1.05.
-The last reader's port had been half idle, so the pause between sweeps now counts from a sweep's start.
+The last reader's port had been half idle, so the pause between sweeps now counts from a sweep's start. That
+machine later proved to have a bad network, so the change may have mended nothing. Without it the slowest took 1.10.
 
 The price is that somebody who waits for one cold frame may be sent others from the office that they never read. That
 costs the LAN and the cache, and ends with the wait. What is left is the program reading its own cache after the last
@@ -75,3 +79,15 @@ office worse ([nearness.md](nearness.md#losing-machines-in-a-large-office)).
 
 Runs with no fault also had gaps of 0.47 and 0.66 s, in which single healthy sources took most of a second over a block.
 A stall of the virtual machine or of its disk would do that. It was not traced.
+
+**One stall is unexplained.** At `7e25f98`, in the first crowd after 160 machines had joined, and with twelve lost, all 76 readers
+waited 6.8 to 7.1 s once. Their bytes were right. That run had no log of searches, and the next such crowd had 0.79 s. The mixed room
+that came between them had a wait of 9.9 s, which may be the same thing. The figures allow one block that was stuck,
+for instance between two keepers that rank each other differently, whose asks are repeated after 2 s and then 4 s. That is a
+guess. To trace it, repeat the run with `RUSHES_LOG=rushes_swarm::find=debug`.
+
+## A straggler that was not ours
+
+In five crowds of ten, one machine finished 2 to 8 s after the rest. It had no long gap, and its processor was as fast as any.
+With every machine sending at once, a plain stream to it got 57 MB/s, against 109 to 259 for the others. It was replaced and the
+runs were repeated; both series are in the figures. Time every port before a series.

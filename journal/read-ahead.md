@@ -47,7 +47,7 @@ Readers who start at different frames each pull a part, and then all need each o
 
 These runs do not separate them. Gleaning was kept on principle: a wrong guess costs only the LAN, where pulling
 as one could cost the uplink gigabytes that nobody reads. What it can save is the last pass over the LAN, a tenth of
-the floor at most. Whether it lengthens the longest wait needs a quiet machine.
+the floor on these ports, and [far more on slower ones](eighty-machines.md#readers-who-start-at-different-frames). Whether it lengthens the longest wait needs a quiet machine.
 
 ## What went wrong
 
