@@ -62,7 +62,7 @@ seconds, and then each reader needed everything over the LAN.
 Gleaning now starts once a stream has waited 0.3 s, and takes a sequence's first frame for the start of play, as
 read-ahead already did. At 850 MiB the slowest reader went from 1.58 and 1.77 floors to 1.13, and the median took 1.05.
 The last reader's port had been half idle, so the pause between sweeps now counts from a sweep's start. That
-machine later proved to have a bad network, so the change may have mended nothing. Without it the slowest took 1.10.
+machine later proved to have a bad network, so the change may have mended nothing. Leaving it out, 1.58 and 1.13 become 1.37 and 1.11.
 
 The price is that somebody who waits for one cold frame may be sent others from the office that they never read. That
 costs the LAN and the cache, and ends with the wait. What is left is the program reading its own cache after the last
