@@ -52,3 +52,15 @@ peers in front of every cold block, and of every frame in a header scan.
 
 One case remains: a machine that passes over a slow keeper cannot wait for that keeper's pull, since it could
 not get the bytes out of it. What was already on the uplink is pulled twice.
+
+## When one fault follows another
+
+A stream first remembered two times: its last answered read, and its last before the outage. That was wrong twice.
+
+- The independent check cut the stores, and then the uplink. A read that had waited for seconds was answered by a peer, and
+  the next one failed, because waiting had not counted as reading. It was mended with one more assignment.
+- Chaos then cut the stores, and five seconds later a reader's cable. Losing the office dates the outage anew, to a moment
+  0.7 s in the past. The stream had been playing from its peers, so neither of its two times lay just before that moment.
+
+Both came from summing up the past against a date that was not yet known. A stream now keeps its last 32 spells of
+reading, and is asked about whichever moment turns out to matter.

@@ -38,7 +38,7 @@ uses another store *because* it cannot reach the first. Having readers tell ever
 case, and writing wants to the bucket is polling.
 
 So each store follows each other one, and hears within 25 ms what it stored and what it needs. That also
-keeps the spare's memory of present blocks warm, and lets both remember what is absent.
+keeps the spare's memory of present blocks warm, and lets both [remember what is absent](the-bucket.md).
 News is trusted because it comes from a store; the same word from a workstation could have earned a false
 receipt.
 

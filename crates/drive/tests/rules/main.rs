@@ -4,6 +4,7 @@ mod backups;
 mod bases;
 mod bystanders;
 mod conflicts;
+mod late_saves;
 mod locks;
 mod names;
 mod offline;
