@@ -281,9 +281,10 @@ impl Caller<'_> {
         for at in Spot::within(folder) {
             let [old, new] = [from, to].map(|label| Path { label, name: at.name });
             let Some(seen) = self.content(at) else {
-                // A miss goes along with its folder.
+                // A miss goes along with its folder, unless it was the folder that was missing.
+                let was_within = !self.bases().missed_labels[usize::from(from)];
                 let ties = &mut self.witness().ties;
-                ties[new] = ties[new].or(ties[old].filter(|it| *it == Tie::Missed));
+                ties[new] = ties[new].or(ties[old].filter(|it| *it == Tie::Missed && was_within));
                 continue;
             };
             if let Some((base, former)) = self.workstation().bases.in_former_folder(new, at) {
