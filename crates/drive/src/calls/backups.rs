@@ -55,7 +55,8 @@ impl Drive {
         // A move back would have brought the newest version to its old name. A copy does not.
         let is_back = (self.queue.index.names.before(&spot, turn))
             .filter_map(|it| self.queue.ops[&it].taken())
-            .any(|it| it.version == from.version && it.at.spot() == spot);
+            .rfind(|it| it.at.spot() == spot)
+            .is_some_and(|it| it.version == from.version);
         let base = if is_back { Base::Refilled(from.version) } else { Base::Nothing };
         let put = Put { base, ..Put::creation(to.clone(), filling, Some(SaveKind::Ordinary)) };
         let mut op = self.new_op(now, file, Action::Put(put));

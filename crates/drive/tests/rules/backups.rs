@@ -222,3 +222,20 @@ fn an_open_file_stays_at_its_backups_name_when_its_first_name_is_refilled() {
     a.sync();
     assert_eq!([a.peek("p/f"), a.peek("p/g"), a.peek("p/g.bak")], ["other", "new", "late"]);
 }
+
+#[test]
+fn c6_a_copy_can_go_back_to_a_name_that_another_file_has_had_since() {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.disconnect();
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    a.sync();
+    a.write(&process(), "p/f", "between");
+    a.unlink("p/f").unwrap();
+    a.sync();
+    a.rename(&process(), "p/g", "p/f").unwrap();
+    a.write(&process(), "p/g", "ann");
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!([b.peek("p/f"), b.peek("p/g")], ["v1", "ann"]);
+    assert_eq!(hub.conflicts().len(), 0);
+}
