@@ -192,8 +192,11 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn put_over(&mut self, op: &Op, old: &Stored, base: Base, item: Version) -> Verdict {
         let (entry, mut stored) = (&old.entry, old.clone());
         let is_outdated = base.version() != Some(entry.made_by);
+        // Its workstation has shown it in place of its own last one, and may go on to remove it.
+        let is_over_own = entry.purpose == Purpose::Placeholder
+            && entry.author.machine == op.caller.author.machine;
         if item.purpose == Purpose::Placeholder
-            && (is_outdated || entry.is_conflicted())
+            && ((is_outdated && !is_over_own) || entry.is_conflicted())
             && entry.has_version()
             && !op.is_late
         {

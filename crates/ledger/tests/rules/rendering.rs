@@ -83,6 +83,18 @@ fn c21_removing_a_placeholder_leaves_the_frame_that_filled_it() {
 }
 
 #[test]
+fn c21_a_workstation_can_remove_a_placeholder_that_it_made_twice() {
+    let mut studio = Studio::new();
+    let put = placeholder(&mut studio);
+    let first = studio.commit(A, put);
+    let version = hold_place(&mut studio, A, 1).base.version().unwrap();
+    assert_eq!(
+        studio.attempt(A, Change::Clear(Seen { version, ..seen(&first) })),
+        Ok(Verdict::Committed { file: first.id })
+    );
+}
+
+#[test]
 fn c21_a_placeholder_does_not_hide_a_version_that_a_save_has_missed() {
     let (mut studio, v1) = with_file();
     let v2 = studio.commit(B, save_of(&v1, 2));
