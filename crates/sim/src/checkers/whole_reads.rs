@@ -101,16 +101,25 @@ pub fn note_superseded(record: &mut Record, step: &Step) {
     });
 }
 
+pub fn note_cleared(record: &mut Record, step: &Step) {
+    let turns = step.turns.iter().filter(|it| it.after.as_ref().is_none_or(|it| it.is_placeholder));
+    record.cleared.extend(turns.filter_map(|it| Some((it.name.clone(), it.before.as_ref()?.op))));
+}
+
 /// Content is never replaced by the empty or half-written start of a save.
 pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
     for turn in step.turns.iter().filter(|_| step.choice.is_none()) {
         let (Some(old), Some(new)) = (&turn.before, &turn.after) else { continue };
         let writings = record.writings(step.machine, &new.bytes, &turn.name);
+        // What was written at a name with no content is saved, though a restore of the hub has
+        // brought back what had been removed from there.
+        let was_cleared =
+            !new.bytes.is_empty() && record.cleared.contains(&(turn.name.clone(), old.op));
         require!(
             old.bytes.is_empty()
                 || writings.is_empty()
                 || old.bytes == new.bytes
-                || !writings.iter().all(|it| it.is_partial),
+                || writings.iter().any(|it| !it.is_partial || (it.is_over_empty && was_cleared)),
             "{step}, at {}: {:?} became {:?} in the middle of a save",
             turn.label,
             old.bytes,

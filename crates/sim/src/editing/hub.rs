@@ -257,6 +257,7 @@ fn judge(world: &World, hub: &mut Hub, step: &Step) {
     let mut record = world.record.borrow_mut();
     record.decided.insert(step.op);
     whole_reads::note_superseded(&mut record, step);
+    whole_reads::note_cleared(&mut record, step);
     world.check(Promise::OneOrder, one_order::check_step(&record, step));
     world.check(Promise::OneOrder, hub.notices.check_step(&record, step));
     world.check(Promise::WholeReads, whole_reads::check_step(&record, step));

@@ -94,6 +94,8 @@ pub struct Writing {
     pub extends: Vec<Bytes>,
     /// It was half way through replacing the file.
     pub is_partial: bool,
+    /// The name showed an empty file when it began.
+    pub is_over_empty: bool,
     /// The version that it may replace with no conflict, where that is certain.
     pub entitled: Option<OpId>,
     /// The version that it began to replace, if nobody here had read or written that.
@@ -164,6 +166,8 @@ pub struct Record {
     pub markers: BTreeMap<OpId, Vec<OpId>>,
     /// Operations that the hub has given a verdict on, before a restore too.
     pub decided: BTreeSet<OpId>,
+    /// Versions that the hub has taken from a name and left it no content, before a restore too.
+    pub cleared: BTreeSet<(NameKey, OpId)>,
     /// Reservations that their holder has asked to give back, which makes open files ordinary.
     pub released: BTreeSet<Grant>,
     /// What each path that only one program touches may hold now. `None` is no file.

@@ -217,6 +217,7 @@ impl Process {
             grounds: vec![Grounds { own, users, users_miss, carried, at: record.tick() }],
             extends: Vec::new(),
             is_partial: false,
+            is_over_empty: present.is_some_and(|it| it.bytes.is_empty()),
             entitled,
             reservation: None,
         }
@@ -255,6 +256,7 @@ impl Process {
         let record = self.world.record.borrow();
         let is_just_emptied = record
             .removals(self.run.machine.id, &at.name.key())
+            .filter(|it| at.is(drive, &Location { folder: it.folder, ..at.clone() }))
             .last()
             .is_some_and(|it| it.version.is_some() && self.world.now() - it.time < PROMPT_REFILL);
         drop(record);
