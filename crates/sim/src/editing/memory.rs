@@ -10,6 +10,8 @@ pub struct Memory {
     names: Vec<(Location, Knowledge)>,
     /// All that it has ever known, anywhere.
     had: Vec<Contents>,
+    /// What it has read or saved at a name, and may or may not still have as its base there.
+    uncertain: Vec<(Location, Contents)>,
 }
 
 impl Memory {
@@ -20,8 +22,24 @@ impl Memory {
 
     pub fn set(&mut self, drive: &Drive, at: &Location, known: Knowledge) {
         self.names.retain(|(other, _)| !other.is(drive, at));
+        self.uncertain.retain(|(other, _)| !other.is(drive, at));
         self.had.extend(known.contents.clone());
         self.names.push((at.clone(), known));
+    }
+
+    pub fn doubt_all(&mut self) {
+        self.had.clear();
+        let known = self.names.drain(..).filter_map(|(at, known)| Some((at, known.contents?)));
+        self.uncertain.extend(known);
+    }
+
+    pub fn add_uncertain(&mut self, at: &Location, contents: &Contents) {
+        self.uncertain.push((at.clone(), contents.clone()));
+    }
+
+    pub fn uncertain(&self, drive: &Drive, at: &Location) -> Vec<Bytes> {
+        let there = self.uncertain.iter().filter(|(other, _)| other.is(drive, at));
+        there.flat_map(|(_, contents)| contents.borrow().clone()).collect()
     }
 
     pub fn has_had(&self, bytes: &Bytes) -> bool {

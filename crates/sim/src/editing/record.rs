@@ -80,6 +80,7 @@ pub struct Grounds {
     /// Set if its user has since found the name empty.
     pub users_miss: Option<Tick>,
     /// If it knows nothing there: what it had under other names, and programs here have moved there.
+    /// Also what it or its user may have last read or saved there, where that is uncertain.
     pub carried: Vec<Bytes>,
     pub at: Tick,
 }
@@ -88,7 +89,7 @@ pub struct Grounds {
 #[derive(Clone, Debug)]
 pub struct Writing {
     pub name: NameKey,
-    /// Several, if another program renamed the file while it was open.
+    /// Several, if another program renamed or truncated the file while it was open.
     pub grounds: Vec<Grounds>,
     /// What its draft had held before.
     pub extends: Vec<Bytes>,

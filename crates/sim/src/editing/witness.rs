@@ -45,6 +45,8 @@ pub struct Draft {
     stages: Vec<Bytes>,
     saves: Vec<Contents>,
     pub openers: u32,
+    /// What the last program to truncate it knew. Others who have it open only add to that one's save.
+    truncated_on: Option<Grounds>,
     /// The last program to write to it was killed.
     is_cut_short: bool,
 }
@@ -188,6 +190,7 @@ impl Process {
         };
         let user = Some(self.run.user.borrow().get(drive, at)).filter(|_| !is_rerender);
         let Knowledge { contents: users, missed, .. } = user.unwrap_or_default();
+        let uncertain = [&self.memory, &self.run.user].map(|it| it.borrow().uncertain(drive, at));
         let users_miss = missed.filter(|at| !record.has_clock_jumped(self.run.machine.id, *at));
         self.run.user.borrow_mut().set(drive, at, Knowledge::default());
         let is_unread =
@@ -210,7 +213,7 @@ impl Process {
             let is_own = removal.process == self.caller.process;
             removal.shown.iter().filter(move |it| is_own || self.memory.borrow().has_had(it))
         });
-        let carried = carried.cloned().collect();
+        let carried = carried.cloned().chain(uncertain.concat()).collect();
         Writing {
             unread: unread.map(|it| it.version),
             name: at.name.key(),
@@ -252,7 +255,13 @@ impl Process {
             it.holder.machine == self.run.machine.id && scopes.contains(&Some(it.scope))
         });
         writing.reservation = held.map(grant).max();
-        self.run.drafts.borrow_mut().entry(draft).or_default().openers += 1;
+        let mut drafts = self.run.drafts.borrow_mut();
+        let shared = drafts.entry(draft).or_default();
+        shared.openers += 1;
+        if flags.truncate {
+            shared.truncated_on = Some(writing.grounds[0].clone()).filter(|_| shared.openers > 1);
+        }
+        drop(drafts);
         let record = self.world.record.borrow();
         let is_just_emptied = record
             .removals(self.run.machine.id, &at.name.key())
@@ -286,7 +295,10 @@ impl Process {
         let (machine, mut drafts) = (self.run.machine.id, self.run.drafts.borrow_mut());
         let bytes = self.run.machine.disk.borrow().drafts[&file.draft].clone();
         let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
+        let since_opened =
+            draft.truncated_on.iter().filter(|it| it.at > file.writing.grounds[0].at);
         let writing = Writing {
+            grounds: file.writing.grounds.iter().chain(since_opened).cloned().collect(),
             extends: draft.stages.clone(),
             is_partial: !is_complete && file.is_replacing,
             entitled: file.writing.entitled.filter(|_| draft.openers == 1),
@@ -342,7 +354,11 @@ impl Process {
             let has_missed = self.memory.borrow().get(drive, &file.at).missed.is_some();
             let was_renamed = file.writing.grounds.len() > 1;
             if file.standing != Standing::Nameless || was_renamed || is_shared || has_missed {
-                self.memory.take();
+                self.memory.borrow_mut().doubt_all();
+            }
+            if standing == Standing::Renamed {
+                self.memory.borrow_mut().add_uncertain(&file.at, &contents);
+                self.run.user.borrow_mut().add_uncertain(&file.at, &contents);
             }
             self.run.note_remains(drive, file);
         }
