@@ -104,3 +104,27 @@ fn a_late_verdict_does_not_take_a_node_back_from_another_name() {
     a.sync();
     assert_eq!([a.peek("p/f"), a.peek("p/g")], ["new", "v3"]);
 }
+
+#[test]
+fn c22_a_save_into_a_shared_draft_does_not_borrow_the_other_writers_base() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (backup, first, second) = (hub.0.borrow().log.clone(), process(), process());
+    b.write(&process(), "p/f", "v2");
+    sync(&mut b, &mut a);
+    a.read(&first, "p/f");
+    hub.0.borrow_mut().log = backup;
+    a.connect();
+    a.sync();
+    assert_eq!(a.read(&second, "p/f"), "v1");
+    let slow = a.open_empty(&first, "p/f").unwrap();
+    let quick = a.open_empty(&second, "p/f").unwrap();
+    assert_eq!(slow.draft, quick.draft);
+    b.connect();
+    b.sync();
+    a.put(&quick, "from v1");
+    a.close(&second, &quick);
+    a.close(&first, &slow);
+    sync(&mut a, &mut b);
+    assert_eq!([a.peek("p/f"), b.peek("p/f")], ["v2", "v2"]);
+    assert_eq!(a.sides("p"), ["from v1"]);
+}
