@@ -102,8 +102,13 @@ pub fn note_superseded(record: &mut Record, step: &Step) {
 }
 
 pub fn note_cleared(record: &mut Record, step: &Step) {
-    let turns = step.turns.iter().filter(|it| it.after.as_ref().is_none_or(|it| it.is_placeholder));
+    let turns = step.turns.iter().filter(|it| it.after.iter().all(|new| new.bytes.is_empty()));
     record.cleared.extend(turns.filter_map(|it| Some((it.name.clone(), it.before.as_ref()?.op))));
+    // A restored hub can get a deletion ahead of the version that it deletes.
+    let Some(taken) = step.taken.filter(|_| step.conflict.is_none()) else { return };
+    let removals = record.removals.iter().filter(|it| it.machine == step.machine);
+    let unlinks = removals.filter(|it| it.version == Some(taken) && it.to.is_none());
+    record.cleared.extend(unlinks.map(|it| (it.name.clone(), taken)));
 }
 
 /// Content is never replaced by the empty or half-written start of a save.
