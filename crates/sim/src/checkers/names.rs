@@ -48,6 +48,8 @@ pub struct Turn {
     pub after: Option<Shown>,
     /// The last version that it had had, and then the later ones of that file, wherever it went.
     pub last: Vec<Bytes>,
+    /// The last save made there since, if a rename, made or refused, led that elsewhere.
+    pub led_away: Option<Bytes>,
     /// The versions that it had had before that one.
     pub former: Vec<Bytes>,
     pub emptied: Option<Emptying>,
@@ -110,6 +112,7 @@ pub struct Names {
     contents: BTreeMap<FileId, Vec<Bytes>>,
     /// Each name's last version, by its place in those.
     lasts: BTreeMap<Key, (FileId, usize)>,
+    led_away: BTreeMap<Key, Bytes>,
     versions: BTreeMap<Key, Vec<Bytes>>,
     emptyings: BTreeMap<Key, Emptying>,
     taken: BTreeMap<Key, Vec<(MachineId, Bytes, Bytes)>>,
@@ -161,6 +164,12 @@ impl Names {
             let elsewhere =
                 turns.iter().filter(|it| (it.folder, &it.name) != (put.at.folder, &name));
             elsewhere.for_each(|turn| self.note_followed(&name, turn));
+        }
+        if let (Change::Put(put), Verdict::Committed { .. }) = (&operation.change, verdict) {
+            let key = (put.at.folder, put.at.name.key());
+            if !self.entries.contains_key(&key) {
+                self.led_away.extend(store.open(&put.content).map(|it| (key, it)));
+            }
         }
         let choice = match &operation.change {
             Change::Resolve { current, seen, .. } => {
@@ -226,6 +235,7 @@ impl Names {
             before: old.as_ref().and_then(open),
             after: self.entries.get(&key).and_then(open),
             last: last.unwrap_or_default(),
+            led_away: self.led_away.get(&key).cloned(),
             label: format!("{:?}/{}", key.0, String::from_utf8_lossy(&key.1.0)),
             former: versions.iter().filter(|it| Some(*it) != versions.last()).cloned().collect(),
             emptied: self.emptyings.get(&key).copied(),
@@ -268,6 +278,7 @@ impl Names {
                 let contents = self.contents.entry(entry.id).or_default();
                 contents.push(new.bytes.clone());
                 self.versions.entry(key.clone()).or_default().push(new.bytes.clone());
+                self.led_away.remove(&key);
                 self.lasts.insert(key, (entry.id, contents.len() - 1));
             }
             (Some(entry), None) if entry.is_folder() => _ = self.lasts.remove(&key),

@@ -94,7 +94,8 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
     // A conflict may show either content as the file, but never takes a name back.
     let shows_both = |new: &Shown| {
         step.conflict.is_some()
-            && (turn.last.is_empty() || turn.last.iter().any(|last| step.shown.contains(last)))
+            && (turn.last.is_empty()
+                || turn.last.iter().chain(&turn.led_away).any(|last| step.shown.contains(last)))
             && (!turn.former.contains(&new.bytes) || turn.last.last() == Some(&new.bytes))
     };
     match (before, after) {
@@ -120,14 +121,17 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
             old.bytes
         ),
         (None, Some(new)) => {
+            // A colleague's newer version may have content that was once written at this name.
+            let is_newer = new.author != step.machine && step.taken.is_some_and(|it| it != new.op);
+            let is_back = turn.emptied.is_some_and(|it| it.version == new.op);
             let is_carried = step.has_moved(new.op)
-                && writings(new).iter().all(|it| it.name != turn.name)
+                && (is_newer || is_back || writings(new).iter().all(|it| it.name != turn.name))
                 && record
                     .removals
                     .iter()
                     .any(|it| it.machine == step.machine && it.to.as_ref() == Some(&turn.name));
             require!(
-                is_carried || writings(new).iter().any(|it| may_refill(it, step, turn)),
+                is_carried || writings(new).iter().any(|it| may_refill(record, it, step, turn)),
                 "{:?} silently took the place of {:?}",
                 new.bytes,
                 turn.last.first()
@@ -161,13 +165,22 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
 }
 
 /// An empty name keeps its last version, so a save in two slow steps is judged as one.
-fn may_refill(writing: &Writing, step: &Step, turn: &Turn) -> bool {
+fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> bool {
     let by_colleague = turn.emptied.filter(|it| it.by != step.machine);
     let is_current = |Grounds { own, .. }: &Grounds| {
         let is_last =
             |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
+        let is_former =
+            |contents: &Contents| contents.borrow().iter().any(|it| turn.former.contains(it));
         match by_colleague {
             _ if own.missed.is_some() => true,
+            // What it read was renamed back, and never was a version at this name.
+            _ if record.was_renamed_back(step.machine, &turn.name, own)
+                && own.version.zip(turn.emptied).is_some_and(|(read, it)| read != it.version)
+                && !own.contents.iter().any(is_former) =>
+            {
+                true
+            }
             // It appends to a placeholder, which is as good as finding no file.
             _ if turn.before.is_some()
                 && own.contents.as_ref().is_some_and(|it| it.borrow()[0].is_empty()) =>

@@ -152,6 +152,8 @@ pub struct Record {
     clock: Tick,
     pub writings: BTreeMap<(MachineId, Bytes), Vec<Writing>>,
     pub removals: Vec<Removal>,
+    /// Contents that were renamed to a name, and straight back.
+    pub renamed_back: BTreeSet<(MachineId, NameKey, Bytes)>,
     pub saves: Vec<Save>,
     pub last_saves: BTreeMap<(MachineId, FileId, NameKey), LastSave>,
     /// When a program on each machine first read, wrote, opened, moved or removed each content.
@@ -209,6 +211,11 @@ impl Record {
 
     pub fn removals(&self, machine: MachineId, name: &NameKey) -> impl Iterator<Item = &Removal> {
         self.removals.iter().filter(move |it| it.machine == machine && it.name == *name)
+    }
+
+    pub fn was_renamed_back(&self, machine: MachineId, name: &NameKey, known: &Knowledge) -> bool {
+        let was = |it: &Bytes| self.renamed_back.contains(&(machine, name.clone(), it.clone()));
+        known.contents.as_ref().is_some_and(|it| it.borrow().iter().any(was))
     }
 
     /// The machine has the disk that it had at `copied`, so what it did since is owed no longer.

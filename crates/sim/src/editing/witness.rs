@@ -508,6 +508,10 @@ impl Process {
     ) -> (usize, Option<usize>) {
         let is_undoing = self.was_just_renamed(to, from);
         let removal = self.note_removal(drive, from, moved, Some(to));
+        if let Some(saved) = moved.saved.as_ref().filter(|_| is_undoing) {
+            let visit = (self.run.machine.id, from.name.key(), saved.bytes.clone());
+            self.world.record.borrow_mut().renamed_back.insert(visit);
+        }
         if is_undoing && self.memory.borrow().get(drive, from).contents.is_some() {
             self.note_miss(drive, from);
         }
@@ -549,10 +553,15 @@ impl Process {
             .removals(self.run.machine.id, &to.name.key())
             .flat_map(|it| it.shown.clone())
             .collect();
+        let is_of_another = !is_undoing
+            && known.missed.is_some()
+            && record.was_renamed_back(self.run.machine.id, &from.name.key(), &known)
+            && known.contents.iter().zip(&moved.saved).all(|(a, b)| !a.borrow().contains(&b.bytes));
         drop(record);
         let travelling = match motive {
-            // A new file that has never been saved is not the one that it read.
-            Motive::Move if moved.saved.is_some() => {
+            // A new file that has never been saved is not the one that it read. Nor is one that
+            // came after it had renamed its own file back.
+            Motive::Move if moved.saved.is_some() && !is_of_another => {
                 Knowledge { contents: known.contents, follows: earlier, ..Knowledge::default() }
             }
             _ => Knowledge::default(),
