@@ -132,10 +132,12 @@ def a_late_save_follows_a_slow_one(a: Desk, b: Desk, name: str) -> None:
     b.editor("history", "f", expect=histories[name])
 
 
-def a_deleted_backup_meets_a_save(a: Desk, b: Desk) -> None:
+def a_deleted_backup_meets_a_save(a: Desk, b: Desk, base: str) -> None:
     """The refill, and not the deletion before it, stands for the slow save's author."""
     a.editor("save", "f", "a1")
     b.editor("read", "f", expect="a1")
+    if base == "outdated":
+        a.editor("save", "f", "unread")
     a.editor("rename", "f", "f.old~")
     a.editor("linger")
     a.editor("open", "f", "create")
@@ -397,7 +399,6 @@ _PLAIN = [
     placeholders_give_way,
     emptying_is_an_edit,
     a_third_desk_creates_the_name_first,
-    a_deleted_backup_meets_a_save,
     neighbours_are_read_first,
     the_content_comes_back_first,
     the_folder_is_renamed_first,
@@ -419,6 +420,7 @@ _VARIED: dict[Callable[[Desk, Desk, str], None], list[str]] = {
     a_log_is_replaced_before_the_lock: STYLES,
     the_name_looks_temporary: ["f.tmp", "f~"],
     a_late_save_follows_a_slow_one: ["free", "taken"],
+    a_deleted_backup_meets_a_save: ["current", "outdated"],
     open_lock_append: list(LOCKS),
     shared_locks: list(LOCKS),
 }

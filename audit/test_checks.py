@@ -516,8 +516,16 @@ class DoctoredRecords(unittest.TestCase):
         ):
             with patch.dict(target, doctored):
                 self.expect("one-order")
-        side["content"], refill["content"] = slow.id, None
-        self.expect("one-order")
+        with patch.dict(side, content=slow.id), patch.dict(refill, content=None):
+            self.expect("one-order")
+        outdated = creation | {"version": 3, "kind": "side"}
+        self.versions.insert(2, outdated)
+        creation |= {"kind": "restored", "workstation": "ann", "content": self.second}
+        refill["version"] = 4
+        self.expect()
+        for doctored in ({"workstation": "ben"}, {"time": hub_time(42)}):
+            with patch.dict(outdated, doctored):
+                self.expect("one-order")
 
     def test_a_deletion_that_nobody_made(self) -> None:
         interrupted = self.save("ben", self.second)

@@ -198,12 +198,19 @@ def _brought_back(evidence: Evidence, history: History, deletion: Version, slow:
 
 
 def _backup_met_a_save(evidence: Evidence, history: History, side: Version, slow: Call) -> bool:
-    """A colleague's save of a file that went to the trash as a backup is edit against delete."""
+    """A colleague's save of a file that went to the trash as a backup is edit against delete.
+
+    That save begins a file. If it was outdated, the trashed content does, and it is the next side.
+    """
     first, backup = history.versions[0], str(files.backup_of(Path(slow.path), slow.id))
+    saves = history.versions[2:3] if first.kind == "restored" else [first]
     return (
-        history.versions[1:2] == [side]
-        and (first.kind, side.kind, first.time_s) == ("saved", "side", side.time_s)
-        and first.machine != side.machine
+        (side.kind, history.versions[1:2]) == ("side", [side])
+        and any(
+            save.is_landing and save.content and save.machine != side.machine
+            for save in saves
+            if first.time_s == save.time_s == side.time_s
+        )
         and any(
             (v.path, v.kind, v.machine) == (backup, "deleted", side.machine)
             and v.time_s <= side.time_s
