@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId};
-use rushes_office::Slot;
+use rushes_office::{Roster, Slot};
 use rushes_wire::Priority;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -84,7 +84,16 @@ impl Swarm {
 
     /// An order on which any two machines agree, so that waiting by it forms no cycle.
     pub(crate) fn outranks(&self, peer: MachineId, id: BlockId) -> bool {
-        let roster = self.0.office.roster();
+        self.outranks_in(&self.0.office.roster(), peer, id)
+    }
+
+    /// Completes once this machine outranks `peer`, which may then be waiting for it.
+    pub(crate) async fn overtakes(&self, peer: MachineId, id: BlockId) {
+        let mut rosters = self.0.office.watch();
+        let _ = rosters.wait_for(|roster| self.outranks_in(roster, peer, id)).await;
+    }
+
+    fn outranks_in(&self, roster: &Roster, peer: MachineId, id: BlockId) -> bool {
         let place = |machine| (roster.rank(Slot::of(id), machine).unwrap_or(usize::MAX), machine);
         place(self.id()) < place(peer)
     }

@@ -55,6 +55,8 @@ struct Finder<'a> {
     contacts: HashMap<MachineId, Contact>,
     running: FuturesUnordered<BoxFuture<'a, (Attempt, Finding)>>,
     keepers_asked: Vec<MachineId>,
+    /// Those that have said that they are pulling the block. They are asked whatever their rank.
+    pullers: Vec<MachineId>,
     steps: Vec<(Instant, Attempt)>,
     /// The source of a `Get` that may be waiting for its turn, and when that was sent.
     queued: Option<(MachineId, Arc<OnceLock<Instant>>)>,
@@ -133,6 +135,7 @@ impl<'a> Finder<'a> {
             contacts,
             running,
             keepers_asked: Vec::new(),
+            pullers: Vec::new(),
             steps: Vec::new(),
             queued: None,
             is_settled,
@@ -178,6 +181,7 @@ impl<'a> Finder<'a> {
                     Finding::Block(block) => return Some(Ok(self.arrived(attempt, block))),
                     Finding::Puller(puller) => {
                         self.contacts.insert(puller.id, puller);
+                        self.pullers.push(puller.id);
                         self.search.handle_puller(puller.id);
                     }
                     Finding::Source(source) => {
@@ -277,13 +281,17 @@ impl<'a> Finder<'a> {
                 }
                 let shunned = swarm.0.links.shunned().into_iter().filter(|peer| *peer != keeper);
                 let tried = self.search.tried().iter().copied().chain(shunned);
-                ask(
-                    swarm,
-                    self.contacts[&keeper],
-                    id,
-                    urgency,
-                    tried.take(MAX_SOURCES_TRIED).collect(),
-                )
+                let tried = tried.take(MAX_SOURCES_TRIED).collect();
+                let asking = ask(swarm, self.contacts[&keeper], id, urgency, tried);
+                let is_puller = self.pullers.contains(&keeper);
+                async move {
+                    tokio::select! {
+                        biased;
+                        // Ranks change under a search, and asking downwards would close a cycle.
+                        () = swarm.overtakes(keeper, id), if !is_puller => Finding::Nothing,
+                        finding = asking => finding,
+                    }
+                }
                 .boxed()
             }
             Attempt::Get(source) => {
