@@ -136,8 +136,7 @@ impl Drive {
         };
         let mut draft = self.new_draft(now, caller, &blank);
         (draft.basis, draft.live.replacing) = (basis, has_lost_file);
-        draft.live.claims_frame = basis.purpose == Purpose::Render
-            && target.is_some_and(|it| basis.base.version().is_none_or(|base| base == it.version));
+        draft.live.claims_frame = basis.purpose == Purpose::Render;
         match target.and_then(|_| self.show_beneath(&place, node)) {
             Some(replaced) => replaced.attach(&mut draft),
             None => draft.attachment = Attachment::Introduces { has_lost_file },

@@ -98,7 +98,7 @@ pub(crate) struct Live {
     pub replacing: bool,
     /// It was made to refill a name, so the file that the name shows is not its own.
     pub is_refill: bool,
-    /// A renderer made it where a frame had just been removed, so while it is empty it is a placeholder.
+    /// A renderer created it, so while it is empty it is a placeholder, whatever its base.
     pub claims_frame: bool,
     /// A writer that died. After a crash, it is not known which.
     pub killed: Option<ProcessId>,

@@ -154,3 +154,39 @@ fn c21_placeholders_yield_to_a_frame_and_fills_that_race_conflict() {
         assert_eq!(hub.conflicts().len(), usize::from(both_fill));
     }
 }
+
+#[test]
+fn c21_a_renderers_empty_frame_is_a_placeholder_whatever_its_user_had_there() {
+    let (hub, mut a, mut b) = pair();
+    let anns = renderer();
+    a.write(&process(), FRAME, "painted");
+    a.rename(&process(), FRAME, "p/kept.exr").unwrap();
+    sync(&mut a, &mut b);
+    let claim = a.open_empty(&anns, FRAME).unwrap();
+    a.close(&anns, &claim);
+    sync(&mut a, &mut b);
+    b.write(&renderer(), FRAME, "bob");
+    sync(&mut b, &mut a);
+    a.write(&anns, FRAME, "ann");
+    a.sync();
+    assert_eq!(hub.history(FRAME), ["", "bob", "side:ann"]);
+}
+
+#[test]
+fn c21_a_claim_just_after_a_deletion_yields_to_a_render_that_came_between() {
+    let (hub, mut a, mut b) = pair();
+    let anns = renderer();
+    a.write(&renderer(), FRAME, "1");
+    sync(&mut a, &mut b);
+    b.write(&renderer(), FRAME, "2");
+    sync(&mut b, &mut a);
+    a.disconnect();
+    b.write(&renderer(), FRAME, "3");
+    b.sync();
+    a.unlink(FRAME).unwrap();
+    a.connect();
+    let claim = a.open_empty(&anns, FRAME).unwrap();
+    a.close(&anns, &claim);
+    a.sync();
+    assert_eq!((a.peek(FRAME), hub.conflicts().len()), ("3".into(), 0));
+}
