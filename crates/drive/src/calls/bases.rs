@@ -338,7 +338,7 @@ impl Drive {
     }
 
     /// The hub will never hear of `versions` at that name, which has been emptied. A caller that
-    /// is finished with them has a miss again, and any other process that had one keeps it.
+    /// had the last of them, and is finished, has a miss again. Any other process keeps its base.
     pub(super) fn note_withdrawn(
         &mut self,
         now: Now,
@@ -351,10 +351,12 @@ impl Drive {
             let had_one =
                 |it: &mut Record| it.base.version().is_some_and(|it| versions.contains(&it));
             for record in memory.records.extract_if(.., had_one).collect::<Vec<_>>() {
+                let is_last = record.base.version() == versions.last().copied();
                 match record.owner {
                     Owner::User(uid) => memory.note_users_miss(uid, now),
                     Owner::Process(it)
-                        if record.origin != Origin::Missing && !family.contains(&it) =>
+                        if record.origin != Origin::Missing
+                            && !(is_last && family.contains(&it)) =>
                     {
                         memory.set(Record { outlasts_file: false, ..record })
                     }
