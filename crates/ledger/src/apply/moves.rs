@@ -134,8 +134,11 @@ impl<T: TablesMut> Step<'_, T> {
         self.require_changeable(op, other, None)?;
         self.require_clearable(op, from)?;
         let item = self.item(op, VersionKind::Saved, seen.content.clone(), &seen.attributes);
-        // Under the version's own operation, so that saves based on it carry this side on.
-        let item = Version { op: seen.op, purpose: seen.purpose, ..item };
+        // Under the version's own operation, so that saves based on it carry this side on. That
+        // may have left a deletion here, and a resolve tells sides apart by their operations.
+        let is_taken = other.entry.sides.iter().any(|it| it.op == seen.op && it.content.is_none());
+        let item =
+            Version { op: if is_taken { op.id } else { seen.op }, purpose: seen.purpose, ..item };
         let verdict = self.put_over(op, other, Base::Nothing, item);
         self.clear_unchecked(op, from);
         Ok(verdict)

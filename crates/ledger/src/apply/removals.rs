@@ -92,8 +92,13 @@ impl<T: TablesMut> Step<'_, T> {
     /// The first that took the file of `base`, once that had been saved.
     fn first_removal_from(&self, removals: &[Removal], base: OpId) -> Option<usize> {
         removals.iter().position(|removal| {
-            let file = self.tables.stored(removal.file);
-            let base = file.and_then(|it| self.tables.version_made_by(&it, base));
+            let Some(file) = self.tables.stored(removal.file) else { return false };
+            // A conflict that has shown it again since has not made it any newer.
+            let is_version = |it: &Version| {
+                it.op == base && it.content.is_some() && !matches!(it.kind, VersionKind::Side(_))
+            };
+            let base = (self.tables.history_backwards(&file).find(is_version))
+                .or_else(|| self.tables.version_made_by(&file, base));
             base.is_some_and(|it| it.number <= removal.history_length)
         })
     }

@@ -421,3 +421,31 @@ fn a_file_in_a_folder_that_replaces_another_is_judged_by_its_name_there() {
         assert_eq!((file.parent, (sides(&file), file.content)), (new.id, expected));
     }
 }
+
+#[test]
+fn c17_a_moved_file_and_the_deletion_that_its_save_left_are_sides_that_can_be_told_apart() {
+    let (mut studio, first) = with_file();
+    studio.commit(B, save_of(&first, 2));
+    let moved = Put { from: Some(seen(&first)), ..studio.creation(studio.project, "g", 3) };
+    let moved = studio.commit(A, moved);
+    let file = studio.conflict(B, rename_of(&moved, studio.project, "f"));
+    assert_eq!(sides(&file), [None, Some(bytes(3))]);
+    let keep = Keep::Side(file.sides[1].op);
+    assert_eq!(studio.commit(B, resolve_of(&file, keep)).content, bytes(3));
+}
+
+#[test]
+fn c2_a_conflict_shows_what_a_save_removed_unread_also_when_its_base_is_a_side_there() {
+    let (mut studio, first) = with_file();
+    let elsewhere = studio.create(B, studio.project, "g", 9);
+    studio.commit(B, delete_of(&first));
+    let refill =
+        |base: &Entry, tag| Put { base: Base::Refilled(base.made_by), ..save_of(&first, tag) };
+    let second = studio.commit(B, refill(&first, 2));
+    studio.commit(A, delete_of(&second));
+    studio.conflict(B, save_of(&second, 3));
+    let file = studio.conflict(B, refill(&elsewhere, 4));
+    assert!(sides(&file).contains(&Some(first.content.clone())));
+    let file = studio.conflict(A, refill(&first, 5));
+    assert!(sides(&file).contains(&Some(bytes(2))), "{:?}", sides(&file));
+}
