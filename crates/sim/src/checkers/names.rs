@@ -163,7 +163,7 @@ impl Names {
             let name = put.at.name.key();
             let elsewhere =
                 turns.iter().filter(|it| (it.folder, &it.name) != (put.at.folder, &name));
-            elsewhere.for_each(|turn| self.note_followed(&name, turn));
+            elsewhere.for_each(|turn| self.note_followed(&put.at, turn));
         }
         if let (Change::Put(put), Verdict::Committed { .. }) = (&operation.change, verdict) {
             let key = (put.at.folder, put.at.name.key());
@@ -245,9 +245,14 @@ impl Names {
         }
     }
 
-    fn note_followed(&mut self, saved_at: &NameKey, turn: &Turn) {
+    fn note_followed(&mut self, saved_at: &Place, turn: &Turn) {
         let (Some(old), Some(new)) = (&turn.before, &turn.after) else { return };
-        let names = self.taken.iter_mut().filter(|(key, _)| key.1 == *saved_at);
+        // A folder that the feed has never shown was merged into another, which may be any.
+        let (folder, name) = (saved_at.folder, saved_at.name.key());
+        let is_known =
+            self.places.contains_key(&folder) || self.taken.keys().any(|key| key.0 == folder);
+        let is_there = |key: &Key| key.1 == name && (key.0 == folder || !is_known);
+        let names = self.taken.iter_mut().filter(|(key, _)| is_there(key));
         for (.., latest) in names.flat_map(|(_, it)| it).filter(|it| it.2 == old.bytes) {
             latest.clone_from(&new.bytes);
         }

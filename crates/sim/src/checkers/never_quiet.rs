@@ -90,6 +90,9 @@ fn check_refill(record: &Record, step: &Step, turn: &Turn) -> Result<(), String>
     let is_news = left.by == step.machine
         && left.author != step.machine
         && step.conflict.is_none()
+        && !left.is_chosen
+        // A placeholder yields to a save that has followed what left, and so replaces nothing.
+        && !(new.is_placeholder && turn.last.len() > 1)
         && !writings.is_empty()
         && writings.iter().all(|it| it.name == turn.name && it.unread == Some(left.version));
     let has_told =

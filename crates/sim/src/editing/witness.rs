@@ -213,7 +213,14 @@ impl Process {
             let is_own = removal.process == self.caller.process;
             removal.shown.iter().filter(move |it| is_own || self.memory.borrow().has_had(it))
         });
-        let carried = carried.cloned().chain(uncertain.concat()).collect();
+        // A restored hub can put back the render that was removed to make way for this one.
+        let last_removal = record.removals(self.run.machine.id, &at.name.key()).last();
+        let discarded = last_removal.iter().flat_map(|it| &it.shown).filter(|it| {
+            self.caller.program == renderer::PROGRAM
+                && present.is_none()
+                && record.rendered.contains(*it)
+        });
+        let carried = carried.chain(discarded).cloned().chain(uncertain.concat()).collect();
         Writing {
             unread: unread.map(|it| it.version),
             name: at.name.key(),
