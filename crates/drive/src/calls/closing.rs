@@ -165,6 +165,12 @@ impl Drive {
 
     fn mark(&mut self, now: Now, id: DraftId, content: Content, changes: u64) {
         let Some(version) = self.take_save_id(id, changes) else { return };
+        let live = &self.drafts.all[&id].live;
+        if let Some(removed) =
+            live.removed_unread.filter(|_| live.claims_frame && content == Content::Empty)
+        {
+            self.drafts.relink(id, |draft| draft.basis.base = Base::Unread(removed));
+        }
         let draft = &self.drafts.all[&id];
         let (place, is_shown) = (draft.place.clone(), self.shown_as(draft.node).is_some());
         // A program that found no file is creating one, even if a colleague's has come since.

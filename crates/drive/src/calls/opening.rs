@@ -137,6 +137,9 @@ impl Drive {
         let mut draft = self.new_draft(now, caller, &blank);
         (draft.basis, draft.live.replacing) = (basis, has_lost_file);
         draft.live.claims_frame = basis.purpose == Purpose::Render;
+        draft.live.removed_unread = target
+            .map(|it| it.version)
+            .filter(|it| basis.base.version().is_some_and(|base| base != *it));
         match target.and_then(|_| self.show_beneath(&place, node)) {
             Some(replaced) => replaced.attach(&mut draft),
             None => draft.attachment = Attachment::Introduces { has_lost_file },

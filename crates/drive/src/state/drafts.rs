@@ -100,6 +100,8 @@ pub(crate) struct Live {
     pub is_refill: bool,
     /// A renderer created it, so while it is empty it is a placeholder, whatever its base.
     pub claims_frame: bool,
+    /// The version whose removal it took back, if its user had another. A placeholder removes that.
+    pub removed_unread: Option<OpId>,
     /// A writer that died. After a crash, it is not known which.
     pub killed: Option<ProcessId>,
     pub tickets: u32,

@@ -190,3 +190,21 @@ fn c21_a_claim_just_after_a_deletion_yields_to_a_render_that_came_between() {
     a.sync();
     assert_eq!((a.peek(FRAME), hub.conflicts().len()), ("3".into(), 0));
 }
+
+#[test]
+fn c21_a_claim_keeps_the_deletion_of_a_frame_that_its_user_had_not_read() {
+    let (hub, mut a, mut b) = pair();
+    let anns = renderer();
+    a.write(&process(), FRAME, "ann");
+    sync(&mut a, &mut b);
+    b.write(&process(), FRAME, "bob");
+    sync(&mut b, &mut a);
+    a.unlink(FRAME).unwrap();
+    let claim = a.open_empty(&anns, FRAME).unwrap();
+    a.close(&anns, &claim);
+    sync(&mut a, &mut b);
+    assert_eq!((b.peek(FRAME), hub.conflicts().len()), ("".into(), 0));
+    a.write(&anns, FRAME, "render");
+    sync(&mut a, &mut b);
+    assert_eq!((b.peek(FRAME), b.sides("p")), ("bob".into(), vec!["render".into()]));
+}
