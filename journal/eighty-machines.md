@@ -80,11 +80,21 @@ office worse ([nearness.md](nearness.md#losing-machines-in-a-large-office)).
 Runs with no fault also had gaps of 0.47 and 0.66 s, in which single healthy sources took most of a second over a block.
 A stall of the virtual machine or of its disk would do that. It was not traced.
 
-**One stall is unexplained.** At `7e25f98`, in the first crowd after 160 machines had joined, and with twelve lost, all 76 readers
-waited 6.8 to 7.1 s once. Their bytes were right. That run had no log of searches, and the next such crowd had 0.79 s. The mixed room
-that came between them had a wait of 9.9 s, which may be the same thing. The figures allow one block that was stuck,
-for instance between two keepers that rank each other differently, whose asks are repeated after 2 s and then 4 s. That is a
-guess. To trace it, repeat the run with `RUSHES_LOG=rushes_swarm::find=debug`.
+**A stall of seven seconds.** At `7e25f98`, in the first crowd after 160 machines had joined, and with twelve lost, all 76 readers
+waited 6.8 to 7.1 s once. Their bytes were right. That run had no log of searches. The same gap then showed in two of three
+picture crowds of 80 on one machine whose processors were full, and there the log had it:
+
+```text
+8081 ms: 0 ask 37, 2001 ask 40, 4002 ask 3, 6003 ask 26, 8005 canvass, 8048 pull
+```
+
+That machine had taken its busy processor for a slow port, and so ranked last when its search began. It then found
+its port fast again, and became the block's keeper. The room asked it, while it went on asking the four that had been above
+it, and each cycle was broken only by a timeout of two seconds. The first guess, one ask repeated after 2 s and 4 s, was wrong.
+
+A search now leaves a keeper at the moment that it outranks it (`f8a60ab`). Three such crowds then had longest gaps of 1.2, 0.4 and 1.5 s,
+and took 0.82, 0.54 and 1.28 of the floor, as other work left them more or less of the processors. The separate machines were not run again,
+so that their stall had this cause is likely, and not shown. A busy processor can still be taken for a slow port for a few seconds.
 
 ## A straggler that was not ours
 

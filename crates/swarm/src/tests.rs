@@ -98,6 +98,18 @@ impl Rig {
         Server::bind(address, &identity).unwrap().serve(lie).start()
     }
 
+    /// Is alive and has nothing, and never answers an ask, as if it were waiting for the asker.
+    fn waiting_machine(&mut self) -> Listener {
+        let (identity, _, address) = self.join_gossip();
+        let wait = |_, request: Message<Request>, responder: Responder<Peers>| async move {
+            match request.head {
+                Request::Ask { .. } => responder.cancelled().await,
+                _ => responder.finish(Response::No, Bytes::new(), Priority::Waiting),
+            }
+        };
+        Server::bind(address, &identity).unwrap().serve(wait).start()
+    }
+
     async fn wait_until_all_have_met(&self) {
         let addresses: Vec<_> =
             self.offices.iter().map(|(office, at)| (office.id(), *at)).collect();
@@ -272,4 +284,25 @@ async fn a_call_ends_with_its_link_even_one_that_was_still_dialling() {
         let ended = timeout(Duration::from_secs(20), asking).await;
         assert!(ended.expect("the call outlived its link").is_err());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_becomes_the_keeper_during_its_search_stops_waiting_for_the_others() {
+    let mut rig = Rig::start().await;
+    let blocks = rig.stored_blocks(48).await;
+    let _others = [(); 4].map(|()| rig.waiting_machine());
+    let swarm = rig.honest_machine();
+    rig.wait_until_all_have_met().await;
+    let rank =
+        |roster: &Roster, block: &VerifiedBlock| roster.rank(Slot::of(block.id()), swarm.id());
+    let block = blocks.iter().find(|it| rank(&swarm.office().roster(), it) == Some(0)).unwrap();
+
+    swarm.office().set_slow(true).await;
+    swarm.office().watch().wait_for(|roster| rank(roster, block) != Some(0)).await.unwrap();
+    let fetch = swarm.fetch(block.id(), Due::NEXT);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(fetch.outcome().is_none());
+    swarm.office().set_slow(false).await;
+    // Waiting out each of the four would take eight seconds.
+    assert_eq!(timeout(Duration::from_secs(3), fetch).await.unwrap().as_ref(), Ok(block));
 }
