@@ -53,7 +53,10 @@ def _read_pair(folder: Path, log: Log, kind: str) -> None:
         log.ending(log.begin("shared-read", kind)) as call,
         files.closing(os.open(folder / f"{kind}.guard", os.O_RDONLY)) as guard,
     ):
+        # If a call fails, the log shows which.
+        call.result["locked"] = False
         LOCKS[kind](guard, fcntl.LOCK_SH)
+        call.result["locked"] = True
         for half in ("left", "right"):
             call.result[half] = (folder / f"{kind}.{half}").read_text().split()
             time.sleep(PAUSE_S)

@@ -35,14 +35,15 @@ parts whose faults are all of a kind. The first needs one clock, so there are fo
 
 ### What it found
 
-Runs were on one machine of 32 cores at a load of 50 to 370, from 6ea3058 to d406d75.
+Runs were on one machine of 32 cores at a load of 50 to 370, from 6ea3058 on.
 
 | Fault | Seen | Now |
 |---|---|---|
-| **A silent overwrite, which 8cbe9d0 did not have.** A slow save moves away a version that it never read, and a third workstation creates the name before the refill is closed. The unread version is no side, goes to the trash with the backup, and its author is not told | Five of 8 slow-heavy rounds (501, 503, 601 to 603); none of 18 ordinary ones | `a_third_desk_creates_the_name_first` showed it every time. a2724d5 is meant to fix it, and has not been through this check yet |
+| **A silent overwrite, which 8cbe9d0 did not have.** A slow save moves away a version that it never read, and a third workstation creates the name before the refill is closed. The unread version is no side, goes to the trash with the backup, and its author is not told | Five of 8 slow-heavy rounds (501, 503, 601 to 603); none of 18 ordinary ones | `a_third_desk_creates_the_name_first` showed it every time. Fixed in a2724d5; the case holds at cb84d45, and so do seeds 501 and 503 |
 | A read that has waited long succeeds while its machine counts as offline, and the next one, under 2 ms later, fails at once | `screening` seeds 40 and 51, of 12, when one outage ran into another. Three tries with `cat` did not show it | Fixed in 499d004; 15 rounds held after it, those seeds among them |
 | A placeholder made with `O_TRUNC`, after a colleague's frame has arrived, is an empty side and freezes the frame | `placeholders_give_way`, every time | The case passes in a build from just after 499d004 |
-| A slow save's deleted backup becomes a deletion side at the name, when a colleague who had read that file creates the name | Seed 602 | Not judged. It may be the manual's "edit and delete" |
+| A late save follows a slow save's rename into the backup. The conflict brings back the version that it had replaced, and leaves the late save out if a third desk has taken the name | Seed 504, at cb84d45 | `a_late_save_follows_a_slow_one` fails there every time, and holds from 6cd9ba4 |
+| A process gets ESTALE 2 ms into opening a guard file, taking its shared lock and reading another file, just after it gave up the exclusive lock. Nobody ever writes the guard | Once: seed 502 at 6cd9ba4, healed, with the hub 40 ms away | **Not explained, and not fixed.** Nothing was lost. 18,000 more locked turns at 713a715 did not show it. The log now says which call failed |
 
 All eleven plants were caught. At 8cbe9d0 the scripted cases give 57 wrong outcomes.
 
@@ -53,10 +54,35 @@ All eleven plants were caught. At 8cbe9d0 the scripted cases give 57 wrong outco
 | `history` has a kind `placeholder`, which was taken for a current version: 100 alarms | It is never current. Every workstation's final read still has to match |
 | The reels lasted 4.5 s on the uplink, so a harmless first fault could use them up, and the store that was lost was not always in use. Fourteen clean rounds meant little, and one tested no wait at all | The outages that stall everyone come first, on half the rate. The first round after that found the failed read |
 | A plant that only left the ballast in place was missed: the cache shrinks and makes room | It goes on filling the disk |
+| A disk that was put back was judged by its own log alone. Its copy had an unlink waiting, so its next creation finished that save, and was reported as a silent overwrite | A copy has made the calls before it, and one under way is cut off. Three other rules had the same mistake: early backups, refills from one's own side, and extended reservations |
+| A slow save's deleted backup was a deletion side at the name, when a colleague who had read that file saved there (602, 505, and `lab chaos`) | That is edit against delete, and 8cbe9d0 makes the same conflict. The backup's deletion must be in its history, and the refill must come later. A script shows that `--keep mine` keeps the refill |
 
 Two excuses were added for faults that only `lab chaos` makes. A program that closes its file after
 ENOSPC has saved a part, and a disk that was put back may show its earlier queue. Each has doctored
-records that must still fail.
+records that must still fail. A second reader found the first too wide: a save that was refused at `open`
+excused an emptied file. The recorder now logs that it never opened it.
+
+### The last runs
+
+| Commit | Where | Runs | Failed |
+|---|---|---|---|
+| cb84d45 | One machine | `work`: 12 of 60 s, seeds 501 to 512. `screening`: 12. `full`: 9 | 504, above |
+| 6cd9ba4 | One machine | `work`: 12 of 60 s, the same seeds | 502, the ESTALE; 505, a false alarm |
+| 713a715 | 14 separate virtual machines | Each part once | None |
+| 713a715 | One machine | Each part twice, seeds 801 and 802 | None |
+
+A start at 6cd9ba4 is left out: a slip in the harness ended three of its five rounds, and the other two held.
+
+The separate machines were three replicas, one store, offices of six and three at 20 and 40 ms, and a
+workstation with a 200 MB ext4 disk. Six minutes of `work` made 5,376 saves, 10,428 reads and 25,661 saves in
+trees. Power cuts dropped unsynced writes on single machines, an office, every workstation, all servers and
+everything at once. Partitions went both ways and one way. One replica's clock was 20 hours fast and then a day
+slow, and three workstations' were 5 to 23 hours out. With the store off, a 24 MiB render was committed, its
+office lost power, and two disks were erased. A neighbour read it in 0.3 s, and the other office in 1.5 s once the
+store was back.
+
+Twelve streams had no failed read through power cuts of the store and of all servers, a cut uplink and cut
+cables. The longest wait was 22.5 s, where outages of 7 and 8 s ran together. With one store, no takeover was tested.
 
 ## The runs at 335ab90
 
