@@ -308,3 +308,27 @@ but the last has a test, which was seen to fail without its fix.
 The model's long bounds needed three corrections to its observer, and none to its rules: a conflict can be at the name that a save
 followed a rename to, a miss goes along with its folder, and a removal is a plain deletion if the base is then moved to the name.
 With the hub's memory of removals switched off, `check_removed` fails 4 of 2,000 seeds.
+
+## The first million
+
+A million fresh seeds from 5,000,000 left 55 failures at `713a715`. Traced side by side, with the eight that were already known,
+about a quarter were faults of the rules. Each of these has a test that was seen to fail. None had lost content from history.
+
+| Seeds | Fault | Fixed in |
+|---|---|---|
+| `crowded` 5053979, 5286721, 5629954 | Two programs with different bases shared a draft, which kept the first one's. After a hub's restore, the second replaced a version that it had never read | `919c71f` |
+| `crowded` 5129611 | Two sides of a conflict had one operation's id, so **choosing the moved file chose the deletion** | `678cc84` |
+| `crowded` 5193662 | A conflict left out the version that its save had removed unread | `678cc84` |
+| `crowded` 5054993 and four more | A renderer's empty frame counted as a save when its user had a base there. The first fix brought a deleted frame back, which a fresh seed found | `f64975b`, `e351c2f` |
+| `editing` 5435057, 5581159 | An outdated program unlinked an unsent file, and so lost its base | `ba0e931` |
+| `editing` 5647645, `crowded` 5850066 | A lone writer moved a file back to its old name, and conflicted with its own deleted file | `374d38e` |
+| `editing` 5501531 | A workstation's second placeholder gave way to its first | `485ea52` |
+
+Most of the rest led to changes of the checkers (`6cd3fc3`, `45143d4`, `2b15dc5`, `b77507e`, `a4912d2`), nearly all of them looser.
+[review.md](review.md) has a second reading of those.
+
+One fault is understood and not fixed. A queued move that turns into a save gets a new id, so a disk that is put back sends the move
+again, and the hub sees no repeat. Keeping the id while the move is unsent was considered, and would miss a rename that is withdrawn altogether.
+
+Failures fell from one seed in 180 to one in 18,000, and then further, but they have not ended. What is left
+often needs a hub or a disk that goes back in time, or several programs on one workstation at one name.
