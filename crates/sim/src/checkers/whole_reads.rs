@@ -9,7 +9,7 @@ use rushes_ledger::{FileId, Name, NameKey, OpId, Time};
 use super::names::Step;
 use super::require;
 use crate::editing::hub::EPOCH;
-use crate::editing::record::{Bytes, Record};
+use crate::editing::record::{Bytes, Record, Writing};
 use crate::editing::{HubFile, Tree};
 
 /// The newest version of each file that each machine has given to a program.
@@ -120,11 +120,19 @@ pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
         // brought back what had been removed from there.
         let was_cleared =
             !new.bytes.is_empty() && record.cleared.contains(&(turn.name.clone(), old.op));
+        // Half a new file is saved too, but never in the place of content that nobody removed.
+        let buries = step.conflict.is_none()
+            && !record.cleared.contains(&(turn.name.clone(), old.op))
+            && !record.removals.iter().any(|it| it.shown.contains(&old.bytes));
+        let is_allowed = |it: &&Writing| match it.is_partial {
+            true => it.is_over_empty && was_cleared,
+            false => !(it.is_half_new && buries),
+        };
         require!(
             old.bytes.is_empty()
                 || writings.is_empty()
                 || old.bytes == new.bytes
-                || writings.iter().any(|it| !it.is_partial || (it.is_over_empty && was_cleared)),
+                || writings.iter().any(is_allowed),
             "{step}, at {}: {:?} became {:?} in the middle of a save",
             turn.label,
             old.bytes,

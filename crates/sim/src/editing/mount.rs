@@ -12,12 +12,20 @@ use rushes_ledger::{Change, DrivePath, LockMode, Name, OpId, Outcome};
 
 use super::memory::Memory;
 use super::record::{Bytes, Writing};
-use super::witness::{Motive, Occupant, Standing};
+use super::witness::{Motive, Standing};
 use super::workstation::Run;
 use super::{Tree, World};
 use crate::checkers::whole_reads;
 use crate::executor::trace;
 use crate::{Bug, Promise};
+
+/// The file at a name.
+#[derive(Debug)]
+pub struct Occupant {
+    pub node: NodeId,
+    pub saved: Option<Shown>,
+    pub draft: Option<Bytes>,
+}
 
 const REQUEST_PATIENCE: Duration = Duration::from_secs(3);
 

@@ -95,6 +95,8 @@ pub struct Writing {
     pub extends: Vec<Bytes>,
     /// It was half way through replacing the file.
     pub is_partial: bool,
+    /// It was half way through writing at a name that had shown no file.
+    pub is_half_new: bool,
     /// The name showed an empty file when it began.
     pub is_over_empty: bool,
     /// The version that it may replace with no conflict, where that is certain.

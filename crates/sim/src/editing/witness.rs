@@ -7,9 +7,9 @@ use std::rc::Rc;
 
 use rushes_drive::{DraftId, Drive, HandleId, NodeId, OpenFlags, Opened};
 use rushes_format::MachineId;
-use rushes_ledger::{FileId, NameKey};
+use rushes_ledger::{FileId, NameKey, OpId};
 
-use super::mount::{Location, Process, Shown};
+use super::mount::{Location, Occupant, Process, Shown};
 use super::record::{
     Bytes, Contents, Grounds, Knowledge, LastSave, Record, Removal, Save, Writing, grant,
 };
@@ -45,8 +45,8 @@ pub struct Draft {
     stages: Vec<Bytes>,
     saves: Vec<Contents>,
     pub openers: u32,
-    /// What the last program to truncate it knew. Others who have it open only add to that one's save.
-    truncated_on: Option<Grounds>,
+    /// What the last program to truncate it knew, and the version that the name showed then.
+    truncated_on: Option<(Grounds, OpId)>,
     /// The last program to write to it was killed.
     is_cut_short: bool,
 }
@@ -227,6 +227,7 @@ impl Process {
             grounds: vec![Grounds { own, users, users_miss, carried, at: record.tick() }],
             extends: Vec::new(),
             is_partial: false,
+            is_half_new: false,
             is_over_empty: present.is_some_and(|it| it.bytes.is_empty()),
             entitled,
             reservation: None,
@@ -266,7 +267,7 @@ impl Process {
         let shared = drafts.entry(draft).or_default();
         shared.openers += 1;
         if flags.truncate {
-            shared.truncated_on = Some(writing.grounds[0].clone()).filter(|_| shared.openers > 1);
+            shared.truncated_on = present.map(|it| (writing.grounds[0].clone(), it.version));
         }
         drop(drafts);
         let record = self.world.record.borrow();
@@ -276,6 +277,7 @@ impl Process {
             .last()
             .is_some_and(|it| it.version.is_some() && self.world.now() - it.time < PROMPT_REFILL);
         drop(record);
+        writing.is_half_new = present.is_none();
         let is_replacing = flags.truncate && (present.is_some() || is_just_emptied);
         let file = OpenFile {
             node,
@@ -302,12 +304,21 @@ impl Process {
         let (machine, mut drafts) = (self.run.machine.id, self.run.drafts.borrow_mut());
         let bytes = self.run.machine.disk.borrow().drafts[&file.draft].clone();
         let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
-        let since_opened =
-            draft.truncated_on.iter().filter(|it| it.at > file.writing.grounds[0].at);
+        // It only adds to a later truncator's save, if it had the newest version and so could share.
+        let truncator = draft.truncated_on.iter().filter(|(it, newest)| {
+            it.at > file.writing.grounds[0].at && file.writing.entitled == Some(*newest)
+        });
         let writing = Writing {
-            grounds: file.writing.grounds.iter().chain(since_opened).cloned().collect(),
+            grounds: file
+                .writing
+                .grounds
+                .iter()
+                .chain(truncator.map(|it| &it.0))
+                .cloned()
+                .collect(),
             extends: draft.stages.clone(),
             is_partial: !is_complete && file.is_replacing,
+            is_half_new: !is_complete && file.writing.is_half_new,
             entitled: file.writing.entitled.filter(|_| draft.openers == 1),
             unread: file.writing.unread.filter(|_| draft.openers == 1),
             ..file.writing.clone()
@@ -586,12 +597,4 @@ impl Process {
             |it: &Shown| self.note_save(drive, to, only(&it.bytes), arrived, Standing::InPlace);
         (removal, saved.map(save))
     }
-}
-
-/// The file at a name.
-#[derive(Debug)]
-pub struct Occupant {
-    pub node: NodeId,
-    pub saved: Option<Shown>,
-    pub draft: Option<Bytes>,
 }
