@@ -203,3 +203,24 @@ A jump of the clock may end a user's miss, or the minute in which a refill count
 A renderer that has made a frame's placeholder may fill it although a conflict has opened there, and joins that conflict. C10 does not
 list this. It is like a save whose first step has succeeded, and nothing is overwritten. At first any miss was enough, and
 reservations and access went unchecked; a2724d5 ended both.
+
+## The checkers' changes since cb84d45
+
+A model that wrote none of them read all eleven commits, up to a4912d2, against the cases. These are its verdicts. Those
+with a seed were traced, and the rest were only read.
+
+| Change | Verdict |
+|---|---|
+| 6cd3fc3: a writer may use the base of a program that later truncates their draft | **Too wide.** In `editing` 5212661 and 5013030 the draft's base was not the newest version, so by R2 it should not have been shared. The second opener's base replaced it, and the first program's save committed with no conflict. It now counts only if the writer had the version shown, as in `crowded` 5962695. The two seeds fail again |
+| 2b15dc5: a removal in another folder does not begin a save | Right, but that mistake was all that caught **a real breach,** `editing` 5306359. A killed program's half file, in a new folder that the hub merged with the old one, replaced a whole file with no conflict. S4 keeps the whole one, and C14 asks for a conflict. A new check catches it, and the seed fails again. In 5178827 there is a conflict, though it shows the half as the file |
+| 2b15dc5, b77507e: half a frame may replace a version that had been cleared | Right by S5 (`editing` 5007058): the frame had been deleted, and only a hub's restore put it back. The excuse does not itself ask for a restore |
+| 6cd3fc3: uncertain bases | Sound. It allows only what that process or its user had read or saved at the name |
+| 45143d4: `shows_both`, `is_carried` | Sound (`crowded` 5232014, 5055043). The first needs a conflict, and the second a real move to an empty name |
+| 45143d4: `may_refill` | Sound. What was read must have been renamed back, and never have been a version at that name |
+| a4912d2, 7e25f98, 5f0548a, 4a62628 | Sound |
+| fb00403, b77d673 | Sound, but `carried` goes by the name alone, in any folder and at any time. It applies only to a process with no base there |
+| 00eeab3: an empty file is not owed after a crash before its release | It excuses a stated departure from S2 |
+| `no_class_starves_and_chores_take_little`: a player leads, where a seek did | Sound, with the same limits. Seeks are now held to half the link on purpose, which a new test checks. No test has chores behind endless seeks |
+
+The reviewer wrote the narrowing and the new check, so nobody else has checked them. With them, the first 6,000 seeds of
+`editing` and of `crowded` pass. The rules were not changed, so the three seeds are open faults.
