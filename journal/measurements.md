@@ -1,0 +1,224 @@
+# Measurements
+
+## Timing against `8cbe9d0`
+
+Both commits were built on a fresh, idle 32-core virtual machine, and took turns in batches of 0.5 to 6 minutes. There were three such
+machines, one for each commit in [performance.md](../docs/performance.md). Before the crowds, 48 GB of memory was touched, because a virtual machine's first touch of a
+page is slow. Footage was made beforehand with `--keep`. Seeds were 8101 to 8103, 8201 to 8203 and 8301 to 8303, one for each pair of batches;
+`scripts/compare` used its own. Time was short, so most cases ran once or twice, and `8cbe9d0` ran fewer. In `scrub` and `single` its seed was that of the
+first new run, and in `timeline` that of the second.
+
+The host's contention is known only for a whole batch: its processors waited 36 s at most in an unmarked one, 75 to 120 s in †, and 490 s in ††.
+Every batch of `8cbe9d0` waited under 7 s, so small differences in its favour may be the host's. (On older commits' rows † means 49 to 231 s.)
+
+**What it found.** The main case, 80 readers of DPX, was *slower* than `8cbe9d0` in two runs of three, with gaps of 6 and 7 s, while the machine
+was only 53% busy on average. The runs on noise showed nothing, nor did links slowed eightfold. A busy fraction that is low while the time is bad means a stall, and
+not a shortage of processors. See [the cause](eighty-machines.md#gaps).
+
+**Still open.** Compressed EXR once took 1.39 floors with no gap over 0.17 s, on the busiest host. A cold 4 KiB read once moved 1.55 MiB.
+rsync, a warm `find`, small saves, CPU on noise and memory are all somewhat worse than with `8cbe9d0`.
+
+# Before `8cbe9d0`
+
+Unless a section says otherwise, the machine is a 32-core virtual one with 125 GB:
+
+| Machine | Processor | State |
+|---|---|---|
+| **A** | AMD EPYC family 25, AVX2 | Idle. † marks runs during which its host was busy: its processors waited 49 to 231 s in all, against 10 s at most |
+| **C** | AMD EPYC family 26, AVX-512 | Shared with other work |
+| **D** | Intel Xeon, AVX-512 | Shared with other work, and busy |
+
+On A, up to 48 GB of memory was touched first, because a virtual machine's first touch of a page is slow.
+Every machine's TCP uses BBR.
+
+## A crowd on one machine
+
+```sh
+rushes lab bench crowd --readers 80 --size 256MiB --uplink 250mbit --lan 2.5gbit --tmpfs --case CASE
+rushes lab bench crowd --tmpfs --case CASE    # 16 readers, 1 GiB, 1 and 10 Gbit/s
+```
+
+Machine A† at `f7db11f`. The links of the 80 are slowed fourfold so that one machine can play them all. The
+floor is 8.99 s, or 9.62 s with `--rtt 80ms`. Uplink bytes are over one plain copy (goal 1.02), and the
+busiest machine's upload is over the sequence's size (goal 1.5). The goal for the slowest first byte is 0.15 s.
+A row with three runs had a new lab for each, apart from `warm`. Most single runs shared a lab.
+
+| Readers | Case | Goal | Slowest over the floor | Uplink bytes | Busiest upload | First byte, s |
+|---|---|---|---|---|---|---|
+| 80 | `file` | 1.05 | 1.009, 1.017, 1.011 | 1.004 in each | 1.17, 1.18, 1.25 | 0.034, 0.039, 0.045 |
+| 80 | `frames` | 1.05 | 1.034 | 1.005 | 1.29 | 0.064 |
+| 80 | `frames+staggered` | 1.05 | 1.029 | 1.005 | 1.29 | 0.095 |
+| 80 | `file+churn` | 1.10 | 1.059 | 1.004 | 1.17 | 0.044 |
+| 80 | `file`, `--cache 64MiB` | 1.10 | 1.009 | 1.004 | 1.20 | 0.041 |
+| 80 | `file`, `--rtt 80ms` | 1.10 | 1.000, 1.034, 1.041 | 1.007 in each | 1.15, 1.19, 1.26 | 0.30, 0.30, 0.31: **missed** |
+| 80 | `frames`, `--rtt 80ms` | 1.10 | 1.021, 1.033, 1.024 | 1.007, 1.007, 1.008 | 1.15, 1.17, 1.21 | 0.29, 0.30, 0.29: **missed** |
+| 80 | `file+bystander` | none | 1.120, 1.138, 1.120 | 1.120, 1.114, 1.115, with the bystander's own | 1.16, 1.26, 1.20 | 0.050 at most |
+| 16 | `file` | 1.05 | 1.011 | 1.002 | 1.04 | 0.011 |
+| 16 | `frames` | 1.05 | 1.007 | 1.002 | 0.99 | 0.010 |
+| 16 | `file+bystander` | none | 1.060, 1.064, 1.037 | 1.034 in each, with the bystander's own | 1.02 at most | 0.010 at most |
+| 16 | `file+download` | none | 2.01; the download 1.72 | 2.002, with the download | 1.00 | 0.008 |
+| 16 | `file+warm` | 0.2 | 0.33, 0.36, 0.38: **missed** | under 0.001 | 1.28, 1.31, 1.30 | 0.011 at most |
+
+With the hub's leader killed mid-read (`file+failover`, 16 readers, machine D at `335ab90`), the slowest took 1.006.
+
+Every goal not marked is met. A workstation spends 4.9 to 6.0 CPU seconds for each GB in the crowd of 16, and
+7.3 to 9.0 in the crowd of 80; [the journal](read-path.md#where-the-cpu-goes) has the profile.
+
+| The bystander, ms | Goal for p99 | Beside 80: p50 | p99 | Beside 16: p50 | p99 | |
+|---|---|---|---|---|---|---|
+| A cold 100 KB file | 100 | 23, 25, 23 | 43, 53, 52 | 14, 12, 12 | 36, 36, 27 | Met |
+| A seek in a cold movie | 100 | 51, 52, 52 | 78, 86, 85 | 25, 24, 22 | 46, 57, 42 | Met |
+
+A run has at most 20 seeks and 120 small files, so a seek's p99 is its slowest. While a program waits, the
+crowd keeps the uplink's queue short, which costs it up to 3% of the link.
+
+- **At 80 ms the crowd's connections are primed, and the floor's is not.** Over an uplink of 10 ms or more,
+  each machine fetches 256 KiB of padding whenever it connects to the store. That is 21 MB for these 80, before
+  the clock and the byte count start. The gain outlasts an idle hour under BBR, which
+  [Rushes chooses for these connections](../docs/install.md#a-distant-store).
+  See [the journal](sharing-the-uplink.md#cold-connections).
+- **The first byte at 80 ms** needs the folder's listing and then the file's root. Those two round trips alone are
+  over the goal, which only fetching them beforehand would meet.
+- **Warm**: the test machine was the limit, 96% busy. The goal allows 3.3 CPU seconds a GB on 32 cores, and the
+  workstations alone took 5.0 to 5.4. Separate machines should close it: each reader needs 0.6 GB/s. See
+  [the journal](read-path.md#what-limits-each-rate).
+
+### Against the baseline
+
+The baseline, `c34acc0`, is the first commit on which a room read a sequence through real mounts. The first
+command above with `--case file`, three runs of each, alternating, on machine A:
+
+| | Round trip | Baseline | `f7db11f`† |
+|---|---|---|---|
+| Slowest over the floor | none | 1.013, 1.013†, 1.013 | 1.009, 1.017, 1.011 |
+| | 80 ms | 1.137, 1.247†, 1.275 | 1.000, 1.034, 1.041 |
+| A workstation's peak memory, MiB | none | 137, 139†, 140 | 61, 62, 61 |
+| | 80 ms | 155, 168†, 170 | 67, 80, 70 |
+| CPU seconds for each GB read | none | 8.1, 8.1†, 8.0 | 7.4, 7.8, 7.8 |
+| | 80 ms | 7.9, 8.3†, 7.8 | 8.3, 8.6, 9.0 |
+| Longest gap in a read, s | none | 0.31, 0.40†, 0.40 | 0.19, 0.15, 0.16 |
+| | 80 ms | 1.20, 1.41†, 2.79 | 0.59, 0.67, 0.71 |
+
+With no delay, the time is the same. At 80 ms every run beats every run of the baseline, and costs about 9% more
+CPU. Memory is under half.
+
+### At ten times the size
+
+```sh
+TMPDIR=/dev/shm rushes lab bench crowd --size 10GiB --cache 512MiB --tmpfs --case CASE
+```
+
+16 readers, whose caches hold a twentieth of the sequence each. Machine D at `dc0c961`, 78% busy, one run of each.
+The floor is 91 s. Every goal is met.
+
+| Case | Slowest over the floor | Uplink bytes | Busiest upload | First byte, s | Longest gap, s | Peak memory, MiB |
+|---|---|---|---|---|---|---|
+| `file` | 1.041 | 1.002 | 1.28 | 0.009 | 0.34 | 96 |
+| `frames`, 894 of them | 1.005 | 1.002 | 1.31 | 0.052 | 0.25 | 94 |
+
+## Beside the rivals
+
+![The slowest reader's time against the number of readers](../docs/crowd.svg)
+
+`scripts/compare` at `6657c77` or just after, on machine C, lightly loaded: one cold 128 MiB movie, a 250 Mbit/s uplink, 2.5 Gbit/s
+ports, no delay and disks in memory; the floor is 4.49 s. rclone's figures are from an earlier run on the
+same links. Slowest over the floor:
+
+| Readers | Rushes | libtorrent 2.0.8 | One Varnish box | rclone 1.73 mount |
+|---|---|---|---|---|
+| 1 | 1.003 | 1.08 | 1.004 | 1.01 |
+| 4 | 1.006 | 2.22 | 1.004 | 4.01 |
+| 16 | 1.008 | 3.53 | 1.60 | 16.0 |
+| 40 | 1.010 | 3.62 | 4.02 | 40.0 |
+| 80 | 1.015, 1.016, 1.015 | 4.47, 3.59, 3.96 | 8.02 | 80.0 |
+
+The uplink carried 1.004 to 1.007 copies for Rushes, and 3.5 to 3.9 for libtorrent at 80 readers.
+libtorrent reads out of order and has no mount. Varnish is bound by its one port.
+
+## Playing
+
+`rushes lab bench play`: 1 and 10 Gbit/s, a 20 ms round trip, 72 frames a pass, all caches on one disk. A frame is
+late after 0.5 s. Machine A at `f7db11f`, three runs, the second of them †.
+
+| | Goal | Measured | |
+|---|---|---|---|
+| One reader of 35 MB frames in a warm office, GB/s | 1.05 | 1.14, 1.05, 1.10 | Met |
+| Its CPU seconds a GB | | 2.9, 3.4, 3.2 | |
+| Late frames at 24 fps, warm, forwards | none | 0, 0, 0 | Met |
+| The same, backwards | none | 0, 45, 0 | **Missed** once |
+| The slowest of those frames, forwards / backwards, s | | 0.10/0.19, 0.13/0.84, 0.11/0.18 | |
+| Late frames, cold, 3.6 MB each, 70% of the uplink, either way | none | 0, 0, 0 | Met |
+| The slowest of those frames, forwards / backwards, s | | 0.26/0.41, 0.45/0.20, 0.36/0.17 | |
+| Header scan of 1,000 cold frames, KiB a frame | 128 | 65 in each | Met |
+| Header scan, frames a second | 1,000 | 1,009, 789, 1,066 | **Missed** once |
+
+- **The late warm frames** fell in the run with a busy host, and were not traced. 4K DPX at 24 fps needs 0.85 GB/s, so
+  a player makes up a stall slowly, and one of 0.7 s would make that many late.
+- **Cold frames** have little to spare at the start of play. See [the journal](read-path.md#late-frames).
+- **The scan** is bound by the reader's CPU, at five messages a frame. See
+  [the journal](one-pull-per-office.md#a-header-scan).
+
+## One workstation
+
+`rushes lab bench single`, on unshaped links. Machine A at `f7db11f`, three runs, the second of them †. The last
+column is one run at five times the size and ten times the files (`--size 10GiB --files 50000`), on machine D at
+`dc0c961`. Its disks are in memory, so its syncs cost nothing.
+
+| | Goal | Measured | | Larger |
+|---|---|---|---|---|
+| Cold sequential read, GB/s | 1.5 | 1.40, 1.17, 1.21 | **Missed** | 0.95 |
+| Its CPU seconds a GB | | 3.0, 3.2, 3.2 | | 4.1 |
+| Read from the local cache, GB/s | 2.4 | 1.75, 1.51, 1.54 | **Missed** | 0.99 |
+| Its CPU seconds a GB | | 1.3, 1.4, 1.4 | | 2.2 |
+| Large write, synced, until `close` returns, GB/s | 1.1 | 0.95, 0.77, 0.78 | **Missed** | 0.71 |
+| The same on the bare disk | | 1.42, 1.13, 1.40 | | 1.18 |
+| 100 KB save, synced, p50, ms | 1.5 | 1.9, 2.6, 1.9 | **Missed** | 1.2 |
+| The same, p99, ms | 4 | 4.1, 5.3, 4.5 | **Missed** | 2.6 |
+| Small files created a second, synced, one thread | 1,500 | 888, 525, 686 | **Missed** | 1,131 |
+| Cold `ls -l` of 5,000 files, s | 0.2 | 0.08, 0.10, 0.11 | Met | 0.90 for 50,000 |
+| Cold 4 KiB read in mid-file, p50, ms | 5 | 4.3, 4.4, 4.2 | Met | 6.6 |
+| Bytes moved for that read, MiB | 1.25 | 1.08 in each | Met | 1.08 |
+| Small save readable on another workstation, p50, ms | 10 | 8.3, 11.2, 9.7 | **Missed** once | 7.4 |
+| Memory, idle, MiB | 30 | 27 in each | Met | 29 |
+| Memory, streaming, MiB | 120 | 116, 115, 114 | Met at this size | 200: **missed** |
+| Offline, an uncached read fails in, ms | 50 | 0.3, 0.4, 0.6 | Met | 1.9 |
+| The same after a silent cut, s | 2 | 1.35, 1.66, 1.24 | Met | 1.68 |
+
+- **Reads** follow the processor. A direct read is one request at a time, and most of each is the kernel's copy,
+  two wake-ups and the benchmark's own check. [The journal](read-path.md#what-limits-each-rate) has the
+  profile, a faster machine's figures, what was tried and what would close it. The reader's buffer is page-aligned;
+  an unaligned one is about a fifth slower.
+- **Writes and small saves**: [the journal](write-path.md#what-is-still-missed-and-why) has
+  the profiles and what would close each.
+- **Memory** grows with the files that a workstation has listed or made, and not with their size. With 50,000, the
+  two workstations held 140 and 159 MiB before streaming began. See
+  [the journal](read-path.md#memory-for-each-file).
+
+## Reconnecting
+
+`rushes lab bench reconnect` on machine A at `c21269b`, two runs: 400 workstations have each queued 25 saves.
+
+| | Goal | Undisturbed | Leader killed mid-burst | |
+|---|---|---|---|---|
+| Outcomes that differ from the oracle's | 0 | 0, 0 | 0, 0 | Met |
+| All decided, from starting the hub's processes, s | 5 | 2.09, 2.30 | 2.89, 2.71 | Met |
+
+## Handing over a render
+
+`TMPDIR=/dev/shm rushes lab bench handoff --tmpfs` at `335ab90`: 2 GiB, and a 1 Gbit/s uplink. The first row is
+from machine A, and the others from D while it was idle. The time runs
+from the first byte written until a colleague in the same office has read it all. The goal is 4 times sooner.
+
+| | Store-first, s | LAN-first, s | Times sooner | |
+|---|---|---|---|---|
+| One movie | 19.76, 19.73, 19.81 | 4.83, 4.89, 4.88 | 4.09, 4.03, 4.06 | Met, narrowly |
+| `--frames 170` | 20.11 | 4.90 | 4.10 | Met here; 3.46 on machine A at `6657c77` |
+| One movie, all caches on one disk | 20.25 | 8.50 | 2.38 | **Missed** |
+
+About 3 s of the movie's time is the write, and most of the rest the read. Another office reads its first byte
+after 3.2 s, against 18.1 s, and the uplink carries 1.004 to 1.006 copies. On one disk the commit waits for three
+synced copies that share it. See [the journal](write-path.md#what-is-still-missed-and-why).
+
+A crowd beside the render's upload (`--size 1GiB --crowd 1GiB`, one run on A at `6657c77`) took 1.145 times its floor with
+LAN-first and 1.032 with store-first. The colleague had the render after 2.7 and 17.5 s.
+
