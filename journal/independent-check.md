@@ -43,7 +43,7 @@ Runs were on one machine of 32 cores at a load of 50 to 370, from 6ea3058 on.
 | A read that has waited long succeeds while its machine counts as offline, and the next one, under 2 ms later, fails at once | `screening` seeds 40 and 51, of 12, when one outage ran into another. Three tries with `cat` did not show it | Fixed in 499d004; 15 rounds held after it, those seeds among them |
 | A placeholder made with `O_TRUNC`, after a colleague's frame has arrived, is an empty side and freezes the frame | `placeholders_give_way`, every time | The case passes in a build from just after 499d004 |
 | A late save follows a slow save's rename into the backup. The conflict brings back the version that it had replaced, and leaves the late save out if a third desk has taken the name | Seed 504, at cb84d45 | `a_late_save_follows_a_slow_one` fails there every time, and holds from 6cd9ba4 |
-| A process gets ESTALE 2 ms into opening a guard file, taking its shared lock and reading another file, just after it gave up the exclusive lock. Nobody ever writes the guard | Once: seed 502 at 6cd9ba4, healed, with the hub 40 ms away | **Not explained, and not fixed.** Nothing was lost. 18,000 more locked turns at 713a715 did not show it. The log now says which call failed |
+| A shared `fcntl` lock gets ESTALE on a file that nobody writes, just after the process closed the handle that had its exclusive lock | Seed 502 at 6cd9ba4, and 505 at 19cacd5. Then in one call in a thousand of a loop with no faults: open to write, lock, close; open to read, lock shared, close. 8cbe9d0 does it too | **Not fixed**, and it can fail a round. Nothing is lost. Two loops that saved under the lock did not show it in 18,000 turns |
 
 All eleven plants were caught. At 8cbe9d0 the scripted cases give 57 wrong outcomes.
 
@@ -70,6 +70,7 @@ excused an emptied file. The recorder now logs that it never opened it.
 | 6cd9ba4 | One machine | `work`: 12 of 60 s, the same seeds | 502, the ESTALE; 505, a false alarm |
 | 713a715 | 14 separate virtual machines | Each part once | None |
 | 713a715 | One machine | Each part twice, seeds 801 and 802 | None |
+| 19cacd5 | One machine | Each part six times, seeds 901 to 906. `work`: 6 more of 60 s, seeds 501, 502, 504, 505, 912 and 915 | 505, the ESTALE |
 
 A start at 6cd9ba4 is left out: a slip in the harness ended three of its five rounds, and the other two held.
 
