@@ -107,7 +107,8 @@ impl<'a> Viewer<'a> {
             ensure!(is_right, "whole-reads: wrong bytes at {offset} of {}", path.display());
             self.next_piece = (self.next_piece + 1) % pieces.len();
         }
-        if read.is_ok() && pieces[self.next_piece].offset > 0 {
+        // A movie stays open as it loops: a new open need not wait on a machine that hears nobody.
+        if read.is_ok() && !self.episode.reel.has_frames {
             self.open = Some(file);
         } else {
             // Its mount may be gone.
