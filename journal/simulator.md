@@ -330,5 +330,5 @@ Most of the rest led to changes of the checkers (`6cd3fc3`, `45143d4`, `2b15dc5`
 One fault is understood and not fixed. A queued move that turns into a save gets a new id, so a disk that is put back sends the move
 again, and the hub sees no repeat. Keeping the id while the move is unsent was considered, and would miss a rename that is withdrawn altogether.
 
-Failures fell from one seed in 180 to one in 18,000, and then further, but they have not ended. What is left
+A second million, from 9,000,000, left 28 at `75efc65`. So failures fell from one seed in 180 to one in 18,000, and then to one in 35,000, but they have not ended. What is left
 often needs a hub or a disk that goes back in time, or several programs on one workstation at one name.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
-use rushes_drive::{Locker, NodeId};
+use rushes_drive::{DraftId, Locker, NodeId};
 use rushes_ledger::LockMode;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -195,7 +195,7 @@ impl Volume {
         let decide = |locked: &mut Locked| {
             let seen = match locked.inodes.get(handle.inode)?.shows {
                 Shows::Version(version) => Locker::Version(version),
-                Shows::Draft(draft) => Locker::Draft(draft),
+                Shows::Draft(draft) => self.locker_of_draft(locked, draft),
                 Shows::Folder => return Err(Errno::EISDIR.into()),
             };
             Ok(locked.drive.lock(locked.now, handle.node, seen, mode)?)
@@ -218,6 +218,14 @@ impl Volume {
                 Err(errno)
             }
         }
+    }
+
+    /// The drive lets a draft go a moment before its inode turns into that of its version.
+    fn locker_of_draft(&self, locked: &Locked, draft: DraftId) -> Locker {
+        let has_gone = locked.drive.draft_attributes(draft).is_none();
+        let version =
+            self.drafts.lock().get(&draft).filter(|_| has_gone).and_then(|it| it.version());
+        version.map_or(Locker::Draft(draft), Locker::Version)
     }
 
     /// Unless the program was killed, whoever locks next finds what was written under this lock.

@@ -256,3 +256,19 @@ fn l9_a_program_whose_lock_waits_for_the_store_can_be_ended() {
     converge(&a, &b);
     assert_eq!(b.shell("flock -w 10 p/f cat p/saved"), "one\n");
 }
+
+#[test]
+fn l9_a_reader_can_lock_a_file_whose_last_writer_has_only_just_closed() {
+    let (_studio, a, b) = Studio::pair();
+    let files = Vec::from_iter((0..8).map(|number| format!("p/{number}")));
+    share(&a, &b, &files);
+    let lock_in_turn = |file: &String| {
+        for _ in 0..500 {
+            lock_byte(&open(&a, file), 0).unwrap();
+            File::open(a.path(file)).unwrap().lock_shared().unwrap();
+        }
+    };
+    std::thread::scope(|scope| {
+        files.iter().for_each(|file| _ = scope.spawn(|| lock_in_turn(file)))
+    });
+}
