@@ -262,6 +262,52 @@ class DoctoredRecords(unittest.TestCase):
         self.read("ben", part)
         self.expect("whole-reads")
 
+    def test_one_writer_conflicts_only_with_a_save_that_its_disk_has_forgotten(self) -> None:
+        self.begin_file("private/cat.f0.dat")
+        old = self.commit(self.save("cat", None), "saved", 40)
+        forgotten = self.save("cat", old)
+        forgotten.started_s = forgotten.ended_s = 5
+        self.commit(forgotten, "saved", 41)
+        stale = self.save("cat", old, disk=1)
+        self.commit(stale, "side", 42)
+        self.commit(self.save("cat", stale.id, disk=1), "side", 43)
+        self.put_back("cat", kept_s=4)
+        self.expect()
+        for kept_s in (0, 6):
+            self.put_back("cat", kept_s)
+            self.expect("one-order")
+        self.put_back("cat", kept_s=4)
+        stale.arguments["base"] = forgotten.id
+        self.expect("one-order")
+        stale.arguments["base"] = old
+        self.commit(self.save("cat", forgotten.id, disk=1), "saved", 44)
+        self.expect()
+        self.commit(self.save("cat", stale.id, disk=1), "side", 45)
+        self.expect("one-order")
+
+    def test_only_an_empty_creation_gives_way_to_another_creation(self) -> None:
+        self.begin_file(layout.SHARED[0])
+        killed = self.save("ann", None)
+        killed.arguments["style"] = "create"
+        self.commit_half(killed, "saved", 40)
+        self.commit(self.save("ben", None), "saved", 41)
+        self.expect("one-order")
+        self.versions[0]["content"] = content.EMPTY
+        self.expect()
+        killed.arguments |= {"style": "unlink", "base": self.first}
+        self.expect("one-order")
+
+    def test_emptying_a_file_is_an_edit(self) -> None:
+        self.begin_file(layout.SHARED[0])
+        self.commit(self.save("ann", None), "saved", 40)
+        killed = self.save("ann", None)
+        killed.arguments["style"] = "create"
+        self.commit_half(killed, "saved", 41)
+        self.versions[-1]["content"] = content.EMPTY
+        self.expect()
+        self.commit(self.save("ben", None), "saved", 42)
+        self.expect("one-order")
+
     def test_a_silent_overwrite(self) -> None:
         self.commit(self.save("cat", self.first), "saved", 40)
         self.expect("one-order")

@@ -62,6 +62,16 @@ ENOSPC has saved a part, and a disk that was put back may show its earlier queue
 records that must still fail. A second reader found the first too wide: a save that was refused at `open`
 excused an emptied file. The recorder now logs that it never opened it.
 
+Two runs reported false conflicts in files with one writer. In each, a disk was put back to a copy older
+than its own committed saves, read the old state (in one, a missing file) and saved on it, so the conflicts
+were real: a new version would have replaced saves that the program had never read. Such a side now passes
+only if `losses.json` shows that the current version was saved after the copy, and the side was not made from it.
+
+A third run reported a silent overwrite, where a creation replaced a file's first version, which was empty.
+An empty creation gives way to content, so that now passes if its author logged an interrupted creation at
+that name; emptying a file is still an edit. That run's records were not kept, so this was judged from the
+alarm's text alone, and the interrupted creation is inferred.
+
 ### The last runs
 
 | Commit | Where | Runs | Failed |

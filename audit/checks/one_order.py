@@ -38,8 +38,24 @@ def _bases(evidence: Evidence, history: History) -> Iterator[str]:
         save = evidence.saves.get(content.author_save(version.content or ""))
         if save and version.kind == "saved" and replaced.content:
             base = save.arguments["base"] or _vacated_base(evidence, save)
+            if not base and _is_placeholder(evidence, history, replaced):
+                continue
             if base != replaced.content and not _read_before_deletion(evidence, save, replaced):
                 yield f"silent overwrite: {version} was made from {base}, and replaced {replaced}"
+
+
+def _is_placeholder(evidence: Evidence, history: History, version: Version) -> bool:
+    """A creation that was cut off before its first byte leaves an empty file, which gives way."""
+    return (
+        version is history.versions[0]
+        and (version.kind, version.content) == ("saved", content.EMPTY)
+        and any(
+            (save.machine, save.path) == (version.machine, history.path)
+            and save.arguments["style"] == files.CREATE
+            and not save.succeeded
+            for save in evidence.saves.values()
+        )
+    )
 
 
 def _false_conflicts(evidence: Evidence, history: History) -> Iterator[str]:
@@ -62,8 +78,19 @@ def _false_conflicts(evidence: Evidence, history: History) -> Iterator[str]:
                 yield f"false conflict: {version} was made from {newest}"
     if history.path.startswith(("private/", f"{layout.TREES}/")):
         for version in history.versions:
-            if version.kind == "side":
+            if version.kind == "side" and not _met_a_forgotten_save(evidence, history, version):
                 yield f"false conflict: {version} is in a file with one writer"
+
+
+def _met_a_forgotten_save(evidence: Evidence, history: History, side: Version) -> bool:
+    """A disk that was put back may save on a state that its machine had replaced since the copy."""
+    heads = [version for version in history.current if version.number < side.number]
+    head = evidence.saves.get(heads[-1].content or "") if heads else None
+    save = evidence.saves.get(side.content or "")
+    if not head or not save or head.machine != save.machine or head.disk >= save.disk:
+        return False
+    forgotten = 0 < evidence.kept_s(head, save.disk) <= head.started_s
+    return forgotten and save.arguments["base"] != head.id
 
 
 def _resolves(evidence: Evidence, log: list[Call], edit: Version, save: Call) -> bool:
