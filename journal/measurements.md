@@ -2,9 +2,9 @@
 
 ## Timing against `8cbe9d0`
 
-Both commits were built on a fresh, idle 32-core virtual machine, and took turns in batches of 0.5 to 6 minutes. There were three such
+Both commits were built on a fresh, idle 32-core virtual machine, and took turns in batches of 0.5 to 6 minutes. There were four such
 machines, one for each commit in [performance.md](../docs/performance.md). Before the crowds, 48 GB of memory was touched, because a virtual machine's first touch of a
-page is slow. Footage was made beforehand with `--keep`. Seeds were 8101 to 8103, 8201 to 8203 and 8301 to 8303, one for each pair of batches;
+page is slow. Footage was made beforehand with `--keep`. Seeds were 8101 to 8103, 8201 to 8203, 8301 to 8303 and 8401 to 8403, one for each pair of batches;
 `scripts/compare` used its own. Time was short, so most cases ran once or twice, and `8cbe9d0` ran fewer. In `scrub` and `single` its seed was that of the
 first new run, and in `timeline` that of the second.
 
@@ -13,7 +13,7 @@ Every batch of `8cbe9d0` waited under 7 s, so small differences in its favour ma
 
 **What it found.** The main case, 80 readers of DPX, was *slower* than `8cbe9d0` in two runs of three, with gaps of 6 and 7 s, while the machine
 was only 53% busy on average. The runs on noise showed nothing, nor did links slowed eightfold. A busy fraction that is low while the time is bad means a stall, and
-not a shortage of processors. See [the cause](eighty-machines.md#gaps).
+not a shortage of processors. See [the cause](eighty-machines.md#gaps). After the fix, three new seeds on a quiet host took 0.60, 0.56 and 0.55.
 
 **Still open.** Compressed EXR once took 1.39 floors with no gap over 0.17 s, on the busiest host. A cold 4 KiB read once moved 1.55 MiB.
 rsync, a warm `find`, small saves, CPU on noise and memory are all somewhat worse than with `8cbe9d0`.
