@@ -164,3 +164,19 @@ Before asking again, a reader checks that the keeper still ranks above it. Two m
 about a weight could otherwise wait for each other for good; that was reasoned, and never seen.
 
 Chaos had no limit on its final reads, so it hung too, and reported nothing. Every step now has one.
+
+## Long runs with the audit's checker
+
+No run has lasted an hour with this checker. Each of these stopped early, and they are listed by why.
+
+| Commit | Clean episodes, for each run | What stopped it |
+|---|---|---|
+| `6cd9ba4` | 2 | **The product.** A stream got EIO when it lost its peers during a store outage ([riding-out.md](riding-out.md#when-one-fault-follows-another)) |
+| `713a715` | 6 | The check. A deleted backup met a colleague's outdated save, which is edit against delete |
+| `713a715`, `19cacd5` | 35; 2, 1 | The check. A disk that was put back saved on a version that it had since replaced, so its conflict was right |
+| `19cacd5` | 8 | The check. An empty new file gave way to content, as it should |
+| `19cacd5` | 4, 6 | The viewer, it seems. Both failed 20 s in, when it reopened its movie to loop it, on a machine that heard nobody. It now keeps the movie open |
+| `713a715`, `19cacd5` | 8; 12, 12, 22 | Accidents: the machine ran out of memory, and the binary was replaced under three runs |
+
+Each correction of the check was judged and made from the cases and the records, without sight of the product's source, and read by a second model.
+The change to the viewer had no second reader.
