@@ -178,5 +178,8 @@ No run has lasted an hour with this checker. Each of these stopped early, and th
 | `19cacd5` | 4, 6 | The viewer, it seems. Both failed 20 s in, when it reopened its movie to loop it, on a machine that heard nobody. It now keeps the movie open |
 | `713a715`, `19cacd5` | 8; 12, 12, 22 | Accidents: the machine ran out of memory, and the binary was replaced under three runs |
 
+At `c158db3`, six runs of nine minutes, side by side on separate machines, ran to their ends: 69 episodes, all clean. Four of them had a
+100 Mbit/s uplink. Their seeds were those of the runs at `19cacd5`. The two that had failed in the viewer ran seven clean minutes each once it was changed.
+
 Each correction of the check was judged and made from the cases and the records, without sight of the product's source, and read by a second model.
 The change to the viewer had no second reader.

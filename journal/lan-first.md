@@ -71,3 +71,9 @@ On. `tests/studio/lan_first.rs` runs each hazard through real mounts, most with 
 simulator's office scenario checks two-losses, and catches three planted bugs; and the 1,000-machine
 churn run saves renders this way throughout. The simulator runs the shipped directory, announcer and
 receipt rules, but its own version of the tasks that place, vouch and upload.
+
+## Blocks that go up twice
+
+In one of five runs of the test suite, a 32 MiB render on a 40 Mbit/s uplink went up 1.27 times, and its test, which allows 1.25, failed.
+Six more runs gave 1.01 to 1.07. It was not traced. Another office asked for the render within 0.2 s, so a guess is that a holder sent a
+wanted block before a better-ranked one had its copy, and that both then sent it. The test is unchanged.
