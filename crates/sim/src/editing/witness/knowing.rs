@@ -1,0 +1,132 @@
+//! What a program and its user know of a name, and so have as grounds for changing it.
+
+use rushes_drive::Drive;
+
+use super::only;
+use crate::editing::mount::{Location, Process, Shown};
+use crate::editing::record::{Grounds, Knowledge, Record, Writing};
+use crate::editing::saving::SLOWEST_REFILL;
+use crate::editing::{previewer, renderer};
+
+impl Process {
+    pub(super) fn learn(&self, drive: &Drive, at: &Location, known: Knowledge) {
+        // An empty file may be a placeholder, which says no more than a missing one.
+        if known.contents.as_ref().is_some_and(|it| it.borrow()[0].is_empty()) {
+            self.run.user.borrow_mut().set(drive, at, Knowledge::default());
+            return self.note_miss(drive, at);
+        }
+        let record = self.world.record.borrow();
+        let name = at.name.key();
+        let earlier = record.removals(self.run.machine.id, &name);
+        let follows = earlier.flat_map(|it| it.shown.iter().cloned()).collect();
+        drop(record);
+        let known = Knowledge { follows, ..known };
+        if self.caller.program != previewer::PROGRAM {
+            self.run.user.borrow_mut().set(drive, at, known.clone());
+            let bytes = known.contents.iter().flat_map(|it| it.borrow().clone());
+            self.world
+                .record
+                .borrow_mut()
+                .familiar
+                .extend(bytes.map(|it| (self.run.machine.id, it)));
+        }
+        self.memory.borrow_mut().set(drive, at, known);
+    }
+
+    pub fn note_read(&self, drive: &Drive, at: &Location, Shown { version, bytes, .. }: &Shown) {
+        self.world.record.borrow_mut().meet(self.run.machine.id, bytes);
+        let known = Knowledge {
+            contents: Some(only(bytes)),
+            version: Some(*version),
+            ..Knowledge::default()
+        };
+        self.learn(drive, at, known);
+    }
+
+    pub fn note_miss(&self, drive: &Drive, at: &Location) {
+        let missed = Some(self.world.record.borrow_mut().tick());
+        let known = Knowledge { missed, ..self.memory.borrow().get(drive, at) };
+        self.memory.borrow_mut().set(drive, at, known);
+    }
+
+    /// A program has looked for a file, which binds its user's other programs too.
+    pub fn note_look(&self, drive: &Drive, at: &Location) {
+        self.note_miss(drive, at);
+        let missed = self.memory.borrow().get(drive, at).missed;
+        let known = Knowledge { missed, ..self.run.user.borrow().get(drive, at) };
+        self.run.user.borrow_mut().set(drive, at, known);
+    }
+
+    /// The content that the process has unlinked or made a backup of, as a save's first step.
+    fn just_removed(&self, record: &Record, at: &Location) -> Option<Shown> {
+        let (machine, name) = (self.run.machine.id, at.name.key());
+        let removal = record.removals(machine, &name).last().filter(|it| {
+            it.process == self.caller.process
+                && it.folder == at.folder
+                && it.to.as_ref().is_none_or(|to| *to != name && to.0.starts_with(&name.0))
+                && self.world.now() - it.time < SLOWEST_REFILL
+                && !record.has_clock_jumped(machine, it.at)
+        })?;
+        let bytes = removal.shown.first().filter(|it| !it.is_empty())?.clone();
+        Some(Shown { version: removal.version?, bytes })
+    }
+
+    /// The process begins to replace `present`, the last save at a name.
+    pub(super) fn begin(&self, drive: &Drive, at: &Location, present: Option<&Shown>) -> Writing {
+        let mut record = self.world.record.borrow_mut();
+        present.iter().for_each(|it| record.meet(self.run.machine.id, &it.bytes));
+        let own = self.memory.borrow().get(drive, at);
+        let is_rerender = self.caller.program == renderer::PROGRAM
+            && own.contents.is_none()
+            && own.missed.is_none()
+            && present.is_some_and(|it| record.rendered.contains(&it.bytes));
+        let entitled = match is_rerender {
+            true => present.map(|it| it.version).filter(|it| record.renders.contains(it)),
+            false => own.version.filter(|_| own.missed.is_none()),
+        };
+        let user = Some(self.run.user.borrow().get(drive, at)).filter(|_| !is_rerender);
+        let Knowledge { contents: users, missed, .. } = user.unwrap_or_default();
+        let uncertain = [&self.memory, &self.run.user].map(|it| it.borrow().uncertain(drive, at));
+        let users_miss = missed.filter(|at| !record.has_clock_jumped(self.run.machine.id, *at));
+        self.run.user.borrow_mut().set(drive, at, Knowledge::default());
+        let is_unread =
+            |it: &&Shown| !record.familiar.contains(&(self.run.machine.id, it.bytes.clone()));
+        // A second render is announced once for its folder.
+        let is_rerendered = |it: &&Shown| {
+            self.caller.program == renderer::PROGRAM && record.rendered.contains(&it.bytes)
+        };
+        let removed = self
+            .just_removed(&record, at)
+            .filter(|_| own.contents.is_none() && own.missed.is_none());
+        let unread = present.or(removed.as_ref()).filter(is_unread).filter(|it| !is_rerendered(it));
+        // What it has read goes along when the file is renamed here, and its own rename is a save.
+        let arrivals = record.removals.iter().filter(|it| {
+            it.machine == self.run.machine.id
+                && it.to.as_ref() == Some(&at.name.key())
+                && own.contents.is_none()
+        });
+        let carried = arrivals.flat_map(|removal| {
+            let is_own = removal.process == self.caller.process;
+            removal.shown.iter().filter(move |it| is_own || self.memory.borrow().has_had(it))
+        });
+        // A restored hub can put back the render that was removed to make way for this one.
+        let last_removal = record.removals(self.run.machine.id, &at.name.key()).last();
+        let discarded = last_removal.iter().flat_map(|it| &it.shown).filter(|it| {
+            self.caller.program == renderer::PROGRAM
+                && present.is_none()
+                && record.rendered.contains(*it)
+        });
+        let carried = carried.chain(discarded).cloned().chain(uncertain.concat()).collect();
+        Writing {
+            unread: unread.map(|it| it.version),
+            name: at.name.key(),
+            grounds: vec![Grounds { own, users, users_miss, carried, at: record.tick() }],
+            extends: Vec::new(),
+            is_partial: false,
+            is_half_new: false,
+            is_over_empty: present.is_some_and(|it| it.bytes.is_empty()),
+            entitled,
+            reservation: None,
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Notes in the record what each system call showed its program, and what the program meant by it.
+//!
+//! It goes by names, as a program does, and knows nothing of the drive's bases or queue.
+
+mod knowing;
+mod removing;
+mod writing;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use rushes_drive::{DraftId, Drive, NodeId};
+use rushes_format::MachineId;
+use rushes_ledger::{FileId, NameKey, OpId};
+
+use super::mount::Location;
+use super::record::{Bytes, Contents, Grounds, LastSave, Save, Writing};
+use super::workstation::Run;
+
+/// From the open until `close` is called.
+pub struct OpenFile {
+    node: NodeId,
+    draft: DraftId,
+    at: Location,
+    standing: Standing,
+    /// It was opened to replace content, which half a save must leave alone.
+    is_replacing: bool,
+    writing: Writing,
+    /// Its last `fsync`: the save's index, until it writes again.
+    synced: Option<usize>,
+}
+
+/// What other programs here have done to an open file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    InPlace,
+    Renamed,
+    /// Unlinked or replaced.
+    Nameless,
+}
+
+#[derive(Default)]
+pub struct Draft {
+    /// All that it has held, in order.
+    stages: Vec<Bytes>,
+    saves: Vec<Contents>,
+    pub openers: u32,
+    /// What the last program to truncate it knew, and the version that the name showed then.
+    truncated_on: Option<(Grounds, OpId)>,
+    /// The last program to write to it was killed.
+    is_cut_short: bool,
+}
+
+/// Why a program renames a file.
+#[derive(Clone)]
+pub enum Motive {
+    /// To go on working with it there.
+    Move,
+    /// To get it out of the way of a save.
+    Backup,
+    /// It is the temporary file of a save, and was written like this.
+    Save(Writing),
+}
+
+fn only(bytes: &Bytes) -> Contents {
+    Rc::new(RefCell::new(vec![bytes.clone()]))
+}
+
+impl Run {
+    fn key(&self, drive: &Drive, at: &Location) -> Option<(MachineId, FileId, NameKey)> {
+        Some((self.machine.id, drive.file_id(at.folder)?, at.name.key()))
+    }
+
+    /// The file's program has died, or does not know where the file is.
+    fn note_remains(&self, drive: &Drive, file: &OpenFile) {
+        let mut record = self.world.record.borrow_mut();
+        if let Some(last) = self.key(drive, &file.at).and_then(|it| record.last_saves.get_mut(&it))
+        {
+            last.remains.extend(self.drafts.borrow()[&file.draft].stages.iter().cloned());
+        }
+    }
+
+    pub fn note_crash(&self) {
+        let drive = self.drive.borrow();
+        self.open_files.borrow().values().for_each(|file| self.note_remains(&drive, file));
+        let record = &mut *self.world.record.borrow_mut();
+        // An empty file is saved only at the release, which follows `close`.
+        if self.machine.disk.borrow().drafts.values().any(Vec::is_empty) {
+            let is_empty = |it: &&mut Save| {
+                it.machine == self.machine.id && it.contents.borrow().iter().all(Vec::is_empty)
+            };
+            record
+                .saves
+                .iter_mut()
+                .rfind(is_empty)
+                .into_iter()
+                .for_each(|it| it.is_scrapped = true);
+        }
+        let is_acknowledged = |last: &LastSave| record.saves[last.index].acknowledged.is_some();
+        record.last_saves.retain(|key, last| key.0 != self.machine.id || is_acknowledged(last));
+    }
+}

@@ -1,0 +1,178 @@
+//! Unlinks and renames: what leaves a name, and what its program knew of it.
+
+use rushes_drive::{Drive, HandleId, NodeId};
+
+use super::{Motive, OpenFile, Standing, only};
+use crate::editing::mount::{Location, Occupant, Process, Shown};
+use crate::editing::record::{Grounds, Knowledge, Removal, Save};
+use crate::editing::saving::SLOWEST_REFILL;
+
+impl Process {
+    /// Renaming the file back then leaves both names as if nothing had happened.
+    fn was_just_renamed(&self, from: &Location, to: &Location) -> bool {
+        let record = self.world.record.borrow();
+        record.removals(self.run.machine.id, &from.name.key()).last().is_some_and(|it| {
+            it.folder == from.folder
+                && it.to == Some(to.name.key())
+                && it.name != to.name.key()
+                && self.world.now() - it.time < SLOWEST_REFILL
+        })
+    }
+
+    /// The file at a name, if any, has lost it. Returns the handles that had it open.
+    fn note_loss(&self, drive: &Drive, at: &Location, node: Option<NodeId>) -> Vec<HandleId> {
+        let mut record = self.world.record.borrow_mut();
+        self.run.key(drive, at).and_then(|key| record.last_saves.remove(&key));
+        self.run.user.borrow_mut().set(drive, at, Knowledge::default());
+        let is_scrap = |it: &&mut Save| {
+            it.machine == self.run.machine.id
+                && (at.looks_temporary() || it.contents.borrow().iter().all(Vec::is_empty))
+                && it.at.is(drive, at)
+        };
+        record.saves.iter_mut().filter(is_scrap).for_each(|it| it.is_scrapped = true);
+        let mut files = self.run.open_files.borrow_mut();
+        let files = files.iter_mut().filter(|(_, file)| {
+            file.standing != Standing::Nameless
+                && (Some(file.node) == node || file.at.is(drive, at))
+        });
+        let orphan = |(handle, file): (&HandleId, &mut OpenFile)| {
+            file.standing = Standing::Nameless;
+            *handle
+        };
+        files.map(orphan).collect()
+    }
+
+    /// Returns the removal's index.
+    fn note_removal(
+        &self,
+        drive: &Drive,
+        from: &Location,
+        was: &Occupant,
+        to: Option<&Location>,
+    ) -> usize {
+        let mut known = self.memory.borrow().get(drive, from);
+        if let (Some(contents), Some(saved), None) = (&known.contents, &was.saved, known.missed)
+            && !contents.borrow().contains(&saved.bytes)
+        {
+            known.removed_unread = Some(saved.bytes.clone());
+            self.memory.borrow_mut().set(drive, from, known);
+        }
+        let (machine, mut record) = (self.run.machine.id, self.world.record.borrow_mut());
+        let saved = was.saved.iter().map(|it| it.bytes.clone());
+        let shown: Vec<_> = saved.chain(was.draft.clone()).collect();
+        shown.iter().for_each(|bytes| record.meet(machine, bytes));
+        record.vacated.extend(shown.first().map(|bytes| (from.path.clone(), bytes.clone())));
+        let (version, time) = (was.saved.as_ref().map(|it| it.version), self.world.now());
+        let (process, at) = (self.caller.process, record.tick());
+        let (name, to) = (from.name.key(), to.map(|it| it.name.key()));
+        record.removals.push(Removal {
+            machine,
+            folder: from.folder,
+            process,
+            at,
+            name,
+            shown,
+            version,
+            time,
+            to,
+            refilled: None,
+        });
+        record.removals.len() - 1
+    }
+
+    pub fn note_unlink(&self, drive: &Drive, at: &Location, was: &Occupant) -> usize {
+        self.note_loss(drive, at, Some(was.node));
+        // Whoever removes the very version that they know has nothing more to learn there.
+        let known = self.memory.borrow().get(drive, at).contents;
+        if known
+            .zip(was.saved.as_ref())
+            .is_some_and(|(known, it)| known.borrow().contains(&it.bytes))
+        {
+            self.note_miss(drive, at);
+        }
+        self.note_removal(drive, at, was, None)
+    }
+
+    /// Returns the removal's index, and the save's if it is one.
+    pub fn note_rename(
+        &self,
+        drive: &Drive,
+        (from, moved): (&Location, &Occupant),
+        (to, replaced): (&Location, Option<&Occupant>),
+        arrived: Option<&Shown>,
+        motive: &Motive,
+    ) -> (usize, Option<usize>) {
+        let is_undoing = self.was_just_renamed(to, from);
+        let removal = self.note_removal(drive, from, moved, Some(to));
+        if let Some(saved) = moved.saved.as_ref().filter(|_| is_undoing) {
+            let visit = (self.run.machine.id, from.name.key(), saved.bytes.clone());
+            self.world.record.borrow_mut().renamed_back.insert(visit);
+        }
+        if is_undoing && self.memory.borrow().get(drive, from).contents.is_some() {
+            self.note_miss(drive, from);
+        }
+        if from.is(drive, to) {
+            let mut record = self.world.record.borrow_mut();
+            let last = self.run.key(drive, to).and_then(|key| record.last_saves.get_mut(&key));
+            last.into_iter().for_each(|it| it.name = to.name.clone());
+            return (removal, None);
+        }
+        let mut writing = self.begin(drive, to, replaced.and_then(|it| it.saved.as_ref()));
+        let known = self.memory.borrow().get(drive, from);
+        match motive {
+            Motive::Save(written) => writing.reservation = written.reservation,
+            // The file that arrives may be newer than the one that was seen.
+            Motive::Move => writing.entitled = None,
+            Motive::Backup => {
+                let Grounds { own, users, users_miss, .. } = &mut writing.grounds[0];
+                (*own, *users, *users_miss) = Default::default();
+                (writing.entitled, writing.unread) = (None, None);
+            }
+        }
+        self.note_loss(drive, to, replaced.map(|it| it.node));
+        for handle in self.note_loss(drive, from, Some(moved.node)) {
+            let mut files = self.run.open_files.borrow_mut();
+            let file = files.get_mut(&handle).expect("it is open");
+            if file.node == moved.node {
+                (file.at, file.standing) = (to.clone(), Standing::Renamed);
+                (file.writing.name, file.writing.entitled) = (to.name.key(), None);
+                file.writing.reservation = None;
+                file.writing.grounds.extend(writing.grounds.iter().cloned());
+                self.note_stage(file, false);
+            }
+        }
+        let mut record = self.world.record.borrow_mut();
+        for bytes in record.removals[removal].shown.clone() {
+            record.writings.entry((self.run.machine.id, bytes)).or_default().push(writing.clone());
+        }
+        let earlier = record
+            .removals(self.run.machine.id, &to.name.key())
+            .flat_map(|it| it.shown.clone())
+            .collect();
+        let is_of_another = !is_undoing
+            && known.missed.is_some()
+            && record.was_renamed_back(self.run.machine.id, &from.name.key(), &known)
+            && known.contents.iter().zip(&moved.saved).all(|(a, b)| !a.borrow().contains(&b.bytes));
+        drop(record);
+        let travelling = match motive {
+            // A new file that has never been saved is not the one that it read. Nor is one that
+            // came after it had renamed its own file back.
+            Motive::Move if moved.saved.is_some() && !is_of_another => {
+                Knowledge { contents: known.contents, follows: earlier, ..Knowledge::default() }
+            }
+            _ => Knowledge::default(),
+        };
+        self.memory.borrow_mut().set(drive, to, travelling);
+        if let Motive::Save(_) = motive {
+            // It is finished with its scratch file, and has not looked there since.
+            self.memory.borrow_mut().set(drive, from, Knowledge::default());
+        }
+        // The draft outlasts `close` by a moment, and matters only if someone has changed it since.
+        let is_whole = |it: &&Shown| moved.draft.as_ref().is_none_or(|draft| *draft == it.bytes);
+        let saved =
+            moved.saved.as_ref().filter(|it| matches!(motive, Motive::Save(_)) && is_whole(it));
+        let save =
+            |it: &Shown| self.note_save(drive, to, only(&it.bytes), arrived, Standing::InPlace);
+        (removal, saved.map(save))
+    }
+}

@@ -1,0 +1,220 @@
+//! A file that is open to write, from the open to its close, and the saves that it makes.
+
+use std::rc::Rc;
+
+use rushes_drive::{Drive, HandleId, OpenFlags, Opened};
+
+use super::{OpenFile, Standing, only};
+use crate::editing::mount::{Location, Process, Shown};
+use crate::editing::record::{Bytes, Contents, Knowledge, LastSave, Save, Writing, grant};
+use crate::editing::renderer;
+use crate::editing::saving::PROMPT_REFILL;
+
+impl Process {
+    /// The hub may be asked for a lock file before the open returns.
+    pub fn note_claim(&self, at: &Location) {
+        let claim = Writing { is_partial: true, ..self.begin(&self.run.drive.borrow(), at, None) };
+        let key = (self.run.machine.id, Bytes::new());
+        self.world.record.borrow_mut().writings.entry(key).or_default().push(claim);
+    }
+
+    pub fn note_open(
+        &self,
+        drive: &Drive,
+        at: &Location,
+        present: Option<&Shown>,
+        flags: OpenFlags,
+        &Opened { node, draft, handle, .. }: &Opened,
+    ) {
+        let mut writing = self.begin(drive, at, present);
+        if !flags.truncate {
+            // It extends what is there, whatever it once read.
+            let contents = present.map(|it| only(&it.bytes));
+            writing.grounds[0].own = Knowledge { contents, ..Knowledge::default() };
+            (writing.grounds[0].users, writing.grounds[0].users_miss) = (None, None);
+            writing.grounds[0].carried.clear();
+            (writing.entitled, writing.unread) = (present.map(|it| it.version), None);
+        }
+        let scopes = [at.folder, node].map(|node| drive.file_id(node));
+        let held = drive.reservations().filter(|it| {
+            it.holder.machine == self.run.machine.id && scopes.contains(&Some(it.scope))
+        });
+        writing.reservation = held.map(grant).max();
+        let mut drafts = self.run.drafts.borrow_mut();
+        let shared = drafts.entry(draft).or_default();
+        shared.openers += 1;
+        if flags.truncate {
+            shared.truncated_on = present.map(|it| (writing.grounds[0].clone(), it.version));
+        }
+        drop(drafts);
+        let record = self.world.record.borrow();
+        let is_just_emptied = record
+            .removals(self.run.machine.id, &at.name.key())
+            .filter(|it| at.is(drive, &Location { folder: it.folder, ..at.clone() }))
+            .last()
+            .is_some_and(|it| it.version.is_some() && self.world.now() - it.time < PROMPT_REFILL);
+        drop(record);
+        writing.is_half_new = present.is_none();
+        let is_replacing = flags.truncate && (present.is_some() || is_just_emptied);
+        let file = OpenFile {
+            node,
+            draft,
+            at: at.clone(),
+            standing: Standing::InPlace,
+            is_replacing,
+            writing,
+            synced: None,
+        };
+        self.run.open_files.borrow_mut().insert(handle, file);
+        self.note_write(handle, false);
+    }
+
+    /// Returns the record of what the draft holds now.
+    pub fn note_write(&self, handle: HandleId, is_complete: bool) -> Writing {
+        let mut files = self.run.open_files.borrow_mut();
+        let file = files.get_mut(&handle).expect("it is open");
+        file.synced = None;
+        self.note_stage(file, is_complete)
+    }
+
+    pub(super) fn note_stage(&self, file: &OpenFile, is_complete: bool) -> Writing {
+        let (machine, mut drafts) = (self.run.machine.id, self.run.drafts.borrow_mut());
+        let bytes = self.run.machine.disk.borrow().drafts[&file.draft].clone();
+        let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
+        // It only adds to a later truncator's save, if it had the newest version and so could share.
+        let truncator = draft.truncated_on.iter().filter(|(it, newest)| {
+            it.at > file.writing.grounds[0].at && file.writing.entitled == Some(*newest)
+        });
+        let writing = Writing {
+            grounds: file
+                .writing
+                .grounds
+                .iter()
+                .chain(truncator.map(|it| &it.0))
+                .cloned()
+                .collect(),
+            extends: draft.stages.clone(),
+            is_partial: !is_complete && file.is_replacing,
+            is_half_new: !is_complete && file.writing.is_half_new,
+            entitled: file.writing.entitled.filter(|_| draft.openers == 1),
+            unread: file.writing.unread.filter(|_| draft.openers == 1),
+            ..file.writing.clone()
+        };
+        if draft.stages.last() != Some(&bytes) {
+            draft.stages.push(bytes.clone());
+            draft.is_cut_short = false;
+            draft.saves.iter().for_each(|save| save.borrow_mut().push(bytes.clone()));
+        }
+        let mut record = self.world.record.borrow_mut();
+        record.meet(machine, &bytes);
+        if self.caller.program == renderer::PROGRAM {
+            record.rendered.insert(bytes.clone());
+        }
+        record.writings.entry((machine, bytes)).or_default().push(writing.clone());
+        writing
+    }
+
+    /// Follows an `fsync` or a `close`. Returns the save's index.
+    pub fn note_flush(&self, drive: &Drive, handle: HandleId, shown: Option<&Shown>) -> usize {
+        self.note_stage(&self.run.open_files.borrow()[&handle], true);
+        let (mut files, mut drafts) =
+            (self.run.open_files.borrow_mut(), self.run.drafts.borrow_mut());
+        let file = files.get_mut(&handle).expect("it is open");
+        let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
+        // A `close` with nothing written since the `fsync` is no second save.
+        if let Some(save) = file.synced {
+            return save;
+        }
+        file.synced = Some(self.world.record.borrow().saves.len());
+        let contents = only(draft.stages.last().expect("so was its first stage"));
+        draft.saves.push(contents.clone());
+        let standing = if draft.is_cut_short { Standing::Nameless } else { file.standing };
+        if standing == Standing::Renamed
+            && let Some(key) = self.run.key(drive, &file.at)
+        {
+            // This save takes the place of its draft's last, under a version that is not known here.
+            let record = &mut *self.world.record.borrow_mut();
+            let is_of_draft = |last: &LastSave| {
+                draft.saves.iter().any(|it| Rc::ptr_eq(it, &record.saves[last.index].contents))
+            };
+            if record.last_saves.get(&key).is_some_and(is_of_draft) {
+                record.last_saves.remove(&key);
+            }
+        }
+        let is_shared = draft.openers > 1;
+        drop(drafts);
+        if standing != Standing::InPlace {
+            // What it knows is no longer certain, unless it wrote alone, and to no name at all.
+            // A miss may have been only a step of this save.
+            let has_missed = self.memory.borrow().get(drive, &file.at).missed.is_some();
+            let was_renamed = file.writing.grounds.len() > 1;
+            if file.standing != Standing::Nameless || was_renamed || is_shared || has_missed {
+                self.memory.borrow_mut().doubt_all();
+            }
+            if standing == Standing::Renamed {
+                self.memory.borrow_mut().add_uncertain(&file.at, &contents);
+                self.run.user.borrow_mut().add_uncertain(&file.at, &contents);
+            }
+            self.run.note_remains(drive, file);
+        }
+        let shown = shown.filter(|_| standing == Standing::InPlace);
+        self.note_save(drive, &file.at, contents, shown, standing)
+    }
+
+    pub(super) fn note_save(
+        &self,
+        drive: &Drive,
+        at: &Location,
+        contents: Contents,
+        shown: Option<&Shown>,
+        standing: Standing,
+    ) -> usize {
+        if standing == Standing::InPlace {
+            let known = Knowledge { contents: Some(contents.clone()), ..Knowledge::default() };
+            self.learn(drive, at, known);
+        }
+        let mut record = self.world.record.borrow_mut();
+        let (machine, index) = (self.run.machine.id, record.saves.len());
+        let is_spoilt = standing == Standing::Nameless;
+        let (acknowledged, is_scrapped) = (None, false);
+        record.saves.push(Save {
+            machine,
+            at: at.clone(),
+            contents,
+            acknowledged,
+            is_spoilt,
+            is_scrapped,
+        });
+        let last = shown.map(|it| LastSave {
+            index,
+            name: at.name.clone(),
+            version: it.version,
+            remains: Vec::new(),
+        });
+        match (self.run.key(drive, at), last) {
+            (Some(key), Some(last)) => _ = record.last_saves.insert(key, last),
+            // The name cannot be looked up just now, so the version is not known.
+            (Some(key), None) if standing == Standing::InPlace => {
+                _ = record.last_saves.remove(&key)
+            }
+            _ => {}
+        }
+        index
+    }
+
+    pub fn note_answer(&self, save: usize) {
+        let mut record = self.world.record.borrow_mut();
+        record.saves[save].acknowledged = Some(record.tick());
+        self.world.count("saves acknowledged");
+    }
+
+    pub fn note_close(&self, drive: &Drive, handle: HandleId, killed: bool) -> Standing {
+        let file = self.run.open_files.borrow_mut().remove(&handle).expect("it is open");
+        if killed {
+            self.run.drafts.borrow_mut().entry(file.draft).or_default().is_cut_short = true;
+            self.run.note_remains(drive, &file);
+            self.run.user.borrow_mut().set(drive, &file.at, Knowledge::default());
+        }
+        file.standing
+    }
+}
