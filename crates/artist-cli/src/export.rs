@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use rushes_format::Role;
 use rushes_terminal::{DataFolder, print_json};
 use rushes_workstation::control::reports::count;
 
-use crate::settings::Settings;
+use crate::settings::{Settings, at_home};
 use crate::show;
 
 #[derive(clap::Args)]
@@ -18,7 +19,7 @@ pub struct ExportQueue {
     #[command(flatten)]
     data: DataFolder,
     /// Where the cache is, if the drive was mounted with this flag
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = PathBufValueParser::new().try_map(at_home))]
     cache_folder: Option<PathBuf>,
     /// Print JSON, for scripts
     #[arg(long)]

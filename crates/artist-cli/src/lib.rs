@@ -33,6 +33,12 @@ pub enum Command {
     Doctor(doctor::Doctor),
 }
 
+impl Command {
+    pub fn runs_a_node(&self) -> bool {
+        matches!(self, Self::Mount(_) | Self::Peer(_))
+    }
+}
+
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Mount(mount) => mount.run(),

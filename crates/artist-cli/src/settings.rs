@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use clap::builder::BoolishValueParser;
+use clap::builder::{BoolishValueParser, PathBufValueParser, TypedValueParser};
 use rushes_terminal::typed;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
@@ -28,7 +28,8 @@ pub struct Settings {
     #[serde(deserialize_with = "cache_in_file")]
     pub cache: Option<u64>,
     /// Where to keep the cache [default: in the data folder]
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = PathBufValueParser::new().try_map(at_home))]
+    #[serde(deserialize_with = "folder_in_file")]
     pub cache_folder: Option<PathBuf>,
     /// This machine's share of its office's copies; 0 for a laptop [default: 16 for each GiB of cache]
     #[arg(long)]
@@ -148,6 +149,16 @@ fn cache_size(text: &str) -> Result<u64, String> {
     }
 }
 
+/// No shell has seen a folder that is named in the file, in a service's unit or after `=`.
+pub fn at_home(folder: PathBuf) -> Result<PathBuf, String> {
+    if !folder.as_os_str().as_encoded_bytes().starts_with(b"~") {
+        return Ok(folder);
+    }
+    let home = std::env::home_dir().zip(folder.strip_prefix("~").ok());
+    home.map(|(home, rest)| home.join(rest))
+        .ok_or_else(|| format!("cannot tell whose home {folder:?} is in; give the whole path"))
+}
+
 /// A value in the file is read just as the same text after its flag would be.
 fn as_typed<'a, D: Deserializer<'a>, T>(
     value: D,
@@ -161,6 +172,10 @@ fn as_typed<'a, D: Deserializer<'a>, T>(
 
 fn cache_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<u64>, D::Error> {
     as_typed(value, cache_size)
+}
+
+fn folder_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<PathBuf>, D::Error> {
+    at_home(PathBuf::deserialize(value)?).map(Some).map_err(Error::custom)
 }
 
 fn rate_in_file<'a, D: Deserializer<'a>>(value: D) -> Result<Option<u64>, D::Error> {
@@ -204,12 +219,19 @@ mod tests {
     }
 
     #[test]
+    fn a_tilde_stands_for_the_home_folder() {
+        let settings = from_file(Settings::default(), "cache_folder = '~/fast/~cache'").unwrap();
+        assert_eq!(settings.cache_folder, std::env::home_dir().map(|it| it.join("fast/~cache")));
+    }
+
+    #[test]
     fn a_bad_setting_is_named_with_its_cause() {
         for (text, expected) in [
             (&b"cahce = '2GiB'"[..], "unknown field `cahce`"),
             (b"cache = 200", "give a unit"),
             (b"upload_limit = 'fast'", "upload_limit"),
             (b"threads = 0", "threads"),
+            (b"cache_folder = '~ana/cache'", "give the whole path"),
             (b"weight = 1\nWeight = 2", "twice"),
             (b"\xff\xfec\0", "save it as UTF-8"),
         ] {

@@ -6,6 +6,7 @@ mod observe;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
+use tracing_subscriber::filter::LevelFilter;
 
 /// A shared drive for film post-production.
 #[derive(Parser)]
@@ -50,7 +51,9 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         | Command::Lab(rushes_lab::Command::Bench(_)) => allocator::suit_small_records(),
         _ => {}
     }
-    arguments.observation.start()?;
+    // An artist's other commands print what they have found, and a node's news would clutter that.
+    let is_quiet = matches!(&arguments.command, Command::Artist(command) if !command.runs_a_node());
+    arguments.observation.start(if is_quiet { LevelFilter::WARN } else { LevelFilter::INFO })?;
     match arguments.command {
         Command::Artist(command) => rushes_artist_cli::run(command),
         Command::Admin(command) => rushes_admin_cli::run(command),

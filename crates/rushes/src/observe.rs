@@ -6,9 +6,10 @@ use std::net::SocketAddr;
 use anyhow::Context;
 use metrics_exporter_prometheus::PrometheusBuilder;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
 /// These libraries narrate their ordinary work at the levels that Rushes keeps for news.
-const DEFAULT_LOG_FILTER: &str = "info,openraft=off,fuser=error,foca=error,object_store=warn";
+const LIBRARY_LOG_FILTER: &str = "openraft=off,fuser=error,foca=error,object_store=warn";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Monitoring, for commands that run a node")]
@@ -41,8 +42,10 @@ enum LogFormat {
 }
 
 impl Observation {
-    pub fn start(self) -> anyhow::Result<()> {
-        let filter = std::env::var("RUSHES_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    /// `level` applies unless `RUSHES_LOG` is set.
+    pub fn start(self, level: LevelFilter) -> anyhow::Result<()> {
+        let filter =
+            std::env::var("RUSHES_LOG").unwrap_or_else(|_| format!("{level},{LIBRARY_LOG_FILTER}"));
         let filter = EnvFilter::try_new(&filter)
             .with_context(|| format!("RUSHES_LOG={filter:?} is not a log filter; try `debug`"))?;
         let logs = tracing_subscriber::fmt()

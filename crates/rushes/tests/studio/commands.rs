@@ -397,9 +397,9 @@ fn a_data_folder_is_private_and_has_one_process_and_doctor_names_what_is_wrong()
     assert!(fail(rushes(&["status"]).arg(studio.scratch())).contains("not in a Rushes drive"));
 
     let problems = || {
-        let findings: Vec<Value> =
-            serde_json::from_slice(&with_data(&["doctor", "--json"]).output().unwrap().stdout)
-                .unwrap();
+        let output = with_data(&["doctor", "--json"]).output().unwrap();
+        assert!(!String::from_utf8_lossy(&output.stderr).contains("INFO"));
+        let findings: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
         let problems = findings.into_iter().filter(|finding| finding["result"] == "problem");
         // The test's own folder may be on a tmpfs, which the doctor rightly dislikes.
         problems
