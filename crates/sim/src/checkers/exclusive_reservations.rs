@@ -150,7 +150,7 @@ impl Scopes {
                         && self.ends.get(&it).is_some_and(|end| *end <= step.time)
                 })
             };
-            let writings = record.writings(step.machine, &new.bytes, &turn.name);
+            let writings = step.writings(record, &new.bytes, turn);
             require!(
                 step.conflict.is_some() || writings.is_empty() || !writings.iter().all(is_late),
                 "{step}: {:?} was opened under a reservation, and committed after its end",

@@ -9,7 +9,7 @@ use rushes_ledger::{
     Purpose, Time, Update, Verdict,
 };
 
-use crate::editing::record::{Bytes, Store};
+use crate::editing::record::{Bytes, Record, Store, Writing};
 
 /// One operation that the hub has decided.
 pub struct Step {
@@ -90,6 +90,13 @@ pub struct Side {
 }
 
 impl Step {
+    /// How `bytes` may have come to a turn's name. A save that has followed a rename is judged by
+    /// what was written where it was saved, though that content may have been at both names.
+    pub fn writings<'a>(&self, record: &'a Record, bytes: &Bytes, turn: &Turn) -> Vec<&'a Writing> {
+        let saved_at = self.saved_at.as_ref().filter(|_| self.content.as_ref() == Some(bytes));
+        record.writings(self.machine, bytes, saved_at.unwrap_or(&turn.name))
+    }
+
     /// Whether this version has left a name.
     pub fn has_moved(&self, op: OpId) -> bool {
         self.turns.iter().filter_map(|turn| turn.before.as_ref()).any(|old| old.op == op)

@@ -41,10 +41,7 @@ impl Notices {
             && old.author != step.machine
             && !old.bytes.is_empty()
             && step.conflict.is_none()
-            && record
-                .writings(step.machine, &new.bytes, &turn.name)
-                .iter()
-                .all(|it| it.entitled == Some(old.op))
+            && step.writings(record, &new.bytes, turn).iter().all(|it| it.entitled == Some(old.op))
             && [old.op, new.op].iter().all(|op| record.renders.contains(op));
         require!(
             !is_rerender || self.of_frames.get(&old.user).is_some_and(|at| old.committed <= *at),
@@ -86,7 +83,7 @@ fn check_refill(record: &Record, step: &Step, turn: &Turn) -> Result<(), String>
     let (None, Some(new), Some(left)) = (&turn.before, &turn.after, turn.emptied) else {
         return Ok(());
     };
-    let writings = record.writings(step.machine, &new.bytes, &turn.name);
+    let writings = step.writings(record, &new.bytes, turn);
     let is_news = left.by == step.machine
         && left.author != step.machine
         && step.conflict.is_none()

@@ -88,7 +88,7 @@ fn check_choice(turn: &Turn, current: Option<OpId>, seen: &[OpId]) -> Result<(),
 
 /// A name changes only as a program asked, and loses only what that program knew.
 fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
-    let writings = |new: &Shown| record.writings(step.machine, &new.bytes, &turn.name);
+    let writings = |new: &Shown| step.writings(record, &new.bytes, turn);
     let [before, after] =
         [&turn.before, &turn.after].map(|it| it.as_ref().filter(|it| !it.is_placeholder));
     // A conflict may show either content as the file, but never takes a name back.
@@ -101,8 +101,7 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
     match (before, after) {
         (_, Some(new)) if shows_both(new) => {}
         (Some(old), Some(new)) if old.bytes != new.bytes => {
-            let name = step.saved_at.as_ref().unwrap_or(&turn.name);
-            let (writings, lost) = (record.writings(step.machine, &new.bytes, name), &old.bytes);
+            let (writings, lost) = (writings(new), &old.bytes);
             let is_allowed = writings.iter().any(|it| may_replace(record, step.machine, it, old));
             require!(is_allowed, "{:?} silently replaced {lost:?}", new.bytes);
             let is_unread = writings.iter().all(|it| it.unread == Some(old.op));
@@ -207,7 +206,7 @@ fn check_removed(record: &Record, step: &Step, turn: &Turn) -> Result<(), String
     let Some(own) = sides.filter(|it| it.op == step.op).find_map(|it| it.bytes.as_ref()) else {
         return Ok(());
     };
-    let writings = record.writings(step.machine, own, &turn.name);
+    let writings = step.writings(record, own, turn);
     let has_removed = |lost: &Bytes, writing: &Writing| {
         let removed = |it: &Grounds| it.own.removed_unread.as_ref() == Some(lost);
         writing.name == turn.name && writing.grounds.iter().all(removed)
@@ -229,7 +228,7 @@ fn check_conflict(record: &Record, step: &Step, turn: &Turn) -> Result<(), Strin
     let (Some(old), Some(new)) = (&turn.before, &turn.after) else { return Ok(()) };
     let ([], [side]) = (&old.sides[..], &new.sides[..]) else { return Ok(()) };
     let Some(bytes) = side.bytes.as_ref() else { return Ok(()) };
-    let writings = record.writings(step.machine, bytes, &turn.name);
+    let writings = step.writings(record, bytes, turn);
     let is_entitled = !writings.is_empty()
         && writings.iter().all(|it| it.name == turn.name && it.entitled == Some(old.op));
     let has_placeholder = [new.op, side.op].iter().any(|op| record.placeholders.contains(op));

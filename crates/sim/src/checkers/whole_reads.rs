@@ -115,7 +115,7 @@ pub fn note_cleared(record: &mut Record, step: &Step) {
 pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
     for turn in step.turns.iter().filter(|_| step.choice.is_none()) {
         let (Some(old), Some(new)) = (&turn.before, &turn.after) else { continue };
-        let writings = record.writings(step.machine, &new.bytes, &turn.name);
+        let writings = step.writings(record, &new.bytes, turn);
         // What was written at a name with no content is saved, though a restore of the hub has
         // brought back what had been removed from there.
         let was_cleared =
