@@ -53,9 +53,17 @@ pub struct Turn {
     /// The versions that it had had before that one.
     pub former: Vec<Bytes>,
     pub emptied: Option<Emptying>,
-    /// Colleagues' versions that each machine has taken from it, and that it has not shown since.
-    /// The second content is that file's latest, as saves at this name may have followed it.
-    pub taken: Vec<(MachineId, Bytes, Bytes)>,
+    pub taken: Vec<Taken>,
+}
+
+/// A colleague's version that a machine has taken from a name, which has not shown it since.
+#[derive(Clone)]
+pub struct Taken {
+    pub by: MachineId,
+    version: OpId,
+    pub bytes: Bytes,
+    /// That file's latest, as saves at this name may have followed it.
+    pub latest: Bytes,
 }
 
 #[derive(Clone, Copy)]
@@ -122,7 +130,7 @@ pub struct Names {
     led_away: BTreeMap<Key, Bytes>,
     versions: BTreeMap<Key, Vec<Bytes>>,
     emptyings: BTreeMap<Key, Emptying>,
-    taken: BTreeMap<Key, Vec<(MachineId, Bytes, Bytes)>>,
+    taken: BTreeMap<Key, Vec<Taken>>,
 }
 
 impl Names {
@@ -171,6 +179,18 @@ impl Names {
             let elsewhere =
                 turns.iter().filter(|it| (it.folder, &it.name) != (put.at.folder, &name));
             elsewhere.for_each(|turn| self.note_followed(&put.at, turn));
+        }
+        // An edit that contests a deletion ends as if it had come first, and replaced its base.
+        if let (
+            Change::Put(put),
+            Verdict::Conflict { reason: ConflictReason::EditedAndDeleted, .. },
+        ) = (&operation.change, verdict)
+        {
+            for turn in turns.iter().filter(|it| it.after.iter().any(|new| new.op == operation.id))
+            {
+                let taken = self.taken.entry((turn.folder, turn.name.clone())).or_default();
+                taken.retain(|it| put.base.version() != Some(it.version));
+            }
         }
         if let (Change::Put(put), Verdict::Committed { .. }) = (&operation.change, verdict) {
             let key = (put.at.folder, put.at.name.key());
@@ -260,8 +280,8 @@ impl Names {
             self.places.contains_key(&folder) || self.taken.keys().any(|key| key.0 == folder);
         let is_there = |key: &Key| key.1 == name && (key.0 == folder || !is_known);
         let names = self.taken.iter_mut().filter(|(key, _)| is_there(key));
-        for (.., latest) in names.flat_map(|(_, it)| it).filter(|it| it.2 == old.bytes) {
-            latest.clone_from(&new.bytes);
+        for taken in names.flat_map(|(_, it)| it).filter(|it| it.latest == old.bytes) {
+            taken.latest.clone_from(&new.bytes);
         }
     }
 
@@ -269,11 +289,12 @@ impl Names {
         let key = (turn.folder, turn.name.clone());
         let taken = self.taken.entry(key.clone()).or_default();
         match (&turn.before, &turn.after) {
-            (_, Some(new)) => taken.retain(|(.., it)| {
+            (_, Some(new)) => taken.retain(|Taken { latest: it, .. }| {
                 *it != new.bytes && new.sides.iter().all(|side| side.bytes.as_ref() != Some(it))
             }),
             (Some(old), None) if old.author != machine && !old.bytes.is_empty() && !is_chosen => {
-                taken.push((machine, old.bytes.clone(), old.bytes.clone()))
+                let (bytes, latest) = (old.bytes.clone(), old.bytes.clone());
+                taken.push(Taken { by: machine, version: old.op, bytes, latest })
             }
             _ => {}
         }

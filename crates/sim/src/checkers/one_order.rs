@@ -9,7 +9,7 @@ use rushes_ledger::{
     VersionKind,
 };
 
-use super::names::{Choice, Shown, Step, Turn};
+use super::names::{Choice, Shown, Step, Taken, Turn};
 use super::require;
 use crate::editing::HubFile;
 use crate::editing::record::{Bytes, Contents, Grounds, Record, Writing};
@@ -211,7 +211,7 @@ fn check_removed(record: &Record, step: &Step, turn: &Turn) -> Result<(), String
         let removed = |it: &Grounds| it.own.removed_unread.as_ref() == Some(lost);
         writing.name == turn.name && writing.grounds.iter().all(removed)
     };
-    for (_, lost, latest) in turn.taken.iter().filter(|(by, ..)| *by == step.machine) {
+    for Taken { bytes: lost, latest, .. } in turn.taken.iter().filter(|it| it.by == step.machine) {
         require!(
             writings.is_empty()
                 || !writings.iter().all(|it| has_removed(lost, it))

@@ -53,6 +53,7 @@ impl Process {
         let mut known = self.memory.borrow().get(drive, from);
         if let (Some(contents), Some(saved), None) = (&known.contents, &was.saved, known.missed)
             && !contents.borrow().contains(&saved.bytes)
+            && to.is_none_or(|to| !to.is(drive, from))
         {
             known.removed_unread = Some(saved.bytes.clone());
             self.memory.borrow_mut().set(drive, from, known);
