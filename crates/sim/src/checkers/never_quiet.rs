@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use rushes_ledger::{NoticeKind, Time};
 
-use super::names::{Step, Turn};
+use super::names::{Side, Step, Turn};
 use super::require;
 use crate::editing::record::Record;
 
@@ -58,8 +58,11 @@ impl Notices {
 fn check_sides(step: &Step, turn: &Turn) -> Result<(), String> {
     let Some(old) = &turn.before else { return Ok(()) };
     let sides = turn.after.as_ref().map_or(&[][..], |new| &new.sides);
-    let added: Vec<_> = sides.iter().filter(|it| old.sides.iter().all(|s| s.op != it.op)).collect();
-    let gone = old.sides.iter().filter(|it| sides.iter().all(|side| side.op != it.op));
+    // A version that is shown as a colleague's side can also be moved here.
+    let is_among =
+        |all: &[Side], it: &Side| all.iter().any(|s| (s.op, s.author) == (it.op, it.author));
+    let added: Vec<_> = sides.iter().filter(|it| !is_among(&old.sides, it)).collect();
+    let gone = old.sides.iter().filter(|it| !is_among(sides, it));
     for side in gone {
         let is_carried_on =
             side.bytes.is_none() || [step.base, step.taken].contains(&Some(side.op));
