@@ -72,6 +72,8 @@ pub struct Emptying {
     /// What left, and whose that was.
     pub version: OpId,
     pub author: MachineId,
+    /// The version that its program was shown, which a rename does not check.
+    pub seen: Option<OpId>,
     pub is_deletion: bool,
     /// By a resolve, and not by a program.
     pub is_chosen: bool,
@@ -173,7 +175,12 @@ impl Names {
         let turns: Vec<_> =
             before.into_iter().map(|(key, old)| self.turn(store, key, old)).collect();
         let is_chosen = matches!(operation.change, Change::Resolve { .. });
-        turns.iter().for_each(|turn| self.remember(machine, turn, is_chosen));
+        let taken = match &operation.change {
+            Change::Clear(from) | Change::Move { from, .. } => Some(from.version),
+            Change::Put(put) => put.from.as_ref().map(|from| from.version),
+            _ => None,
+        };
+        turns.iter().for_each(|turn| self.remember(machine, turn, taken, is_chosen));
         if let Change::Put(put) = &operation.change {
             let name = put.at.name.key();
             let elsewhere =
@@ -203,11 +210,6 @@ impl Names {
                 Some(Choice { current: Some(*current), seen: seen.clone() })
             }
             Change::Restore { base, .. } => Some(Choice { current: *base, seen: Vec::new() }),
-            _ => None,
-        };
-        let taken = match &operation.change {
-            Change::Clear(from) | Change::Move { from, .. } => Some(from.version),
-            Change::Put(put) => put.from.as_ref().map(|from| from.version),
             _ => None,
         };
         let conflict = match verdict {
@@ -285,7 +287,7 @@ impl Names {
         }
     }
 
-    fn remember(&mut self, machine: MachineId, turn: &Turn, is_chosen: bool) {
+    fn remember(&mut self, machine: MachineId, turn: &Turn, seen: Option<OpId>, is_chosen: bool) {
         let key = (turn.folder, turn.name.clone());
         let taken = self.taken.entry(key.clone()).or_default();
         match (&turn.before, &turn.after) {
@@ -303,7 +305,7 @@ impl Names {
         {
             let is_deletion = self.places.get(&self.lasts[&key].0).is_none_or(|it| *it == key);
             let (by, version, author) = (machine, old.op, old.author);
-            let emptying = Emptying { by, version, author, is_deletion, is_chosen };
+            let emptying = Emptying { by, version, author, seen, is_deletion, is_chosen };
             self.emptyings.insert(key.clone(), emptying);
         }
         match (self.entries.get(&key), &turn.after) {

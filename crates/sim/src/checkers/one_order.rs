@@ -120,8 +120,8 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
             old.bytes
         ),
         (None, Some(new)) => {
-            // A colleague's newer version may have content that was once written at this name.
-            let is_newer = new.author != step.machine && step.taken.is_some_and(|it| it != new.op);
+            // A newer version than was renamed may have content that was once written at this name.
+            let is_newer = step.taken.is_some_and(|it| it != new.op);
             let is_back = turn.emptied.is_some_and(|it| it.version == new.op);
             let is_carried = step.has_moved(new.op)
                 && (is_newer || is_back || writings(new).iter().all(|it| it.name != turn.name))
@@ -166,6 +166,14 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
 /// An empty name keeps its last version, so a save in two slow steps is judged as one.
 fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> bool {
     let by_colleague = turn.emptied.filter(|it| it.by != step.machine);
+    // A rename carries the newest version, which its program may have been shown an earlier one of.
+    let seen =
+        turn.emptied.filter(|it| it.by == step.machine && !it.is_deletion).and_then(|it| it.seen);
+    let is_what_left = |bytes: &Bytes| {
+        let mut removals = record.removals(step.machine, &turn.name);
+        *bytes == turn.last[0]
+            || seen.is_some() && removals.any(|it| it.version == seen && it.shown.contains(bytes))
+    };
     let is_current = |Grounds { own, .. }: &Grounds| {
         let is_last =
             |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
@@ -189,9 +197,18 @@ fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> b
             // It has no version of theirs loaded, and buries none.
             Some(_) if own.version.is_none() => true,
             None if own.version.is_none() && turn.emptied.is_some_and(|it| it.is_chosen) => true,
+            // A save that was led elsewhere and committed is this name's last version too.
+            _ if own
+                .contents
+                .iter()
+                .zip(&turn.led_away)
+                .any(|(it, last)| it.borrow().contains(last)) =>
+            {
+                true
+            }
             // An edit of what they have deleted is a conflict.
             Some(emptying) if emptying.is_deletion && step.conflict.is_none() => false,
-            _ => own.contents.as_ref().is_none_or(is_last) || own.follows.contains(&turn.last[0]),
+            _ => own.contents.as_ref().is_none_or(is_last) || own.follows.iter().any(is_what_left),
         }
     };
     writing.name != turn.name
