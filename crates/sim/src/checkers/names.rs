@@ -25,6 +25,8 @@ pub struct Step {
     pub taken: Option<OpId>,
     /// The version or side that it says a save is built on.
     pub base: Option<OpId>,
+    /// The last version at that path, if it gives a file the path of one in another folder.
+    pub succeeded: Option<Bytes>,
     /// What it saves.
     pub content: Option<Bytes>,
     pub notices: Vec<Notice>,
@@ -224,7 +226,14 @@ impl Names {
             Change::Put(put) => Some(put),
             _ => None,
         };
+        let succeeded = match &operation.change {
+            Change::Succeed { at, replaced, .. } if *replaced != at.folder => {
+                self.versions.get(&(*replaced, at.name.key())).and_then(|it| it.last().cloned())
+            }
+            _ => None,
+        };
         Step {
+            succeeded,
             machine,
             op: operation.id,
             time: applied.time,

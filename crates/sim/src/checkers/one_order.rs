@@ -96,7 +96,8 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
         step.conflict.is_some()
             && (turn.last.is_empty()
                 || turn.last.iter().chain(&turn.led_away).any(|last| step.shown.contains(last)))
-            && (!turn.former.contains(&new.bytes) || turn.last.last() == Some(&new.bytes))
+            && (!turn.former.contains(&new.bytes)
+                || turn.last.last().into_iter().chain(&step.succeeded).any(|it| *it == new.bytes))
     };
     match (before, after) {
         (_, Some(new)) if shows_both(new) => {}
