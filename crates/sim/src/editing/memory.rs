@@ -12,6 +12,8 @@ pub struct Memory {
     had: Vec<Contents>,
     /// What it has read or saved at a name, and may or may not still have as its base there.
     uncertain: Vec<(Location, Contents)>,
+    /// Names that some call of its found empty, and where it has learnt nothing since.
+    passed: Vec<Location>,
 }
 
 impl Memory {
@@ -23,8 +25,19 @@ impl Memory {
     pub fn set(&mut self, drive: &Drive, at: &Location, known: Knowledge) {
         self.names.retain(|(other, _)| !other.is(drive, at));
         self.uncertain.retain(|(other, _)| !other.is(drive, at));
+        self.passed.retain(|other| !other.is(drive, at));
         self.had.extend(known.contents.clone());
         self.names.push((at.clone(), known));
+    }
+
+    pub fn note_passing(&mut self, drive: &Drive, at: &Location) {
+        if !self.has_passed(drive, at) {
+            self.passed.push(at.clone());
+        }
+    }
+
+    pub fn has_passed(&self, drive: &Drive, at: &Location) -> bool {
+        self.passed.iter().any(|other| other.is(drive, at))
     }
 
     pub fn doubt_all(&mut self) {
