@@ -123,6 +123,7 @@ pub struct Removal {
     pub at: Tick,
     /// Where it was renamed to.
     pub to: Option<NameKey>,
+    pub to_folder: Option<NodeId>,
     /// Set once the save that it began has been made, if that refilled the name promptly.
     pub refilled: Option<Tick>,
 }

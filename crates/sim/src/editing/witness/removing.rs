@@ -14,7 +14,8 @@ impl Process {
         record.removals(self.run.machine.id, &from.name.key()).last().is_some_and(|it| {
             it.folder == from.folder
                 && it.to == Some(to.name.key())
-                && it.name != to.name.key()
+                && it.to_folder == Some(to.folder)
+                && (it.folder, &it.name) != (to.folder, &to.name.key())
                 && self.world.now() - it.time < SLOWEST_REFILL
         })
     }
@@ -65,6 +66,7 @@ impl Process {
         record.vacated.extend(shown.first().map(|bytes| (from.path.clone(), bytes.clone())));
         let (version, time) = (was.saved.as_ref().map(|it| it.version), self.world.now());
         let (process, at) = (self.caller.process, record.tick());
+        let to_folder = to.map(|it| it.folder);
         let (name, to) = (from.name.key(), to.map(|it| it.name.key()));
         record.removals.push(Removal {
             machine,
@@ -76,6 +78,7 @@ impl Process {
             version,
             time,
             to,
+            to_folder,
             refilled: None,
         });
         record.removals.len() - 1
