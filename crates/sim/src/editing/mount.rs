@@ -471,8 +471,11 @@ impl Process {
     }
 
     pub async fn remove_folder(&self, at: &Location) -> Result<(), Errno> {
-        let remove =
-            |drive: &mut Drive, now| drive.remove_folder(now, &self.caller, at.folder, &at.name);
+        let remove = |drive: &mut Drive, now| {
+            let folder = drive.lookup(now, at.folder, &at.name);
+            drive.remove_folder(now, &self.caller, at.folder, &at.name)?;
+            folder.map(|it| self.note_folder_removed(drive, it.node))
+        };
         self.change(format_args!("removes {}", at.path), remove).await
     }
 

@@ -99,7 +99,9 @@ impl Process {
             let is_refilled = is_joined && closed.standing == Standing::InPlace;
             if let Some(removal) = removal.filter(|_| is_refilled) {
                 let mut record = self.world.record.borrow_mut();
-                record.removals[removal].refilled = Some(record.tick());
+                let now = record.tick();
+                let removal = &mut record.removals[removal];
+                removal.refilled = (!removal.is_folder_gone).then_some(now);
             }
         }
         Ok(Ending::Saved(written.expect("every style writes").bytes))

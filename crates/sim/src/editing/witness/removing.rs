@@ -80,8 +80,16 @@ impl Process {
             to,
             to_folder,
             refilled: None,
+            is_folder_gone: false,
         });
         record.removals.len() - 1
+    }
+
+    pub fn note_folder_removed(&self, drive: &Drive, folder: NodeId) {
+        let (machine, folder) = (self.run.machine.id, drive.file_id(folder));
+        let mut record = self.world.record.borrow_mut();
+        let removals = record.removals.iter_mut().filter(|it| it.machine == machine);
+        removals.for_each(|it| it.is_folder_gone |= drive.file_id(it.folder) == folder);
     }
 
     pub fn note_unlink(&self, drive: &Drive, at: &Location, was: &Occupant) -> usize {
