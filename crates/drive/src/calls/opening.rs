@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{
-    AttributePatch, Attributes, Base, FileId, Name, OpId, Place, Purpose, SaveKind,
-};
+use rushes_ledger::{AttributePatch, Attributes, Base, FileId, Name, Place, Purpose, SaveKind};
 
 use super::bases::Target;
 use super::locks::Claim;
@@ -217,18 +215,7 @@ impl Drive {
         } else {
             self.drafts.all.edit(&handle.draft)?
         };
-        if let Some(Unread { basis, current }) = unread {
-            if current.is_none_or(|it| draft.basis.base == Base::Edited(it)) {
-                draft.basis = basis;
-            } else if basis.base.version() == draft.live.grown_from
-                && let Base::Edited(other) | Base::Refilled(other) = &mut draft.basis.base
-                && current != Some(*other)
-            {
-                // Its writers know different versions. A resolve or a hub's restore can bring either
-                // back, and then the other writer has missed it.
-                *other = OpId::NONE;
-            }
-        }
+        unread.inspect(|it| draft.add_writer(*it));
         draft.dirty = true;
         draft.attributes.modified_ns = now.wall_ns;
         let live = &mut draft.live;

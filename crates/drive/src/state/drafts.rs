@@ -130,6 +130,28 @@ impl Draft {
         self.dirty && self.live.written && !self.can_be_saved() && self.has_history()
     }
 
+    /// A handle makes its first change. A draft is current only if all its writers are, so if they
+    /// know different versions, its base is none: whichever the hub has, one of them has missed it.
+    pub fn add_writer(&mut self, Unread { basis, current }: Unread) {
+        let (Base::Edited(known) | Base::Refilled(known)) = self.basis.base else {
+            self.basis = if current.is_none() { basis } else { self.basis };
+            return;
+        };
+        let disagrees = match current {
+            // Unless a save of this draft has superseded what it opened.
+            Some(opened) => opened != known && basis.base.version() == self.live.grown_from,
+            None => self.dirty && basis.base.version() != Some(known),
+        };
+        if disagrees {
+            self.basis.base = match self.basis.base {
+                Base::Edited(_) => Base::Edited(OpId::NONE),
+                _ => Base::Refilled(OpId::NONE),
+            };
+        } else if current.is_none_or(|it| self.basis.base == Base::Edited(it)) {
+            self.basis = basis;
+        }
+    }
+
     pub fn has_history(&self) -> bool {
         !self.is_local && self.attachment != Attachment::Detached { is_kept: false }
     }

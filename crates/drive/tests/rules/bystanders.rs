@@ -79,3 +79,20 @@ fn s2_closing_a_file_that_another_program_has_replaced_keeps_it_before_the_relea
     a.sync();
     assert_eq!(hub.history("p/f"), ["v1", "other", "unfinished:ann"]);
 }
+
+#[test]
+fn r2_an_outdated_program_gains_no_base_from_one_that_joins_its_draft() {
+    let (hub, mut a, _b) = pair_with_file();
+    let (outdated, current) = (process(), process());
+    a.read(&outdated, "p/f");
+    a.write(&current, "p/f", "v2");
+    a.rename(&outdated, "p/f", "p/f~").unwrap();
+    a.sync();
+    let first = a.open_empty(&outdated, "p/f").unwrap();
+    a.write(&current, "p/f", "v3");
+    a.put(&first, "outdated");
+    a.close(&outdated, &first);
+    a.sync();
+    assert_eq!((a.peek("p/f"), a.sides("p")), ("v2".into(), vec!["outdated".into()]));
+    assert_eq!(hub.conflicts().len(), 1);
+}
