@@ -195,8 +195,8 @@ impl Drive {
             false => draft.live.authors.clone(),
         };
         let saved = Seen { at: place.clone(), version };
-        let (is_cut_short, is_local) =
-            (draft.is_new() && draft.live.killed.is_some(), draft.is_local);
+        let is_cut_short = draft.live.killed.is_some() && !draft.live.grew_from_content;
+        let (is_half_new, is_local) = (is_cut_short && draft.is_new(), draft.is_local);
         if is_placeholder
             && draft.live.claims_frame
             && let Some(removed) = self.shown_at(&place.spot())
@@ -204,7 +204,7 @@ impl Drive {
         {
             self.note_emptied(now, &authors[0], &removed, true);
         }
-        if is_cut_short {
+        if is_half_new {
             // Nobody will go on from half a file, such as the scratch file of a save.
             authors
                 .iter()
@@ -216,7 +216,8 @@ impl Drive {
             self.send_mark(now, other);
         }
         self.queue.uploads.hold(&content);
-        let mark = Mark { saved: Saved { version, content }, modified_ns, purpose };
+        let has_content = content != Content::Empty;
+        let mark = Mark { saved: Saved { version, content }, modified_ns, purpose, is_cut_short };
         // If the name has shown something else meanwhile, the kernel does not expect this.
         self.observing(now.wall_ns, Vec::from_iter((!is_shown).then_some(place)), |drive| {
             let Some(draft) = drive.drafts.all.edit(&id) else { return };
@@ -224,6 +225,7 @@ impl Drive {
                 drive.queue.uploads.let_go(&superseded.saved.content);
             }
             (draft.live.grown_from, draft.live.closing_until) = (Some(version), None);
+            draft.live.grew_from_content = has_content;
             (draft.live.claims_frame, draft.basis.purpose) = (false, written);
             if !draft.dirty {
                 draft.live.authors.clear();
@@ -249,8 +251,7 @@ impl Drive {
         }
         let modified_ns = draft.attributes.modified_ns;
         if let Some(version) = self.take_save_id(id, changes) {
-            let mark =
-                Mark { saved: Saved { version, content }, modified_ns, purpose: Purpose::Edit };
+            let mark = Mark::edit(Saved { version, content }, modified_ns);
             self.queue_draft(now, id, mark, SaveKind::Unfinished);
         }
     }
@@ -295,7 +296,13 @@ impl Drive {
         let put = Put::creation(draft.place.clone(), filling, (!draft.is_local).then_some(kind));
         let put = match draft.is_local {
             true => put,
-            false => Put { base, replaced, is_creation: draft.is_new(), ..put },
+            false => Put {
+                base,
+                replaced,
+                is_creation: draft.is_new(),
+                is_cut_short: mark.is_cut_short,
+                ..put
+            },
         };
         // The file's ctime stays that of the program's last change, unless a restart has lost it.
         let changed_ns = Some(draft.live.changed_ns).filter(|time| *time != 0);

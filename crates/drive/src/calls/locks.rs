@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Base, Change, FileId, LockMode, OpId, Outcome, Position, Purpose, Refusal, SaveKind, Spot,
-    Verdict,
+    Base, Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Verdict,
 };
 
 use crate::state::drafts::{Attachment, Mark};
@@ -215,11 +214,7 @@ impl Drive {
         let Some((id, draft)) = blank else { return };
         let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
         let Some(version) = self.take_save_id(id, changes) else { return };
-        let mark = Mark {
-            saved: Saved { version, content: Content::Empty },
-            modified_ns,
-            purpose: Purpose::Edit,
-        };
+        let mark = Mark::edit(Saved { version, content: Content::Empty }, modified_ns);
         self.queue_draft(now, id, mark, SaveKind::Exclusive);
         self.attach(id, version);
         if let Some(draft) = self.drafts.all.edit_volatile(&id) {

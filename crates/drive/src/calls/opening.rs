@@ -275,7 +275,12 @@ impl Drive {
             reservation: self.reservation_at(shown.file, &shown.place),
             mark: None,
             dirty: false,
-            live: Live { grown_from: shown.version(), changed_ns: now.wall_ns, ..Live::default() },
+            live: Live {
+                grown_from: shown.version(),
+                grew_from_content: shown.has_content(),
+                changed_ns: now.wall_ns,
+                ..Live::default()
+            },
         }
     }
 

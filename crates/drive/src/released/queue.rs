@@ -111,11 +111,7 @@ impl<'a> Walk<'a> {
             attributes: draft.attributes,
             uid: draft.uid,
             reservation: draft.reservation,
-            mark: draft.mark.map(|it| Mark {
-                saved: it.saved,
-                modified_ns: it.modified_ns,
-                purpose: Purpose::Edit,
-            }),
+            mark: draft.mark.map(|it| Mark::edit(it.saved, it.modified_ns)),
             dirty: draft.dirty,
             live: Live::default(),
         }
@@ -182,7 +178,7 @@ impl<'a> Walk<'a> {
                 (Some(filling.content.clone()), filling.attributes.clone());
         }
         let (kind, is_creation) = (save.kind, save.base.is_none());
-        Put { at, base, filling, kind, is_creation, from: None, replaced }
+        Put { at, base, filling, kind, is_creation, from: None, replaced, is_cut_short: false }
     }
 
     fn basis(&self, at: &Place, base: Option<OpId>, before: Option<old::Predecessor>) -> Basis {

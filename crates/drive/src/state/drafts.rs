@@ -79,6 +79,15 @@ pub(crate) struct Mark {
     pub saved: Saved,
     pub modified_ns: i64,
     pub purpose: Purpose,
+    /// As in [`rushes_ledger::Put`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut_short: bool,
+}
+
+impl Mark {
+    pub fn edit(saved: Saved, modified_ns: i64) -> Self {
+        Self { saved, modified_ns, purpose: Purpose::Edit, is_cut_short: false }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -86,6 +95,8 @@ pub(crate) struct Live {
     /// The version that its bytes grew from. It differs from the base if a program writes without
     /// having read that version.
     pub grown_from: Option<OpId>,
+    /// That version is not empty.
+    pub grew_from_content: bool,
     pub handles: BTreeSet<HandleId>,
     /// Who has changed it since its last save.
     pub authors: Vec<Caller>,

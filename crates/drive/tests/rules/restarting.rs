@@ -141,3 +141,30 @@ fn s4_half_a_temporary_file_is_kept_in_the_history_of_the_file_that_it_is_named_
         }
     }
 }
+
+#[test]
+fn s4_half_a_new_file_does_not_replace_content_whose_removal_came_to_nothing() {
+    for crashes in [false, true] {
+        let (hub, mut a, mut b) = pair();
+        let editor = process();
+        a.mkdir("p/d").unwrap();
+        a.write(&editor, "p/d/f", "whole");
+        sync(&mut a, &mut b);
+        a.disconnect();
+        b.mkdir("p/old").unwrap();
+        b.sync();
+        a.rename(&editor, "p/d", "p/old").unwrap();
+        a.mkdir("p/d").unwrap();
+        let opened = a.open_empty(&editor, "p/d/f").unwrap();
+        a.put(&opened, "half");
+        if crashes {
+            a.restart()
+        } else {
+            a.kill(&editor, &opened)
+        }
+        a.connect();
+        a.sync();
+        assert_eq!(hub.history("p/d/f"), ["whole", "unfinished:half"]);
+        assert_eq!((a.peek("p/d/f"), hub.conflicts().len()), ("whole".into(), 0));
+    }
+}

@@ -42,13 +42,13 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let item = self.item(op, VersionKind::Saved, Some(put.content.clone()), &put.attributes);
         let item = Version { purpose: put.purpose, ..item };
-        if put.kind == SaveKind::Unfinished {
+        let target = self.target(op, &site, put);
+        if put.kind == SaveKind::Unfinished || (put.is_cut_short && target.buries_content(put)) {
             let receipt = self.check_receipt(op.caller, &site, put, receipt)?;
             let verdict = self.keep_unfinished(op, &site, put, item);
             self.note_receipt_of(op, put, receipt, &verdict);
             return Ok(verdict);
         }
-        let target = self.target(op, &site, put);
         if put.kind == SaveKind::Backup && !target.is_plain(op, &site, put) {
             return Err(Refusal::Stale.into());
         }
@@ -397,6 +397,15 @@ impl<T: TablesMut> Step<'_, T> {
 }
 
 impl Target {
+    fn buries_content(&self, put: &Put) -> bool {
+        let (Self::Present(Stored { entry, .. })
+        | Self::Followed(Last { file: Stored { entry, .. }, .. })) = self
+        else {
+            return false;
+        };
+        entry.content != Content::Empty && put.base.version() == Some(entry.made_by)
+    }
+
     /// Whether the save would commit without a conflict, and without bringing anything back.
     fn is_plain(&self, op: &Op, site: &Site, put: &Put) -> bool {
         let is_current = match self {

@@ -155,6 +155,10 @@ pub struct Put {
     /// The folder that `base` was read in, if the sender has since given its path to `at`'s folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced: Option<FileId>,
+    /// Its writer died, at a name that had shown no content. If it would replace some after all, it
+    /// is only kept, as [`SaveKind::Unfinished`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut_short: bool,
 }
 
 /// What a save is built on. A version is named by the operation that made it, queued or committed.
@@ -192,7 +196,19 @@ impl Put {
         attributes: Attributes,
     ) -> Self {
         let (kind, purpose) = (SaveKind::Ordinary, Purpose::Edit);
-        Self { at, base, content, attributes, kind, purpose, new_file, from: None, replaced: None }
+        let (from, replaced, is_cut_short) = (None, None, false);
+        Self {
+            at,
+            base,
+            content,
+            attributes,
+            kind,
+            purpose,
+            new_file,
+            from,
+            replaced,
+            is_cut_short,
+        }
     }
 }
 

@@ -104,12 +104,23 @@ pub(crate) struct Put {
     pub from: Option<Seen>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced: Option<FileId>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut_short: bool,
 }
 
 impl Put {
     pub fn creation(at: Place, filling: Filling, kind: Option<SaveKind>) -> Self {
-        let base = Base::Nothing;
-        Self { at, base, filling, kind, is_creation: true, from: None, replaced: None }
+        let (base, is_cut_short) = (Base::Nothing, false);
+        Self {
+            at,
+            base,
+            filling,
+            kind,
+            is_creation: true,
+            from: None,
+            replaced: None,
+            is_cut_short,
+        }
     }
 
     /// Keeps an edit from following a rename.
@@ -261,7 +272,16 @@ impl Op {
     pub fn operation(&self, sealed: Option<FileRef>) -> Option<Operation> {
         let folder = self.file;
         let change = match self.action.clone() {
-            Action::Put(Put { at, base, filling, kind, is_creation, from, replaced }) => {
+            Action::Put(Put {
+                at,
+                base,
+                filling,
+                kind,
+                is_creation,
+                from,
+                replaced,
+                is_cut_short,
+            }) => {
                 let Filling { content, attributes, purpose, .. } = filling;
                 let content = match content {
                     Content::Folder => ledger::Content::Folder,
@@ -272,7 +292,7 @@ impl Op {
                 let spare_id = FileId::new(self.id.incarnation, self.id.sequence);
                 let new_file = if is_creation { self.file } else { spare_id };
                 let put = ledger::Put::new(new_file, base, at, content, attributes);
-                ledger::Put { kind: kind?, purpose, from, replaced, ..put }.into()
+                ledger::Put { kind: kind?, purpose, from, replaced, is_cut_short, ..put }.into()
             }
             Action::Clear(seen) => Change::Clear(seen),
             Action::Move { from, to, filling } => {
