@@ -451,6 +451,6 @@ fn after(wall_ns: i64, life: Duration) -> i64 {
     wall_ns.saturating_add(life.as_nanos() as i64)
 }
 
-fn family(caller: &Caller) -> Vec<ProcessId> {
+pub(super) fn family(caller: &Caller) -> Vec<ProcessId> {
     [&[caller.process], &caller.ancestors[..]].concat()
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rushes_ledger::{Attributes, Base, OpId, Purpose, SaveKind, Seen, Spot};
 
+use super::bases::family;
 use super::joining::delay;
 use crate::state::drafts::{Attachment, Basis, Mark, Occasion};
 use crate::state::queue::{Action, Filling, Op, Put};
@@ -226,6 +227,7 @@ impl Drive {
             }
             (draft.live.grown_from, draft.live.closing_until) = (Some(version), None);
             draft.live.grew_from_content = has_content;
+            draft.live.saved_by = authors.iter().flat_map(family).collect();
             (draft.live.claims_frame, draft.basis.purpose) = (false, written);
             if !draft.dirty {
                 draft.live.authors.clear();
@@ -307,7 +309,9 @@ impl Drive {
         // The file's ctime stays that of the program's last change, unless a restart has lost it.
         let changed_ns = Some(draft.live.changed_ns).filter(|time| *time != 0);
         let now = Now { wall_ns: changed_ns.unwrap_or(now.wall_ns), ..now };
-        let op = self.new_op(now, file, Action::Put(put));
+        let saved_by = draft.live.saved_by.clone();
+        let mut op = self.new_op(now, file, Action::Put(put));
+        op.progress.saved_by = saved_by;
         // Programs here already know the save by this id.
         let op = Op { id: mark.saved.version, reservation: reservation.or(op.reservation), ..op };
         self.queue_put(now, op);

@@ -174,9 +174,11 @@ impl Drive {
         }
         let is_worthless = |turn| {
             let op = &self.queue.ops[turn];
+            // A name can merely look temporary, and only the program that saved there knows.
+            let is_own = op.progress.saved_by.contains(&caller.process);
             op.content() == Some(&Content::Empty)
                 || self.settings.is_lock(name)
-                || (self.settings.is_temporary(name) && is_delayed(op, now))
+                || (self.settings.is_temporary(name) && is_delayed(op, now) && is_own)
         };
         shown.is_local
             || (self.is_only_writer(caller, shown.node) && turns.iter().all(is_worthless))

@@ -3,7 +3,7 @@
 use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, SaveKind, Seen};
 
 use super::backups::{extends, is_alike};
-use super::bases::Target;
+use super::bases::{Target, family};
 use super::names::exists;
 use crate::state::drafts::Basis;
 use crate::state::queue::{Action, Filling, Put, Turn};
@@ -153,6 +153,7 @@ impl Drive {
             (file, Action::Put(put))
         };
         let mut op = self.new_op(now, file, action);
+        op.progress.saved_by = family(caller);
         if unsent.is_some() {
             op.id = left.version;
             op.reservation = self.written_under(&left.at, &to).or(op.reservation);

@@ -100,6 +100,8 @@ pub(crate) struct Live {
     pub handles: BTreeSet<HandleId>,
     /// Who has changed it since its last save.
     pub authors: Vec<Caller>,
+    /// The authors of its last save, and their ancestors.
+    pub saved_by: Vec<ProcessId>,
     pub changes: u64,
     /// How many changes its last save held.
     pub changes_saved: u64,

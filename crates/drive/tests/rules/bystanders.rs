@@ -96,3 +96,18 @@ fn r2_an_outdated_program_gains_no_base_from_one_that_joins_its_draft() {
     assert_eq!((a.peek("p/f"), a.sides("p")), ("v2".into(), vec!["outdated".into()]));
     assert_eq!(hub.conflicts().len(), 1);
 }
+
+#[test]
+fn a_save_at_a_temporary_name_goes_without_a_trace_only_if_its_own_program_removes_it() {
+    for is_own in [true, false] {
+        let (hub, mut a, _b) = pair();
+        let editor = process();
+        a.write(&editor, "p/mix.temp.wav", "mix");
+        a.unlink_as(&if is_own { editor } else { process() }, "p/mix.temp.wav").unwrap();
+        a.sync();
+        match is_own {
+            true => assert!(hub.find("p/mix.temp.wav").is_none()),
+            false => assert_eq!(hub.history("p/mix.temp.wav"), ["mix", "deleted"]),
+        }
+    }
+}

@@ -422,16 +422,19 @@ fn c2_a_refill_that_is_given_up_leaves_the_next_one_to_be_judged() {
 
 #[test]
 fn c2_unlinking_an_unsent_file_unread_leaves_the_program_outdated() {
-    let (hub, mut a, _b) = pair();
-    let (file, first, second) = ("p/mix.temp.wav", process(), process());
-    a.names("p");
-    a.disconnect();
-    a.write(&first, file, "1");
-    a.write(&second, file, "2");
-    a.unlink_as(&first, file).unwrap();
-    a.write(&second, file, "3");
-    a.write(&first, file, "4");
-    a.connect();
-    a.sync();
-    assert_eq!(hub.history(file), ["3", "side:4"]);
+    // Only an empty save of another program's is withdrawn.
+    for (unread, kept) in [("", &[][..]), ("2", &["1", "2"])] {
+        let (hub, mut a, _b) = pair();
+        let (file, first, second) = ("p/mix.temp.wav", process(), process());
+        a.names("p");
+        a.disconnect();
+        a.write(&first, file, "1");
+        a.write(&second, file, unread);
+        a.unlink_as(&first, file).unwrap();
+        a.write(&second, file, "3");
+        a.write(&first, file, "4");
+        a.connect();
+        a.sync();
+        assert_eq!(hub.history(file), [kept, &["3", "side:4"]].concat());
+    }
 }

@@ -10,7 +10,7 @@ use rushes_ledger::{
 use serde::{Deserialize, Serialize};
 
 use super::Marker;
-use crate::{Content, NodeId, Now};
+use crate::{Content, NodeId, Now, ProcessId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Op {
@@ -141,6 +141,8 @@ pub(crate) struct Progress {
     pub not_before: Option<Duration>,
     /// When it was queued, if it then waited to see whether it was part of a larger save.
     pub delayed_at: Option<Duration>,
+    /// The processes that made a save, and their ancestors.
+    pub saved_by: Vec<ProcessId>,
     /// Why the hub last put it off.
     pub hold: Option<Hold>,
     /// What its base will be if it turns out to make a backup.
