@@ -125,6 +125,7 @@ impl Drive {
         drive.mirror.listings.load(&*disk)?;
         drive.queue.ops.load(&*disk)?;
         drive.queue.recent.load(&*disk)?;
+        drive.queue.taken_back.load(&*disk)?;
         drive.drafts.all.load(&*disk)?;
         drive.reservations.active.load(&*disk)?;
         drive.notices.recent.load(&*disk)?;
@@ -163,6 +164,7 @@ impl Drive {
         self.mirror.listings.take_rows(&mut rows);
         self.queue.ops.take_rows(&mut rows);
         self.queue.recent.take_rows(&mut rows);
+        self.queue.taken_back.take_rows(&mut rows);
         self.drafts.all.take_rows(&mut rows);
         self.bases.take_rows(&mut rows);
         self.reservations.active.take_rows(&mut rows);

@@ -49,7 +49,7 @@ impl Drive {
             |it: &Turn| matches!(self.queue.ops[it].action, Action::SetAttributes { .. });
         let earlier = later.iter().copied().filter(|it| *it < next_save);
         for obsolete in earlier.filter(is_patch).chain([turn]).collect::<Vec<_>>() {
-            self.queue.remove(obsolete);
+            self.queue.take_back(obsolete);
         }
         let (file, node) = (self.new_file_id(), filling.node);
         // A move back would have brought the newest version to its old name. A copy does not.

@@ -77,7 +77,7 @@ impl Drive {
         let (turn, spot) = (self.joinable(now, place)?, place.spot());
         let version = self.queue.ops[&turn].taken()?.version;
         match self.queue.ops[&turn].action {
-            Action::Clear(_) => drop(self.queue.remove(turn)),
+            Action::Clear(_) => drop(self.queue.take_back(turn)),
             _ => self.leave_copy(now, turn, place),
         }
         // A colleague may have changed the name meanwhile, which is for the hub to judge.
@@ -105,7 +105,7 @@ impl Drive {
         if self.shown_at(from).is_none_or(|it| it.node != node) {
             return false;
         }
-        self.queue.remove(turn);
+        self.queue.take_back(turn);
         if purpose != Purpose::Placeholder {
             self.note_taken_back(caller, &to.spot(), version);
             self.carry_bases(now, caller, &left, &back, false);
@@ -140,7 +140,7 @@ impl Drive {
         turns: Vec<Turn>,
     ) {
         let versions =
-            Vec::from_iter(turns.into_iter().filter_map(|it| Some(self.queue.remove(it)?.id)));
+            Vec::from_iter(turns.into_iter().filter_map(|it| Some(self.queue.take_back(it)?.id)));
         self.note_withdrawn(now, finished, spot, &versions);
     }
 }

@@ -32,6 +32,7 @@ impl Drive {
             one_above: Vec::new(),
             backup_of: None,
             awaits_refill: false,
+            taken_back: Vec::new(),
             drains: None,
             marker: None,
             goes_first: false,

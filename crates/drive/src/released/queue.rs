@@ -78,6 +78,7 @@ impl<'a> Walk<'a> {
             marker: None,
             backup_of: None,
             awaits_refill: false,
+            taken_back: Vec::new(),
             drains,
             goes_first: op.goes_first,
             queued_ns: op.queued_ns,

@@ -168,3 +168,31 @@ fn s4_half_a_new_file_does_not_replace_content_whose_removal_came_to_nothing() {
         assert_eq!((a.peek("p/d/f"), hub.conflicts().len()), ("whole".into(), 0));
     }
 }
+
+#[test]
+fn s7_an_old_disk_does_not_make_a_step_that_was_taken_back() {
+    for first_step in ["unlink", "rename", "rename and back"] {
+        let (hub, mut a, _b) = pair_with_file();
+        let editor = process();
+        match first_step {
+            "unlink" => a.unlink_as(&editor, "p/f").unwrap(),
+            _ => a.rename(&editor, "p/f", "p/g").unwrap(),
+        }
+        a.record();
+        let old_disk = a.disk.clone();
+        if first_step == "rename and back" {
+            a.rename(&editor, "p/g", "p/f").unwrap();
+        }
+        a.open_empty(&editor, "p/f").unwrap();
+        a.restart();
+        a.write(&editor, "p/f", "v2");
+        _ = a.unlink("p/g");
+        a.sync();
+        a.disk = old_disk;
+        a.start();
+        a.sync();
+        a.sync();
+        assert_eq!((a.names("p"), hub.conflicts().len()), (vec!["f".into()], 0), "{first_step}");
+        assert_eq!(a.peek("p/f"), "v2");
+    }
+}

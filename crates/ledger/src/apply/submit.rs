@@ -22,7 +22,7 @@ impl<T: TablesMut> Step<'_, T> {
         if submissions.len() > MAX_SUBMISSIONS {
             return Err(invalid(format!("a batch may have {MAX_SUBMISSIONS} operations at most")));
         }
-        if submissions.iter().any(|submission| submission.after.len() > MAX_LISTED_IDS) {
+        if submissions.iter().any(|it| it.after.len() + it.taken_back.len() > MAX_LISTED_IDS) {
             return Err(invalid(format!(
                 "an operation may follow {MAX_LISTED_IDS} others at most"
             )));
@@ -69,6 +69,11 @@ impl<T: TablesMut> Step<'_, T> {
             self.hasher.update(&key);
             self.head.totals.operations += 1;
             self.audit_change(caller, &operation.change, &verdict);
+        }
+        for key in submission.taken_back.iter().map(|step| keys::verdict(sender, *step)) {
+            if self.tables.get(&key).is_none() {
+                self.tables.put_row(&key, &Verdict::Done);
+            }
         }
         Ok(verdict)
     }

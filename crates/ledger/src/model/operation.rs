@@ -34,11 +34,15 @@ pub struct Submission {
     /// Operations, still undecided as far as the sender knows, that must be decided first. Within
     /// one batch it is not needed: whatever shares a name or a folder with a held one waits.
     pub after: Vec<OpId>,
+    /// Earlier steps at its names that the sender took back unsent. An old copy of its disk can
+    /// still hold them, so from now on they are answered as repeats that did nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub taken_back: Vec<OpId>,
 }
 
 impl From<Operation> for Submission {
     fn from(operation: Operation) -> Self {
-        Self { operation, receipt: None, after: Vec::new() }
+        Self { operation, receipt: None, after: Vec::new(), taken_back: Vec::new() }
     }
 }
 

@@ -9,6 +9,7 @@ mod index;
 mod markers;
 mod op;
 mod sending;
+mod taking_back;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,8 @@ const RECENT_SPAN: Duration = Duration::from_secs(20 * 60);
 pub(crate) struct Queue {
     pub ops: Table<b'Q', Turn, Box<Op>>,
     pub recent: Table<b'C', Turn, Box<Op>>,
+    /// Steps that were taken back, each with the name whose next change will say so.
+    pub taken_back: Table<b'T', OpId, Spot>,
     pub index: Indexes,
     pub uploads: Uploads,
     pub next_turn: Turn,
@@ -58,7 +61,8 @@ impl Queue {
         turns.into_iter().for_each(|turn| self.admit(turn));
     }
 
-    pub fn push(&mut self, op: Op) {
+    pub fn push(&mut self, mut op: Op) {
+        self.add_taken_back(&mut op);
         if let Some(put) = op.put().filter(|put| put.filling.content.size() > 0) {
             self.unmark(&put.at.spot());
         }

@@ -31,6 +31,9 @@ pub(crate) struct Op {
     /// operation is sent, so a restart can tell which were still waiting.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_refill: bool,
+    /// As in [`rushes_ledger::Submission`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub taken_back: Vec<OpId>,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

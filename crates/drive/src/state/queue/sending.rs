@@ -75,7 +75,8 @@ impl Queue {
         }
         let (op, (sealed, receipt)) = (&self.ops[&turn], evidence.unzip());
         let after = predecessors.iter().map(|earlier| self.ops[earlier].id).collect();
-        Some(Submission { operation: op.operation(sealed)?, receipt, after })
+        let taken_back = op.taken_back.clone();
+        Some(Submission { operation: op.operation(sealed)?, receipt, after, taken_back })
     }
 
     /// The operations that must be decided first, or go before it in its batch.
