@@ -45,7 +45,6 @@ impl Drive {
         self.record_standing();
         self.remember_folder_places();
         self.mirror.forget_indexes();
-        self.nodes.forget_merges();
         self.reservations.forget_indexes();
         self.renew_recent_nodes();
         let count = self.queue.requeue_recent();

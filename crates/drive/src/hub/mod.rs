@@ -82,6 +82,7 @@ impl Drive {
     }
 
     fn learn_entry(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) {
+        self.nodes.unmerge(entry.id);
         let node = self.nodes.node(entry.id);
         self.mirror.present(entry, index, now_ns);
         self.keep_apart(node);

@@ -129,6 +129,8 @@ impl Drive {
                     drive.adopt_folder(now, landed);
                 } else if drive.nodes.merged_into(landed) != op.file {
                     drive.merge_folder(op.file, landed);
+                    // If it is sent again, it must show the folder that later work has gone to.
+                    op.file = landed;
                 }
             }
             let named: Vec<_> = updates.iter().map(Update::file).collect();

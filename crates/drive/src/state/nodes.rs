@@ -32,7 +32,8 @@ impl Nodes {
 
     /// `None` if another node has taken its file.
     pub fn file(&self, node: NodeId) -> Option<FileId> {
-        let bound = self.merged.get(&node).or_else(|| self.file_of.get(&node)).copied();
+        let merged = self.merged.get(&node).map(|into| self.merged_into(*into));
+        let bound = merged.or_else(|| self.file_of.get(&node).copied());
         bound.or_else(|| Some(FileId::from(node)).filter(|file| !self.node_of.contains_key(file)))
     }
 
@@ -57,16 +58,19 @@ impl Nodes {
     }
 
     pub fn merge(&mut self, from: FileId, into: FileId) {
+        self.unmerge(into);
         self.merged.insert(self.node(from), into);
     }
 
-    /// The hub has lost history, and may merge differently this time.
-    pub fn forget_merges(&mut self) {
-        self.merged.clear();
+    /// The hub has a folder of that id. One that has lost history may merge differently this time.
+    pub fn unmerge(&mut self, folder: FileId) {
+        self.merged.remove(&self.node(folder));
     }
 
     pub fn merged_into(&self, file: FileId) -> FileId {
-        self.merged.get(&self.node(file)).copied().unwrap_or(file)
+        // A folder that is merged into has just been unmerged itself, so there is no cycle.
+        let next = |file: &FileId| self.merged.get(&self.node(*file)).copied();
+        std::iter::successors(Some(file), next).last().unwrap_or(file)
     }
 
     pub fn forget(&mut self, file: FileId) {

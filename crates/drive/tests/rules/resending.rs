@@ -128,3 +128,27 @@ fn c22_a_save_into_a_shared_draft_does_not_borrow_the_other_writers_base() {
     assert_eq!([a.peek("p/f"), b.peek("p/f")], ["v2", "v2"]);
     assert_eq!(a.sides("p"), ["from v1"]);
 }
+
+#[test]
+fn a_folder_that_had_merged_shows_its_queued_saves_while_it_is_sent_again() {
+    let (hub, mut a, mut b) = pair();
+    let backup = hub.0.borrow().log.clone();
+    a.disconnect();
+    a.mkdir("p/d").unwrap();
+    b.mkdir("p/d").unwrap();
+    b.sync();
+    a.connect();
+    a.sync();
+    a.names("p/d");
+    a.disconnect();
+    a.write(&process(), "p/d/f", "ann");
+    a.restart();
+    hub.0.borrow_mut().log = backup;
+    a.connect();
+    a.disconnect();
+    assert_eq!(a.list("p/d"), Ok(vec!["f".into()]));
+    a.connect();
+    b.connect();
+    sync(&mut a, &mut b);
+    assert_eq!((b.names("p"), b.peek("p/d/f")), (vec!["d".into()], "ann".into()));
+}
