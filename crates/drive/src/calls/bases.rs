@@ -68,8 +68,8 @@ impl Drive {
                 (left.base(now), None)
             }
             (None, departure) => match (recalled(), departure) {
-                (Some((base @ Base::Unread(_), None)), Some(Departure::File { .. })) => {
-                    (base, None)
+                (Some((base, None)), Some(Departure::File { .. })) if base.is_unread() => {
+                    (base.staying(), None)
                 }
                 // Having finished with a file in a former folder says nothing of the one removed here.
                 (Some((Base::Nothing, Some(_))), Some(left)) => (left.base(now), None),
@@ -435,7 +435,7 @@ impl Departure {
     fn base(self, now: Now) -> Base {
         match self {
             Self::File { version: Some(version), .. } if !self.has_expired(now) => {
-                Base::Unread(version)
+                Base::RefilledUnread(version)
             }
             _ => Base::Nothing,
         }

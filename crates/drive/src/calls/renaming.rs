@@ -134,7 +134,7 @@ impl Drive {
             && self.is_backup_name(&to.name, &left.at.name)
             && (is_unclaimed || is_alike(&to.name, &left.at.name));
         // The last one may have been removed here long ago, and others have come and gone since.
-        if is_backup && target.is_none() && matches!(basis.base, Base::Unread(_)) {
+        if is_backup && target.is_none() && basis.base.is_unread() {
             basis.base = Base::Nothing;
         }
         let is_local = target.is_none() && self.settings.is_local(&to.name);

@@ -49,7 +49,7 @@ pub(crate) struct Basis {
 
 impl Basis {
     pub fn knows_no_file(&self) -> bool {
-        matches!(self.base, Base::Nothing | Base::Unread(_))
+        self.base == Base::Nothing || self.base.is_unread()
     }
 }
 

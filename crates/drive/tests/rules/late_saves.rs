@@ -412,3 +412,35 @@ fn c2_a_refill_that_replaces_a_new_file_that_was_never_saved_is_still_judged() {
         assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
     }
 }
+
+#[test]
+fn c13_a_file_made_at_a_name_that_was_emptied_here_never_follows_a_colleagues_rename() {
+    for renames in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        b.disconnect();
+        empty(&mut b, &process(), renames);
+        b.write(&process(), "p/f", "bob");
+        a.rename(&process(), "p/f", "p/archived").unwrap();
+        a.sync();
+        b.connect();
+        b.sync();
+        assert_eq!(hub.history("p/archived"), ["v1"], "{renames}");
+        assert_eq!(b.peek("p/f"), "bob", "{renames}");
+    }
+}
+
+#[test]
+fn c13_a_scratch_file_that_is_written_over_unread_does_not_follow_a_colleagues_rename() {
+    let (hub, mut a, mut b) = pair();
+    a.write(&process(), "p/f@", "ann");
+    sync(&mut a, &mut b);
+    b.names("p");
+    b.disconnect();
+    b.write(&process(), "p/f@", "bob");
+    a.rename(&process(), "p/f@", "p/f").unwrap();
+    a.sync();
+    b.connect();
+    b.sync();
+    assert_eq!(hub.history("p/f"), ["ann"]);
+    assert_eq!(b.peek("p/f@"), "bob");
+}

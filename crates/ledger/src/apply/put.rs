@@ -145,7 +145,7 @@ impl<T: TablesMut> Step<'_, T> {
         {
             last.file = origin;
         }
-        let follows = !matches!(put.base, Base::Refilled(_))
+        let follows = put.base.may_follow()
             && put.kind != SaveKind::Backup
             && put.purpose != Purpose::Placeholder;
         let is_deleted_unseen = self.deletion_of(&last).is_some() && !last.is_emptied_by(op);
@@ -219,7 +219,7 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(reason) = objection(op, old, outdated) {
             return self.add_side(op, old, base.version(), item, reason);
         }
-        if matches!(base, Base::Unread(_))
+        if base.is_unread()
             && let Some(replaced) = self.tables.version(entry.id, entry.version)
         {
             let replaced = Version { purpose: entry.purpose, ..replaced };
@@ -251,8 +251,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.settle(op, old.as_ref(), &mut stored, folder);
             return self.add_side(op, &stored, None, item, ConflictReason::ReservationEnded);
         }
-        let is_unread =
-            |it: &Version| matches!(put.base, Base::Unread(_)) && is_news(op, it, &item);
+        let is_unread = |it: &Version| put.base.is_unread() && is_news(op, it, &item);
         let mut replaced = last.map(|last| last.version).filter(is_unread);
         // Its author will look for it at this name, and its history has left with a rename.
         if let Some(replaced) = replaced.as_mut().filter(|_| old.is_none()) {

@@ -82,7 +82,7 @@ impl<T: TablesMut> Step<'_, T> {
             let file = file.filter(|it| op.caller.may(Access::Viewer, self.project(it)));
             missed.extend(file.zip(self.tables.version(removal.file, removal.version)));
         }
-        missed.retain(|(_, it)| it.op != base || matches!(put.base, Base::Unread(_)));
+        missed.retain(|(_, it)| it.op != base || put.base.is_unread());
         let former =
             put.replaced.and_then(|it| self.missed_in(op, it, &put.at.name, base, &put.content));
         missed.extend(former.map(|last| (last.file.entry, last.version)));
@@ -118,7 +118,8 @@ impl<T: TablesMut> Step<'_, T> {
                 continue;
             }
             // A program that meant to replace it unread has missed nothing.
-            if base != Base::Unread(old.op) && stored.entry.sides.len() < MAX_SIDES {
+            let was_meant = base.is_unread() && base.version() == Some(old.op);
+            if !was_meant && stored.entry.sides.len() < MAX_SIDES {
                 self.add_side(op, &stored, None, shown_again(old), ConflictReason::OutdatedBase);
             } else {
                 self.tell_of_replacement(op, &origin, &old, new);

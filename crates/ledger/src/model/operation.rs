@@ -177,15 +177,35 @@ pub enum Base {
     /// As `Edited`, but the program found the name empty, or one that must not lead elsewhere. The
     /// save never follows a rename.
     Refilled(OpId),
+    /// As `Unread`, and like `Refilled` it never follows a rename.
+    RefilledUnread(OpId),
 }
 
 impl Base {
     pub fn version(self) -> Option<OpId> {
         match self {
             Self::Nothing => None,
-            Self::Edited(version) | Self::Unread(version) | Self::Refilled(version) => {
-                Some(version)
-            }
+            Self::Edited(version)
+            | Self::Unread(version)
+            | Self::Refilled(version)
+            | Self::RefilledUnread(version) => Some(version),
+        }
+    }
+
+    pub fn is_unread(self) -> bool {
+        matches!(self, Self::Unread(_) | Self::RefilledUnread(_))
+    }
+
+    pub fn may_follow(self) -> bool {
+        matches!(self, Self::Edited(_) | Self::Unread(_))
+    }
+
+    /// The same base, for a save that must not follow a rename.
+    pub fn staying(self) -> Self {
+        match self {
+            Self::Edited(version) => Self::Refilled(version),
+            Self::Unread(version) => Self::RefilledUnread(version),
+            other => other,
         }
     }
 }

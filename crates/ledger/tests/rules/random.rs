@@ -51,7 +51,7 @@ impl Dice {
                 let kinds = [SaveKind::Exclusive, SaveKind::Unfinished, SaveKind::Backup];
                 let kind =
                     kinds.get(self.dice.random_range(0..9)).copied().unwrap_or(SaveKind::Ordinary);
-                let bases = [Base::Edited, Base::Unread, Base::Refilled];
+                let bases = [Base::Edited, Base::Unread, Base::Refilled, Base::RefilledUnread];
                 let base = base.map_or(Base::Nothing, bases.choose(&mut self.dice).unwrap());
                 let (at, other) = if roll == 0 { (place, at) } else { (at, place) };
                 let from = self.dice.random_bool(0.3).then_some(Seen { at: other, ..of });

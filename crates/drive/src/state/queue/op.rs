@@ -128,9 +128,7 @@ impl Put {
 
     /// Keeps an edit from following a rename.
     pub fn stay_at_name(&mut self) {
-        if let Base::Edited(version) = self.base {
-            self.base = Base::Refilled(version);
-        }
+        self.base = self.base.staying();
     }
 }
 
