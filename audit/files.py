@@ -6,12 +6,18 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from layout import BACKUP_SUFFIX, TEMPORARY_SUFFIX
+from layout import BACKUP_SUFFIX, TEMPORARY_SUFFIXES
 from record import Call
 
 STYLES = ["overwrite", "truncate", "rename-over", "rename-away", "unlink"]
-# These leave the name empty for a moment.
-VACATING_STYLES = ["rename-away", "unlink"]
+# Blender's: writes a temporary file, renames the old one to a backup, and renames the new one in.
+RENAME_TWICE = "rename-twice"
+# These leave the name empty for a moment, and the first two for as long as they write.
+REFILLING_STYLES = ["rename-away", "unlink"]
+VACATING_STYLES = [*REFILLING_STYLES, RENAME_TWICE]
+BACKUP_STYLES = ["rename-away", RENAME_TWICE]
+# These write under another name.
+TEMPORARY_STYLES = ["rename-over", RENAME_TWICE]
 CREATE = "create"
 WRITE_BYTES = 1 << 20
 # A name that stays empty for this long is a deletion.
@@ -84,11 +90,15 @@ def save(
             write(path, 0)
         case "truncate":
             write(path, os.O_TRUNC)
-        case "rename-over":
-            temporary = path.with_name(f"{path.name}.{name}{TEMPORARY_SUFFIX}")
+        case _ if style in TEMPORARY_STYLES:
+            suffix = TEMPORARY_SUFFIXES[TEMPORARY_STYLES.index(style)]
+            temporary = path.with_name(f"{path.name}.{name}{suffix}")
             write(temporary, new)
             time.sleep(pause_s)
             try:
+                if style == RENAME_TWICE:
+                    path.rename(backup_of(path, name))
+                    time.sleep(pause_s)
                 temporary.rename(path)
             finally:
                 temporary.unlink(missing_ok=True)

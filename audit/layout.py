@@ -24,7 +24,7 @@ FOLDERS = [
 GUARD = "guard"
 LOCK_FILE = "turn.lock"
 BACKUP_SUFFIX = "~"
-TEMPORARY_SUFFIX = ".tmp"
+TEMPORARY_SUFFIXES = (".tmp", "@")
 
 # These are folders of a second project, which `trials` gives.
 WALKS, RACES, TALLIES, PICTURES, FULL = "walks", "races", "tallies", "pictures", "full"

@@ -25,6 +25,7 @@ COMMAND_TIMEOUT_S = 5
 MAX_HELD_HANDLES = 3
 MAX_PAUSE_S = 0.4
 MAX_TREES = 4
+STYLES = [*files.STYLES, files.RENAME_TWICE]
 SMALL_BYTES = (100, 4_000)
 # Large saves are over the size at which an office's own receipts can commit them.
 SIZES = {SMALL_BYTES: 70, (60_000, 200_000): 20, (1 << 20, 3 << 20): 6, (9 << 20, 13 << 20): 4}
@@ -96,6 +97,7 @@ class Recorder:
 
     def finish_held_read(self) -> None:
         call, descriptor, start = self.handles.pop(0)
+        call.result["resumed_s"] = time.monotonic()
         with self.log.ending(call), files.closing(descriptor):
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
             call.result["content"] = content.identify(start + files.read_rest(descriptor))
@@ -115,7 +117,7 @@ class Recorder:
         self.edit(self.random.choice(layout.SLOW))
         vacant_s = files.REFILL_S + self.random.uniform(-0.2, 0.8)
         self.edit(
-            self.random.choice(layout.SLOW), self.random.choice(files.VACATING_STYLES), vacant_s
+            self.random.choice(layout.SLOW), self.random.choice(files.REFILLING_STYLES), vacant_s
         )
 
     def edit_under_lock(self, path: str, kind: str, patience_s: float = 0.3) -> None:
@@ -170,7 +172,7 @@ class Recorder:
         vacant_s: float = 0,
     ) -> Call:
         base = self.bases.pop(path)
-        style = files.CREATE if base is None else style or self.random.choice(files.STYLES)
+        style = files.CREATE if base is None else style or self.random.choice(STYLES)
         size = size or self.random.randint(
             *self.random.choices(list(SIZES), list(SIZES.values()))[0]
         )
@@ -186,7 +188,7 @@ class Recorder:
             if self.random.random() < 0.3:
                 os.fsync(descriptor)
                 # A temporary file's sync promises nothing about the name that it is meant for.
-                call.result["synced"] = style != "rename-over"
+                call.result["synced"] = style not in files.TEMPORARY_STYLES
                 self.log.write(call)
                 time.sleep(pause_s)
 
@@ -198,7 +200,9 @@ class Recorder:
                 files.save(self.project / path, style, call.id, data, pause_s, vacant_s, finish)
             except OSError as error:
                 # Only calls that take a name give one back, and they come before any write.
-                call.result["never_opened"] = error.filename is not None and style != "rename-over"
+                call.result["never_opened"] = (
+                    bool(error.filename) and style not in files.TEMPORARY_STYLES
+                )
                 raise
             self.bases[path] = call.id
         if call.succeeded and style == "rename-away":

@@ -63,7 +63,8 @@ def _may_overtake(backup: Version, saves: dict[str, Call], is_own: IsOwn) -> boo
         return False
     return backup.machine == copied.machine and any(
         is_own(copied, save)
-        and (save.arguments["style"], save.arguments["base"]) == ("rename-away", copied.id)
+        and save.arguments["style"] in files.BACKUP_STYLES
+        and save.arguments["base"] == copied.id
         and files.backup_of(Path(copied.path), save.id) == Path(backup.path)
         for save in saves.values()
     )
@@ -77,7 +78,7 @@ def without_copies(
     A file that was renamed away for good has a backup's name too, and is kept: its content was
     there first. A copy is earlier than its original only if that is a side, or was queued with it.
     """
-    left_out = (layout.TEMPORARY_SUFFIX, layout.GUARD, layout.LOCK_FILE)
+    left_out = (*layout.TEMPORARY_SUFFIXES, layout.GUARD, layout.LOCK_FILE)
     named = [h for h in histories if not h.path.endswith(left_out)]
 
     def is_copy(history: History) -> bool:

@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from posixpath import dirname
 
-from layout import TEMPORARY_SUFFIX
+from layout import TEMPORARY_SUFFIXES
 from owner import FOLDER, Owner
 from record import Call
 from trials import Trials
@@ -79,7 +79,7 @@ class Progress:
         """Takes one system call's findings. What they imply binds only later calls."""
         reached = set()
         for path, shown in found.items():
-            if path in self.trees.uncertain or path.endswith(TEMPORARY_SUFFIX):
+            if path in self.trees.uncertain or path.endswith(TEMPORARY_SUFFIXES):
                 continue
             floor, promise, reason = self.floors.get(path, (-1, LISTINGS, ""))
             states = self.trees.states.get(path, [(-1, None)])

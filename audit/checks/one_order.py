@@ -134,7 +134,11 @@ def _backups(evidence: Evidence, history: History) -> Iterator[str]:
     """A colleague's save belongs at the name, even if a slow save has renamed its file away."""
     for landed in history.versions:
         refill = evidence.saves.get(landed.content or "")
-        if not refill or not landed.is_landing or refill.arguments["style"] != "rename-away":
+        if (
+            not refill
+            or not landed.is_landing
+            or refill.arguments["style"] not in files.BACKUP_STYLES
+        ):
             continue
         backup = str(files.backup_of(Path(refill.path), refill.id))
         moved = [v for v in evidence.versions if v.path == backup and v.content]

@@ -31,7 +31,8 @@ def _emptied_since(evidence: Evidence, path: str, seen: Version) -> bool:
 def _is_cut_short(save: Call) -> bool:
     """A program that was refused a write, and closed its file, has saved what it had written."""
     opened = not save.result.get("never_opened")
-    return save.error == "ENOSPC" and opened and save.arguments["style"] != "rename-over"
+    refused = save.error in ("ENOSPC", "EMFILE")
+    return refused and opened and save.arguments["style"] not in files.TEMPORARY_STYLES
 
 
 def _is_own_part(evidence: Evidence, read: Call, found: str) -> bool:

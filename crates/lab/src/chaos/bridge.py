@@ -1,5 +1,6 @@
 """What `rushes lab chaos` takes from the audit's modules. It is unpacked beside them."""
 
+import errno
 import json
 import sys
 from collections.abc import Iterator
@@ -9,7 +10,6 @@ from random import Random
 import check
 import pictures
 from evidence import Evidence
-from history import Version
 from record import Json
 
 # A save of this size may be committed before the store has it.
@@ -27,27 +27,21 @@ def shoot(folder: Path, suffix: str, size: int, seed: str) -> None:
 
 
 def failed_reads(evidence: Evidence) -> Iterator[Json]:
-    """Reads that gave EIO, but for those that may have met an unarchived save out of reach."""
-    large = [
-        (save, version)
-        for save in evidence.saves.values()
-        for version in evidence.versions_with[save.id]
-        if save.arguments["size"] >= LAN_FIRST_BYTES and version.became_current
-    ]
-    for log in evidence.logs:
-        seen: dict[str, Version] = {}
-        for call in (call for call in log if call.action == "read" and call.ended_s):
-            if found := call.result.get("content"):
-                saved = (v for v in evidence.versions_with[found] if v.kind == "saved")
-                seen.update((call.path, version) for version in saved)
-            if call.error == "EIO" and not any(
-                save.path == call.path
-                and save.started_s < (call.ended_s or 0)
-                and not (call.path in seen and version.precedes(seen[call.path]))
-                for save, version in large
-            ):
-                when = {"began": call.started_s, "ended": call.ended_s}
-                yield when | {"node": call.machine, "what": {"FailedRead": call.id}}
+    """Each with the authors of the saves that it may have met before they were archived."""
+    large = [save for save in evidence.saves.values() if save.arguments["size"] >= LAN_FIRST_BYTES]
+    for call in evidence.calls:
+        if call.action not in ("read", "held-read") or not call.error or not call.ended_s:
+            continue
+        met = (save for save in large if save.path == call.path)
+        authors = {"unarchived_by": [save.machine for save in met if save.started_s < call.ended_s]}
+        held = {"Held": authors | {"since": call.started_s}}
+        reading = held if call.action == "held-read" else {"Once": authors}
+        yield {
+            "node": call.machine,
+            "began": call.result.get("resumed_s", call.started_s),
+            "ended": call.ended_s,
+            "what": {"FailedRead": {"errno": getattr(errno, call.error), "reading": reading}},
+        }
 
 
 def judge(records: Path) -> Json:

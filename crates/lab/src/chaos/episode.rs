@@ -10,18 +10,20 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use rand::{Rng, rngs::StdRng};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
 use super::aftermath::{self, Histories};
 use super::audit::{Audit, Verdict};
-use super::plays_on::plays_on;
+use super::bucket::Bucket;
+use super::dailies::Dailies;
+use super::plays_on::{Machine, plays_on};
 use super::saboteur::{self, Fault};
 use super::screening::{Reel, Viewer};
-use super::timeline::{Timeline, What, now};
+use super::timeline::{Reading, Timeline, What, now};
 use crate::parallel::{self, retry};
-use crate::{Lab, Role};
+use crate::{Lab, Node, Role};
 
 /// Once every fault is undone, the studio has this long to finish what it was doing.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(120);
@@ -47,9 +49,13 @@ pub struct Episode<'a> {
     pub project: String,
     pub length: Duration,
     pub reel: &'a Reel,
+    pub dailies: Dailies,
+    /// `None` if the bucket is a folder.
+    pub bucket: Option<&'a Bucket>,
     pub timeline: Timeline,
     /// Faults that struck while some workstation protected a block that the store lacked.
     pub faults_while_unarchived: AtomicU32,
+    pub descriptors_ran_out: AtomicU32,
     pub over: AtomicBool,
     audit: &'a Audit,
     seed: u64,
@@ -61,6 +67,7 @@ impl<'a> Episode<'a> {
     pub fn new(
         lab: &'a Lab,
         audit: &'a Audit,
+        bucket: Option<&'a Bucket>,
         reel: &'a Reel,
         number: u64,
         length: Duration,
@@ -73,6 +80,9 @@ impl<'a> Episode<'a> {
             project: format!("chaos-{number}"),
             length,
             reel,
+            dailies: Dailies::plan(lab, format!("dailies-{number}").into(), random)?,
+            bucket,
+            descriptors_ran_out: AtomicU32::default(),
             timeline: Timeline::default(),
             faults_while_unarchived: AtomicU32::default(),
             over: AtomicBool::default(),
@@ -95,15 +105,23 @@ impl<'a> Episode<'a> {
 
         let mut verdict = self.audit.judge()?;
         let events = [self.timeline.events(), verdict.failed_reads.clone()].concat();
-        verdict.violations.extend(plays_on(&events));
+        let machine = |Node { name, role, office, .. }| Machine { name, role, office };
+        let machines = Vec::from_iter(self.lab.state()?.nodes.into_iter().map(machine));
+        verdict.violations.extend(plays_on(&machines, &events));
         for event in &events {
-            let name = match event.what {
-                What::Stream { errno: None, .. } => "streams_played_out",
-                What::Stream { .. } => "streams_ended_by_an_excusing_fault",
-                What::FailedRead(_) | What::Fault { .. } => continue,
+            let name = match &event.what {
+                What::PlayedOut => "streams_played_out",
+                What::ReadWarmed => "warmed_takes_read",
+                What::FailedRead { reading: Reading::Stream { .. }, .. } => "excused_in_streams",
+                What::FailedRead { reading: Reading::Warmed { .. }, .. } => {
+                    "excused_in_warmed_takes"
+                }
+                What::FailedRead { .. } => "excused_in_other_reads",
+                What::Fault(_) => continue,
             };
             *verdict.counts.entry(name.to_owned()).or_default() += 1;
         }
+        self.unless_it_hangs(|| self.dailies.unpin(self.lab))?;
 
         // The survey resolves conflicts, and moves files.
         self.unless_it_hangs(|| self.drain()).context("after the survey")?;
@@ -203,6 +221,7 @@ impl<'a> Episode<'a> {
         }
         fs::create_dir(&records)?;
         self.audit.run("prepare.py", &[self.project_on(author)?])?;
+        self.dailies.write_and_warm(self.lab, &author.name)?;
         self.drain()
     }
 
@@ -221,14 +240,18 @@ impl<'a> Episode<'a> {
         let began = Instant::now();
         thread::scope(|scope| {
             let viewers = viewers.into_iter().map(|viewer| scope.spawn(|| viewer.watch()));
-            let viewers = Vec::from_iter(viewers);
+            let reviewers = self.desks.iter().zip(0..).map(|(desk, number)| {
+                let random = StdRng::seed_from_u64(self.seed ^ number);
+                scope.spawn(|| self.dailies.review(self, &self.lab.node(&desk.name)?, random))
+            });
+            let viewers = Vec::from_iter(viewers.chain(reviewers));
             let struck = saboteur::strike(self, faults);
             thread::sleep(self.length.saturating_sub(began.elapsed()));
             self.over.store(true, Ordering::Relaxed);
             let finished = struck.and_then(|()| self.stop_recorders()).and_then(|()| {
                 retry(RECOVERY_PATIENCE, || {
-                    viewers.iter().zip(&self.desks).try_for_each(|(viewer, desk)| {
-                        ensure!(viewer.is_finished(), "a read of the reel hangs on {}", desk.name);
+                    viewers.iter().zip(self.desks.iter().cycle()).try_for_each(|(viewer, desk)| {
+                        ensure!(viewer.is_finished(), "a read of footage hangs on {}", desk.name);
                         Ok(())
                     })
                 })

@@ -7,6 +7,8 @@
 
 mod aftermath;
 mod audit;
+mod bucket;
+mod dailies;
 mod episode;
 mod plays_on;
 mod saboteur;
@@ -23,10 +25,11 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use self::aftermath::Histories;
 use self::audit::Audit;
+use self::bucket::Bucket;
 use self::episode::Episode;
 use self::screening::{REELS, Reel};
 use crate::bench::{Report, Settings};
-use crate::studio::{OfficeSize, check_memory};
+use crate::studio::{OfficeSize, check_memory, s3};
 use crate::units::{MIB, parse_duration, parse_size};
 use crate::{Lab, Links, Node, Role, Spec, TemporaryLab};
 
@@ -83,7 +86,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let spec = arguments.settings.apply(Spec {
         offices: arguments.offices.clone(),
         hubs: arguments.hubs,
-        stores: arguments.stores.into(),
+        // They are added once their bucket can listen on their networks.
+        stores: 0,
+        environment: s3::environment(),
+        dns_and_dhcp: true,
         cache_bytes: CACHE_BYTES,
         links: Links { namespaces: true, ..arguments.links },
         ..Spec::new(&[])
@@ -95,13 +101,26 @@ pub fn run(arguments: Arguments) -> Result<()> {
         episodes: 0,
         totals: BTreeMap::new(),
     };
+    let mut has_s3 = true;
     loop {
         let lab = TemporaryLab::up_after(&spec, |lab| give_disks(lab, &arguments))?;
-        let report = arguments.settings.finish(&lab, run.use_up(&lab))?;
+        let report = add_stores(&lab, &arguments, has_s3)
+            .and_then(|bucket| run.use_up(&lab, bucket.as_ref()));
+        let report = arguments.settings.finish(&lab, report)?;
         if run.is_over() || report.has_failed() {
             return report.print(arguments.seed, arguments.json);
         }
+        has_s3 = !has_s3;
     }
+}
+
+fn add_stores(lab: &Lab, arguments: &Arguments, has_s3: bool) -> Result<Option<Bucket>> {
+    let stores = (0..arguments.stores).map(|_| Ok(lab.add(Role::Store, None)?.name));
+    let stores: Vec<String> = stores.collect::<Result<_>>()?;
+    give_disks(lab, arguments)?;
+    let bucket = has_s3.then(|| Bucket::serve(lab, &stores)).transpose()?;
+    lab.start(&stores)?;
+    Ok(bucket)
 }
 
 fn give_disks(lab: &Lab, arguments: &Arguments) -> Result<()> {
@@ -139,7 +158,7 @@ impl Run<'_> {
     }
 
     /// Runs episodes until the time is over or the bucket is full, and reports on all so far.
-    fn use_up(&mut self, lab: &Lab) -> Result<Report> {
+    fn use_up(&mut self, lab: &Lab, bucket: Option<&Bucket>) -> Result<Report> {
         let (state, audit) = (lab.state()?, Audit::unpack(lab)?);
         let workstations = Vec::from_iter(state.with_role(Role::Workstation));
         let (mut reels, mut past) = (Vec::new(), Vec::new());
@@ -154,7 +173,7 @@ impl Run<'_> {
             self.episodes += 1;
             let (number, length) = (self.episodes, self.arguments.episode);
             let episode =
-                Episode::new(lab, &audit, &reels[turn], number, length, &mut self.random)?;
+                Episode::new(lab, &audit, bucket, &reels[turn], number, length, &mut self.random)?;
             let histories =
                 self.play(&episode, &state.nodes, &past).context(format!("episode {number}"))?;
             past.push((episode.project, histories));
@@ -174,7 +193,8 @@ impl Run<'_> {
         nodes: &[Node],
         past: &[(String, Histories)],
     ) -> Result<Histories> {
-        let faults = saboteur::plan(nodes, episode.length, &mut self.random)?;
+        let faults =
+            saboteur::plan(nodes, episode.bucket.is_some(), episode.length, &mut self.random)?;
         let (mut verdict, histories) = episode.run(&faults, &mut self.random)?;
         if let Some((project, then)) = past.choose(&mut self.random) {
             let now = episode.histories(project, &mut self.random)?;
@@ -190,6 +210,9 @@ impl Run<'_> {
         }
         let unarchived = episode.faults_while_unarchived.load(Ordering::Relaxed);
         self.count("of_those_faults_during_a_lan_first_save", unarchived.into());
+        let ran_out = episode.descriptors_ran_out.load(Ordering::Relaxed);
+        self.count("times_that_descriptors_ran_out", ran_out.into());
+        self.count("s3_requests", episode.bucket.map_or(0, Bucket::take_request_count));
         verdict.counts.iter().for_each(|(name, &count)| self.count(name, count));
         let saves = verdict.counts.get("save").unwrap_or(&0);
         eprintln!(

@@ -1,97 +1,177 @@
-//! A failed read is a violation, unless a fault was under way under which none is promised.
+//! A failed read is a violation, unless the faults of that moment are ones under which none is
+//! promised. Each excuse is one function of [`Faults`], and says which promise it stays clear of.
 
 use super::saboteur::Kind;
-use super::timeline::{Event, Struck, What};
+use super::timeline::{Event, Reading, What};
+use crate::Role;
 
 /// How long after a fault is undone the studio may take to notice.
 const RECOVERY_SECONDS: f64 = 4.0;
-/// Reads wait for 30 s of an outage, which may be a chain of faults and the recoveries between.
+/// Reads wait for this much of an outage, which may be a chain of faults.
 const PATIENCE_SECONDS: f64 = 30.0;
+/// Two seconds of hearing nobody, of which the first half second may be a gap between probes.
+const DEAF_SECONDS: f64 = 1.5;
+const STEP_SECONDS: f64 = 0.05;
+/// A save that the store lacks is on this many machines of its office.
+const HOLDERS: usize = 3;
 
-struct Fault<'a> {
-    kind: Kind,
-    struck: &'a Struck,
-    span: std::ops::Range<f64>,
+pub struct Machine {
+    pub name: String,
+    pub role: Role,
+    pub office: Option<String>,
 }
 
-pub fn plays_on(events: &[Event]) -> Vec<String> {
-    let is_broken = |event: &&Event| {
-        let faults = faults_affecting(events, &event.node);
-        let at_the_end = || faults.iter().filter(|fault| fault.span.contains(&event.ended));
-        let meanwhile =
-            || faults.iter().filter(|it| it.span.start < event.ended && event.began < it.span.end);
-        let is_excused = match &event.what {
-            What::Stream { errno: None, .. } => true,
-            What::Stream { has_frames, .. } => {
-                // A stream must have begun before the silence, and a frame is a new open.
-                let is_no_stream = |fault: &Fault| {
-                    fault.takes_offline() && fault.span.contains(&event.began)
-                        || *has_frames && fault.silences_everyone()
-                };
-                meanwhile().any(Fault::ends_the_mount) || at_the_end().any(is_no_stream)
+struct Faults<'a> {
+    machines: &'a [Machine],
+    events: &'a [Event],
+}
+
+pub fn plays_on(machines: &[Machine], events: &[Event]) -> Vec<String> {
+    let faults = Faults { machines, events };
+    let broken = events.iter().filter(|event| match &event.what {
+        What::FailedRead { errno, reading } => !faults.excuse(event, *errno, reading),
+        _ => false,
+    });
+    broken.map(|event| format!("plays-on: a read failed that should not have: {event:?}")).collect()
+}
+
+fn moments(from: f64, to: f64) -> impl Iterator<Item = f64> {
+    let steps = (0..).map(move |step| from + f64::from(step) * STEP_SECONDS);
+    steps.take_while(move |&moment| moment < to).chain([to])
+}
+
+impl<'a> Faults<'a> {
+    fn excuse(&self, read: &Event, errno: i32, reading: &Reading) -> bool {
+        let (desk, end) = (read.node.as_str(), read.ended);
+        let meanwhile = |holds: &dyn Fn(f64) -> bool| moments(read.began, end).any(holds);
+        if errno != libc::EIO {
+            // A handle outlives its mount, and fails whenever it is next used.
+            let (Reading::Stream { since, .. } | Reading::Held { since, .. }) = reading else {
+                return self.lost_its_mount(desk, read.began, end);
+            };
+            return self.lost_its_mount(desk, *since, end);
+        }
+        let is_offline = meanwhile(&|at| self.is_offline(desk, at));
+        let is_unpromised = match reading {
+            // R4, and a save of which every copy is out of reach.
+            Reading::Once { unarchived_by } | Reading::Held { unarchived_by, .. } => {
+                let is_away = |author: &String| meanwhile(&|at| self.hides_save(author, desk, at));
+                is_offline || unarchived_by.iter().any(is_away)
             }
-            What::FailedRead(_) => {
-                meanwhile().any(|fault| fault.ends_the_mount() || fault.takes_offline())
+            // R11: a stream must have begun before the silence, and each frame is a new open.
+            Reading::Stream { since, has_frames } => {
+                moments(*since, end).all(|at| self.is_offline(desk, at))
+                    || *has_frames && meanwhile(&|at| self.has_heard_nobody(desk, at))
             }
-            What::Fault { .. } => true,
+            // R5 and R12: the desk must have its listings, and reach a peer with the blocks.
+            Reading::Warmed { holder } => {
+                let is_apart = |at| self.is_away(holder, at) || self.is_unplugged(desk, at);
+                let is_lost = |name| self.has_lost_its_disk(name, end);
+                is_offline && (meanwhile(&is_apart) || is_lost(holder) || is_lost(desk))
+            }
         };
-        !is_excused
-            && !meanwhile().any(Fault::may_lose_a_block)
-            && outage_seconds(&faults, event.ended) < PATIENCE_SECONDS
-    };
-    let broken = events.iter().filter(is_broken);
-    broken
-        .map(|event| format!("plays-on: a read failed that should have waited: {event:?}"))
-        .collect()
-}
-
-fn faults_affecting<'a>(events: &'a [Event], node: &str) -> Vec<Fault<'a>> {
-    let fault = |event: &'a Event| {
-        let What::Fault { kind, struck } = &event.what else { return None };
-        let is_elsewhere =
-            matches!(struck, Struck::Workstations(names) if !names.iter().any(|it| it == node));
-        let span = event.began..event.ended + RECOVERY_SECONDS;
-        (!is_elsewhere).then_some(Fault { kind: *kind, struck, span })
-    };
-    events.iter().filter_map(fault).collect()
-}
-
-/// For how long before `moment` one fault or another has stood between the machine and a store.
-fn outage_seconds(faults: &[Fault], moment: f64) -> f64 {
-    let mut since = moment;
-    while let Some(earlier) = faults
-        .iter()
-        .find(|it| *it.struck != Struck::Hub && it.span.start < since && since <= it.span.end)
-    {
-        since = earlier.span.start;
-    }
-    moment - since
-}
-
-impl Fault<'_> {
-    fn is_local(&self) -> bool {
-        matches!(self.struck, Struck::Workstations(_))
+        is_unpromised
+            || self.lost_its_mount(desk, read.began, end)
+            || meanwhile(&|at| self.is_bucket_damaged(at))
+            || moments(end - PATIENCE_SECONDS, end).all(|at| self.has_no_store(desk, at))
     }
 
-    fn ends_the_mount(&self) -> bool {
+    fn on(&self, target: &str) -> impl Iterator<Item = (Kind, &'a Event)> {
+        self.events.iter().filter_map(move |event| match event.what {
+            What::Fault(kind) if event.node == target => Some((kind, event)),
+            _ => None,
+        })
+    }
+
+    /// Whether such a fault is under way there, or only just over.
+    fn suffers(&self, target: &str, at: f64, is_such: impl Fn(Kind) -> bool) -> bool {
+        self.on(target).any(|(kind, fault)| {
+            // Getting over a fault can take a name that the machine has not looked up yet.
+            let silences = self.on(super::saboteur::NAME_SERVICE).map(|(_, silence)| silence);
+            let delays = silences.filter(|it| it.began < fault.ended + RECOVERY_SECONDS);
+            let ended = delays.map(|silence| silence.ended).fold(fault.ended, f64::max);
+            is_such(kind) && (fault.began..ended + RECOVERY_SECONDS).contains(&at)
+        })
+    }
+
+    fn with_role(&self, role: Role) -> impl Iterator<Item = &'a str> {
+        self.machines.iter().filter(move |it| it.role == role).map(|it| it.name.as_str())
+    }
+
+    fn office_of(&self, desk: &str) -> &'a str {
+        let machine = self.machines.iter().find(|it| it.name == desk);
+        machine.and_then(|it| it.office.as_deref()).unwrap_or_default()
+    }
+
+    fn office_mates(&self, desk: &str) -> impl Iterator<Item = &'a str> {
+        self.with_role(Role::Workstation).filter(|it| self.office_of(it) == self.office_of(desk))
+    }
+
+    fn lost_its_mount(&self, desk: &str, from: f64, to: f64) -> bool {
+        self.on(desk).any(|(kind, it)| kind.ends_the_process() && it.began < to && from < it.ended)
+    }
+
+    fn has_lost_its_disk(&self, desk: &str, at: f64) -> bool {
+        self.on(desk).any(|(kind, it)| matches!(kind, Kind::Wipe | Kind::Damage) && it.began < at)
+    }
+
+    /// Whether others may fail to get an answer from it. A server stops on a full disk.
+    fn is_away(&self, machine: &str, at: f64) -> bool {
         use Kind::*;
-        self.is_local() && matches!(self.kind, Kill | KillOffline | Stop | Wipe | RollBack)
+        let is_server = self.office_of(machine).is_empty();
+        self.suffers(machine, at, |kind| match kind {
+            Damage | UseUpDescriptors => false,
+            FillDisk => is_server,
+            _ => true,
+        })
     }
 
-    fn takes_offline(&self) -> bool {
-        *self.struck == Struck::Hub
-            || self.is_local() && matches!(self.kind, Kind::Cut | Kind::CutUplink)
+    fn is_unplugged(&self, desk: &str, at: f64) -> bool {
+        self.suffers(desk, at, |kind| matches!(kind, Kind::Cut | Kind::NewAddress))
     }
 
-    /// Its own cable is out, or its uplink is while it has no peer to spare.
-    fn silences_everyone(&self) -> bool {
-        let is_small_office =
-            matches!(self.struck, Struck::Workstations(names) if names.len() <= 2);
-        is_small_office && matches!(self.kind, Kind::Cut | Kind::CutUplink)
+    fn is_uplink_cut(&self, desk: &str, at: f64) -> bool {
+        self.suffers(self.office_of(desk), at, |kind| kind == Kind::CutUplink)
     }
 
-    fn may_lose_a_block(&self) -> bool {
-        *self.struck == Struck::Store && self.kind == Kind::Damage
+    /// Whether it cannot reach a majority of the hub, or cannot find them since it started.
+    fn is_offline(&self, desk: &str, at: f64) -> bool {
+        let away = self.with_role(Role::Hub).filter(|hub| self.is_away(hub, at)).count();
+        let lacks_names = self.suffers(desk, at, Kind::ends_the_process)
+            && self.suffers(super::saboteur::NAME_SERVICE, at, |_| true);
+        self.is_unplugged(desk, at)
+            || self.is_uplink_cut(desk, at)
+            || 2 * away >= self.with_role(Role::Hub).count()
+            || lacks_names
+    }
+
+    fn has_no_store(&self, desk: &str, at: f64) -> bool {
+        self.is_unplugged(desk, at)
+            || self.is_uplink_cut(desk, at)
+            || self.with_role(Role::Store).all(|store| self.is_away(store, at))
+    }
+
+    fn has_heard_nobody(&self, desk: &str, at: f64) -> bool {
+        moments(at - DEAF_SECONDS, at).all(|at| {
+            let is_alone = self.office_mates(desk).all(|it| it == desk || self.is_away(it, at));
+            self.is_unplugged(desk, at)
+                || is_alone && self.is_offline(desk, at) && self.has_no_store(desk, at)
+        })
+    }
+
+    /// Whether all the holders of an unarchived save may be out of a reader's reach. R8 covers two.
+    fn hides_save(&self, author: &str, reader: &str, at: f64) -> bool {
+        let is_elsewhere = self.office_of(author) != self.office_of(reader);
+        let away = self.office_mates(author).filter(|it| self.is_away(it, at)).count();
+        is_elsewhere && self.is_uplink_cut(author, at) || away >= HOLDERS
+    }
+
+    /// R6: the bucket may have had the only copy.
+    fn is_bucket_damaged(&self, at: f64) -> bool {
+        let is_now = |(kind, it): (Kind, &Event)| {
+            kind == Kind::Damage && (it.began..it.ended + RECOVERY_SECONDS).contains(&at)
+        };
+        self.with_role(Role::Store).any(|store| self.on(store).any(is_now))
     }
 }
 
@@ -100,28 +180,63 @@ mod tests {
     use super::Kind::*;
     use super::*;
 
-    fn event(node: &str, began: f64, what: What) -> Event {
-        Event { node: node.to_owned(), began, ended: 21.0, what }
+    /// The read is on `soho-1` and fails at 23. Each fault lasts for 3 s.
+    fn is_excused(errno: i32, reading: &Reading, faults: &[(Kind, &str, f64)]) -> bool {
+        let machine = |name: &str| {
+            let (role, office) = match name.split_once('-').unwrap().0 {
+                "hub" => (Role::Hub, None),
+                "store" => (Role::Store, None),
+                office => (Role::Workstation, Some(office.to_owned())),
+            };
+            Machine { name: name.to_owned(), role, office }
+        };
+        let names = "hub-1 hub-2 hub-3 store-1 store-2 soho-1 soho-2 soho-3 leith-1".split(' ');
+        let what = What::FailedRead { errno, reading: reading.clone() };
+        let mut events = vec![Event { node: "soho-1".into(), began: 22.9, ended: 23.0, what }];
+        events.extend(faults.iter().map(|&(kind, node, began)| Event {
+            node: node.into(),
+            began,
+            ended: began + 3.0,
+            what: What::Fault(kind),
+        }));
+        plays_on(&Vec::from_iter(names.map(machine)), &events).is_empty()
     }
 
     #[test]
     fn a_failed_read_is_excused_only_by_a_fault_under_which_none_is_promised() {
-        let stream = event("b", 10.0, What::Stream { has_frames: false, errno: Some(libc::EIO) });
-        let open = event("b", 20.5, What::FailedRead("b.0.1".to_owned()));
-        let on = |node: &str| Struck::Workstations(vec![node.to_owned()]);
-        for (kind, struck, excuses_stream, excuses_open) in [
-            (Kill, Struck::Store, false, false),
-            (Kill, on("a"), false, false),
-            (Cut, on("b"), false, true),
-            (Kill, Struck::Hub, false, true),
-            (Kill, on("b"), true, true),
-            (Damage, Struck::Store, true, true),
+        let readings = [
+            ("movie", Reading::Stream { since: 15.0, has_frames: false }),
+            ("frames", Reading::Stream { since: 15.0, has_frames: true }),
+            ("late", Reading::Stream { since: 22.6, has_frames: false }),
+            ("once", Reading::Once { unarchived_by: vec![] }),
+            ("render", Reading::Once { unarchived_by: vec!["leith-1".into()] }),
+            ("warmed", Reading::Warmed { holder: "soho-2".into() }),
+        ];
+        let (all, uplink) = ("movie frames late once render warmed", (CutUplink, "soho", 21.0));
+        for (faults, excused) in [
+            (&[][..], ""),
+            (&[(Kill, "store-1", 21.0), (Throttle, "store-2", 21.0)], ""),
+            (&[(Kill, "soho-2", 21.0), (Kill, "hub-1", 21.0), (SilenceDns, "dns", 21.0)], ""),
+            (&[(FillDisk, "soho-1", 21.0), (UseUpDescriptors, "soho-1", 21.0)], ""),
+            (&[(Starve, "soho-1", 21.0), (Congest, "soho-1", 21.0)], ""),
+            (&[(Kill, "soho-1", 18.0), (Damage, "store-1", 14.0), (Cut, "soho-1", 14.0)], ""),
+            (&[(Kill, "hub-1", 21.0), (Freeze, "hub-2", 21.0)], "late once render"),
+            (&[(Kill, "soho-1", 17.0), (SilenceDns, "dns", 19.0)], "late once render"),
+            (&[uplink], "late once render"),
+            (&[uplink, (Kill, "soho-2", 21.0)], "late once render warmed"),
+            (&[uplink, (Wipe, "soho-1", 1.0)], "late once render warmed"),
+            (&[uplink, (Cut, "soho-2", 21.0), (Cut, "soho-3", 21.0)], &all[6..]),
+            (&[(CutUplink, "leith", 21.0)], "render"),
+            (&[(Cut, "soho-1", 22.5)], "late once render warmed"),
+            (&[(NewAddress, "soho-1", 21.0)], &all[6..]),
+            (&[(Kill, "soho-1", 21.0)], all),
+            (&[(Damage, "store-1", 21.0)], all),
         ] {
-            let fault = event("x", 20.0, What::Fault { kind, struck });
-            for (failure, is_excused) in [(&stream, excuses_stream), (&open, excuses_open)] {
-                let broken = plays_on(&[fault.clone(), failure.clone()]);
-                assert_eq!(broken.is_empty(), is_excused, "{fault:?}");
-            }
+            let found = readings.iter().filter(|(_, it)| is_excused(libc::EIO, it, faults));
+            assert_eq!(Vec::from_iter(found.map(|it| it.0)).join(" "), excused, "{faults:?}");
         }
+        let (_, movie) = &readings[0];
+        assert!(is_excused(libc::ENOTCONN, movie, &[(Kill, "soho-1", 18.0)]));
+        assert!(!is_excused(libc::EMFILE, movie, &[(UseUpDescriptors, "soho-1", 21.0), uplink]));
     }
 }

@@ -14,23 +14,34 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use super::episode::Episode;
-use super::timeline::{Struck, What, now};
+use super::timeline::{What, now};
 use crate::bench::disks;
+use crate::load::Program;
 use crate::parallel::{self, retry};
-use crate::units::KIB;
+use crate::units::{KIB, Rate};
 use crate::{Node, Role};
+
+/// The target of a fault that strikes every machine's DNS.
+pub const NAME_SERVICE: &str = "dns";
 
 const MAX_OFFICE_DISKS_LOST: usize = 2;
 const MEAN_GAP_SECONDS: f64 = 1.2;
 /// Some faults pass before any timeout notices them, and some outlast gossip's verdict and an election.
 const FAULT_SECONDS: std::ops::Range<f64> = 0.05..8.0;
-/// How often a store's fault strikes every store, and a cut or a freeze a quarter of an office.
+/// How often a store's fault strikes every store, and a workstation's a quarter of an office.
 const WIDE_CHANCE: f64 = 0.4;
 const OFFLINE_AFTER_RESTART: Duration = Duration::from_secs(1);
 const FULL_DISK_SLACK_BYTES: u64 = 64 * KIB;
 const BLOCKS_DAMAGED: usize = 40;
+const FULL_SWITCH: Rate = Rate::mbit(20);
+const STARVED_SECONDS: std::ops::Range<f64> = 0.3..1.5;
+const SNATCH: Duration = Duration::from_millis(200);
+const FEW_DESCRIPTORS: u64 = 256;
+/// Too large to be held in memory, so it needs a descriptor for as long as it is open.
+const DRAFT_BYTES: usize = 300 * KIB as usize;
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(
@@ -49,20 +60,56 @@ pub enum Kind {
     RollBack,
     FillDisk,
     Damage,
+    /// The bucket answers 503 to a store.
+    Throttle,
+    /// The bucket throttles, drops and stalls a store's requests at random.
+    Falter,
+    NewAddress,
+    SilenceDns,
+    UseUpDescriptors,
+    /// Its port passes little, as behind a full switch.
+    Congest,
+    /// It runs only in snatches, as with no CPU to spare.
+    Starve,
 }
 
-const KINDS: [(Kind, u32); 10] = [
+const KINDS: [(Kind, u32); 17] = [
     (Kind::Kill, 5),
     (Kind::KillOffline, 3),
     (Kind::Stop, 1),
-    (Kind::Freeze, 4),
+    (Kind::Freeze, 3),
     (Kind::Cut, 4),
-    (Kind::CutUplink, 2),
+    (Kind::CutUplink, 3),
     (Kind::Wipe, 2),
     (Kind::RollBack, 2),
     (Kind::FillDisk, 2),
     (Kind::Damage, 2),
+    (Kind::Throttle, 6),
+    (Kind::Falter, 6),
+    (Kind::NewAddress, 2),
+    (Kind::SilenceDns, 1),
+    (Kind::UseUpDescriptors, 2),
+    (Kind::Congest, 2),
+    (Kind::Starve, 2),
 ];
+
+impl Kind {
+    pub fn ends_the_process(self) -> bool {
+        use Kind::*;
+        matches!(self, Kill | KillOffline | Stop | Wipe | RollBack)
+    }
+
+    fn can_strike(self, role: Role, has_s3: bool) -> bool {
+        use Kind::*;
+        match self {
+            Throttle | Falter => role == Role::Store && has_s3,
+            CutUplink | NewAddress | UseUpDescriptors | Congest => role == Role::Workstation,
+            // Replicas hold no blocks.
+            Damage => role != Role::Hub,
+            _ => true,
+        }
+    }
+}
 
 #[derive(Debug)]
 pub struct Fault {
@@ -74,7 +121,12 @@ pub struct Fault {
 }
 
 /// Draws an episode's faults. One target has one fault at a time.
-pub fn plan(nodes: &[Node], length: Duration, random: &mut StdRng) -> Result<Vec<Fault>> {
+pub fn plan(
+    nodes: &[Node],
+    has_s3: bool,
+    length: Duration,
+    random: &mut StdRng,
+) -> Result<Vec<Fault>> {
     let mut faults: Vec<Fault> = Vec::new();
     let mut at_seconds = 0.0;
     loop {
@@ -86,7 +138,9 @@ pub fn plan(nodes: &[Node], length: Duration, random: &mut StdRng) -> Result<Vec
         let role = roles.choose_weighted(random, |(_, weight)| *weight)?.0;
         let candidates: Vec<&Node> = nodes.iter().filter(|node| node.role == role).collect();
         let node = *candidates.choose(random).context("chaos needs workstations")?;
-        let kind = KINDS.choose_weighted(random, |(_, weight)| *weight)?.0;
+        let weight =
+            |&(kind, weight): &(Kind, u32)| weight * u32::from(kind.can_strike(role, has_s3));
+        let kind = KINDS.choose_weighted(random, weight)?.0;
         let lasts_seconds =
             FAULT_SECONDS.start + FAULT_SECONDS.end * random.random::<f64>().powi(2);
         let mut victims = vec![node];
@@ -94,9 +148,11 @@ pub fn plan(nodes: &[Node], length: Duration, random: &mut StdRng) -> Result<Vec
             victims.extend(fellow_victims(kind, node, &candidates));
         }
         for node in victims {
-            let target =
-                if kind == Kind::CutUplink { node.office.as_ref() } else { Some(&node.name) };
-            let Some(target) = target.cloned() else { continue };
+            let target = match kind {
+                Kind::CutUplink => node.office.clone().unwrap_or_default(),
+                Kind::SilenceDns => NAME_SERVICE.to_owned(),
+                _ => node.name.clone(),
+            };
             let busy = |fault: &Fault| {
                 fault.target == target && fault.at_seconds + fault.lasts_seconds > at_seconds
             };
@@ -115,11 +171,12 @@ pub fn plan(nodes: &[Node], length: Duration, random: &mut StdRng) -> Result<Vec
 
 /// Those of the same role that a wide fault takes along with `node`.
 fn fellow_victims<'a>(kind: Kind, node: &Node, same_role: &[&'a Node]) -> Vec<&'a Node> {
+    use Kind::*;
     let is_fellow = |other: &&Node| other.office == node.office && other.name != node.name;
     let mut fellows: Vec<&Node> = same_role.iter().copied().filter(is_fellow).collect();
     fellows.truncate(match (node.role, kind) {
-        (Role::Store, Kind::Kill | Kind::Stop | Kind::Freeze | Kind::Cut) => fellows.len(),
-        (Role::Workstation, Kind::Cut | Kind::Freeze) => fellows.len() / 4,
+        (Role::Store, Kill | Stop | Freeze | Cut | Throttle | Falter) => fellows.len(),
+        (Role::Workstation, Cut | Freeze | Congest | Starve) => fellows.len() / 4,
         _ => 0,
     });
     fellows
@@ -127,7 +184,8 @@ fn fellow_victims<'a>(kind: Kind, node: &Node, same_role: &[&'a Node]) -> Vec<&'
 
 fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> bool {
     let loses_disk = |kind| matches!(kind, Kind::Wipe | Kind::RollBack | Kind::Damage);
-    let restarts = |kind| !matches!(kind, Kind::Freeze | Kind::Cut);
+    let restarts =
+        |kind| !matches!(kind, Kind::Freeze | Kind::Cut | Kind::Starve | Kind::SilenceDns);
     let same_role = |fault: &&Fault| {
         nodes.iter().any(|other| other.name == fault.target && other.role == node.role)
     };
@@ -139,8 +197,7 @@ fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> 
         }
         // Two spells of damage to the one bucket could undo each other in the wrong order.
         Role::Store => kind != Kind::Damage || !earlier.any(|other| other == Kind::Damage),
-        // Replicas hold no blocks to damage, and a lone one has nobody to recover from.
-        Role::Hub if kind == Kind::Damage => false,
+        // A lone replica has nobody to recover from.
         Role::Hub
             if loses_disk(kind)
                 && nodes.iter().filter(|node| node.role == Role::Hub).count() < 3 =>
@@ -167,41 +224,33 @@ pub fn strike(episode: &Episode, faults: &[Fault]) -> Result<()> {
             thread::sleep(Duration::from_secs_f64(wait));
             let is_unarchived = !disks::holders(&nodes, |copy| copy.is_protected).is_empty();
             episode.faults_while_unarchived.fetch_add(is_unarchived.into(), Ordering::Relaxed);
-            let began = now();
-            fault.carry_out(episode).with_context(|| format!("{fault:?}"))?;
-            let struck = fault.struck(&nodes);
-            episode.timeline.record(target, began, What::Fault { kind: fault.kind, struck });
-            Ok(())
+            fault.carry_out(episode).with_context(|| format!("{fault:?}"))
         })
     })
     .map(drop)
 }
 
 impl Fault {
-    fn struck(&self, nodes: &[Node]) -> Struck {
-        let is_struck =
-            |node: &&Node| node.name == self.target || node.office.as_ref() == Some(&self.target);
-        let struck: Vec<&Node> = nodes.iter().filter(is_struck).collect();
-        match struck.first().map(|node| node.role) {
-            Some(Role::Hub) => Struck::Hub,
-            Some(Role::Store) => Struck::Store,
-            _ => Struck::Workstations(struck.iter().map(|node| node.name.clone()).collect()),
-        }
-    }
-
     fn carry_out(&self, episode: &Episode) -> Result<()> {
         let (lab, target) = (episode.lab, [&self.target]);
-        let wait = || thread::sleep(Duration::from_secs_f64(self.lasts_seconds));
+        let time = Duration::from_secs_f64(self.lasts_seconds);
+        let wait = || thread::sleep(time);
         let restart = || retry(RECOVERY_PATIENCE, || lab.start(&target));
+        let bucket = || episode.bucket.context("this studio's bucket is a folder");
+        // Only the part of a fault that does harm may excuse a failed read.
+        let (began, note) = (now(), |kind, began| {
+            episode.timeline.record(&self.target, began, What::Fault(kind));
+        });
         match self.kind {
             Kind::Kill => lab.kill(&target).inspect(|()| wait()).and_then(|()| restart()),
             Kind::KillOffline => {
                 lab.cut(&target)?;
                 wait();
-                lab.kill(&target)?;
-                restart()?;
+                let killed = now();
+                lab.kill(&target).and_then(|()| restart())?;
+                note(Kind::KillOffline, killed);
                 thread::sleep(OFFLINE_AFTER_RESTART);
-                lab.heal(&target)
+                return lab.heal(&target).map(|()| note(Kind::Cut, began));
             }
             Kind::Stop => lab.stop(&target).inspect(|()| wait()).and_then(|()| restart()),
             Kind::Freeze => {
@@ -224,9 +273,11 @@ impl Fault {
                     lab.back_up_disk(&self.target)?;
                     lab.resume(&target).map(|()| kept_s)
                 })?;
+                note(Kind::Freeze, began);
                 wait();
+                let lost = now();
                 episode.lose_disk(&self.target, kept_s, || lab.roll_back_disk(&self.target))?;
-                restart()
+                return restart().map(|()| note(Kind::RollBack, lost));
             }
             Kind::FillDisk => {
                 let disk = lab.node(&self.target)?.disk().to_owned();
@@ -238,8 +289,8 @@ impl Fault {
                 })?;
                 wait();
                 lab.limit_disk(&self.target, whole_bytes)?;
-                // A node may stop rather than run on a disk that it cannot write.
-                restart()
+                // A server may stop rather than run on a disk that it cannot write.
+                if lab.node(&self.target)?.office.is_none() { restart() } else { Ok(()) }
             }
             Kind::Damage => {
                 let node = lab.node(&self.target)?;
@@ -249,7 +300,54 @@ impl Fault {
                     wait,
                 )
             }
+            Kind::Throttle => bucket()?.throttle(&self.target, time),
+            Kind::Falter => bucket()?.falter(&self.target, time, self.seed),
+            Kind::NewAddress => lab.move_address(&self.target, wait),
+            Kind::SilenceDns => {
+                lab.silence_dns(true).inspect(|()| wait()).and_then(|()| lab.silence_dns(false))
+            }
+            Kind::UseUpDescriptors => self.use_up_descriptors(episode, wait),
+            Kind::Congest => {
+                lab.limit_ports(&target, Some(FULL_SWITCH))?;
+                wait();
+                lab.limit_ports(&target, None)
+            }
+            Kind::Starve => {
+                let (mut random, end) =
+                    (StdRng::seed_from_u64(self.seed), began + self.lasts_seconds);
+                while now() < end {
+                    lab.pause(&target)?;
+                    thread::sleep(Duration::from_secs_f64(random.random_range(STARVED_SECONDS)));
+                    lab.resume(&target)?;
+                    thread::sleep(SNATCH);
+                }
+                Ok(())
+            }
         }
+        .map(|()| note(self.kind, began))
+    }
+
+    /// Lowers the workstation's limit, and has a program keep drafts open until it is refused.
+    fn use_up_descriptors(&self, episode: &Episode, wait: impl Fn()) -> Result<()> {
+        let pid = episode.lab.node(&self.target)?.pid.and_then(|pid| Pid::from_raw(pid as i32));
+        let pid = Some(pid.context("it has exited by itself")?);
+        let few = Rlimit { current: Some(FEW_DESCRIPTORS), ..getrlimit(Resource::Nofile) };
+        let usual = prlimit(pid, Resource::Nofile, few)?;
+        let folder = episode.lab.mount(&self.target)?.join(&episode.dailies.project);
+        let (mut program, mut drafts) = (Program::start(&std::env::current_exe()?)?, Vec::new());
+        let refusal = (0..FEW_DESCRIPTORS).try_for_each(|number| {
+            let path = folder.join(format!("draft-{}-{number}", self.seed));
+            let draft = program.open(path, libc::O_WRONLY | libc::O_CREAT)?;
+            drafts.push(draft);
+            program.write(draft, vec![1; DRAFT_BYTES])
+        });
+        // Offline, the folder may be out of reach instead.
+        let ran_out = refusal.is_err_and(|error| error.raw_os_error() == Some(libc::EMFILE));
+        episode.descriptors_ran_out.fetch_add(ran_out.into(), Ordering::Relaxed);
+        wait();
+        prlimit(pid, Resource::Nofile, usual)?;
+        drafts.into_iter().for_each(|draft| _ = program.close(draft));
+        Ok(())
     }
 
     /// A cache's damage is left for the drive to find. The store's is undone, as from a backup,

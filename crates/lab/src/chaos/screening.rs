@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::audit::Audit;
 use super::episode::Episode;
-use super::timeline::{What, now};
+use super::timeline::{Reading, What, now};
 use crate::load::Program;
 use crate::load::program::Handle;
 use crate::units::MIB;
@@ -75,22 +75,27 @@ impl<'a> Viewer<'a> {
         Ok(Self { episode, workstation, program, next_piece: 0, open: None })
     }
 
-    /// Records each unbroken stream, from its first byte to the episode's end or to an error.
+    /// Records each read that fails, and a stream that lasts until the episode's end.
     pub fn watch(mut self) -> Result<()> {
         let Episode { timeline, reel, length, over, .. } = self.episode;
         let pause = LONGEST_PAUSE.min(*length / reel.pieces.len() as u32);
+        let mut streaming_since = None;
         while !over.load(Ordering::Relaxed) {
-            let (mut began, mut errno) = (None, None);
-            while errno.is_none() && !over.load(Ordering::Relaxed) {
-                match self.read_on()? {
-                    Ok(()) => _ = began.get_or_insert(now()),
-                    Err(error) => errno = Some(error.raw_os_error().context("a viewer died")?),
+            let began = now();
+            match self.read_on()? {
+                Ok(()) => _ = streaming_since.get_or_insert(now()),
+                Err(error) => {
+                    let errno = error.raw_os_error().context("a viewer died")?;
+                    let reading = match streaming_since.take() {
+                        Some(since) => Reading::Stream { since, has_frames: reel.has_frames },
+                        None => Reading::Once { unarchived_by: Vec::new() },
+                    };
+                    timeline.record(self.workstation, began, What::FailedRead { errno, reading });
                 }
-                thread::sleep(pause);
             }
-            let stream = What::Stream { has_frames: reel.has_frames, errno };
-            began.inspect(|&began| timeline.record(self.workstation, began, stream));
+            thread::sleep(pause);
         }
+        streaming_since.inspect(|&since| timeline.record(self.workstation, since, What::PlayedOut));
         Ok(())
     }
 

@@ -17,20 +17,28 @@ pub struct Event {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum What {
-    /// The recorder's call with this id gave EIO.
-    FailedRead(String),
-    /// The viewer read on and on, from its first byte until an error or the episode's end.
-    Stream { has_frames: bool, errno: Option<i32> },
-    /// From when it struck until it was undone.
-    Fault { kind: saboteur::Kind, struck: Struck },
+    FailedRead {
+        errno: i32,
+        reading: Reading,
+    },
+    /// The viewer read on until the episode's end.
+    PlayedOut,
+    ReadWarmed,
+    /// From when it struck until it was undone. The event's node may be an office, or DNS.
+    Fault(saboteur::Kind),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Struck {
-    Hub,
-    Store,
-    /// One, or all those behind an uplink.
-    Workstations(Vec<String>),
+/// What a read was part of, which decides what it was promised.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reading {
+    /// A recorder's. It may have met a save by one of these that the store did not have yet.
+    Once { unarchived_by: Vec<String> },
+    /// The same, through a handle that was opened earlier.
+    Held { since: f64, unarchived_by: Vec<String> },
+    /// The viewer's, which had read on and on since its first byte.
+    Stream { since: f64, has_frames: bool },
+    /// Of warmed footage, which this neighbour has pinned.
+    Warmed { holder: String },
 }
 
 #[derive(Default)]

@@ -5,7 +5,9 @@
 
 mod addresses;
 pub(crate) mod delay_line;
+mod dns;
 mod faults;
+pub(crate) mod folder_s3;
 mod mounts;
 mod network;
 pub(crate) mod process;

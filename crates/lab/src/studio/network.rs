@@ -22,6 +22,7 @@ use anyhow::{Context, Result};
 use rustix::thread::LinkNameSpaceType;
 use serde::Serialize;
 
+use super::addresses::MAX_MACHINES_PER_SITE;
 use super::state::{Node, State};
 use super::{Lab, process};
 use crate::parallel;
@@ -123,8 +124,9 @@ fn plugged_into(state: &State, node: &Node) -> Result<String> {
 }
 
 /// The router's end of a node's cable.
-fn switch_port(state: &State, site: usize, node: &Node) -> String {
-    format!("port{}", node.address.ip().to_bits() - state.addresses.host(site, 0).to_bits())
+fn switch_port(state: &State, node: &Node) -> String {
+    let neighbours = state.nodes.iter().filter(|other| other.office == node.office);
+    format!("port{}", 1 + neighbours.take_while(|other| other.name != node.name).count())
 }
 
 fn shaper(device: &str, rate: Option<Rate>, queue: Duration) -> String {
@@ -143,7 +145,7 @@ fn bring_up(device: &str) -> String {
 
 impl Lab {
     /// Feeds `script` to `ip` or `tc` in a namespace.
-    fn batch(&self, tool: &str, netns: Option<&str>, script: &str) -> Result<()> {
+    pub(super) fn batch(&self, tool: &str, netns: Option<&str>, script: &str) -> Result<()> {
         if script.is_empty() {
             return Ok(());
         }
@@ -233,30 +235,21 @@ impl Lab {
         parallel::each(nodes, |node| {
             let rate = node.slow_port.or(state.spec.links.port_rate());
             let netns = node.netns.as_deref().context("a node has no namespace")?;
-            let site = state.site(node.office.as_deref())?;
-            let gateway = state.addresses.host(site, 0);
-            let (ip, port) = (node.address.ip(), switch_port(state, site, node));
-            if let Some(number) = node.switch {
-                let route =
-                    format!("route add {ip} via {gateway} dev {TRUNK_INTERFACE}{number} onlink");
-                self.batch("ip", Some(&router(state, site)), &route)?;
-            }
-            let router = plugged_into(state, node)?;
+            let (router, port) = (plugged_into(state, node)?, switch_port(state, node));
             let router_side = format!(
                 "netns add {netns}\n\
                  link add {port} {CABLE_END} type veth \
-                 peer name {PORT_INTERFACE} {CABLE_END} netns {netns}\n\
-                 {}route add {ip} dev {port}",
+                 peer name {PORT_INTERFACE} {CABLE_END} netns {netns}\n{}",
                 bring_up(&port)
             );
             self.batch("ip", Some(&router), &router_side)?;
             self.batch("tc", Some(&router), &shaper(&port, rate, PORT_QUEUE))?;
-            let node_side = format!(
-                "link set lo up\n{}address add {ip} dev {PORT_INTERFACE}\n\
-                 route add default via {gateway} dev {PORT_INTERFACE} onlink",
-                bring_up(PORT_INTERFACE)
-            );
-            self.batch("ip", Some(netns), &node_side)?;
+            self.batch(
+                "ip",
+                Some(netns),
+                &format!("link set lo up\n{}", bring_up(PORT_INTERFACE)),
+            )?;
+            self.set_address(state, node, "add")?;
             if let Some(name) = &state.spec.congestion {
                 let set = || Ok(fs::write("/proc/sys/net/ipv4/tcp_congestion_control", name)?);
                 inside(Some(netns), set).with_context(|| {
@@ -268,13 +261,49 @@ impl Lab {
         .map(drop)
     }
 
+    /// Gives a node its address and the routes to it (`add`), or takes them away (`del`).
+    fn set_address(&self, state: &State, node: &Node, verb: &str) -> Result<()> {
+        let site = state.site(node.office.as_deref())?;
+        let (ip, gateway) = (node.address.ip(), state.addresses.host(site, 0));
+        if let Some(number) = node.switch {
+            let route =
+                format!("route {verb} {ip} via {gateway} dev {TRUNK_INTERFACE}{number} onlink");
+            self.batch("ip", Some(&router(state, site)), &route)?;
+        }
+        let route = format!("route {verb} {ip} dev {}", switch_port(state, node));
+        self.batch("ip", Some(&plugged_into(state, node)?), &route)?;
+        let own = format!(
+            "address {verb} {ip}/32 dev {PORT_INTERFACE}\n\
+             route replace default via {gateway} dev {PORT_INTERFACE} onlink"
+        );
+        self.batch("ip", node.netns.as_deref(), &own)
+    }
+
+    /// Takes a workstation's address away, and gives it another after `meanwhile`, as DHCP might.
+    /// That may be one that a neighbour has had.
+    pub fn move_address(&self, name: &str, meanwhile: impl FnOnce()) -> Result<()> {
+        let state = self.state()?;
+        anyhow::ensure!(state.spec.dns_and_dhcp, "this lab's machines have fixed addresses");
+        self.set_address(&state, state.node(name)?, "del")?;
+        meanwhile();
+        self.update(|state| {
+            let site = state.site(state.node(name)?.office.as_deref())?;
+            // From the top, which machines that are added later reach last.
+            let free = (1..=MAX_MACHINES_PER_SITE)
+                .rev()
+                .map(|host| state.addresses.host(site, host))
+                .find(|ip| state.nodes.iter().all(|node| node.address.ip() != ip));
+            state.node_mut(name)?.address.set_ip(free.context("no address is free")?);
+            self.set_address(state, state.node(name)?, "add")
+        })
+    }
+
     /// Slows what the switch passes to these nodes, as if it were full. `None` undoes that.
     pub fn limit_ports(&self, names: &[impl AsRef<str>], rate: Option<Rate>) -> Result<()> {
         let state = self.state()?;
         anyhow::ensure!(state.addresses.in_namespaces, "a loopback lab has no ports to slow");
         for node in self.nodes_named(names)? {
-            let site = state.site(node.office.as_deref())?;
-            let port = switch_port(&state, site, &node);
+            let port = switch_port(&state, &node);
             let script = match rate.or(node.slow_port).or(state.spec.links.port_rate()) {
                 None => format!("qdisc del dev {port} root"),
                 rate => shaper(&port, rate, PORT_QUEUE),

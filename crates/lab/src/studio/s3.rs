@@ -73,6 +73,7 @@ impl Spec {
 pub enum Treatment {
     Delay(Duration),
     Throttle,
+    HangUp,
 }
 
 pub const AT_ONCE: Treatment = Treatment::Delay(Duration::ZERO);
@@ -107,15 +108,8 @@ impl Proxy {
 
     /// A store in a network namespace needs a listener in there.
     pub fn serve(&self, listener: TcpListener) -> Result<()> {
-        rustix::net::listen(&listener, BACKLOG)?;
-        let serving = self.clone();
-        thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                let proxy = serving.clone();
-                thread::spawn(move || proxy.relay(client));
-            }
-        });
-        Ok(())
+        let proxy = self.clone();
+        accept_each(listener, move |client| proxy.relay(client))
     }
 
     pub fn set(&self, rule: impl FnMut(&str) -> Treatment + Send + 'static) {
@@ -135,13 +129,15 @@ impl Proxy {
             let (head, body) = read_message(&mut client, true)?;
             let request = head.lines().next().unwrap_or_default().to_owned();
             let treatment = self.rule.lock()(&request);
-            let Treatment::Delay(delay) = treatment else {
-                client
-                    .get_mut()
-                    .write_all(b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\n\r\n")?;
-                continue;
-            };
-            thread::sleep(delay);
+            match treatment {
+                Treatment::Delay(delay) => thread::sleep(delay),
+                Treatment::HangUp => return Ok(()),
+                Treatment::Throttle => {
+                    let refusal = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\n\r\n";
+                    client.get_mut().write_all(refusal)?;
+                    continue;
+                }
+            }
             service.get_mut().write_all(&[head.as_bytes(), &body].concat())?;
             let (head, body) = read_message(&mut service, !head.starts_with("HEAD"))?;
             let is_absent = head.starts_with("HTTP/1.1 404");
@@ -152,7 +148,25 @@ impl Proxy {
     }
 }
 
-fn read_message(from: &mut impl BufRead, has_body: bool) -> io::Result<(String, Vec<u8>)> {
+/// Gives each connection a thread.
+pub(super) fn accept_each(
+    listener: TcpListener,
+    converse: impl Fn(TcpStream) -> io::Result<()> + Clone + Send + 'static,
+) -> Result<()> {
+    rustix::net::listen(&listener, BACKLOG)?;
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let converse = converse.clone();
+            thread::spawn(move || converse(client));
+        }
+    });
+    Ok(())
+}
+
+pub(super) fn read_message(
+    from: &mut impl BufRead,
+    has_body: bool,
+) -> io::Result<(String, Vec<u8>)> {
     let mut head = String::new();
     while !head.ends_with("\r\n\r\n") {
         if from.read_line(&mut head)? == 0 {

@@ -66,6 +66,11 @@ pub struct Spec {
     /// Extra environment variables for every node
     #[arg(skip)]
     pub environment: Vec<(String, String)>,
+    /// Servers are known by name, and workstations use whichever address they are given. The
+    /// names resolve for as long as the process that started the lab lives.
+    #[arg(skip)]
+    #[serde(default)]
+    pub dns_and_dhcp: bool,
     /// The `rushes` that the nodes run [default: this one]
     #[arg(long, value_name = "FILE")]
     pub binary: Option<PathBuf>,
@@ -142,12 +147,13 @@ impl Spec {
             hub_arguments: Vec::new(),
             store_arguments: Vec::new(),
             environment: Vec::new(),
+            dns_and_dhcp: false,
             binary: None,
         }
     }
 
     pub(super) fn needs_namespaces(&self) -> bool {
-        self.links.need_namespaces() || self.wiring.is_uneven()
+        self.links.need_namespaces() || self.wiring.is_uneven() || self.dns_and_dhcp
     }
 
     pub(super) fn peers_in(&self, office: &str) -> usize {

@@ -1,7 +1,7 @@
 //! Enrolling and starting nodes with an administrator's commands, and waiting until they answer.
 
 use std::fs;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use serde_json::Value;
 use socket2::{Domain, Socket, Type};
 
 use super::state::{Node, Role, State};
-use super::{Lab, mounts, network, process};
+use super::{Lab, dns, mounts, network, process};
 use crate::parallel::{self, retry};
 
 /// For one command that only talks to the hub or a mount.
@@ -45,7 +45,7 @@ impl Lab {
         progress.set_message("starting the hub and the store");
         let (first, others) = services.split_first().context("a lab needs a hub")?;
         let mut init = Command::new(&state.binary);
-        init.arg("init").args(identity_arguments(first));
+        init.arg("init").args(identity_arguments(&state, first));
         self.run_on(first, &mut init, ANSWER_PATIENCE)?;
         self.update(|state| state.node_mut(&first.name).map(|node| node.enrolled = true))?;
         self.start(&[first])?;
@@ -67,7 +67,8 @@ impl Lab {
                 mounts::set_tmpfs(node.disk(), size_bytes)?;
             }
         }
-        self.plug_in(state, nodes)
+        self.plug_in(state, nodes)?;
+        nodes.iter().filter(|_| state.spec.dns_and_dhcp).try_for_each(|node| self.serve_dns(node))
     }
 
     /// Adds a machine, with the next free name, that is not started yet.
@@ -116,7 +117,7 @@ impl Lab {
         let attempt = || {
             let token = self.administer_with(state, &invite)?;
             let mut join = Command::new(&state.binary);
-            join.args(["join", &token]).args(identity_arguments(node));
+            join.args(["join", &token]).args(identity_arguments(state, node));
             self.run_on(node, &mut join, ANSWER_PATIENCE).inspect_err(|_| {
                 // An empty disk is how the next attempt knows to enrol.
                 let _ = fs::remove_dir_all(&node.data);
@@ -286,16 +287,16 @@ impl Lab {
     }
 }
 
-fn identity_arguments(node: &Node) -> [std::ffi::OsString; 6] {
-    let (name, address) = (node.name.clone(), node.address.to_string());
-    [
-        "--data".into(),
-        node.data.clone().into(),
-        "--name".into(),
-        name.into(),
-        "--listen".into(),
-        address.into(),
-    ]
+fn identity_arguments(state: &State, node: &Node) -> Vec<std::ffi::OsString> {
+    let (mut listen, mut advertise) = (node.address, None);
+    match (state.spec.dns_and_dhcp, node.role) {
+        (false, _) => {}
+        (true, Role::Workstation) => listen.set_ip(Ipv4Addr::UNSPECIFIED),
+        (true, _) => advertise = Some(dns::host_name(*listen.ip())),
+    }
+    let flags = [format!("--name={}", node.name), format!("--listen={listen}")].into_iter();
+    let flags = flags.chain(advertise.map(|host| format!("--advertise={host}:{}", listen.port())));
+    ["--data".into(), node.data.clone().into()].into_iter().chain(flags.map(Into::into)).collect()
 }
 
 /// Connects from the node's own address, which works even while the node is cut off.

@@ -105,6 +105,8 @@ pub struct State {
     pub(super) addresses: Addresses,
     /// Set before the first cut is made, so that `down` knows to look for a firewall table.
     pub(super) ever_cut: bool,
+    #[serde(default)]
+    pub(super) dns_is_silent: bool,
     pub binary: PathBuf,
     pub spec: Spec,
 }
@@ -129,6 +131,7 @@ impl State {
             offices: offices.collect(),
             addresses,
             ever_cut: false,
+            dns_is_silent: false,
             binary,
             spec: spec.clone(),
         };

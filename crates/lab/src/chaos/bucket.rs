@@ -1,0 +1,64 @@
+//! The bucket as an S3 service, which each store reaches through a proxy that can misbehave.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::Lab;
+use crate::studio::folder_s3;
+use crate::studio::s3::{self, AT_ONCE, Proxy, Treatment};
+
+/// By store.
+pub struct Bucket(BTreeMap<String, Proxy>);
+
+impl Bucket {
+    /// Has these stores use it from their next start on. Its blocks are where a folder's would be.
+    pub fn serve(lab: &Lab, stores: &[String]) -> Result<Bucket> {
+        let service = folder_s3::serve(lab.node("store-1")?.bucket())?;
+        let connect = |store: &String| {
+            let proxy = Proxy::before(service)?;
+            proxy.serve(lab.inside(store, || Ok(TcpListener::bind(proxy.address)?))?)?;
+            let arguments = s3::store_arguments(proxy.address);
+            lab.set_arguments(store, &arguments.each_ref().map(String::as_str))?;
+            Ok((store.clone(), proxy))
+        };
+        stores.iter().map(connect).collect::<Result<_>>().map(Bucket)
+    }
+
+    /// Answers 503 to all that a store asks, for a time.
+    pub fn throttle(&self, store: &str, time: Duration) -> Result<()> {
+        self.treat(store, time, |_| Treatment::Throttle)
+    }
+
+    /// Throttles, drops or stalls most of what a store asks, for a time.
+    pub fn falter(&self, store: &str, time: Duration, seed: u64) -> Result<()> {
+        let (mut random, end) = (StdRng::seed_from_u64(seed), Instant::now() + time);
+        self.treat(store, time, move |_| match random.random_range(0..4) {
+            0 => Treatment::Throttle,
+            1 => Treatment::HangUp,
+            2 => Treatment::Delay(end.saturating_duration_since(Instant::now())),
+            _ => AT_ONCE,
+        })
+    }
+
+    fn treat(
+        &self,
+        store: &str,
+        time: Duration,
+        rule: impl FnMut(&str) -> Treatment + Send + 'static,
+    ) -> Result<()> {
+        let proxy = self.0.get(store).context("only a store has a bucket")?;
+        proxy.set(rule);
+        std::thread::sleep(time);
+        proxy.set(|_| AT_ONCE);
+        Ok(())
+    }
+
+    /// How many requests it has answered since this was last asked.
+    pub fn take_request_count(&self) -> u64 {
+        self.0.values().map(|proxy| proxy.take_answered().len() as u64).sum()
+    }
+}

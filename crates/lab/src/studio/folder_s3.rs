@@ -1,0 +1,78 @@
+//! The few S3 requests that a store makes, answered from a folder laid out as a folder bucket is.
+//!
+//! Chaos puts a [`Proxy`](super::s3::Proxy) before this in place of MinIO, so that it can still
+//! damage and fill the bucket, and needs nothing installed. Keys are not checked, nor conditions.
+
+use std::fmt::Write as _;
+use std::fs;
+use std::io::{self, BufReader, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use walkdir::WalkDir;
+
+use super::s3::{accept_each, read_message};
+
+/// The library insists on a date, which no store reads.
+const HEADERS: &str = "ETag: \"0\"\r\nLast-Modified: Thu, 01 Jan 2026 00:00:00 GMT";
+const LISTED_DATE: &str = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
+
+pub fn serve(folder: PathBuf) -> Result<SocketAddr> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?;
+    accept_each(listener, move |client| converse(&folder, client))?;
+    Ok(address)
+}
+
+fn converse(folder: &Path, client: TcpStream) -> io::Result<()> {
+    client.set_nodelay(true)?;
+    let mut client = BufReader::new(client);
+    loop {
+        let (head, body) = read_message(&mut client, true)?;
+        let [method, target, ..] = head.split(' ').collect::<Vec<_>>()[..] else { return Ok(()) };
+        let (status, body) = match answer(folder, method, target, &body) {
+            Ok(body) => ("200 OK", body),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => ("404 Not Found", Vec::new()),
+            Err(_) => ("500 Internal Server Error", Vec::new()),
+        };
+        let length = body.len();
+        let head = format!("HTTP/1.1 {status}\r\n{HEADERS}\r\nContent-Length: {length}\r\n\r\n");
+        let body = if method == "HEAD" { &[][..] } else { &body };
+        client.get_mut().write_all(&[head.as_bytes(), body].concat())?;
+    }
+}
+
+fn answer(folder: &Path, method: &str, target: &str, body: &[u8]) -> io::Result<Vec<u8>> {
+    if let Some((_, query)) = target.split_once('?') {
+        let prefix = query.split('&').find_map(|pair| pair.strip_prefix("prefix="));
+        return list(folder, &prefix.unwrap_or_default().replace("%2F", "/"));
+    }
+    let key = target.splitn(3, '/').nth(2).unwrap_or_default();
+    let path = object(folder, key)?;
+    if method != "PUT" {
+        return fs::read(path);
+    }
+    fs::create_dir_all(path.with_file_name(""))?;
+    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    draft.write_all(body)?;
+    draft.persist(path)?;
+    Ok(Vec::new())
+}
+
+fn object(folder: &Path, key: &str) -> io::Result<PathBuf> {
+    let is_inside = key.starts_with("v1/") && !key.contains("..");
+    is_inside.then(|| folder.join(key)).ok_or(io::ErrorKind::InvalidInput.into())
+}
+
+fn list(folder: &Path, prefix: &str) -> io::Result<Vec<u8>> {
+    let mut page = String::from("<ListBucketResult>");
+    let entries = WalkDir::new(object(folder, prefix)?).into_iter().flatten();
+    for entry in entries.filter(|entry| entry.file_type().is_file()) {
+        let key = entry.path().strip_prefix(folder).map_err(io::Error::other)?.display();
+        let size = entry.metadata()?.len();
+        write!(page, "<Contents><Key>{key}</Key><Size>{size}</Size>{LISTED_DATE}</Contents>")
+            .map_err(io::Error::other)?;
+    }
+    Ok((page + "</ListBucketResult>").into())
+}
