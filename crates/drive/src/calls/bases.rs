@@ -201,8 +201,11 @@ impl Drive {
         if purpose == Purpose::Placeholder {
             self.note_miss(now, author, &saved.at);
             return self.bases.update(&saved.at.spot(), &[author.process], |memory| {
-                let own = memory.of(Owner::Process(author.process), now);
-                own.inspect(|own| memory.set(Record { has_claimed: true, ..*own }));
+                let Some(own) = memory.of(Owner::Process(author.process), now) else { return };
+                // The version that its miss had become has given way to the placeholder.
+                let is_miss = own.origin == Origin::Missing && !own.outlasts_file;
+                let base = if is_miss { Base::Nothing } else { own.base };
+                memory.set(Record { base, has_claimed: true, ..own });
             });
         }
         let (owners, base, family) =
@@ -306,14 +309,12 @@ impl Drive {
         entry.is_some_and(|it| it.author.machine != self.machine)
     }
 
-    /// Undoes [`Self::note_emptied`]: `version` is back. The caller's miss since was only a step of its
-    /// save, and any other process's is as if this workstation had filled the name.
+    /// Undoes [`Self::note_emptied`]: `version` is back. A process's miss since is as if this
+    /// workstation had filled the name, so it counts only against a colleague's later version.
     pub(super) fn note_taken_back(&mut self, caller: &Caller, spot: &Spot, version: OpId) {
         let family = family(caller);
         self.bases.update(spot, &family, |memory| {
             (memory.departure, memory.misses) = (None, Vec::new());
-            let is_callers = |it: &Record| family.iter().any(|id| it.owner == Owner::Process(*id));
-            memory.records.retain(|record| record.base != Base::Nothing || !is_callers(record));
             for record in &mut memory.records {
                 if record.base == Base::Nothing {
                     record.base = Base::Edited(version);

@@ -208,3 +208,23 @@ fn c21_a_claim_keeps_the_deletion_of_a_frame_that_its_user_had_not_read() {
     sync(&mut a, &mut b);
     assert_eq!((b.peek(FRAME), b.sides("p")), ("bob".into(), vec!["render".into()]));
 }
+
+#[test]
+fn c19_a_miss_outlasts_the_removal_that_its_claim_takes_back() {
+    let (hub, mut a, mut b) = pair();
+    let (anns, bobs) = (renderer(), process());
+    b.write(&bobs, FRAME, "1");
+    sync(&mut b, &mut a);
+    a.unlink(FRAME).unwrap();
+    let claim = a.open_empty(&anns, FRAME).unwrap();
+    a.flush(&anns, &claim, false);
+    b.write(&bobs, FRAME, "painted");
+    sync(&mut b, &mut a);
+    let frame = a.open_empty(&anns, FRAME).unwrap();
+    a.release(&claim);
+    a.put(&frame, "render");
+    a.close(&anns, &frame);
+    sync(&mut a, &mut b);
+    assert_eq!((b.peek(FRAME), b.sides("p")), ("painted".into(), vec!["render".into()]));
+    assert_eq!(hub.conflicts().len(), 1);
+}
