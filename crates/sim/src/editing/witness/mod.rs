@@ -14,7 +14,7 @@ use rushes_format::MachineId;
 use rushes_ledger::{FileId, NameKey, OpId};
 
 use super::mount::Location;
-use super::record::{Bytes, Contents, Grounds, LastSave, Save, Writing};
+use super::record::{Bytes, Contents, Grounds, LastSave, Writing};
 use super::workstation::Run;
 
 /// From the open until `close` is called.
@@ -85,16 +85,12 @@ impl Run {
         self.open_files.borrow().values().for_each(|file| self.note_remains(&drive, file));
         let record = &mut *self.world.record.borrow_mut();
         // An empty file is saved only at the release, which follows `close`.
-        if self.machine.disk.borrow().drafts.values().any(Vec::is_empty) {
-            let is_empty = |it: &&mut Save| {
-                it.machine == self.machine.id && it.contents.borrow().iter().all(Vec::is_empty)
-            };
-            record
-                .saves
-                .iter_mut()
-                .rfind(is_empty)
-                .into_iter()
-                .for_each(|it| it.is_scrapped = true);
+        let (drafts, disk) = (self.drafts.borrow(), self.machine.disk.borrow());
+        let unreleased = drafts.iter().filter(|(id, _)| disk.drafts.contains_key(id));
+        let closes = unreleased.flat_map(|(_, draft)| &draft.saves);
+        for empty in closes.filter(|it| it.borrow()[0].is_empty()) {
+            let saves = record.saves.iter_mut().filter(|it| Rc::ptr_eq(&it.contents, empty));
+            saves.for_each(|it| it.is_scrapped = true);
         }
         let is_acknowledged = |last: &LastSave| record.saves[last.index].acknowledged.is_some();
         record.last_saves.retain(|key, last| key.0 != self.machine.id || is_acknowledged(last));
