@@ -16,6 +16,8 @@ use crate::editing::{HubFile, Tree};
 #[derive(Default)]
 pub struct Seen {
     newest: BTreeMap<(MachineId, FileId), u64>,
+    /// The folders that each machine has listed since the hub's last restore, if there has been one.
+    listed_again: Option<BTreeSet<(MachineId, FileId)>>,
     /// How often something has been forgotten. A read that spans that proves nothing.
     lapses: u64,
 }
@@ -58,7 +60,18 @@ impl Seen {
 
     pub fn forget_all(&mut self) {
         self.newest.clear();
+        self.listed_again = Some(BTreeSet::new());
         self.lapses += 1;
+    }
+
+    pub fn note_listing(&mut self, machine: MachineId, folder: FileId) {
+        self.listed_again.iter_mut().for_each(|it| _ = it.insert((machine, folder)));
+    }
+
+    /// Whether the machine may still be showing what the hub had there before it was restored. Its
+    /// author may be about to send that again, and the versions before it first.
+    pub fn is_of_lost_history(&self, machine: MachineId, folder: FileId) -> bool {
+        self.listed_again.as_ref().is_some_and(|it| !it.contains(&(machine, folder)))
     }
 }
 

@@ -187,7 +187,7 @@ impl Run {
                 drive.handle_page(now, folder, position, page.items, is_last)
             });
             if is_last {
-                return;
+                return world.record.borrow_mut().seen.note_listing(id, folder);
             }
         };
         // The drive gave this one up, and may have asked again since.

@@ -271,12 +271,15 @@ impl Process {
                     let is_renamed_here = |it: &rushes_drive::QueuedChange| {
                         it.action == "rename" && it.path.0.last() == Some(&stat.name)
                     };
-                    if drive.status(file).changes.iter().any(is_renamed_here) {
+                    let seen = &self.world.record.borrow().seen;
+                    if drive.status(file).changes.iter().any(is_renamed_here)
+                        || seen.is_of_lost_history(self.run.machine.id, drive.file_id(at.folder)?)
+                    {
                         return None;
                     }
                     let hub = self.world.hub.borrow();
                     let numbers = hub.order.numbers(file, shown.version)?;
-                    Some(self.world.record.borrow().seen.begin(self.run.machine.id, file, numbers))
+                    Some(seen.begin(self.run.machine.id, file, numbers))
                 });
                 Ok(Ok((shown.bytes, read)))
             })
