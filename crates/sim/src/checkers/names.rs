@@ -1,6 +1,6 @@
 //! What each operation did to each name, as anyone who follows the hub's feed can tell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rushes_format::MachineId;
@@ -54,6 +54,8 @@ pub struct Turn {
     pub led_away: Option<Bytes>,
     /// The versions that it had had before that one.
     pub former: Vec<Bytes>,
+    /// All that it has shown, as a version or as a side.
+    pub offered: BTreeSet<Bytes>,
     pub emptied: Option<Emptying>,
     pub taken: Vec<Taken>,
 }
@@ -133,6 +135,7 @@ pub struct Names {
     lasts: BTreeMap<Key, (FileId, usize)>,
     led_away: BTreeMap<Key, Bytes>,
     versions: BTreeMap<Key, Vec<Bytes>>,
+    offered: BTreeMap<Key, BTreeSet<Bytes>>,
     emptyings: BTreeMap<Key, Emptying>,
     taken: BTreeMap<Key, Vec<Taken>>,
 }
@@ -276,6 +279,7 @@ impl Names {
             led_away: self.led_away.get(&key).cloned(),
             label: format!("{:?}/{}", key.0, String::from_utf8_lossy(&key.1.0)),
             former: versions.iter().filter(|it| Some(*it) != versions.last()).cloned().collect(),
+            offered: self.offered.get(&key).cloned().unwrap_or_default(),
             emptied: self.emptyings.get(&key).copied(),
             taken: self.taken.get(&key).cloned().unwrap_or_default(),
             folder: key.0,
@@ -298,6 +302,10 @@ impl Names {
 
     fn remember(&mut self, machine: MachineId, turn: &Turn, seen: Option<OpId>, is_chosen: bool) {
         let key = (turn.folder, turn.name.clone());
+        if let Some(new) = &turn.after {
+            let sides = new.sides.iter().filter_map(|it| it.bytes.clone());
+            self.offered.entry(key.clone()).or_default().extend(sides.chain([new.bytes.clone()]));
+        }
         let taken = self.taken.entry(key.clone()).or_default();
         match (&turn.before, &turn.after) {
             (_, Some(new)) => taken.retain(|Taken { latest: it, .. }| {

@@ -176,22 +176,24 @@ fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> b
         *bytes == turn.last[0]
             || seen.is_some() && removals.any(|it| it.version == seen && it.shown.contains(bytes))
     };
-    let is_current = |Grounds { own, .. }: &Grounds| {
+    let is_current = |Grounds { own, at, .. }: &Grounds| {
         let is_last =
             |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
-        let is_former =
-            |contents: &Contents| contents.borrow().iter().any(|it| turn.former.contains(it));
+        // It was removed here before the hub had it at this name. So it never was a version there,
+        // and whoever knows it has the grounds that its writer had.
+        let is_unsent_refill = |bytes: &Bytes| {
+            let all = record.writings(step.machine, bytes, &turn.name);
+            let is_earlier = |it: &Writing| it.grounds.iter().all(|it| it.at < *at);
+            let mut earlier = all.into_iter().filter(|it| it.name == turn.name && is_earlier(it));
+            !turn.offered.contains(bytes)
+                && record.removals(step.machine, &turn.name).any(|it| it.shown.contains(bytes))
+                && earlier.any(|it| may_refill(record, it, step, turn))
+        };
         match by_colleague {
             _ if own.missed.is_some() => true,
-            // What it read was renamed back, and never was a version at this name.
-            _ if record.was_renamed_back(step.machine, &turn.name, own)
-                && own.version.zip(turn.emptied).is_some_and(|(read, it)| read != it.version)
-                && !own.contents.iter().any(is_former) =>
-            {
-                true
-            }
+            _ if own.contents.iter().any(|it| it.borrow().iter().all(is_unsent_refill)) => true,
             // It appends to a placeholder, which is as good as finding no file.
-            _ if turn.before.is_some()
+            _ if (turn.before.is_some() || !turn.former.contains(&Bytes::new()))
                 && own.contents.as_ref().is_some_and(|it| it.borrow()[0].is_empty()) =>
             {
                 true
