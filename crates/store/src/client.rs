@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rushes_format::{BlockId, MAX_BLOCK_BYTES, Receipt, VerifiedBlock};
+use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, Receipt, VerifiedBlock};
 use rushes_wire::{Due, Identity, Message, Priority};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connections::Connections;
 use crate::line::{Line, State};
-use crate::protocol::{MAX_IDS, Request, Response};
+use crate::protocol::{MAX_IDS, Referral, Request, Response};
 use crate::reach::{Choice, Reach, Stores};
 
 /// A block this small is sent at once: asking first would cost more than sending it.
@@ -42,6 +42,13 @@ pub enum Walked {
     Missing(Vec<BlockId>),
 }
 
+#[derive(Debug, PartialEq, Eq)]
+pub enum Pulled {
+    Block(VerifiedBlock),
+    /// This machine of the same office has just been sent it.
+    SentTo(MachineId),
+}
+
 /// Cheap to clone. The connection closes with the last clone.
 #[derive(Clone)]
 pub struct StoreClient {
@@ -50,7 +57,7 @@ pub struct StoreClient {
 }
 
 enum Failure {
-    /// It left a crowded connection, once another had been opened.
+    /// It gave up its place before any bytes had moved, for a better connection or an earlier turn.
     Moved,
     TryAgain(StoreError),
     Final(StoreError),
@@ -136,20 +143,27 @@ impl StoreClient {
         &self,
         id: BlockId,
         urgency: watch::Receiver<Due>,
-    ) -> Result<VerifiedBlock, StoreError> {
-        self.exchange(|connections| pull(connections, id, urgency.clone())).await
+        referral: Referral,
+    ) -> Result<Pulled, StoreError> {
+        self.exchange(|connections| pull(connections, id, urgency.clone(), referral.clone())).await
     }
 
     /// Returns once the store holds a sound, synced copy. A large block that it already has is not
     /// sent again, and one that it lacks waits for its turn on the office's uplink.
     pub async fn put(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
-        let upload = |connections| put(connections, block, due, MAX_UNOFFERED_BYTES);
+        let urgency = watch::channel(due).1;
+        let upload = |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_BYTES);
         self.exchange_within(UPLOAD_PATIENCE, upload).await
     }
 
-    /// As [`Self::put`], for a block that the store is likely to have.
-    pub async fn put_again(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
-        let upload = |connections| put(connections, block, due, MAX_UNOFFERED_AGAIN_BYTES);
+    /// As [`Self::put`], for a block that the store is likely to have, and that may become urgent.
+    pub async fn put_again(
+        &self,
+        block: &VerifiedBlock,
+        urgency: watch::Receiver<Due>,
+    ) -> Result<(), StoreError> {
+        let upload =
+            |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_AGAIN_BYTES);
         self.exchange_within(UPLOAD_PATIENCE, upload).await
     }
 
@@ -294,14 +308,18 @@ async fn pull(
     connections: Arc<Connections>,
     id: BlockId,
     mut urgency: watch::Receiver<Due>,
-) -> Result<VerifiedBlock, Failure> {
+    referral: Referral,
+) -> Result<Pulled, Failure> {
     let due = *urgency.borrow();
     let mut warmed = connections.is_warm.subscribe();
     let (connection, load) = connections.for_pull(due).await?;
     let (transfer, due) = (rand::random(), *urgency.borrow_and_update());
     let tell = |request| connection.notify(request, Bytes::new(), Priority::Waiting);
-    let mut call =
-        connection.call(Request::Pull { transfer, id, due }, Bytes::new(), Priority::Waiting);
+    let mut call = connection.call(
+        Request::Pull { transfer, id, due, referral },
+        Bytes::new(),
+        Priority::Waiting,
+    );
     let mut received = Vec::new();
     let bytes = loop {
         let Message { head, payload } = tokio::select! {
@@ -317,7 +335,11 @@ async fn pull(
                 continue;
             }
         };
-        let Response::Piece { block_bytes } = head else { return Err(head.into()) };
+        let block_bytes = match head {
+            Response::Piece { block_bytes } => block_bytes,
+            Response::SentTo(holder) => return Ok(Pulled::SentTo(holder)),
+            other => return Err(other.into()),
+        };
         connections.handle_received(payload.len());
         tell(Request::Received { transfer, bytes: payload.len() as u64 })?;
         let block_bytes = MAX_BLOCK_BYTES.min(block_bytes as usize);
@@ -331,16 +353,18 @@ async fn pull(
         }
     };
     VerifiedBlock::verify(id, bytes)
+        .map(Pulled::Block)
         .map_err(|error| Failure::TryAgain(StoreError::Failed(error.to_string())))
 }
 
 async fn put(
     connections: Arc<Connections>,
     block: &VerifiedBlock,
-    due: Due,
+    mut urgency: watch::Receiver<Due>,
     max_unoffered_bytes: usize,
 ) -> Result<(), Failure> {
     let (transfer, id, bytes) = (rand::random(), block.id(), block.bytes().len());
+    let due = *urgency.borrow_and_update();
     let offer = Request::Offer { transfer, id, bytes: bytes as u64, due };
     let is_small = bytes <= max_unoffered_bytes;
     let (connection, _load) = if is_small {
@@ -352,7 +376,12 @@ async fn put(
     // The open offer holds this block's share of the uplink until the block has arrived.
     let mut offer = (!is_small).then(|| connection.call(offer, Bytes::new(), Priority::Waiting));
     if let Some(offer) = &mut offer {
-        match offer.next().await?.head {
+        let answer = tokio::select! {
+            biased;
+            answer = offer.next() => answer?,
+            Ok(()) = urgency.changed() => return Err(Failure::Moved),
+        };
+        match answer.head {
             Response::Send => {}
             Response::Stored => return Ok(()),
             other => return Err(other.into()),

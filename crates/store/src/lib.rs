@@ -7,6 +7,7 @@
 mod bucket;
 mod client;
 mod connections;
+mod crossings;
 mod line;
 mod meter;
 mod protocol;
@@ -18,9 +19,9 @@ mod walk;
 mod wanted;
 
 pub use bucket::{Backend, Bucket, S3Settings};
-pub use client::{StoreClient, StoreError, Walked};
+pub use client::{Pulled, StoreClient, StoreError, Walked};
 pub use meter::{Carried, Meter, Usage};
-pub use protocol::{MAX_IDS, MAX_OBJECT_BYTES};
+pub use protocol::{MAX_IDS, MAX_OBJECT_BYTES, Referral};
 pub use reach::Reach;
 pub use server::serve;
 pub use siblings::Siblings;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rushes_format::{BlockId, MAX_BLOCK_BYTES, Receipt};
+use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, Receipt};
 use rushes_wire::{Due, Protocol};
 use serde::{Deserialize, Serialize};
 
@@ -26,11 +26,13 @@ pub type TransferId = u64;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Answered by `Piece`s, as the office's uplink has room for them.
+    /// Answered by `Piece`s, as the office's uplink has room for them, or at any point by `SentTo`.
     Pull {
         transfer: TransferId,
         id: BlockId,
         due: Due,
+        #[serde(default)]
+        referral: Referral,
     },
     Received {
         transfer: TransferId,
@@ -40,7 +42,8 @@ pub enum Request {
         transfer: TransferId,
         due: Due,
     },
-    /// Answered by `Stored` if a sound copy exists, or by `Send` when the uplink has room.
+    /// Answered by `Stored` once a sound copy exists, or by `Send` when the uplink has room and no
+    /// other machine of the office is sending the block.
     Offer {
         transfer: TransferId,
         id: BlockId,
@@ -83,9 +86,21 @@ pub enum Request {
     },
 }
 
+/// Whether a pull may be answered with the name of a neighbour that has just been sent the block.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub enum Referral {
+    Welcome {
+        /// Machines that have just failed the caller, or been too slow for it.
+        doubted: Vec<MachineId>,
+    },
+    #[default]
+    Refused,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     Piece { block_bytes: u64 },
+    SentTo(MachineId),
     Send,
     Stored,
     Blocks(Vec<BlockId>),

@@ -11,11 +11,13 @@ use rand::seq::IteratorRandom;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, VerifiedBlock, codec};
 use rushes_wire::{Due, Message, Peer, Place, Priority, Responder, RoundTrip, Server};
 use tokio::sync::watch;
+use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::Arrival;
+use crate::crossings::{Claim, Crossing};
 use crate::meter::Meter;
-use crate::protocol::{Condition, MAX_IDS, Request, Response, Store, TransferId};
+use crate::protocol::{Condition, MAX_IDS, Referral, Request, Response, Store, TransferId};
 use crate::uplink::{Direction, Turn, Uplink};
 use crate::walk::Walk;
 use crate::wanted::Wanted;
@@ -26,6 +28,10 @@ const RECEIPT_EPOCH: u64 = 0;
 /// With two round trips added, how long a silent machine may hold part of the window.
 const MAX_RECEIVER_SILENCE: Duration = Duration::from_millis(30);
 const MAX_SENDER_SILENCE: Duration = Duration::from_millis(500);
+/// How long a transfer that has begun holds back others of the same block. A program may be waiting
+/// for a pull, whose machine is replaced after 400 ms of silence.
+const MAX_PULL_CLAIM_TIME: Duration = Duration::from_millis(300);
+const MAX_UPLOAD_CLAIM_TIME: Duration = Duration::from_secs(5);
 const DAMAGED_PER_PING: usize = 16;
 /// Most of TCP's slow start. With more, BBR would take its share of the link while others were being
 /// primed for the link's rate, and the connection would stay that slow.
@@ -154,17 +160,21 @@ impl Service {
         };
         let response = match head {
             Request::Received { .. } | Request::Hasten { .. } => None,
-            Request::Pull { id, .. } => {
-                unless_cancelled(responder, Box::pin(self.pull(peer, id, transfer()))).await?
+            Request::Pull { id, referral, .. } => {
+                let pulling = self.pull(peer, id, referral, transfer());
+                unless_cancelled(responder, Box::pin(pulling)).await?
             }
             Request::Prime { .. } => unless_cancelled(responder, prime(transfer())).await?,
             Request::Offer { id, bytes, .. } => {
-                unless_cancelled(responder, Box::pin(self.offer(id, bytes, transfer()))).await?
+                unless_cancelled(responder, Box::pin(self.offer(peer, id, bytes, transfer())))
+                    .await?
             }
             Request::Put { id, .. } => {
-                self.meter.count_received(peer, &self.uplink(peer, responder), payload.len());
+                let uplink = self.uplink(peer, responder);
+                self.meter.count_received(peer, &uplink, payload.len());
                 Box::pin(self.bucket.put(&VerifiedBlock::verify(id, payload)?)).await?;
                 self.wanted.handle_stored(id);
+                uplink.uploads.of(id).handle_carried(peer.id);
                 Some(Response::Stored)
             }
             Request::Missing { ids } => {
@@ -226,6 +236,29 @@ impl Service {
         &self,
         peer: &Peer,
         id: BlockId,
+        referral: Referral,
+        transfer: Transfer<'_>,
+    ) -> Result<Option<Response>> {
+        let crossing = transfer.uplink.pulls.of(id);
+        let Referral::Welcome { doubted } = referral else {
+            return self.send_block(peer, id, (&crossing, |_| false), transfer).await;
+        };
+        let waits_for = |carrier| !doubted.contains(&carrier);
+        tokio::select! {
+            biased;
+            holder = crossing.holder(peer.id, &doubted) => {
+                metrics::counter!("rushes_store_referrals_total").increment(1);
+                Ok(Some(Response::SentTo(holder)))
+            }
+            answer = self.send_block(peer, id, (&crossing, waits_for), transfer) => answer,
+        }
+    }
+
+    async fn send_block(
+        &self,
+        peer: &Peer,
+        id: BlockId,
+        (crossing, waits_for): (&Crossing, impl Fn(MachineId) -> bool),
         mut transfer: Transfer<'_>,
     ) -> Result<Option<Response>> {
         let uplink = transfer.uplink.clone();
@@ -234,7 +267,11 @@ impl Service {
         let Some(block) = self.load(id, urgency.clone()).await? else {
             return Ok(Some(Response::NotFound));
         };
-        transfer.send(block.bytes().clone(), place).await?;
+        let (bytes, claim) = (block.bytes().len() as u64, || crossing.claim(peer.id, &waits_for));
+        let (turn, claim) = transfer.claim(&uplink.down, place, bytes, crossing, claim).await;
+        let sending = transfer.send(turn, block.bytes().clone());
+        claim.lapsing(sleep(MAX_PULL_CLAIM_TIME), sending).await?;
+        crossing.handle_carried(peer.id);
         self.meter.count_sent(peer, &transfer.uplink, block.bytes().len());
         Ok(None)
     }
@@ -270,20 +307,35 @@ impl Service {
 
     async fn offer(
         &self,
+        peer: &Peer,
         id: BlockId,
         bytes: u64,
         mut transfer: Transfer<'_>,
     ) -> Result<Option<Response>> {
         ensure!((1..=MAX_BLOCK_BYTES as u64).contains(&bytes), "no block has {bytes} bytes");
+        let (uplink, responder) = (transfer.uplink.clone(), transfer.responder);
+        let crossing = uplink.uploads.of(id);
+        let stored = crossing.next_carried();
         let is_needed = self.wanted.damaged_elsewhere().contains(&id);
         if !is_needed && self.bucket.has_sound(id, bytes).await? {
             return Ok(Some(Response::Stored));
         }
         self.wanted.handle_offered(transfer.due());
-        let uplink = transfer.uplink.clone();
-        let turn = transfer.queue(&uplink.up, uplink.up.place(transfer.due()), bytes);
-        transfer.run(turn, bytes, MAX_SENDER_SILENCE, |_| (Response::Send, Bytes::new())).await?;
-        Ok(None)
+        let receiving = async {
+            let (place, claim) =
+                (uplink.up.place(transfer.due()), || crossing.claim(peer.id, |_| true));
+            let (turn, claim) = transfer.claim(&uplink.up, place, bytes, &crossing, claim).await;
+            let lapse = timeout(MAX_UPLOAD_CLAIM_TIME, silence_of(responder));
+            let send = |_| (Response::Send, Bytes::new());
+            claim.lapsing(lapse, transfer.run(turn, bytes, MAX_SENDER_SILENCE, send)).await?;
+            // The claim stands while the block is written. If that fails, the sender ends the offer.
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = stored => Ok(Some(Response::Stored)),
+            failed = receiving => failed,
+        }
     }
 }
 
@@ -300,10 +352,37 @@ impl Transfer<'_> {
         self.responder.round_trip().unwrap_or_default()
     }
 
+    /// Waits for a turn that comes while the block can be claimed. Claiming it sooner would leave the
+    /// block waiting behind the backlog of a slow machine.
+    async fn claim<'a>(
+        &mut self,
+        direction: &'a Direction,
+        mut place: Place,
+        bytes: u64,
+        crossing: &Crossing,
+        claim: impl Fn() -> Option<Claim<'a>>,
+    ) -> (Turn<'a>, Claim<'a>) {
+        loop {
+            let mut turn = self.queue(direction, place, bytes);
+            loop {
+                tokio::select! {
+                    biased;
+                    () = turn.begun() => break,
+                    Ok(()) = self.progress.urgency.changed() => turn.hasten(self.due()),
+                }
+            }
+            if let Some(claim) = claim() {
+                return (turn, claim);
+            }
+            drop(turn);
+            crossing.unclaimed().await;
+            place = place.min(direction.place(self.due()));
+        }
+    }
+
     /// Sends the bytes in pieces, as the office's uplink has room for them.
-    async fn send(&mut self, mut unsent: Bytes, place: Place) -> Result<()> {
-        let (uplink, block_bytes) = (self.uplink.clone(), unsent.len() as u64);
-        let turn = self.queue(&uplink.down, place, block_bytes);
+    async fn send(&mut self, turn: Turn<'_>, mut unsent: Bytes) -> Result<()> {
+        let block_bytes = unsent.len() as u64;
         let piece = |bytes: u64| (Response::Piece { block_bytes }, unsent.split_to(bytes as usize));
         self.run(turn, block_bytes, MAX_RECEIVER_SILENCE, piece).await
     }
@@ -332,7 +411,7 @@ impl Transfer<'_> {
                     let (response, payload) = reply(bytes);
                     let mut sending = std::pin::pin!(self.responder.send(response, payload, lane));
                     loop {
-                        match tokio::time::timeout(patience, &mut sending).await {
+                        match timeout(patience, &mut sending).await {
                             Ok(sent) => break sent?,
                             Err(_) => turn.silent(patience),
                         }
@@ -345,7 +424,7 @@ impl Transfer<'_> {
                     turn.delivered(sum - std::mem::replace(&mut delivered_bytes, sum), delay);
                 }
                 Ok(()) = self.progress.urgency.changed() => turn.hasten(self.due()),
-                () = tokio::time::sleep(patience) => turn.silent(patience),
+                () = sleep(patience) => turn.silent(patience),
             }
         }
         Ok(())
@@ -356,7 +435,17 @@ async fn prime(mut transfer: Transfer<'_>) -> Result<Option<Response>> {
     let uplink = transfer.uplink.clone();
     let _room = uplink.room_to_prime.acquire().await?;
     let place = uplink.down.place(transfer.due());
-    transfer.send(Bytes::from_static(&PADDING), place).await.map(|()| None)
+    let turn = transfer.queue(&uplink.down, place, PADDING.len() as u64);
+    transfer.send(turn, Bytes::from_static(&PADDING)).await.map(|()| None)
+}
+
+/// Completes when a machine that has just been told to send has sent nothing for too long.
+async fn silence_of(sender: &Responder<Store>) {
+    let patience = MAX_SENDER_SILENCE + 2 * sender.round_trip().unwrap_or_default().smoothed;
+    sleep(patience).await;
+    while sender.last_heard().elapsed() < patience {
+        sleep_until((sender.last_heard() + patience).into()).await;
+    }
 }
 
 async fn unless_cancelled(

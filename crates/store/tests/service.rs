@@ -4,8 +4,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use rand::{RngCore, SeedableRng};
-use rushes_format::{BlockId, FileRef, ReceiptKey, Sealer, StudioSecret, VerifiedBlock};
-use rushes_store::{Backend, Bucket, StoreClient, StoreError, Walked, serve};
+use rushes_format::{BlockId, FileRef, MachineId, ReceiptKey, Sealer, StudioSecret, VerifiedBlock};
+use rushes_store::{
+    Backend, Bucket, Meter, Pulled, Referral, StoreClient, StoreError, Walked, serve,
+};
 use rushes_wire::testing::TestStudio;
 use rushes_wire::{Due, Listener, Server};
 use tokio::sync::watch;
@@ -16,6 +18,8 @@ struct Rig {
     folder: tempfile::TempDir,
     listener: Listener,
     client: StoreClient,
+    studio: TestStudio,
+    meter: Meter,
 }
 
 impl Rig {
@@ -23,13 +27,24 @@ impl Rig {
         let (studio, folder) = (TestStudio::new(), tempfile::tempdir().unwrap());
         let bucket = Bucket::open(&Backend::Folder(folder.path().into())).await.unwrap();
         let server = Server::bind("127.0.0.1:0".parse().unwrap(), &studio.store()).unwrap();
-        let listener = serve(server, bucket, KEY, Default::default(), None).start();
+        let meter = Meter::default();
+        let listener = serve(server, bucket, KEY, meter.clone(), None).start();
         let addresses = watch::channel(vec![listener.local_addr().to_string()]).1;
-        Self { folder, listener, client: StoreClient::start(studio.workstation("soho"), addresses) }
+        let client = StoreClient::start(studio.workstation("soho"), addresses);
+        Self { folder, listener, client, studio, meter }
+    }
+
+    fn machine_in(&self, office: &str) -> (MachineId, StoreClient) {
+        let identity = self.studio.workstation(office);
+        let addresses = watch::channel(vec![self.listener.local_addr().to_string()]).1;
+        (identity.id(), StoreClient::start(identity, addresses))
     }
 
     async fn pull(&self, id: BlockId) -> Result<VerifiedBlock, StoreError> {
-        self.client.pull(id, watch::channel(Due::NOW).1).await
+        match self.client.pull(id, watch::channel(Due::NOW).1, Referral::Refused).await? {
+            Pulled::Block(block) => Ok(block),
+            Pulled::SentTo(holder) => panic!("it was referred to {holder}"),
+        }
     }
 
     async fn put(&self, blocks: &[VerifiedBlock]) {
@@ -86,6 +101,43 @@ async fn saving_a_block_again_mends_damage_that_nobody_had_noticed() {
 }
 
 #[tokio::test]
+async fn a_second_pull_from_one_office_is_told_who_has_the_block_unless_it_objects() {
+    let (rig, (_, blocks)) = (Rig::start().await, file(1 << 20));
+    rig.put(&blocks).await;
+    let [(first, a), (second, b), (_, elsewhere)] =
+        ["soho", "soho", "leith"].map(|it| rig.machine_in(it));
+    let pull = async |client: &StoreClient, referral| {
+        client.pull(blocks[0].id(), watch::channel(Due::NOW).1, referral).await.unwrap()
+    };
+    let (block, welcome) =
+        (Pulled::Block(blocks[0].clone()), || Referral::Welcome { doubted: vec![] });
+    // The store hears that a block has arrived a moment after its machine has it.
+    let has_sent = async |copies: usize| {
+        let bytes = (copies * blocks[0].bytes().len()) as u64;
+        while rig.meter.by_office()["soho"].down.bytes_total < bytes {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    assert_eq!(pull(&a, welcome()).await, block);
+    has_sent(1).await;
+    assert_eq!(pull(&b, welcome()).await, Pulled::SentTo(first));
+    assert_eq!(pull(&elsewhere, welcome()).await, block);
+    assert_eq!(pull(&b, Referral::Refused).await, block);
+    has_sent(2).await;
+    assert_eq!(pull(&a, welcome()).await, Pulled::SentTo(second));
+}
+
+#[tokio::test]
+async fn a_block_that_three_machines_offer_together_is_sent_by_one() {
+    let (rig, (_, blocks)) = (Rig::start().await, file(1 << 20));
+    let [(_, a), (_, b), (_, c)] = ["soho"; 3].map(|office| rig.machine_in(office));
+    let block = blocks.iter().max_by_key(|block| block.bytes().len()).unwrap();
+    let put = async |client: StoreClient| client.put(block, Due::Save).await.unwrap();
+    tokio::join!(put(a), put(b), put(c));
+    assert_eq!(rig.meter.by_office()["soho"].up.bytes_total, block.bytes().len() as u64);
+}
+
+#[tokio::test]
 async fn a_workstation_may_not_touch_the_backups() {
     let rig = Rig::start().await;
     let refusal = rig.client.list_objects().await.unwrap_err();
@@ -94,7 +146,7 @@ async fn a_workstation_may_not_touch_the_backups() {
 
 #[tokio::test]
 async fn a_store_that_has_gone_fails_requests_promptly() {
-    let Rig { listener, client, folder: _folder } = Rig::start().await;
+    let Rig { listener, client, folder: _folder, .. } = Rig::start().await;
     assert_eq!(client.missing(&[BlockId([0; 32])]).await, Ok(vec![BlockId([0; 32])]));
     listener.stop().await;
     let start = Instant::now();

@@ -46,6 +46,10 @@ impl Intents {
         intents.extend(intent.map(|intent| (id, Declared { intent, rival })));
     }
 
+    pub fn is_pulling(&self, id: BlockId) -> bool {
+        self.0.lock().get(&id).is_some_and(|declared| declared.intent == Intent::Pulling)
+    }
+
     fn take_rival(&self, id: BlockId) -> Option<MachineId> {
         self.0.lock().get_mut(&id)?.rival.take()
     }

@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::Slot;
+use rushes_store::{Pulled, Referral};
 use rushes_wire::{Due, Message, Priority};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -43,6 +44,8 @@ pub(crate) enum Finding {
     Source(Contact),
     /// A machine that is pulling the block, or is about to.
     Puller(Contact),
+    /// The store has just sent the block to this machine.
+    Referral(MachineId),
     Unobtainable(Cause),
     Nothing,
 }
@@ -188,6 +191,7 @@ impl<'a> Finder<'a> {
                         self.contacts.insert(source.id, source);
                         self.search.handle_named(attempt, source.id);
                     }
+                    Finding::Referral(holder) => self.handle_referral(holder),
                     Finding::Unobtainable(reason) => {
                         // A keeper that is cut off from the store says nothing of this machine.
                         if reason == Cause::Offline && self.swarm.0.store.is_reachable() {
@@ -207,6 +211,27 @@ impl<'a> Finder<'a> {
                 () = sleep(tick) => self.tick(Some(tick)),
             }
         }
+    }
+
+    fn handle_referral(&mut self, holder: MachineId) {
+        tracing::debug!(id = ?self.id, %holder, "the store has just sent it to another machine");
+        let contact = self.swarm.0.office.roster().member(holder).map(Contact::from);
+        match contact {
+            Some(contact) => _ = self.contacts.insert(holder, contact),
+            // Later pulls then say so at once, and save the round trip.
+            None => self.swarm.0.transfers.pass_over(holder),
+        }
+        self.swarm.0.traffic.note_pulled(self.id);
+        self.search.handle_referred(Instant::now(), contact.map(|contact| contact.id));
+    }
+
+    fn referral(&self) -> Referral {
+        if self.search.was_referred() {
+            return Referral::Refused;
+        }
+        let doubted =
+            [self.search.tried(), &self.keepers_asked, &self.swarm.passed_over()].concat();
+        Referral::Welcome { doubted }
     }
 
     fn declare_intent(&mut self) {
@@ -306,7 +331,7 @@ impl<'a> Finder<'a> {
                 let whole_office = self.is_thorough && !self.is_settled;
                 Canvass { id, whole_office, tried, asking }.run(swarm).boxed()
             }
-            Attempt::Pull => pull(swarm, id, urgency).boxed(),
+            Attempt::Pull => pull(swarm, id, urgency, self.referral()).boxed(),
         };
         tracing::trace!(?id, ?attempt, ?due, "searching");
         self.steps.push((Instant::now(), attempt));
@@ -424,9 +449,15 @@ async fn get(
     Finding::Nothing
 }
 
-async fn pull(swarm: &Swarm, id: BlockId, urgency: watch::Receiver<Due>) -> Finding {
-    match swarm.0.store.pull(id, urgency).await {
-        Ok(block) => Finding::Block(block),
+async fn pull(
+    swarm: &Swarm,
+    id: BlockId,
+    urgency: watch::Receiver<Due>,
+    referral: Referral,
+) -> Finding {
+    match swarm.0.store.pull(id, urgency, referral).await {
+        Ok(Pulled::Block(block)) => Finding::Block(block),
+        Ok(Pulled::SentTo(holder)) => Finding::Referral(holder),
         Err(error) => Finding::Unobtainable(error.into()),
     }
 }

@@ -43,7 +43,7 @@ pub(crate) enum Request {
         id: BlockId,
         block_bytes: usize,
     },
-    /// Answered at once, from this machine's memory or disk alone.
+    /// Answered from this machine's memory or disk, or from a pull that is just ending.
     Get {
         id: BlockId,
         due: Due,

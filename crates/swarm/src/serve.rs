@@ -10,7 +10,7 @@ use rushes_wire::{Due, Message, Peer, Priority, Responder};
 
 use crate::Swarm;
 use crate::protocol::{Peers, Request, Response};
-use crate::rules::search::MAX_SOURCES_TRIED;
+use crate::rules::search::{MAX_SOURCES_TRIED, OVERDUE_SILENCE};
 use crate::shelf::Reader;
 
 impl Swarm {
@@ -59,6 +59,12 @@ impl Swarm {
     }
 
     async fn hand_out(self, id: BlockId, due: Due, responder: Responder<Peers>) {
+        // The store names a machine as soon as the last byte is in, before the block is verified.
+        if self.0.intents.is_pulling(id)
+            && let Some(fetch) = self.0.flights.get(id)
+        {
+            let _ = tokio::time::timeout(OVERDUE_SILENCE, fetch).await;
+        }
         let block = match self.0.flights.get(id).and_then(|fetch| fetch.arrived()) {
             Some(block) => Some(block),
             None => self.0.shelf.get(id, Reader::Peer).await,

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -152,6 +153,11 @@ impl<P: Protocol> Responder<P> {
 
     pub fn is_cancelled(&self) -> bool {
         self.control.cancelled.is_cancelled()
+    }
+
+    /// When bytes last arrived from the caller, even part of a message.
+    pub fn last_heard(&self) -> Instant {
+        self.link.gauge.last_heard()
     }
 
     /// `None` once the connection has ended.

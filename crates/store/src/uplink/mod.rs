@@ -16,6 +16,8 @@ use schedule::{ConnectionId, Grain, Schedule, Ticket};
 use tokio::sync::{Semaphore, mpsc, watch};
 pub use window::TARGET_QUEUE;
 
+use crate::crossings::Crossings;
+
 /// Blocks read from the bucket and waiting for the link, for each class. This bounds the store's
 /// memory, and hides the bucket's latency.
 const MAX_LOADED_BLOCKS: usize = 192;
@@ -25,6 +27,8 @@ const MAX_PRIMED_AT_ONCE: usize = 8;
 pub struct Uplink {
     pub down: Direction,
     pub up: Direction,
+    pub pulls: Crossings,
+    pub uploads: Crossings,
     pub room_to_prime: Semaphore,
     loading: [Gate; Due::CLASSES],
 }
@@ -48,6 +52,7 @@ pub struct Turn<'a> {
     ticket: Ticket,
     /// Holds at most one block's pieces.
     grants: mpsc::UnboundedReceiver<u64>,
+    first_grant: Option<u64>,
 }
 
 impl Uplink {
@@ -60,6 +65,8 @@ impl Uplink {
         Self {
             down: Direction { queue: down.clone(), opposite: up.clone() },
             up: Direction { queue: up, opposite: down },
+            pulls: Crossings::default(),
+            uploads: Crossings::default(),
             room_to_prime: Semaphore::new(MAX_PRIMED_AT_ONCE),
             loading: std::array::from_fn(|_| Gate::new(MAX_LOADED_BLOCKS)),
         }
@@ -97,7 +104,7 @@ impl Direction {
             ticket
         };
         self.update(|_| {});
-        Turn { direction: self, ticket, grants }
+        Turn { direction: self, ticket, grants, first_grant: None }
     }
 
     pub fn capacity_bytes_per_s(&self) -> Option<u64> {
@@ -129,8 +136,16 @@ impl Direction {
 }
 
 impl Turn<'_> {
+    /// Waits until the first bytes may move, and leaves them to [`Self::granted`]. Cancel-safe.
+    pub async fn begun(&mut self) {
+        self.first_grant = Some(self.granted().await);
+    }
+
     /// How many more bytes may move. Cancel-safe.
     pub async fn granted(&mut self) -> u64 {
+        if let Some(bytes) = self.first_grant.take() {
+            return bytes;
+        }
         self.grants.recv().await.expect("the sender lives as long as the turn")
     }
 

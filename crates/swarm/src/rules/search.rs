@@ -79,6 +79,7 @@ pub struct Search {
     /// Nothing has been waited for since a canvass found nobody.
     has_just_canvassed: bool,
     may_pull: bool,
+    was_referred: bool,
 }
 
 impl Search {
@@ -95,6 +96,7 @@ impl Search {
             canvass_count: 0,
             has_just_canvassed: false,
             may_pull: true,
+            was_referred: false,
         }
     }
 
@@ -162,6 +164,24 @@ impl Search {
                 _ => self.may_canvass = true,
             }
         }
+    }
+
+    /// The store has just sent the block to `holder`, which gets a fresh chance if it is known. The
+    /// next pull takes no such answer.
+    pub fn handle_referred(&mut self, now: Instant, holder: Option<MachineId>) {
+        self.running.remove(&Attempt::Pull);
+        (self.may_pull, self.was_referred) = (true, true);
+        let Some(holder) = holder else { return };
+        if let Some(state) = self.running.get_mut(&Attempt::Get(holder)) {
+            *state = (now, Pace::Prompt);
+        } else {
+            self.tried.retain(|source| *source != holder);
+            self.named.push_back(holder);
+        }
+    }
+
+    pub fn was_referred(&self) -> bool {
+        self.was_referred
     }
 
     /// A `Get` has waited here for its turn until `time`, which says nothing of its source.
@@ -401,6 +421,19 @@ mod tests {
             search.handle_failed(attempt);
         }
         assert_eq!(search.poll_step(now), Some(Step::GiveUp));
+    }
+
+    #[test]
+    fn a_holder_that_the_store_names_is_tried_again_before_a_second_pull() {
+        let (mut search, now) = (Search::new(vec![], vec![B], true), Instant::now());
+        expect(&mut search, now, &[Get(B)]);
+        search.handle_failed(Get(B));
+        expect(&mut search, now, &[Pull]);
+        search.handle_referred(now, Some(B));
+        expect(&mut search, now, &[Get(B)]);
+        search.handle_failed(Get(B));
+        expect(&mut search, now, &[Pull]);
+        assert!(search.was_referred());
     }
 
     #[test]

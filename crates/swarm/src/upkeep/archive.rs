@@ -86,7 +86,7 @@ impl Swarm {
     pub(super) async fn upload(
         &self,
         block: &VerifiedBlock,
-        due: Due,
+        mut urgency: watch::Receiver<Due>,
         is_likely_stored: bool,
     ) -> Result<(), StoreError> {
         let (pace, bytes) = (&self.0.upkeep.upload_pace, block.bytes().len());
@@ -94,10 +94,17 @@ impl Swarm {
             pace.admit(bytes, Due::NOW).await;
         } else if pace.is_limited() && !self.0.store.missing(&[block.id()]).await?.is_empty() {
             // A block that the store has is offered but not sent, so it costs none of the limit.
-            pace.admit(bytes, due).await;
+            loop {
+                let due = *urgency.borrow_and_update();
+                tokio::select! {
+                    () = pace.admit(bytes, due) => break,
+                    Ok(()) = urgency.changed() => {}
+                }
+            }
         }
+        let due = *urgency.borrow();
         match is_likely_stored {
-            true => self.0.store.put_again(block, due).await?,
+            true => self.0.store.put_again(block, urgency).await?,
             false => self.0.store.put(block, due).await?,
         }
         self.0.upkeep.uploaded_bytes.fetch_add(bytes as u64, Relaxed);
@@ -213,19 +220,13 @@ impl Swarm {
     async fn archive_block(
         &self,
         id: BlockId,
-        mut urgency: watch::Receiver<Due>,
+        urgency: watch::Receiver<Due>,
     ) -> Result<(), StoreError> {
         let protected = move |cache: &rushes_cache::Cache| {
             cache.standing(id).filter(|own| own.protected).and_then(|_| cache.peek(id))
         };
         let Some(block) = self.on_disk(protected).await else { return Ok(()) };
-        loop {
-            let due = *urgency.borrow_and_update();
-            tokio::select! {
-                stored = self.upload(&block, due, true) => break stored?,
-                Ok(()) = urgency.changed() => {}
-            }
-        }
+        self.upload(&block, urgency, true).await?;
         self.on_disk(move |cache| cache.release(id)).await;
         self.0.upkeep.archive.placed.lock().remove(&id);
         Ok(())
@@ -248,7 +249,7 @@ impl Swarm {
                 }
                 let sources: Vec<_> = copies.into_iter().map(|(machine, _)| machine).collect();
                 if let Some(block) = self.copy_over_lan(id, &sources, WANTED).await
-                    && let Err(error) = self.upload(&block, WANTED, false).await
+                    && let Err(error) = self.upload(&block, watch::channel(WANTED).1, false).await
                 {
                     tracing::warn!(%id, %error, "cannot give the store a block that it has lost");
                 }

@@ -119,7 +119,7 @@ impl Swarm {
                     return Ok(holders);
                 }
             }
-            self.upload(&block, Due::Save, is_seen).await?;
+            self.upload(&block, tokio::sync::watch::channel(Due::Save).1, is_seen).await?;
             Ok(Vec::new())
         };
         let ((), holders) = tokio::join!(keep, send);
