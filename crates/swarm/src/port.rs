@@ -27,12 +27,17 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 const AMPLE_BYTES_PER_S: u64 = 30_000_000;
 /// So that 1 GbE among 10 GbE keeps its share.
 const SLOW_DIVISOR: u64 = 16;
-/// A slow first sample may have gone to a slow peer, or over a full trunk, so only these count.
+/// Peers compare themselves with the best of these. One may go to a slow peer, or meet a busy processor.
+const FIRST_OPINIONS: usize = 3;
+/// The first samples may have gone over a full trunk, so only these can make a port slow.
 const SECOND_OPINIONS: usize = 3;
 const PEERS_COMPARED: usize = 7;
-/// The pause after a test doubles for as long as the verdict stays the same.
+/// The pause after a test grows for as long as the verdict stays the same.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const PAUSE_GROWTH: f64 = 2.0;
+/// A slow port that has yet to be found out delays everyone, and its peers' first figures are low.
+const UNDECIDED_PAUSE_GROWTH: f64 = 1.25;
 
 #[derive(Default)]
 pub(crate) struct Port {
@@ -66,21 +71,36 @@ impl Swarm {
             }
             sleep(pause).await;
             let rested_at = Instant::now();
-            if self.0.port.bytes_per_s() >= AMPLE_BYTES_PER_S {
+            let is_ample = self.0.port.bytes_per_s() >= AMPLE_BYTES_PER_S;
+            if is_ample {
                 self.0.port.doubted.notified().await;
             }
             let is_fresh_doubt = rested_at.elapsed() > pause;
-            pause = if is_fresh_doubt { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(2 * pause) };
+            let growth = if is_slow || is_ample { PAUSE_GROWTH } else { UNDECIDED_PAUSE_GROWTH };
+            pause = if is_fresh_doubt {
+                SHORTEST_PAUSE
+            } else {
+                LONGEST_PAUSE.min(pause.mul_f64(growth))
+            };
         }
     }
 
     /// `None` if too few peers answer to tell.
     async fn is_port_slow(&self, was_slow: bool) -> Option<bool> {
         let roster = self.0.office.roster();
-        let peers = self.peers(&roster).choose_multiple(&mut rand::rng(), PEERS_COMPARED);
-        let first =
-            *peers.iter().min_by_key(|peer| (roster.is_slow(peer.id), rand::random::<u32>()))?;
-        let mut own = self.time_sample(first).await;
+        let mut peers = self.peers(&roster).choose_multiple(&mut rand::rng(), PEERS_COMPARED);
+        peers.sort_by_cached_key(|peer| (roster.is_slow(peer.id), rand::random::<u32>()));
+        // A first figure is worth improving until no peer's verdict could depend on it.
+        let enough = match self.0.port.bytes_per_s() >= AMPLE_BYTES_PER_S {
+            true => AMPLE_BYTES_PER_S,
+            false => AMPLE_BYTES_PER_S * SLOW_DIVISOR,
+        };
+        let mut own = 0;
+        for peer in peers.iter().cycle().take(if was_slow { 1 } else { FIRST_OPINIONS }) {
+            if own < enough {
+                own = own.max(self.time_sample(*peer).await);
+            }
+        }
         if own < AMPLE_BYTES_PER_S {
             let others = join_all(peers.iter().map(|peer| self.ask_port_rate(*peer))).await;
             let limit = slow_limit(others, was_slow);
