@@ -27,10 +27,14 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 const AMPLE_BYTES_PER_S: u64 = 30_000_000;
 /// So that 1 GbE among 10 GbE keeps its share.
 const SLOW_DIVISOR: u64 = 16;
+/// A higher figure than this could change no peer's verdict.
+const DECISIVE_BYTES_PER_S: u64 = AMPLE_BYTES_PER_S * SLOW_DIVISOR;
 /// Peers compare themselves with the best of these. One may go to a slow peer, or meet a busy processor.
 const FIRST_OPINIONS: usize = 3;
 /// The first samples may have gone over a full trunk, so only these can make a port slow.
 const SECOND_OPINIONS: usize = 3;
+/// A starved machine's first tests understate its port, and would hide a slow peer.
+const EARLY_TESTS: usize = 5;
 const PEERS_COMPARED: usize = 7;
 /// The pause after a test grows for as long as the verdict stays the same.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
@@ -59,7 +63,7 @@ impl Port {
 impl Swarm {
     pub(crate) async fn follow_port(self) {
         let (mut is_slow, mut pause) = (false, SHORTEST_PAUSE);
-        loop {
+        for test_count in 1.. {
             let _ = self.0.office.watch().wait_for(|roster| roster.members().len() > 1).await;
             let verdict = self.is_port_slow(is_slow).await;
             let mbit_per_s = self.0.port.bytes_per_s() * 8 / 1_000_000;
@@ -71,7 +75,9 @@ impl Swarm {
             }
             sleep(pause).await;
             let rested_at = Instant::now();
-            let is_ample = self.0.port.bytes_per_s() >= AMPLE_BYTES_PER_S;
+            let enough =
+                if test_count < EARLY_TESTS { DECISIVE_BYTES_PER_S } else { AMPLE_BYTES_PER_S };
+            let is_ample = self.0.port.bytes_per_s() >= enough;
             if is_ample {
                 self.0.port.doubted.notified().await;
             }
@@ -90,10 +96,9 @@ impl Swarm {
         let roster = self.0.office.roster();
         let mut peers = self.peers(&roster).choose_multiple(&mut rand::rng(), PEERS_COMPARED);
         peers.sort_by_cached_key(|peer| (roster.is_slow(peer.id), rand::random::<u32>()));
-        // A first figure is worth improving until no peer's verdict could depend on it.
         let enough = match self.0.port.bytes_per_s() >= AMPLE_BYTES_PER_S {
             true => AMPLE_BYTES_PER_S,
-            false => AMPLE_BYTES_PER_S * SLOW_DIVISOR,
+            false => DECISIVE_BYTES_PER_S,
         };
         let mut own = 0;
         for peer in peers.iter().cycle().take(if was_slow { 1 } else { FIRST_OPINIONS }) {
