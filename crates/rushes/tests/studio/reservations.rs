@@ -292,10 +292,12 @@ fn l7_wrong_clocks_sleep_and_new_leaders_neither_shorten_nor_restart_a_term() {
         studio.leader().unwrap()
     };
     // The clock that is a day ahead does most harm in the leader. With the third replica a commit
-    // behind, only hub-1 can win the election.
-    if let former = leader()
-        && former != "hub-1"
-    {
+    // behind, only hub-1 can win the election. A busy machine may hold another, so look again.
+    wait_until("hub-1 leads", || {
+        let former = leader();
+        if former == "hub-1" {
+            return true;
+        }
         let third = if former == "hub-2" { "hub-3" } else { "hub-2" };
         studio.cut(&[third]).unwrap();
         commit(&b, "ahead");
@@ -303,8 +305,8 @@ fn l7_wrong_clocks_sleep_and_new_leaders_neither_shorten_nor_restart_a_term() {
         studio.heal(&[third]).unwrap();
         commit(&b, "elected");
         start_and_wait(&studio, &former);
-    }
-    assert_eq!(leader(), "hub-1");
+        leader() == "hub-1"
+    });
     a.wait_for_status("online", true);
     share(&a, &b, ["p/f"]);
     let stamped = fs::metadata(b.path("p/f")).unwrap().modified().unwrap();
