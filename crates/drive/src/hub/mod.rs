@@ -55,9 +55,7 @@ impl Drive {
             }
         }
         for (spot, folder) in folders {
-            if self.mirror.at(&spot) != Some(folder) && self.queue.last_at(&spot).is_none() {
-                self.note_folder_left(&spot, folder, None);
-            }
+            self.note_if_displaced(&spot, folder);
         }
         for folder in departed {
             if self.mirror.is_deserted(folder) && self.queue.index.under.last(&folder).is_none() {
@@ -67,6 +65,12 @@ impl Drive {
         }
         if has_lost_folder {
             self.ask_for_cut_off_folders();
+        }
+    }
+
+    fn note_if_displaced(&mut self, spot: &Spot, folder: FileId) {
+        if self.mirror.at(spot) != Some(folder) && self.queue.last_at(spot).is_none() {
+            self.note_folder_left(spot, folder, None);
         }
     }
 

@@ -137,6 +137,10 @@ impl Drive {
             let emptied = emptied_spots(&op, &updates);
             drive.apply_updates(now, at.index, updates);
             emptied.into_iter().for_each(|spot| drive.mirror.empty(spot, at.index));
+            // Programs here have known the folder at that path, even if the hub never had it there.
+            if let Some(place) = op.placement().flatten() {
+                drive.note_if_displaced(&place.spot(), op.file);
+            }
             if let Verdict::Refused(refusal) = verdict {
                 return drive.refused(now, *op, &refusal);
             }

@@ -111,3 +111,25 @@ fn a_save_at_a_temporary_name_goes_without_a_trace_only_if_its_own_program_remov
         }
     }
 }
+
+#[test]
+fn c15_c22_bases_stay_at_the_path_that_a_folder_was_refused() {
+    for has_read in [true, false] {
+        let (hub, mut a, mut b) = pair();
+        let editor = process();
+        a.mkdir("p/d").unwrap();
+        match has_read {
+            true => a.write(&editor, "p/d/f", "v1"),
+            false => assert!(a.look(&editor, "p/d/f").is_err()),
+        }
+        sync(&mut a, &mut b);
+        a.disconnect();
+        b.mkdir("p/e").unwrap();
+        b.write(&process(), "p/e/f", "bob");
+        a.rename(&editor, "p/d", "p/e").unwrap();
+        a.connect();
+        a.sync();
+        a.write(&editor, "p/e/f", "ann");
+        assert_eq!(hub.history("p/e/f"), ["bob", "side:ann"]);
+    }
+}

@@ -5,6 +5,7 @@ pub mod support;
 
 mod access;
 mod backup;
+mod bystanders;
 mod commands;
 mod conflict_races;
 mod conflicts;

@@ -1,0 +1,76 @@
+//! What another program does here, or a rename that the hub refuses, costs nobody a save.
+
+use libc::{O_CREAT, O_TRUNC, O_WRONLY};
+
+use crate::support::*;
+
+const REPLACE: i32 = O_WRONLY | O_CREAT | O_TRUNC;
+
+/// Bob takes the name `p/old` while Ann is offline, and she then gives it to `p/d`.
+fn lose_a_folders_rename(studio: &Studio, a: &Workstation, b: &Workstation) {
+    share(a, b, ["p/d/f"]);
+    assert_eq!(a.text("p/d/f"), "v1");
+    studio.go_offline(a);
+    b.write("p/old/f", "bob");
+    b.sync();
+    a.shell("mv p/d p/old");
+}
+
+#[test]
+fn r2_an_outdated_program_gains_no_base_from_one_that_joins_its_draft() {
+    let (studio, a, b) = Studio::pair();
+    let (path, mut outdated, mut current) = (a.path("p/f"), studio.program(), studio.program());
+    share(&a, &b, ["p/f"]);
+    outdated.read(&path).unwrap();
+    b.write("p/f", "bob");
+    sync(&b, &a);
+    current.read(&path).unwrap();
+    a.shell("mv p/f p/f~");
+    a.sync();
+
+    let first = outdated.open(&path, REPLACE).unwrap();
+    let second = current.open(&path, REPLACE).unwrap();
+    current.write(second, "new").unwrap();
+    current.close(second).unwrap();
+    outdated.write(first, "outdated").unwrap();
+    outdated.close(first).unwrap();
+    converge(&a, &b);
+    assert_conflict(&[&a, &b], "p/f", "bob", &["outdated"]);
+}
+
+#[test]
+fn a_save_that_only_looks_temporary_reaches_history_if_another_program_deletes_it() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    a.write("p/mix.temp.wav", "mix");
+    a.shell("rm p/mix.temp.wav");
+    a.sync();
+    assert_eq!(story(&a, "p/mix.temp.wav"), ["mix", "deleted"]);
+}
+
+#[test]
+fn s4_half_a_new_file_does_not_replace_content_whose_removal_came_to_nothing() {
+    let (studio, a, b) = Studio::pair();
+    lose_a_folders_rename(&studio, &a, &b);
+    a.shell("mkdir p/d");
+    let mut program = studio.program();
+    let file = program.open(a.path("p/d/f"), REPLACE).unwrap();
+    program.write(file, "half").unwrap();
+    program.kill().unwrap();
+    studio.go_online(&a);
+    wait_until("the hub has the half", || b.history("p/d/f").len() == 2);
+    converge(&a, &b);
+    assert_eq!([a.text("p/d/f"), b.text("p/d/f")], ["v1"; 2]);
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn c15_c22_a_save_at_the_path_that_a_folder_was_refused_conflicts_there() {
+    let (studio, a, b) = Studio::pair();
+    lose_a_folders_rename(&studio, &a, &b);
+    studio.go_online(&a);
+    converge(&a, &b);
+    a.write("p/old/f", "ann");
+    converge(&a, &b);
+    assert_conflict(&[&a, &b], "p/old/f", "bob", &["ann"]);
+}
