@@ -214,6 +214,7 @@ impl Caller<'_> {
         let is_move =
             self.content(at).is_none() && (base.is_none() || self.has(Bug::RefillIsAMove));
         let (op, arrived) = if is_move {
+            self.world.observer.moved.insert(source.seen.id);
             (Op::Move { source, to: at, kind }, source.seen)
         } else {
             let new = self.new_version(kind, base, Some(source.seen.bytes));
@@ -283,6 +284,7 @@ impl Caller<'_> {
             let Some(seen) = self.content(at) else {
                 // A miss goes along with its folder, unless it was the folder that was missing.
                 let was_within = !self.bases().missed_labels[usize::from(from)];
+                self.bases().carry_miss(new, at);
                 let ties = &mut self.witness().ties;
                 ties[new] = ties[new].or(ties[old].filter(|it| *it == Tie::Missed && was_within));
                 continue;
@@ -290,7 +292,13 @@ impl Caller<'_> {
             if let Some((base, former)) = self.workstation().bases.in_former_folder(new, at) {
                 self.queue(Op::Succeed { at, former, base: base.id() }, None);
             }
+            let ties = &self.witness().ties;
+            let has_only_missed = ties[old].or(ties[new]) == Some(Tie::Missed);
             self.carry_base(old, Leaving { from: at, seen }, (new, at), seen);
+            // Moving the folder takes no file from its name, so it does not bind a miss.
+            if has_only_missed {
+                self.witness().ties[new] = Some(Tie::Missed);
+            }
         }
         self.queue(Op::MoveFolder { folder, from, to }, None)
     }

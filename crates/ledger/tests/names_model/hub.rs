@@ -189,6 +189,9 @@ impl Hub {
 
     fn put_and_clear(&mut self, turn: Turn, put: Put) -> Option<Spot> {
         let at = self.site(put.at);
+        let record = &self.spots[at];
+        let is_refill =
+            record.content().is_none() && put.base.is_some() && record.is_last(put.base);
         if !turn.has(Bug::NewFolderStartsAfresh) {
             self.inherit(
                 turn,
@@ -201,6 +204,11 @@ impl Hub {
             true => self.put(turn, at, put.base, put.new),
             false => self.put_placeholder(turn, at, put.new),
         };
+        // What it missed is in a replaced folder, and showing that would take this name back.
+        let Record { last, sides, .. } = &mut self.spots[at];
+        if let Some(own) = sides.iter_mut().find(|it| is_refill && it.version == Some(put.new)) {
+            *own = Side { author: NOBODY, version: last.replace(put.new) };
+        }
         let has_it = |spot: &Spot| {
             let Record { last, sides, .. } = &self.spots[*spot];
             let mut all = sides.iter().map(|side| side.version).chain([*last]);

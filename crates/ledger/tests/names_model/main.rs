@@ -49,19 +49,19 @@ hold! {
 
 #[test]
 fn long_walks() {
-    search::walk(EVERYTHING.sized(3, 2, 10), 500).unwrap();
+    search::walk(EVERYTHING.sized(3, 2, 10), 0..500).unwrap();
 }
 
 #[test]
 #[ignore = "minutes"]
 fn large_walks() {
-    search::walk(EVERYTHING.sized(3, 2, 12), 300_000).unwrap();
+    search::walk_side_by_side(EVERYTHING.sized(3, 2, 12), 300_000).unwrap();
 }
 
 #[test]
 #[ignore = "minutes"]
 fn large_walks_alone() {
-    search::walk(ALONE.sized(1, 2, 12), 100_000).unwrap();
+    search::walk_side_by_side(ALONE.sized(1, 2, 12), 100_000).unwrap();
 }
 
 #[test]

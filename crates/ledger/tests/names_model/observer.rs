@@ -83,6 +83,7 @@ pub struct Observer {
     taken: [BySpot<IdSet>; MAX_WORKSTATIONS],
     /// Versions that became a side, or whose move was refused. Their authors are told.
     lost: IdSet,
+    pub moved: IdSet,
     /// Versions that a person has moved to, or chosen at, each spot.
     pub placed: BySpot<IdSet>,
     /// The newest bytes committed at, or from, each spot.
@@ -118,6 +119,11 @@ impl Observer {
             (Op::Move { .. }, None) => self.lost.insert(version.id),
             _ => {
                 self.arrived.insert(version.bytes);
+                // A move whose old name was refilled arrives as a copy.
+                if matches!(op, Op::Put(Put { base: None, .. })) && self.moved.contains(version.id)
+                {
+                    self.placed[at].insert(version.id);
+                }
                 if landed.is_some() {
                     self.newest[at] = Some(version.bytes);
                 }

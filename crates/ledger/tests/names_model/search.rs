@@ -74,10 +74,20 @@ pub fn exhaust(scenario: Scenario) -> Result<usize, CounterExample> {
     })
 }
 
+/// Shares the walks among all cores.
+pub fn walk_side_by_side(scenario: Scenario, walks: u64) -> Result<(), CounterExample> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| {
+        let share = |first| scope.spawn(move || walk(scenario, (first..walks).step_by(cores)));
+        let shares = Vec::from_iter((0..cores as u64).map(share));
+        shares.into_iter().try_for_each(|share| share.join().expect("a walk does not panic"))
+    })
+}
+
 /// Also judges each step that a walk could have taken and did not.
-pub fn walk(scenario: Scenario, walks: u64) -> Result<(), CounterExample> {
+pub fn walk(scenario: Scenario, seeds: impl Iterator<Item = u64>) -> Result<(), CounterExample> {
     let mut search = Search::new(&scenario);
-    for seed in 0..walks {
+    for seed in seeds {
         let (mut random, mut world) = (StdRng::seed_from_u64(seed), World::first(&scenario));
         search.trail.clear();
         while let mut choices = search.successors(&world)?

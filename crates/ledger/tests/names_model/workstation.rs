@@ -78,6 +78,13 @@ impl Bases {
         }
     }
 
+    /// The spot's folder has moved to `path`. If that is refused, another folder has the path.
+    pub fn carry_miss(&mut self, path: Path, spot: Spot) {
+        if self.by_spot[spot] == Some(Base::Missed) {
+            self.folders[path].get_or_insert(spot.folder);
+        }
+    }
+
     /// A miss asks only for an empty spot, which a removal would hand it.
     pub fn note_removal(&mut self, path: Path, spot: Spot, seen: Version, bug: Option<Bug>) {
         self.removed[spot] = Some(seen);
