@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, Receipt, VerifiedBlock};
 use rushes_wire::{Due, Identity, Message, Priority};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connections::Connections;
@@ -42,7 +44,7 @@ pub enum Walked {
     Missing(Vec<BlockId>),
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Pulled {
     Block(VerifiedBlock),
     /// This machine of the same office has just been sent it.
@@ -138,14 +140,19 @@ impl StoreClient {
         self.stores.board.damaged.subscribe()
     }
 
-    /// Fetches a block, by whatever time `urgency` has come to.
+    /// Fetches a block, by whatever time `urgency` has come to. Once `abandoned`, it fails unless the
+    /// store has sent the whole block.
     pub async fn pull(
         &self,
         id: BlockId,
         urgency: watch::Receiver<Due>,
         referral: Referral,
+        abandoned: &CancellationToken,
     ) -> Result<Pulled, StoreError> {
-        self.exchange(|connections| pull(connections, id, urgency.clone(), referral.clone())).await
+        self.exchange(|connections| {
+            pull(connections, id, urgency.clone(), referral.clone(), abandoned)
+        })
+        .await
     }
 
     /// Returns once the store holds a sound, synced copy. A large block that it already has is not
@@ -309,10 +316,15 @@ async fn pull(
     id: BlockId,
     mut urgency: watch::Receiver<Due>,
     referral: Referral,
+    abandoned: &CancellationToken,
 ) -> Result<Pulled, Failure> {
     let due = *urgency.borrow();
     let mut warmed = connections.is_warm.subscribe();
-    let (connection, load) = connections.for_pull(due).await?;
+    let Some(lane) = abandoned.run_until_cancelled(connections.for_pull(due)).await else {
+        return Err(Failure::Final(StoreError::NotFound));
+    };
+    let (connection, load) = lane?;
+    let mut abandoning = std::pin::pin!(abandoned.cancelled().fuse());
     let (transfer, due) = (rand::random(), *urgency.borrow_and_update());
     let tell = |request| connection.notify(request, Bytes::new(), Priority::Waiting);
     let mut call = connection.call(
@@ -324,6 +336,10 @@ async fn pull(
     let bytes = loop {
         let Message { head, payload } = tokio::select! {
             reply = call.next() => reply?,
+            () = &mut abandoning => {
+                tell(Request::Abandon { transfer })?;
+                continue;
+            }
             Ok(()) = warmed.changed(), if received.is_empty() => {
                 if connections.is_crowded(&load) && !urgency.borrow().is_pressing() {
                     return Err(Failure::Moved);

@@ -42,6 +42,10 @@ pub enum Request {
         transfer: TransferId,
         due: Due,
     },
+    /// Ends a pull, unless all of its bytes are on their way.
+    Abandon {
+        transfer: TransferId,
+    },
     /// Answered by `Stored` once a sound copy exists, or by `Send` when the uplink has room and no
     /// other machine of the office is sending the block.
     Offer {

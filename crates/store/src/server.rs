@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -12,6 +13,7 @@ use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, Verif
 use rushes_wire::{Due, Message, Peer, Place, Priority, Responder, RoundTrip, Server};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::Arrival;
@@ -73,11 +75,20 @@ struct Service {
 struct Reports {
     urgency: watch::Sender<Due>,
     delivered_bytes: watch::Sender<u64>,
+    fate: Arc<Fate>,
 }
 
 struct Progress {
     urgency: watch::Receiver<Due>,
     delivered_bytes: watch::Receiver<u64>,
+    fate: Arc<Fate>,
+}
+
+#[derive(Default)]
+struct Fate {
+    abandoned: CancellationToken,
+    /// Every byte has been given its turn, so abandoning it would save nothing.
+    is_sent: AtomicBool,
 }
 
 /// One `Pull` or `Offer` in progress.
@@ -122,12 +133,13 @@ impl Service {
     fn track(&self, from: MachineId, request: &Message<Request>) -> Option<(TransferId, Progress)> {
         let mut transfers = self.transfers.lock();
         let mut start = |transfer, due| {
+            let (urgency, fate) = (watch::Sender::new(due), Arc::<Fate>::default());
             let reports =
-                Reports { urgency: watch::Sender::new(due), delivered_bytes: Default::default() };
+                Reports { urgency, delivered_bytes: Default::default(), fate: fate.clone() };
             let (urgency, delivered_bytes) =
                 (reports.urgency.subscribe(), reports.delivered_bytes.subscribe());
             transfers.insert((from, transfer), reports);
-            Some((transfer, Progress { urgency, delivered_bytes }))
+            Some((transfer, Progress { urgency, delivered_bytes, fate }))
         };
         let (transfer, bytes) = match request.head {
             Request::Pull { transfer, due, .. } | Request::Offer { transfer, due, .. } => {
@@ -136,6 +148,13 @@ impl Service {
             Request::Prime { transfer } => return start(transfer, Due::Warming),
             Request::Hasten { transfer, due } => {
                 transfers.get(&(from, transfer))?.urgency.send_modify(|old| *old = due.min(*old));
+                return None;
+            }
+            Request::Abandon { transfer } => {
+                let fate = &transfers.get(&(from, transfer))?.fate;
+                if !fate.is_sent.load(Relaxed) {
+                    fate.abandoned.cancel();
+                }
                 return None;
             }
             Request::Received { transfer, bytes } => (transfer, bytes),
@@ -159,9 +178,13 @@ impl Service {
             Transfer { progress, responder, uplink: self.uplink(peer, responder) }
         };
         let response = match head {
-            Request::Received { .. } | Request::Hasten { .. } => None,
+            Request::Received { .. } | Request::Hasten { .. } | Request::Abandon { .. } => None,
             Request::Pull { id, referral, .. } => {
-                let pulling = self.pull(peer, id, referral, transfer());
+                let transfer = transfer();
+                let abandoned = transfer.progress.fate.abandoned.clone();
+                let pulling =
+                    abandoned.run_until_cancelled(self.pull(peer, id, referral, transfer));
+                let pulling = async { pulling.await.unwrap_or(Ok(Some(Response::NotFound))) };
                 unless_cancelled(responder, Box::pin(pulling)).await?
             }
             Request::Prime { .. } => unless_cancelled(responder, prime(transfer())).await?,
@@ -383,7 +406,11 @@ impl Transfer<'_> {
     /// Sends the bytes in pieces, as the office's uplink has room for them.
     async fn send(&mut self, turn: Turn<'_>, mut unsent: Bytes) -> Result<()> {
         let block_bytes = unsent.len() as u64;
-        let piece = |bytes: u64| (Response::Piece { block_bytes }, unsent.split_to(bytes as usize));
+        let fate = self.progress.fate.clone();
+        let piece = |bytes: u64| {
+            fate.is_sent.store(bytes as usize == unsent.len(), Relaxed);
+            (Response::Piece { block_bytes }, unsent.split_to(bytes as usize))
+        };
         self.run(turn, block_bytes, MAX_RECEIVER_SILENCE, piece).await
     }
 

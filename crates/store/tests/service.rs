@@ -41,7 +41,11 @@ impl Rig {
     }
 
     async fn pull(&self, id: BlockId) -> Result<VerifiedBlock, StoreError> {
-        match self.client.pull(id, watch::channel(Due::NOW).1, Referral::Refused).await? {
+        match self
+            .client
+            .pull(id, watch::channel(Due::NOW).1, Referral::Refused, &Default::default())
+            .await?
+        {
             Pulled::Block(block) => Ok(block),
             Pulled::SentTo(holder) => panic!("it was referred to {holder}"),
         }
@@ -107,7 +111,10 @@ async fn a_second_pull_from_one_office_is_told_who_has_the_block_unless_it_objec
     let [(first, a), (second, b), (_, elsewhere)] =
         ["soho", "soho", "leith"].map(|it| rig.machine_in(it));
     let pull = async |client: &StoreClient, referral| {
-        client.pull(blocks[0].id(), watch::channel(Due::NOW).1, referral).await.unwrap()
+        client
+            .pull(blocks[0].id(), watch::channel(Due::NOW).1, referral, &Default::default())
+            .await
+            .unwrap()
     };
     let (block, welcome) =
         (Pulled::Block(blocks[0].clone()), || Referral::Welcome { doubted: vec![] });

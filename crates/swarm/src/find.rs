@@ -340,15 +340,12 @@ impl<'a> Finder<'a> {
 
     fn arrived(&self, attempt: Attempt, block: VerifiedBlock) -> VerifiedBlock {
         let (id, block_bytes, swarm) = (self.id, block.bytes().len(), &self.swarm.0);
-        swarm.shelf.keep(&block, swarm.upkeep.class_of_read(id));
+        if attempt != Attempt::Pull {
+            swarm.shelf.keep(&block, swarm.upkeep.class_of_read(id));
+            swarm.traffic.received.add(block_bytes);
+        }
         for keeper in &self.keepers_asked {
             swarm.links.hint(*keeper, Request::Got { id, block_bytes });
-        }
-        let total =
-            if attempt == Attempt::Pull { &swarm.traffic.pulled } else { &swarm.traffic.received };
-        total.add(block_bytes);
-        if attempt == Attempt::Pull {
-            swarm.traffic.note_pulled(id);
         }
         self.log_if_slow();
         block
@@ -455,7 +452,7 @@ async fn pull(
     urgency: watch::Receiver<Due>,
     referral: Referral,
 ) -> Finding {
-    match swarm.0.store.pull(id, urgency, referral).await {
+    match swarm.pull(id, urgency, referral).await {
         Ok(Pulled::Block(block)) => Finding::Block(block),
         Ok(Pulled::SentTo(holder)) => Finding::Referral(holder),
         Err(error) => Finding::Unobtainable(error.into()),

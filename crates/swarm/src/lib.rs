@@ -13,6 +13,7 @@ mod links;
 mod port;
 mod presence;
 mod protocol;
+mod pulls;
 mod recent;
 pub mod rules;
 mod serve;
@@ -59,6 +60,7 @@ struct Shared {
     links: links::Links,
     shelf: Arc<shelf::Shelf>,
     flights: Arc<fetch::Flights>,
+    abandoned_pulls: pulls::AbandonedPulls,
     transfers: transfers::Transfers,
     port: port::Port,
     intents: canvass::Intents,
@@ -83,6 +85,7 @@ impl Swarm {
             store,
             shelf: shelf::Shelf::new(cache),
             flights: Arc::default(),
+            abandoned_pulls: pulls::AbandonedPulls::default(),
             transfers: transfers::Transfers::default(),
             port: port::Port::default(),
             intents: canvass::Intents::default(),
