@@ -113,6 +113,16 @@ impl Swarm {
         }
     }
 
+    /// Gossip's first answer may name only its sender. Returns whether a machine that has just
+    /// arrived comes to know more than `member_count`, and should look again before it gives up.
+    pub(crate) async fn meets_more_than(&self, member_count: usize) -> bool {
+        let arrived_at = *self.0.absence.arrived_at.borrow();
+        let deadline = (arrived_at + LONGEST_MEETING_TIME).min(Instant::now() + MEETING_TIME);
+        let mut rosters = self.0.office.watch();
+        let met = rosters.wait_for(|roster| roster.members().len() > member_count);
+        member_count > 1 && matches!(timeout_at(deadline.into(), met).await, Ok(Ok(_)))
+    }
+
     pub(crate) async fn follow_stalls(self) {
         loop {
             sleep(HEARTBEAT).await;

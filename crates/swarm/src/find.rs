@@ -86,9 +86,11 @@ pub(crate) async fn find(
             swarm.meet_office().await;
             is_thorough |= !swarm.0.store.is_reachable()
                 || swarm.0.tenure.may_canvass_all(&swarm.0.office.roster());
+            let member_count = swarm.0.office.roster().members().len();
             match Finder::new(swarm, id, urgency.clone(), is_thorough).run().await {
                 // The store cannot stand in for a copy that was not looked for.
                 Some(Err(_)) if !is_thorough => is_thorough = true,
+                Some(Err(Cause::Offline)) if swarm.meets_more_than(member_count).await => {}
                 Some(found) => return found,
                 None => {}
             }
