@@ -1,6 +1,6 @@
 //! The hub: the shipped rules over a log, with a replica that lags behind it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,9 +40,7 @@ pub struct Hub {
     pub order: Order,
     names: Names,
     notices: Notices,
-    /// Operations that it has decided, and those of frames that it is holding, with their senders.
     decided: BTreeSet<OpId>,
-    held: BTreeMap<OpId, MachineId>,
     scopes: Scopes,
 }
 
@@ -195,8 +193,14 @@ impl Hub {
     }
 }
 
-/// Applies one workstation's batch, and shows the result to the checkers.
-pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Position, Vec<Outcome>) {
+/// Applies one workstation's batch, and shows the result to the checkers. `knows_of_hold` says that
+/// it had been told that a frame was held when it sent this, and a marker does not wait for that.
+pub fn submit(
+    world: &World,
+    machine: MachineId,
+    sent: &[Submission],
+    knows_of_hold: bool,
+) -> (Position, Vec<Outcome>) {
     let mut hub = world.hub.borrow_mut();
     let mut submissions = sent.to_vec();
     submissions.iter_mut().for_each(|it| hub.plant(world.bug, &mut it.operation));
@@ -224,14 +228,10 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
         });
         let (index, what) = (entry.applied.position.index, describe(world, operation));
         trace!(world, "hub {index} from {}: {what} => {verdict:?}", machine.0);
-        let Ok(verdict) = verdict else {
-            hub.held.extend(is_of_frame(&operation.change).then_some((operation.id, machine)));
-            continue;
-        };
+        let Ok(verdict) = verdict else { continue };
         let step = hub.step(&world.store.borrow(), machine, submission, verdict);
-        hub.held.remove(&operation.id);
         if hub.decided.insert(operation.id) {
-            judge(world, &mut hub, &step);
+            judge(world, &mut hub, &step, knows_of_hold);
             steps.push(step);
         }
     }
@@ -241,19 +241,7 @@ pub fn submit(world: &World, machine: MachineId, sent: &[Submission]) -> (Positi
     (entry.applied.position, outcomes.clone())
 }
 
-/// Only such a change, if held, can keep a frame from the marker that follows it.
-fn is_of_frame(change: &Change) -> bool {
-    let at = match change {
-        Change::Put(put) => &put.at,
-        Change::Clear(from)
-        | Change::Move { from, .. }
-        | Change::SetAttributes { of: from, .. } => &from.at,
-        _ => return false,
-    };
-    at.name.to_string().contains(".exr")
-}
-
-fn judge(world: &World, hub: &mut Hub, step: &Step) {
+fn judge(world: &World, hub: &mut Hub, step: &Step, knows_of_hold: bool) {
     let mut record = world.record.borrow_mut();
     record.decided.insert(step.op);
     whole_reads::note_superseded(&mut record, step);
@@ -261,7 +249,7 @@ fn judge(world: &World, hub: &mut Hub, step: &Step) {
     world.check(Promise::OneOrder, one_order::check_step(&record, step));
     world.check(Promise::OneOrder, hub.notices.check_step(&record, step));
     world.check(Promise::WholeReads, whole_reads::check_step(&record, step));
-    if !hub.held.values().any(|&sender| sender == step.machine) {
+    if !knows_of_hold {
         world.check(Promise::WholeReads, whole_reads::check_marker(&record, step, &hub.decided));
     }
     world.check(Promise::ExclusiveReservations, hub.scopes.check_lateness(&record, step));

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use rushes_drive::Source;
 use rushes_format::Receipt;
-use rushes_ledger::{Answer, Cursor, FileId, News, Position, Query, Submission};
+use rushes_ledger::{
+    Answer, Change, Cursor, FileId, Hold, News, OpId, Outcome, Position, Query, Submission,
+};
 
 use super::workstation::Run;
 use super::{World, hub};
@@ -28,6 +30,8 @@ pub struct Link {
     /// How often each folder has left the view, which ends its listing too.
     unwatches: RefCell<BTreeMap<FileId, u64>>,
     is_sending: Cell<bool>,
+    /// Changes of frames that it has been told are held, and has not sent again.
+    held_frames: RefCell<BTreeSet<OpId>>,
 }
 
 impl Link {
@@ -40,6 +44,34 @@ impl Link {
     fn listing_of(&self, folder: FileId) -> (u64, Option<u64>) {
         (self.session.get(), self.unwatches.borrow().get(&folder).copied())
     }
+
+    fn note_holds(&self, batch: &[Submission], outcomes: &[Outcome]) {
+        for (Submission { operation, .. }, outcome) in batch.iter().zip(outcomes) {
+            let is_held = matches!(outcome, Outcome::Held(it) if !matches!(it, Hold::Behind(_)));
+            if is_held && is_of_frame(&operation.change) {
+                self.held_frames.borrow_mut().insert(operation.id);
+            }
+        }
+    }
+
+    /// Returns whether some frame is still held, as far as the machine knows.
+    fn note_sent(&self, batch: &[Submission]) -> bool {
+        let mut held = self.held_frames.borrow_mut();
+        held.retain(|id| batch.iter().all(|it| it.operation.id != *id));
+        !held.is_empty()
+    }
+}
+
+/// Only such a change, if held, can keep a frame from the marker that follows it.
+fn is_of_frame(change: &Change) -> bool {
+    let at = match change {
+        Change::Put(put) => &put.at,
+        Change::Clear(from)
+        | Change::Move { from, .. }
+        | Change::SetAttributes { of: from, .. } => &from.at,
+        _ => return false,
+    };
+    at.name.to_string().contains(".exr")
 }
 
 async fn travel(world: &World) {
@@ -223,15 +255,16 @@ impl Run {
                 let batch = run.with_drive(|drive, now| drive.poll_batch(now));
                 if !batch.is_empty() {
                     let era = run.link.era.get();
+                    let knows_of_hold = run.link.note_sent(&batch);
                     run.all_synced().await;
-                    run.send(batch, era).await;
+                    run.send(batch, era, knows_of_hold).await;
                 }
             });
         }
     }
 
     /// Only the hub of `era` takes it, as any other does not know the position that it carries.
-    async fn send(self: Rc<Self>, batch: Vec<Submission>, era: Option<u64>) {
+    async fn send(self: Rc<Self>, batch: Vec<Submission>, era: Option<u64>, knows_of_hold: bool) {
         let world = &self.world;
         let ids: Vec<_> = batch.iter().map(|it| it.operation.id).collect();
         let reply = Rc::new(RefCell::new(None));
@@ -247,7 +280,7 @@ impl Run {
                 travel(world).await;
                 let is_up = !world.hub.borrow().is_down && era == Some(world.hub.borrow().era);
                 if is_up {
-                    let answer = hub::submit(world, machine.id, &batch);
+                    let answer = hub::submit(world, machine.id, &batch, knows_of_hold);
                     reply.borrow_mut().get_or_insert(answer);
                 }
             });
@@ -257,6 +290,7 @@ impl Run {
         travel(world).await;
         let reply = reply.take().filter(|_| self.delivers() && self.link.era.get() == era);
         trace!(world, "{} gets a reply to {ids:?}: {}", self.machine.id.0, reply.is_some());
+        reply.iter().for_each(|(_, outcomes)| self.link.note_holds(&batch, outcomes));
         self.with_drive(|drive, now| match reply {
             Some((position, outcomes)) => {
                 drive.handle_outcomes(now, position, ids.into_iter().zip(outcomes))
