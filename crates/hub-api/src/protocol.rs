@@ -179,6 +179,8 @@ pub enum FeedOrder {
     Unwatch(FileId),
     /// Watch the folder, and send its listing at its place in the feed.
     List(FileId),
+    /// As `List`, after an [`FeedMessage::Offer`] of the small folders below it.
+    Explore(FileId),
     /// Send a `Changes` at or after this position, even an empty one.
     Reach(Position),
 }
@@ -190,19 +192,20 @@ pub enum FeedMessage {
         position: Position,
     },
     /// The pages of one listing come together, and all hold at the position last sent.
-    Page {
-        folder: FileId,
-        entries: Vec<Entry>,
-        is_last: bool,
-    },
-    NotListed {
-        folder: FileId,
-        refusal: Refusal,
-    },
+    Pages(Vec<ListingPage>),
+    /// Whole listings at the position last sent, of folders that were not watched and now are.
+    Offer(Vec<(FileId, Vec<Entry>)>),
     Reset {
         position: Position,
         history_lost: bool,
     },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListingPage {
+    pub folder: FileId,
+    pub entries: Result<Vec<Entry>, Refusal>,
+    pub is_last: bool,
 }
 
 /// What one log position changed, as far as one follower may and wants to know.

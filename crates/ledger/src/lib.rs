@@ -20,6 +20,6 @@ pub use apply::released::{is_upgraded, replay, upgrade};
 pub use apply::{apply, next_deadline, read_ahead};
 pub use keys::is_same_label;
 pub use model::*;
-pub use query::query;
+pub use query::{outline, query};
 pub use rows::{knows, position};
 pub use tables::{MemoryTables, Tables, TablesMut, Visitor};

@@ -2,8 +2,12 @@
 //!
 //! A listing arrives at its own place among the changes, so a reader that applies items as they
 //! come never misses a change and never applies one twice.
+//!
+//! A path costs a round trip for each folder that was never listed. So with a listing the hub *offers*
+//! those of the small folders below, and watches them. Until the feed brings any news an offer is
+//! what the hub would answer, and it is used in place of asking. Nobody else sees one that is not used.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,11 +22,15 @@ use tokio_util::task::AbortOnDropHandle;
 use super::HubClient;
 use super::link::HubConnection;
 use crate::protocol::{
-    FeedId, FeedMessage, FeedOrder, HubProtocol, MAX_WATCHED_FOLDERS, Request, Response, unpack,
+    FeedId, FeedMessage, FeedOrder, HubProtocol, ListingPage, MAX_WATCHED_FOLDERS, Request,
+    Response, unpack,
 };
 use crate::{HubError, Step};
 
 const MAX_UNREAD_ITEMS: usize = 16;
+/// More listings than this on their way are not for programs that are following paths.
+const MAX_EXPLORED_AT_ONCE: usize = 4;
+const MAX_OFFERED_FOLDERS: usize = 256;
 const RESUBSCRIBE_DELAY: Duration = Duration::from_millis(100);
 
 /// Positions never go back, except at a `Reset` that says that history was lost.
@@ -57,9 +65,11 @@ pub struct Watcher(Arc<Mutex<Wishes>>);
 struct Wishes {
     watched: HashSet<FileId>,
     unlisted: HashSet<FileId>,
+    /// Listings at the feed's position. The hub watches these too, until the subscription ends.
+    offered: HashMap<FileId, Vec<Entry>>,
     unreached: Option<Position>,
     subscription: Option<(HubConnection, FeedId)>,
-    /// Wakes the task while there is no subscription, so that it can fail a listing at once.
+    /// Wakes the task, to answer from an offer or, while there is no subscription, to fail at once.
     listing_wanted: Arc<tokio::sync::Notify>,
 }
 
@@ -92,7 +102,9 @@ impl Watcher {
         let mut wishes = self.0.lock();
         wishes.watched.insert(folder);
         if wishes.unlisted.insert(folder) {
-            wishes.send(FeedOrder::List(folder));
+            if !wishes.offered.contains_key(&folder) {
+                wishes.ask_for(folder);
+            }
             wishes.listing_wanted.notify_one();
         }
     }
@@ -109,6 +121,7 @@ impl Watcher {
     pub fn unwatch(&self, folder: FileId) {
         let mut wishes = self.0.lock();
         if !wishes.unlisted.contains(&folder) && wishes.watched.remove(&folder) {
+            wishes.offered.remove(&folder);
             wishes.send(FeedOrder::Unwatch(folder));
         }
     }
@@ -129,6 +142,40 @@ impl Watcher {
 }
 
 impl Wishes {
+    fn ask_for(&self, folder: FileId) {
+        // Every workstation lists the root, whether or not anyone is using it.
+        let explores = folder != FileId::ROOT && self.unlisted.len() <= MAX_EXPLORED_AT_ONCE;
+        self.send(if explores { FeedOrder::Explore(folder) } else { FeedOrder::List(folder) });
+    }
+
+    fn keep_offers(&mut self, listings: Vec<(FileId, Vec<Entry>)>) {
+        if self.offered.len() + listings.len() > MAX_OFFERED_FOLDERS {
+            self.drop_offers();
+        }
+        // The order for a folder that is wanted already has crossed with its offer.
+        let new = listings.into_iter().filter(|(folder, _)| !self.watched.contains(folder));
+        self.offered.extend(new);
+    }
+
+    fn drop_offers(&mut self) {
+        for folder in std::mem::take(&mut self.offered).into_keys() {
+            if self.unlisted.contains(&folder) {
+                self.ask_for(folder);
+            } else if !self.watched.contains(&folder) {
+                self.send(FeedOrder::Unwatch(folder));
+            }
+        }
+    }
+
+    /// The offers that have been asked for. None may be older than another answer of the hub's.
+    fn take_offers(&mut self, position: Position) -> Vec<FeedItem> {
+        if self.unreached.is_some_and(|latest| latest.index > position.index) {
+            self.drop_offers();
+        }
+        let wanted = self.offered.extract_if(|folder, _| self.unlisted.remove(folder));
+        wanted.map(|(folder, entries)| FeedItem::Listing { folder, position, entries }).collect()
+    }
+
     fn send(&self, order: FeedOrder) {
         if let Some((connection, feed)) = &self.subscription {
             let request = Request::Steer { feed: *feed, order };
@@ -153,7 +200,7 @@ impl Follower {
             match self.hub.connection().await {
                 Ok(connection) => {
                     let error = self.follow(&connection).await;
-                    self.watcher.0.lock().subscription = None;
+                    self.unsubscribe();
                     if let Err(error) = error {
                         tracing::debug!(%error, "the feed was interrupted");
                         if !error.is_transient() {
@@ -220,56 +267,92 @@ impl Follower {
         call
     }
 
+    fn unsubscribe(&self) {
+        let mut wishes = self.watcher.0.lock();
+        wishes.subscription = None;
+        wishes.offered.clear();
+    }
+
     /// Returns when the client leaves this connection, or the subscription fails.
     async fn follow(&mut self, connection: &HubConnection) -> Result<(), HubError> {
         self.check_history().await?;
         let mut call = self.subscribe(connection);
-        let mut listing = Vec::new();
+        let (mut listing, listing_wanted) =
+            (Vec::new(), self.watcher.0.lock().listing_wanted.clone());
         loop {
-            let message = tokio::select! {
+            let items = tokio::select! {
                 biased;
                 () = self.hub.detached_from(connection) => return Ok(()),
-                message = call.next() => message?,
+                () = listing_wanted.notified() => self.watcher.0.lock().take_offers(self.position),
+                message = call.next() => match unpack(message?)? {
+                    Response::Feed(message) => self.handle(message, &mut listing),
+                    _ => return Err(HubError::wrong_reply()),
+                },
             };
-            let Response::Feed(message) = unpack(message)? else {
-                return Err(HubError::wrong_reply());
-            };
-            if let Some(item) = self.handle(message, &mut listing) {
+            for item in items {
                 self.deliver(item).await;
             }
         }
     }
 
-    fn handle(&mut self, message: FeedMessage, listing: &mut Vec<Entry>) -> Option<FeedItem> {
-        let mut wishes = self.watcher.0.lock();
-        let item = match message {
+    fn handle(&mut self, message: FeedMessage, listing: &mut Vec<Entry>) -> Vec<FeedItem> {
+        let (mut wishes, mut items) = (self.watcher.0.lock(), Vec::new());
+        match message {
             FeedMessage::Changes { steps, position } => {
                 self.position = position;
-                FeedItem::Changes { steps, position }
+                if !steps.is_empty() {
+                    wishes.drop_offers();
+                }
+                items.push(FeedItem::Changes { steps, position });
             }
             FeedMessage::Reset { position, history_lost } => {
                 self.position = position;
+                wishes.drop_offers();
                 wishes.unreached.take_if(|_| history_lost);
-                FeedItem::Reset { position, history_lost }
+                items.push(FeedItem::Reset { position, history_lost });
             }
-            FeedMessage::Page { folder, entries, is_last } => {
-                listing.extend(entries);
-                is_last.then(|| wishes.unlisted.remove(&folder))?;
-                let entries = std::mem::take(listing);
-                FeedItem::Listing { folder, position: self.position, entries }
+            FeedMessage::Offer(listings) => wishes.keep_offers(listings),
+            FeedMessage::Pages(pages) => {
+                for ListingPage { folder, entries, is_last } in pages {
+                    let listed = entries.map(|entries| listing.extend(entries));
+                    if is_last {
+                        wishes.unlisted.remove(&folder);
+                        let (position, entries) = (self.position, std::mem::take(listing));
+                        items.push(match listed {
+                            Ok(()) => FeedItem::Listing { folder, position, entries },
+                            Err(refusal) => FeedItem::NotListed { folder, error: refusal.into() },
+                        });
+                    }
+                }
             }
-            FeedMessage::NotListed { folder, refusal } => {
-                listing.clear();
-                wishes.unlisted.remove(&folder);
-                FeedItem::NotListed { folder, error: refusal.into() }
-            }
-        };
+        }
         wishes.unreached.take_if(|wanted| wanted.index <= self.position.index);
-        Some(item)
+        items
     }
 
     async fn deliver(&self, item: FeedItem) {
         // The receiver goes only when this task is being aborted.
         let _ = self.items.send(item).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_offer_answers_once_and_only_if_nothing_later_has_been_heard() {
+        let ([asked, unasked], at) = ([1, 2].map(|it| FileId([it; 16])), Position::default());
+        let watcher = Watcher::default();
+        watcher.0.lock().keep_offers(vec![(asked, Vec::new()), (unasked, Vec::new())]);
+        watcher.list(asked);
+        let items = watcher.0.lock().take_offers(at);
+        assert!(matches!(items[..], [FeedItem::Listing { folder, .. }] if folder == asked));
+
+        watcher.expect(Position { index: 1, ..at });
+        watcher.list(unasked);
+        let mut wishes = watcher.0.lock();
+        assert!(wishes.take_offers(at).is_empty());
+        assert_eq!(wishes.unlisted, [unasked].into());
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rushes_hub_api::Step;
 use rushes_hub_api::protocol::{FeedMessage, MAX_REPLY_BYTES, MAX_WATCHED_FOLDERS};
-use rushes_ledger::{Event, FileId, News, Position, Update, User};
+use rushes_ledger::{Entry, Event, FileId, News, Position, Update, User};
 use tokio::sync::{Notify, watch};
 
 use crate::replica::Applied;
@@ -128,16 +128,17 @@ impl Fanout {
         self.state.lock().remove(id);
     }
 
-    pub fn watch(&self, id: SubscriberId, folder: FileId) -> Result<(), Dropped> {
+    /// Returns whether the folder was not watched before.
+    pub fn watch(&self, id: SubscriberId, folder: FileId) -> Result<bool, Dropped> {
         let state = &mut *self.state.lock();
         let watched = &mut state.subscribers.get_mut(&id).ok_or(Dropped)?.watched;
-        watched.insert(folder);
+        let is_new = watched.insert(folder);
         state.watchers.entry(folder).or_default().insert(id);
         if watched.len() > MAX_WATCHED_FOLDERS {
             state.remove(id);
             return Err(Dropped);
         }
-        Ok(())
+        Ok(is_new)
     }
 
     pub fn unwatch(&self, id: SubscriberId, folder: FileId) {
@@ -264,6 +265,8 @@ impl Subscriber {
     }
 }
 
+const RECORD_BYTES: usize = 512;
+
 /// The folder whose watchers want the event, or `None` if it is for everyone.
 fn topic(event: &Event) -> Option<FileId> {
     match &event.news {
@@ -274,8 +277,13 @@ fn topic(event: &Event) -> Option<FileId> {
 
 /// Generous for an ordinary event, and growing with the only parts that can be large.
 fn estimated_bytes(event: &Event) -> usize {
-    const RECORD_BYTES: usize = 512;
-    let News::File(Update::Present(entry)) = &event.news else { return RECORD_BYTES };
+    match &event.news {
+        News::File(Update::Present(entry)) => entry_bytes(entry),
+        _ => RECORD_BYTES,
+    }
+}
+
+pub(super) fn entry_bytes(entry: &Entry) -> usize {
     let xattrs = entry.attributes.xattrs.iter().map(|(name, value)| name.len() + value.len() + 8);
     RECORD_BYTES * (1 + entry.sides.len()) + xattrs.sum::<usize>()
 }

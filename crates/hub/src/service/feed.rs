@@ -1,6 +1,6 @@
 //! One follower's stream: its changes, with the listings that it asks for in their exact places.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,18 +8,23 @@ use parking_lot::Mutex;
 use rushes_format::MachineId;
 use rushes_hub_api::HubError;
 use rushes_hub_api::protocol::{
-    FeedId, FeedMessage, FeedOrder, HubProtocol, MAX_WATCHED_FOLDERS, Response,
+    FeedId, FeedMessage, FeedOrder, HubProtocol, ListingPage, MAX_WATCHED_FOLDERS, Response,
 };
 use rushes_ledger::{self as ledger, Actor, Answer, Cursor, FileId, Position, Query};
 use rushes_wire::{Priority, Responder};
 use tokio::sync::{Notify, mpsc};
 
-use super::fanout::{Dropped, SubscriberId};
+use super::fanout::{Dropped, SubscriberId, entry_bytes};
 use super::{Service, finish, send};
+use crate::replica::View;
 
 /// A follower with nothing to hear is still told the position this often, so that it can resume
 /// from there.
 const IDLE_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+const MAX_LISTED_TOGETHER: usize = 256;
+/// Before compression, and by a generous estimate. A message of pages ends with the one that passes it.
+const MESSAGE_BYTES: usize = 192 << 10;
 
 /// Where each open feed's orders go.
 #[derive(Default)]
@@ -41,6 +46,8 @@ pub(super) struct Follower {
     machine: MachineId,
     feed: FeedId,
     orders: mpsc::Receiver<FeedOrder>,
+    /// Taken from `orders`, and not yet obeyed.
+    next_order: Option<FeedOrder>,
     responder: Responder<HubProtocol>,
     subscriber: Option<SubscriberId>,
     /// The position that the follower was last told.
@@ -63,7 +70,7 @@ impl Follower {
         let (sender, orders) = mpsc::channel(MAX_WATCHED_FOLDERS);
         service.feeds.0.lock().insert((machine, feed), sender);
         let sent = Position::default();
-        Self { service, machine, feed, orders, responder, subscriber: None, sent }
+        Self { service, machine, feed, orders, next_order: None, responder, subscriber: None, sent }
     }
 
     pub async fn run(mut self, after: Position, folders: Vec<FileId>, reset: bool) {
@@ -86,6 +93,9 @@ impl Follower {
         let wake = Arc::new(Notify::new());
         let id = self.subscribe(after, folders, reset, wake.clone()).await?;
         loop {
+            while let Some(order) = self.next_order.take() {
+                self.obey(id, order).await?;
+            }
             tokio::select! {
                 () = self.responder.cancelled() => return Ok(()),
                 order = self.orders.recv() => self.obey(id, order.ok_or(Dropped)?).await?,
@@ -132,12 +142,16 @@ impl Follower {
     async fn obey(&mut self, id: SubscriberId, order: FeedOrder) -> Result<(), HubError> {
         let Service { replica, fanout, .. } = &*self.service;
         match order {
-            FeedOrder::Watch(folder) => Ok(fanout.watch(id, folder)?),
+            FeedOrder::Watch(folder) => Ok(fanout.watch(id, folder).map(drop)?),
             FeedOrder::Unwatch(folder) => {
                 fanout.unwatch(id, folder);
                 Ok(())
             }
             FeedOrder::List(folder) => self.list(id, folder).await,
+            FeedOrder::Explore(folder) => {
+                self.offer(id, folder).await?;
+                self.list(id, folder).await
+            }
             FeedOrder::Reach(position) => {
                 // A position from a lost history cannot be reached; the follower has been reset.
                 if replica.reach(position).await?.is_some() {
@@ -168,32 +182,92 @@ impl Follower {
         }
     }
 
-    /// The folder is watched before the view is taken, so every later change is queued; and the
-    /// feed is brought to exactly that view before its pages are sent.
-    async fn list(&mut self, id: SubscriberId, folder: FileId) -> Result<(), HubError> {
-        self.service.fanout.watch(id, folder)?;
+    /// Also lists the folders of the orders that follow, as one reading and one message serve many.
+    async fn list(&mut self, id: SubscriberId, first: FileId) -> Result<(), HubError> {
+        let (mut folders, mut from) = (VecDeque::from([first]), Cursor::default());
+        while folders.len() < MAX_LISTED_TOGETHER && self.next_order.is_none() {
+            match self.orders.try_recv() {
+                Ok(FeedOrder::List(folder)) => folders.push_back(folder),
+                Ok(other) => self.next_order = Some(other),
+                Err(_) => break,
+            }
+        }
+        folders.iter().try_for_each(|folder| self.service.fanout.watch(id, *folder).map(drop))?;
+        let (machine, mut view) = (self.machine, self.view_in_place(id).await?);
+        loop {
+            let read = move |view: &View| next_pages(view, &machine.into(), folders, from);
+            let pages;
+            (pages, folders, from) = self.service.read(&view, read).await?;
+            let is_between_folders = pages.last().is_none_or(|page| page.is_last);
+            self.send(FeedMessage::Pages(pages)).await?;
+            if folders.is_empty() {
+                return Ok(());
+            } else if is_between_folders {
+                view = self.view_in_place(id).await?;
+            }
+        }
+    }
+
+    /// Sends the small folders below `top`. A first reading says which to watch.
+    async fn offer(&mut self, id: SubscriberId, top: FileId) -> Result<(), HubError> {
+        let (service, machine) = (self.service.clone(), self.machine);
+        let outline = move |view: &View| ledger::outline(view, &machine.into(), top);
+        let first_view = service.replica.view()?;
+        let mut listings = service.read(&first_view, outline).await?;
+        let mut unsent = HashSet::new();
+        for (folder, _) in &listings {
+            unsent.extend(service.fanout.watch(id, *folder)?.then_some(*folder));
+        }
+        if unsent.is_empty() {
+            return Ok(());
+        }
+        let view = self.view_in_place(id).await?;
+        if view.position() != first_view.position() {
+            listings = service.read(&view, outline).await?;
+        }
+        let mut bytes = 0;
+        listings.retain(|(folder, entries)| {
+            bytes += entries.iter().map(entry_bytes).sum::<usize>();
+            bytes <= MESSAGE_BYTES && unsent.remove(folder)
+        });
+        unsent.into_iter().for_each(|folder| service.fanout.unwatch(id, folder));
+        self.send(FeedMessage::Offer(listings)).await
+    }
+
+    /// Brings the feed to exactly the view that it returns. A folder must be watched before this,
+    /// so that every later change is queued.
+    async fn view_in_place(&mut self, id: SubscriberId) -> Result<View, HubError> {
         let view = self.service.replica.view()?;
         self.service.fanout.reach(view.position().index).await;
         self.advance(id, view.position(), false).await?;
-
-        let mut next = Some(Cursor::default());
-        while let Some(from) = next.take() {
-            let (asker, query) = (self.machine.into(), Query::List { folder, from });
-            let answer = self.service.read(&view, move |view| ledger::query(view, &asker, &query));
-            let message = match answer.await? {
-                Ok(Answer::List(page)) => {
-                    next = page.next;
-                    FeedMessage::Page { folder, entries: page.items, is_last: next.is_none() }
-                }
-                Ok(other) => unreachable!("a listing was answered with {other:?}"),
-                Err(refusal) => FeedMessage::NotListed { folder, refusal },
-            };
-            self.send(message).await?;
-        }
-        Ok(())
+        Ok(view)
     }
 
     async fn send(&self, message: FeedMessage) -> Result<(), HubError> {
         send(&self.responder, &Ok(Response::Feed(message)), Priority::Streaming).await
     }
+}
+
+/// One message's pages, beginning in the first folder at `from`, and what is then left to list.
+fn next_pages(
+    view: &View,
+    asker: &Actor,
+    mut folders: VecDeque<FileId>,
+    mut from: Cursor,
+) -> (Vec<ListingPage>, VecDeque<FileId>, Cursor) {
+    let (mut pages, mut bytes) = (Vec::new(), 0);
+    while let Some(&folder) = folders.front().filter(|_| bytes < MESSAGE_BYTES) {
+        let (entries, next) = match ledger::query(view, asker, &Query::List { folder, from }) {
+            Ok(Answer::List(page)) => (Ok(page.items), page.next),
+            Ok(other) => unreachable!("a listing was answered with {other:?}"),
+            Err(refusal) => (Err(refusal), None),
+        };
+        bytes += entries.iter().flatten().map(entry_bytes).sum::<usize>();
+        pages.push(ListingPage { folder, entries, is_last: next.is_none() });
+        from = next.unwrap_or_else(|| {
+            folders.pop_front();
+            Cursor::default()
+        });
+    }
+    (pages, folders, from)
 }

@@ -130,3 +130,52 @@ async fn with_the_hub_gone_requests_fail_at_once_and_the_feed_resumes_later() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_came_with_its_parent_misses_no_change_whenever_it_is_asked_for() {
+    let rig = Rig::start(1).await;
+    let (_, writer) = rig.workstation("ana", true).await;
+    let (_, reader) = rig.workstation("ben", true).await;
+    let mut feed = reader.follow(Position::default());
+    next_news(&mut feed).await;
+    for round in 0..8 {
+        let [changes_first, hears_of_it, is_watched_twice] = [1, 2, 4].map(|bit| round & bit > 0);
+        let project = make_project(&writer, &round.to_string()).await;
+        let shot = make_folder(&writer, project, "shot").await;
+        listing(&mut feed, project).await;
+        if is_watched_twice {
+            listing(&mut feed, shot).await;
+            feed.watcher().unwatch(shot);
+            listing(&mut feed, project).await;
+        }
+        let save = async |name| commit(&writer, vec![creation(shot, name, Content::Empty)]).await;
+        if changes_first {
+            let saved = save("early").await;
+            if hears_of_it {
+                feed.watcher().expect(saved);
+            }
+        }
+        let entries = listing(&mut feed, shot).await;
+        assert!(
+            entries.len() == 1 || !(changes_first && hears_of_it),
+            "it is older than an answer"
+        );
+        let mut seen = Vec::from_iter(entries.iter().map(|entry| entry.name.to_string()));
+        save("late").await;
+        while seen.last().is_none_or(|name| name != "late") {
+            let FeedItem::Changes { steps, .. } = next_news(&mut feed).await else { panic!() };
+            seen.extend(names_in(steps));
+        }
+        assert_eq!(seen, ["early", "late"][usize::from(!changes_first)..], "round {round}");
+    }
+}
+
+/// Skips the changes that come before it.
+async fn listing(feed: &mut rushes_hub_api::Feed, folder: FileId) -> Vec<Entry> {
+    feed.watcher().list(folder);
+    loop {
+        if let FeedItem::Listing { entries, .. } = next_news(feed).await {
+            return entries;
+        }
+    }
+}

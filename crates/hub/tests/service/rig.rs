@@ -160,7 +160,11 @@ pub async fn commit(client: &HubClient, submissions: Vec<Submission>) -> Positio
 }
 
 pub async fn make_project(client: &HubClient, name: &str) -> FileId {
-    let (place, attributes) = (place(FileId::ROOT, name), Attributes::default());
+    make_folder(client, FileId::ROOT, name).await
+}
+
+pub async fn make_folder(client: &HubClient, parent: FileId, name: &str) -> FileId {
+    let (place, attributes) = (place(parent, name), Attributes::default());
     let (folder, making) = submission(|folder| Change::MakeFolder { folder, place, attributes });
     commit(client, vec![making]).await;
     folder

@@ -1,7 +1,9 @@
 //! Answering questions. Every name and key passes the asker's rights on its way out.
 
+mod outline;
 mod walk;
 
+pub use self::outline::outline;
 use self::walk::{Reach, walk};
 use crate::access::Caller;
 use crate::limits::MAX_LISTED_IDS;

@@ -15,6 +15,21 @@ fn grant(studio: &mut Studio, by: MachineId, access: Access) -> Reply {
 }
 
 #[test]
+fn an_outline_has_the_small_folders_below_and_only_for_those_who_may_see_them() {
+    let (mut studio, _) = with_guest();
+    let shots = studio.folder(A, studio.project, "shots");
+    let [frames, comp] = ["frames", "comp"].map(|name| studio.folder(A, shots.id, name));
+    let script = studio.create(A, comp.id, "script", 1);
+    (0..100).for_each(|frame| _ = studio.create(A, frames.id, &frame.to_string(), 2));
+
+    let expected = [(shots.id, vec![comp.clone(), frames]), (comp.id, vec![script])];
+    assert_eq!(outline(&studio.tables, &A.into(), studio.project), expected);
+    for top in [FileId::ROOT, studio.project, shots.id] {
+        assert_eq!(outline(&studio.tables, &GUEST.into(), top), []);
+    }
+}
+
+#[test]
 fn an_outsider_gets_no_name_and_no_key() {
     let (mut studio, file) = with_guest();
     studio.create(A, FileId::ROOT, "loose", 2);
