@@ -1,9 +1,9 @@
 //! Listing ahead of a program that walks a tree, so that it does not wait a round trip a folder.
 //!
 //! A walk is seen when a folder is opened just after its parent. From then on, folders are asked
-//! for in the order in which `find` would reach them, and no deeper than the program has gone, so a
-//! file browser that counts the items in each subfolder costs nothing extra. They are ordinary
-//! listings: the hub checks access, and the feed keeps them current.
+//! for in the order in which `find` would reach them, and under half as deep again as the program
+//! has gone, so a file browser that counts the items in each subfolder costs nothing extra. They are
+//! ordinary listings: the hub checks access, and the feed keeps them current.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,10 +21,12 @@ const MAX_WALKS: usize = 8;
 /// Each time that a walk has found this many folders, it forgets those behind the program.
 const MAX_NEW_ROUTES: usize = 16_384;
 
-/// Entries listed ahead of the program: at first, for each that it has passed, and at most.
+/// Entries listed ahead of the program at each depth: at first, for each that it has passed, and at
+/// most. With one lead for all depths, the far shallow folders would crowd out the next deep ones.
 const FIRST_LEAD: usize = 4096;
 const LEAD_PER_ENTRY: usize = 16;
-const MAX_LEAD: usize = 16_384;
+const MAX_LEAD: usize = 8192;
+const MAX_TOTAL_LEAD: usize = 65_536;
 
 /// Nothing says how large a folder is before it is listed, so listings in flight start few.
 const FIRST_IN_FLIGHT: usize = 8;
@@ -45,22 +47,32 @@ struct Walk {
     last_step: Duration,
     /// The length of the longest route that the program has taken.
     depth: usize,
-    /// Found and not asked for, by the length of their routes.
-    found: Vec<BTreeMap<Route, FileId>>,
+    /// It has passed a folder that is deeper than that, as `find -maxdepth` does.
+    keeps_to_depth: bool,
+    /// By the length of their routes.
+    levels: Vec<Level>,
     asked: BTreeMap<FileId, Route>,
-    /// The sizes of the listed folders that the program has not passed, and their sum.
-    lead: BTreeMap<Route, usize>,
-    lead_entries: usize,
     passed_entries: usize,
     listed_folders: usize,
     /// The size of `routes` when it was last thinned.
     kept_routes: usize,
 }
 
+/// The folders at one depth.
+#[derive(Default)]
+struct Level {
+    /// Not yet asked for.
+    found: BTreeMap<Route, FileId>,
+    asked: usize,
+    /// The sizes of the listed folders that the program has not passed, and their sum.
+    lead: BTreeMap<Route, usize>,
+    lead_entries: usize,
+}
+
 impl Walks {
     /// The folder's listing will not come.
     pub(super) fn give_up(&mut self, folder: FileId) {
-        self.0.iter_mut().for_each(|walk| _ = walk.asked.remove(&folder));
+        self.0.iter_mut().for_each(|walk| _ = walk.stop_awaiting(folder));
     }
 }
 
@@ -71,7 +83,13 @@ impl Drive {
         let walks = &mut self.walks.0;
         walks.retain(|walk| !walk.has_ended(now));
         let parent = self.mirror.entry(folder).map(|entry| entry.parent);
-        let joined = parent.and_then(|it| walks.iter().rposition(|walk| walk.has_met(it)));
+        // `find` opens a folder again each time that it comes back up, its top one too.
+        let joined = walks.iter().rposition(|walk| {
+            parent.is_some_and(|it| walk.has_met(it))
+                || (walk.has_met(folder)
+                    && walk.depth > 0
+                    && now.steady < walk.last_step + MAX_FIRST_STEP)
+        });
         let mut walk = match joined.map(|index| walks.remove(index)) {
             Some(walk) => self.step_into(walk, folder),
             None => Walk { routes: [(folder, Route::new())].into(), ..Walk::default() },
@@ -91,7 +109,7 @@ impl Drive {
         }
         if let Some(route) = walk.routes.get(&folder).cloned() {
             // It may have got there first.
-            if walk.found.get_mut(route.len()).and_then(|it| it.remove(&route)).is_some() {
+            if walk.level(&route).found.remove(&route).is_some() {
                 self.look_inside(&mut walk, folder, route.clone());
             }
             walk.reach(&route);
@@ -104,7 +122,7 @@ impl Drive {
     pub(super) fn continue_walks(&mut self, folder: FileId) {
         let mut walks = std::mem::take(&mut self.walks);
         for walk in &mut walks.0 {
-            if let Some(route) = walk.asked.remove(&folder) {
+            if let Some(route) = walk.stop_awaiting(folder) {
                 self.look_inside(walk, folder, route);
                 self.list_ahead(walk);
             }
@@ -113,14 +131,14 @@ impl Drive {
     }
 
     fn list_ahead(&mut self, walk: &mut Walk) {
-        while walk.has_room()
-            && let Some((route, folder)) = walk.take_next()
-        {
+        while let Some((route, folder)) = walk.take_next() {
             let listing = self.mirror.listings.get(&folder);
             if listing.is_some_and(|it| it.freshness != Freshness::Stale) {
                 self.look_inside(walk, folder, route);
             } else if self.mirror.entries.contains_key(&folder) {
                 self.ask_for(folder);
+                walk.stop_awaiting(folder);
+                walk.level(&route).asked += 1;
                 walk.asked.insert(folder, route);
             }
         }
@@ -136,8 +154,9 @@ impl Drive {
             }
         }
         walk.listed_folders += 1;
-        walk.lead_entries += size;
-        walk.lead_entries -= walk.lead.insert(route, size).unwrap_or(0);
+        let level = walk.level(&route);
+        level.lead_entries += size;
+        level.lead_entries -= level.lead.insert(route, size).unwrap_or(0);
     }
 }
 
@@ -150,38 +169,53 @@ impl Walk {
         now.steady > self.last_step + if self.depth == 0 { MAX_FIRST_STEP } else { MAX_PAUSE }
     }
 
+    fn level(&mut self, route: &Route) -> &mut Level {
+        self.levels.resize_with(self.levels.len().max(route.len() + 1), Level::default);
+        &mut self.levels[route.len()]
+    }
+
     fn add(&mut self, folder: FileId, route: Route) {
-        self.found.resize_with(self.found.len().max(route.len() + 1), BTreeMap::new);
-        self.found[route.len()].insert(route.clone(), folder);
+        self.level(&route).found.insert(route.clone(), folder);
         self.routes.insert(folder, route);
+    }
+
+    fn stop_awaiting(&mut self, folder: FileId) -> Option<Route> {
+        self.asked.remove(&folder).inspect(|route| self.level(route).asked -= 1)
     }
 
     /// What lies before `route` is behind the program, whether it went there or not.
     fn reach(&mut self, route: &Route) {
+        self.keeps_to_depth &= route.len() <= self.depth;
         self.depth = self.depth.max(route.len());
-        while let Some(first) = self.lead.first_entry().filter(|it| it.key() <= route) {
-            let size = first.remove();
-            self.lead_entries -= size;
-            self.passed_entries += size;
+        for (depth, level) in self.levels.iter_mut().enumerate() {
+            while let Some(first) = level.lead.first_entry().filter(|it| it.key() <= route) {
+                let size = first.remove();
+                level.lead_entries -= size;
+                self.passed_entries += size;
+                self.keeps_to_depth |= depth > self.depth;
+            }
         }
         if self.routes.len() > self.kept_routes + MAX_NEW_ROUTES {
             self.routes.retain(|_, it| *it > *route || route.starts_with(it));
-            self.found.iter_mut().for_each(|level| *level = level.split_off(route));
+            self.levels.iter_mut().for_each(|level| level.found = level.found.split_off(route));
             self.kept_routes = self.routes.len();
         }
     }
 
-    fn has_room(&self) -> bool {
-        let mean_size = (self.lead_entries + self.passed_entries) / self.listed_folders.max(1);
-        let lead = MAX_LEAD.min(FIRST_LEAD + LEAD_PER_ENTRY * self.passed_entries);
-        let in_flight = FIRST_IN_FLIGHT + IN_FLIGHT_PER_ARRIVAL * self.listed_folders;
-        self.asked.len() < in_flight.min(MAX_IN_FLIGHT)
-            && self.lead_entries + self.asked.len() * mean_size < lead
-    }
-
+    /// The folder that the program will reach first, of those that there is room for.
     fn take_next(&mut self) -> Option<(Route, FileId)> {
-        let reached = self.found.iter_mut().take(self.depth + 1);
-        let firsts = reached.filter_map(|level| level.first_entry());
+        let lead_entries: usize = self.levels.iter().map(|level| level.lead_entries).sum();
+        let in_flight = FIRST_IN_FLIGHT + IN_FLIGHT_PER_ARRIVAL * self.listed_folders;
+        if self.asked.len() >= in_flight.min(MAX_IN_FLIGHT) || lead_entries >= MAX_TOTAL_LEAD {
+            return None;
+        }
+        let mean_size = (lead_entries + self.passed_entries) / self.listed_folders.max(1);
+        let lead = MAX_LEAD.min(FIRST_LEAD + LEAD_PER_ENTRY * self.passed_entries);
+        let depth =
+            self.depth + if self.keeps_to_depth { 0 } else { self.depth.saturating_sub(1) / 2 };
+        let levels = self.levels.iter_mut().take(depth + 1);
+        let with_room = levels.filter(|it| it.lead_entries + it.asked * mean_size < lead);
+        let firsts = with_room.filter_map(|level| level.found.first_entry());
         Some(firsts.min_by(|a, b| a.key().cmp(b.key()))?.remove_entry())
     }
 }
