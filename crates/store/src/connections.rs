@@ -26,6 +26,8 @@ const BYTES_PER_ROUND_TRIP: f64 = 1.4e6;
 /// A machine that asks for this many at once may well need every connection. It also keeps the
 /// padding to 2% of what has been asked for.
 const MIN_BACKLOG_BLOCKS: usize = 48;
+/// A burst of small files would not repay the padding.
+const MIN_BACKLOG_BLOCK_BYTES: usize = 128 << 10;
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(100);
 
 pub(crate) struct Connections {
@@ -41,6 +43,7 @@ pub(crate) struct Connections {
 struct Intake {
     since: Instant,
     bytes: usize,
+    last_block_bytes: usize,
     /// It never falls, as a connection that has been used stays warm.
     lanes_needed: usize,
     lanes_begun: usize,
@@ -89,7 +92,15 @@ impl Connections {
         let is_primed = std::array::from_fn(|n| n == 0);
         let is_warm = watch::Sender::new(is_primed);
         let since = Instant::now();
-        let intake = Intake { since, bytes: 0, lanes_needed: 1, lanes_begun: 1, is_primed }.into();
+        let intake = Intake {
+            since,
+            bytes: 0,
+            last_block_bytes: 0,
+            lanes_needed: 1,
+            lanes_begun: 1,
+            is_primed,
+        }
+        .into();
         Ok(Self {
             identity: identity.clone(),
             address: address.into(),
@@ -105,9 +116,10 @@ impl Connections {
         &self.first
     }
 
-    pub fn handle_received(self: &Arc<Self>, bytes: usize) {
+    pub fn handle_received(self: &Arc<Self>, bytes: usize, block_bytes: usize) {
         let mut intake = self.intake.lock();
         intake.bytes += bytes;
+        intake.last_block_bytes = block_bytes;
         let elapsed = intake.since.elapsed();
         if elapsed >= MIN_SAMPLE_TIME {
             let round_trip = self.first.round_trip().unwrap_or_default().minimum + TARGET_QUEUE;
@@ -149,8 +161,10 @@ impl Connections {
         let is_long = |path: RoundTrip| path.minimum >= MIN_PRIMED_ROUND_TRIP;
         if self.lanes[0].load_count() > MIN_BACKLOG_BLOCKS
             && self.first.round_trip().is_some_and(is_long)
+            && let mut intake = self.intake.lock()
+            && intake.last_block_bytes >= MIN_BACKLOG_BLOCK_BYTES
         {
-            self.begin_lanes(&mut self.intake.lock(), MAX_CONNECTIONS);
+            self.begin_lanes(&mut intake, MAX_CONNECTIONS);
         }
         let (is_due_now, is_warm) = (matches!(due, Due::Now { .. }), *self.is_warm.borrow());
         self.least_loaded(|n| if is_due_now { n == 0 } else { is_warm[n] }).await

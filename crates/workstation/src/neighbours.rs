@@ -1,10 +1,12 @@
 //! Fetching small files together, for a program that reads one after another.
 //!
 //! Once two cold ones have been read to their ends, their neighbours are fetched: the rest of the
-//! folder, and then the folders around it. Each byte that is read earns a little less than a byte of
-//! guesses, so the uplink carries at most twice what is read, and a start. Only listings that the
-//! user may see are used, and nothing here sets a base.
+//! folder, and then the folders around it. A program that jumps about in a folder gets its smallest
+//! files first, as each saves the same round trip. Each byte that is read earns a little less than a
+//! byte of guesses, so the uplink carries at most twice what is read, and a start. Only listings that
+//! the user may see are used, and nothing here sets a base.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -38,6 +40,8 @@ const MAX_REMEMBERED: usize = 16_384;
 /// Programs wait for the drive while a page is listed.
 const PAGE_ENTRIES: usize = 64;
 const MAX_PAGES_PER_READ: usize = 32;
+/// A program that skips more names than this is not going through the folder in order.
+const MAX_SKIPPED: usize = 8;
 const MAX_LISTINGS_AWAITED: usize = 16;
 const LISTING_CHECK_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -64,6 +68,28 @@ fn small_file(stat: &Stat) -> Option<FileRef> {
     }
 }
 
+fn page(
+    parts: &Parts,
+    folder: NodeId,
+    after: Option<&NameKey>,
+    limit: usize,
+) -> Result<Vec<Listed>, Stop> {
+    parts.local.with_drive(|drive, now| drive.list(now, folder, after, limit))
+}
+
+/// Of a huge folder, only the start.
+fn by_size(parts: &Parts, folder: NodeId) -> Vec<FileRef> {
+    let (mut files, mut after) = (Vec::new(), None);
+    for _ in 0..MAX_PAGES_PER_READ {
+        let mut listed = page(parts, folder, after.as_ref(), PAGE_ENTRIES).unwrap_or_default();
+        files.extend(listed.iter().filter_map(|it| small_file(&it.stat)));
+        let Some(last) = listed.pop() else { break };
+        after = Some(last.key);
+    }
+    files.sort_by_key(|file| Reverse(file.size));
+    files
+}
+
 /// What is left to look at in one folder: the names after `after`, and before `until`.
 struct Stretch {
     folder: NodeId,
@@ -73,7 +99,8 @@ struct Stretch {
 
 #[derive(Default)]
 struct Guesser {
-    last_read: Option<Instant>,
+    /// With its folder and name.
+    last_read: Option<(Instant, NodeId, NameKey)>,
     /// Bytes that may yet be spent on guesses.
     credit: i64,
     lead: usize,
@@ -82,6 +109,8 @@ struct Guesser {
     stretches: Vec<Stretch>,
     /// The highest folder that the stretches have come from.
     top: Option<NodeId>,
+    /// The small files of a folder that a program jumps about in, smallest last.
+    by_size: Option<(NodeId, Vec<FileRef>)>,
     fetches: JoinSet<Result<(), ReadError>>,
 }
 
@@ -89,7 +118,7 @@ pub(crate) async fn run(parts: Arc<Parts>, mut reads: mpsc::Receiver<SmallRead>)
     let (mut guesser, mut awaits_listing) = (Guesser::default(), false);
     loop {
         tokio::select! {
-            Some(read) = reads.recv() => if !guesser.note(read) {
+            Some(read) = reads.recv() => if !guesser.note(&parts, read) {
                 continue;
             },
             () = sleep(LISTING_CHECK_INTERVAL), if awaits_listing => {}
@@ -103,19 +132,28 @@ pub(crate) async fn run(parts: Arc<Parts>, mut reads: mpsc::Receiver<SmallRead>)
 
 impl Guesser {
     /// Returns whether to guess further.
-    fn note(&mut self, read: SmallRead) -> bool {
+    fn note(&mut self, parts: &Parts, read: SmallRead) -> bool {
         let was_guessed = self.fetched.remove(&read.file.root);
         if read.was_cached && !was_guessed {
             return false;
         }
         let now = Instant::now();
-        let goes_on = self.last_read.replace(now).is_some_and(|last| now - last < MAX_PAUSE);
+        let last = self.last_read.replace((now, read.folder, read.name.clone()));
+        let last = last.filter(|(time, ..)| now - *time < MAX_PAUSE);
+        let goes_on = last.is_some();
         let size = read.file.size as i64;
         self.credit = if goes_on { self.credit + size - size / 8 } else { FIRST_CREDIT };
         if was_guessed {
             self.credit += size + OVERHEAD_BYTES;
             self.lead = self.lead.saturating_sub(1);
         } else {
+            let has_jumped = last.is_some_and(|(_, folder, name)| {
+                let next = page(parts, folder, Some(&name), MAX_SKIPPED).unwrap_or_default();
+                folder == read.folder && next.iter().all(|it| it.key != read.name)
+            });
+            let known = self.by_size.take().filter(|(folder, _)| *folder == read.folder);
+            self.by_size = has_jumped
+                .then(|| known.unwrap_or_else(|| (read.folder, by_size(parts, read.folder))));
             let (folder, name) = (read.folder, Some(read.name));
             (self.lead, self.top) = (0, Some(folder));
             self.stretches = vec![
@@ -133,17 +171,18 @@ impl Guesser {
 
     /// Returns whether it stopped for want of a listing that is on its way.
     fn guess(&mut self, parts: &Arc<Parts>) -> bool {
+        while self.has_room()
+            && let Some(file) = self.by_size.as_mut().and_then(|(_, files)| files.pop())
+        {
+            self.fetch(parts, file);
+        }
         let mut unlisted = Vec::new();
         for _ in 0..MAX_PAGES_PER_READ {
             if !self.has_room() || unlisted.len() == MAX_LISTINGS_AWAITED {
                 break;
             }
             let Some(stretch) = self.stretches.pop().or_else(|| self.climb(parts)) else { break };
-            let Stretch { folder, after, .. } = &stretch;
-            let list = |drive: &mut rushes_drive::Drive, now| {
-                drive.list(now, *folder, after.as_ref(), PAGE_ENTRIES)
-            };
-            match parts.local.with_drive(list) {
+            match page(parts, stretch.folder, stretch.after.as_ref(), PAGE_ENTRIES) {
                 Ok(page) => self.fetch_page(parts, stretch, page),
                 Err(Stop::Need(_)) => unlisted.push(stretch),
                 Err(Stop::Refused(_)) => {}
