@@ -18,8 +18,10 @@ mod process;
 mod pruning;
 mod read_mode;
 mod requests;
+mod solo;
 mod volume;
 
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -30,6 +32,7 @@ use rushes_workstation::Workstation;
 use tokio_util::sync::CancellationToken;
 
 use crate::requests::Requests;
+use crate::solo::Solo;
 use crate::volume::Volume;
 
 /// One thread may be syncing the journal for its own request.
@@ -80,14 +83,17 @@ impl Mount {
         config.clone_fd = true;
 
         let volume = Arc::new(Volume::new(workstation.clone()));
-        let mut session = Session::new(Requests::new(volume.clone()), folder, &config)
-            .with_context(|| {
-                format!(
-                    "cannot mount on {}; a user other than root needs the fuse3 package, and \
+        let solo = Arc::new(Solo::default());
+        let mut session =
+            Session::new(Requests::new(volume.clone(), solo.clone()), folder, &config)
+                .with_context(|| {
+                    format!(
+                        "cannot mount on {}; a user other than root needs the fuse3 package, and \
                      `user_allow_other` in /etc/fuse.conf for --allow-other",
-                    folder.display()
-                )
-            })?;
+                        folder.display()
+                    )
+                })?;
+        solo.device.set(session.as_fd().try_clone_to_owned()?).ok();
         invalidation::start(volume, session.notifier())?;
 
         let mount = Self { unmounter: session.unmount_callable(), ended: CancellationToken::new() };

@@ -4,9 +4,10 @@
 //! this mount to answer a flush. So a thread that takes requests reads `stat` only for a caller
 //! that cannot be there. `/proc/PID/status` and `statm` never wait.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use rushes_drive::{Caller, ProcessId};
 use crate::failure::Result;
 
 const MAX_REMEMBERED_THREADS: usize = 1024;
+/// Each takes a descriptor.
+const MAX_HELD_THREADS: usize = 4;
 /// `status` lists every group of its user.
 const MAX_PROC_FILE_BYTES: u64 = 1 << 20;
 const MAX_ANCESTORS: usize = 64;
@@ -34,6 +37,24 @@ pub(crate) struct Sender {
 #[derive(Default)]
 pub(crate) struct Callers {
     by_thread: Mutex<HashMap<u32, (Incarnation, Arc<Caller>)>>,
+    held: Mutex<VecDeque<Held>>,
+}
+
+/// One of the latest callers. Reading its name again is several times quicker than reading `stat`,
+/// and fails once the thread has ended, whoever has its number by then.
+struct Held {
+    thread: u32,
+    name_file: File,
+    name: Option<ThreadName>,
+    caller: Arc<Caller>,
+}
+
+/// Linux keeps 15 bytes, and adds a newline.
+type ThreadName = [u8; 16];
+
+fn read_name(file: &File) -> Option<ThreadName> {
+    let mut name = ThreadName::default();
+    file.read_at(&mut name, 0).ok().map(|_| name)
 }
 
 /// Changes when a thread's number is reused, or it runs another program or as another user.
@@ -47,6 +68,26 @@ struct Incarnation {
 impl Callers {
     /// Not for a flush: see [`Closer`].
     pub async fn identify(&self, sender: Sender) -> Arc<Caller> {
+        let Sender { thread, uid } = sender;
+        let is_same = |it: &&Held| {
+            (it.thread, it.caller.uid) == (thread, uid) && read_name(&it.name_file) == it.name
+        };
+        if let Some(held) = self.held.lock().iter().find(is_same) {
+            return held.caller.clone();
+        }
+        let name_file = File::open(format!("/proc/{thread}/task/{thread}/comm"));
+        let name = name_file.as_ref().ok().and_then(read_name);
+        let caller = self.look_up(sender).await;
+        if let (Ok(name_file), Some(_), 1..) = (name_file, name, caller.process.pid) {
+            let mut held = self.held.lock();
+            held.retain(|it| it.thread != thread);
+            held.truncate(MAX_HELD_THREADS - 1);
+            held.push_front(Held { thread, name_file, name, caller: caller.clone() });
+        }
+        caller
+    }
+
+    async fn look_up(&self, sender: Sender) -> Arc<Caller> {
         let Sender { thread, uid } = sender;
         let unknown = || Caller { uid, ..Caller::default() };
         let Some(stat) = Stat::read(&format!("/proc/{thread}/task/{thread}/stat")) else {
@@ -199,7 +240,9 @@ fn read_text(path: &str) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
     use std::os::unix::process::parent_id;
+    use std::process::{Command, Stdio};
 
     use super::*;
 
@@ -213,13 +256,31 @@ mod tests {
 
     #[test]
     fn a_process_has_ended_once_its_number_is_free_or_reused() {
-        let mut child = std::process::Command::new("sleep").arg("60").spawn().unwrap();
+        let mut child = Command::new("sleep").arg("60").spawn().unwrap();
         let process = process_of(child.id()).unwrap();
         assert!(!has_ended(process) && !has_ended(ProcessId::default()));
         assert!(has_ended(ProcessId { started: process.started - 1, ..process }));
         child.kill().unwrap();
         child.wait().unwrap();
         assert!(has_ended(process));
+    }
+
+    #[tokio::test]
+    async fn a_caller_is_not_mistaken_for_what_it_was() {
+        let mut shell = Command::new("sh");
+        let shell = shell.args(["-c", "echo; read line; exec cat"]).stdin(Stdio::piped());
+        let mut child = shell.stdout(Stdio::piped()).spawn().unwrap();
+        let (callers, sender) = (Callers::default(), Sender { thread: child.id(), uid: 5 });
+        let (mut input, mut output) = (child.stdin.take().unwrap(), child.stdout.take().unwrap());
+        output.read_exact(&mut [0]).unwrap();
+        assert_ne!(callers.identify(sender).await.program, "cat");
+        input.write_all(b"\n\n").unwrap();
+        output.read_exact(&mut [0]).unwrap();
+        assert_eq!(callers.identify(sender).await.program, "cat");
+        assert_eq!(callers.identify(Sender { uid: 6, ..sender }).await.uid, 6);
+        drop(input);
+        child.wait().unwrap();
+        assert_ne!(callers.identify(Sender { uid: 6, ..sender }).await.program, "cat");
     }
 
     #[tokio::test]

@@ -19,12 +19,14 @@ use crate::capabilities;
 use crate::failure::{Result, disk_errno};
 use crate::lock_table::{self, Family};
 use crate::process::{Sender, unless_doomed};
+use crate::solo::Solo;
 use crate::volume::{CACHE_TIME, KernelName, LockRequest, Volume};
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 
 pub(crate) struct Requests {
     volume: Arc<Volume>,
+    solo: Arc<Solo>,
     runtime: tokio::runtime::Handle,
     lock_waits: Arc<Mutex<HashMap<RequestId, CancellationToken>>>,
 }
@@ -43,11 +45,27 @@ macro_rules! answer {
 }
 
 impl Requests {
-    pub fn new(volume: Arc<Volume>) -> Self {
-        Self { volume, runtime: tokio::runtime::Handle::current(), lock_waits: Arc::default() }
+    pub fn new(volume: Arc<Volume>, solo: Arc<Solo>) -> Self {
+        Self {
+            volume,
+            solo,
+            runtime: tokio::runtime::Handle::current(),
+            lock_waits: Arc::default(),
+        }
     }
 
-    fn run<F: Future<Output = ()> + Send + 'static>(&self, request: impl FnOnce(Arc<Volume>) -> F) {
+    fn run<F>(&self, request: &Request, work: impl FnOnce(Arc<Volume>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let _turn = self.solo.begin(request.pid(), 0);
+        self.start(work);
+    }
+
+    fn start<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        request: impl FnOnce(Arc<Volume>) -> F,
+    ) {
         let _runtime = self.runtime.enter();
         let mut request = Box::pin(request(self.volume.clone()));
         // A new task is polled at once, which replaces this waker with a real one.
@@ -60,7 +78,7 @@ impl Requests {
         let (id, thread) = (request.request_id(), request.pid());
         let lock_waits = self.lock_waits.clone();
         let interrupted = waits.then(|| lock_waits.lock().entry(id).or_default().clone());
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             let result = volume.set_lock(thread, lock, interrupted).await;
             lock_waits.lock().remove(&id);
             answer!(reply, result);
@@ -102,7 +120,7 @@ impl Filesystem for Requests {
 
     fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (sender, name) = (sender(request), name.to_owned());
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             send_entry(reply, volume.look_up(sender, folder, &name).await)
         });
     }
@@ -111,8 +129,8 @@ impl Filesystem for Requests {
         self.volume.forget(inode, lookups);
     }
 
-    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.run(async move |volume| {
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.run(request, async move |volume| {
             answer!(reply, volume.attributes(inode).await, found => reply.attr(&CACHE_TIME, &found));
         });
     }
@@ -127,7 +145,7 @@ impl Filesystem for Requests {
         reply: ReplyAttr,
     ) {
         let sender = sender(request);
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             let result = volume.set_attributes(sender, inode, handle, changes).await;
             answer!(reply, result, attributes => reply.attr(&CACHE_TIME, &attributes));
         });
@@ -135,13 +153,13 @@ impl Filesystem for Requests {
 
     fn access(&self, request: &Request, inode: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
         let sender = sender(request);
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             answer!(reply, volume.access(sender, inode, wanted.bits()).await)
         });
     }
 
-    fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
-        self.run(async move |volume| {
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
+        self.run(request, async move |volume| {
             answer!(reply, volume.read_link(inode).await, target => reply.data(&target));
         });
     }
@@ -163,7 +181,7 @@ impl Filesystem for Requests {
             return reply.error(Errno::EPERM);
         }
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             let made =
                 volume.create(sender, folder, &name, mode, libc::O_WRONLY | libc::O_EXCL).await;
             answer!(reply, made, (entry, handle, _) => {
@@ -184,7 +202,7 @@ impl Filesystem for Requests {
         reply: ReplyEntry,
     ) {
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             send_entry(reply, volume.make_folder(sender, folder, &name, mode).await);
         });
     }
@@ -201,7 +219,7 @@ impl Filesystem for Requests {
     ) {
         let (sender, name, target) =
             (sender(request), name.to_owned(), target.as_os_str().to_owned());
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             send_entry(reply, volume.symlink(sender, folder, &name, target.as_bytes()).await);
         });
     }
@@ -213,12 +231,14 @@ impl Filesystem for Requests {
 
     fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (sender, name) = (sender(request), name.to_owned());
-        self.run(async move |volume| answer!(reply, volume.unlink(sender, folder, &name).await));
+        self.run(request, async move |volume| {
+            answer!(reply, volume.unlink(sender, folder, &name).await)
+        });
     }
 
     fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (sender, name) = (sender(request), name.to_owned());
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             answer!(reply, volume.remove_folder(sender, folder, &name).await)
         });
     }
@@ -235,7 +255,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let (sender, old_name, name) = (sender(request), old_name.to_owned(), name.to_owned());
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             let (from, to) = ((old_folder, &*old_name), (folder, &*name));
             answer!(reply, volume.rename(sender, from, to, flags).await);
         });
@@ -243,7 +263,7 @@ impl Filesystem for Requests {
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let sender = sender(request);
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             let opened = volume.open(sender, inode, flags.0).await;
             answer!(reply, opened, (handle, flags) => reply.opened(handle, flags));
         });
@@ -263,7 +283,7 @@ impl Filesystem for Requests {
         reply: ReplyCreate,
     ) {
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             answer!(reply, volume.create(sender, folder, &name, mode, flags.0).await, (entry, handle, flags) => {
                 let KernelName { attributes, name_time, attributes_time } = &entry;
                 reply.created_with_ttls(attributes_time, name_time, attributes, Generation(0), handle, flags);
@@ -282,8 +302,8 @@ impl Filesystem for Requests {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let thread = request.pid();
-        self.run(async move |volume| {
+        let (thread, _turn) = (request.pid(), self.solo.begin(request.pid(), len as usize));
+        self.start(async move |volume| {
             answer!(reply, unless_doomed(thread, volume.read(handle, offset, len)).await, parts => {
                 reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
             });
@@ -300,7 +320,7 @@ impl Filesystem for Requests {
         reply: ReplyLseek,
     ) {
         let thread = request.pid();
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             let found = unless_doomed(thread, volume.seek(handle, offset, whence)).await;
             answer!(reply, found, offset => reply.offset(offset));
         });
@@ -318,7 +338,7 @@ impl Filesystem for Requests {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let _runtime = self.runtime.enter();
+        let (_turn, _runtime) = (self.solo.begin(request.pid(), data.len()), self.runtime.enter());
         let sender = (!origin.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| sender(request));
         let appends = sender.is_some() && flags.0 & libc::O_APPEND != 0;
         let finish = match self.volume.write(sender, handle, (!appends).then_some(offset), data) {
@@ -328,7 +348,7 @@ impl Filesystem for Requests {
         let len = data.len() as u32;
         // After a write that bypasses its cache the kernel sends no `fsync`, even for `O_SYNC`.
         if sender.is_some() && flags.0 & libc::O_DSYNC != 0 {
-            self.run(async move |volume| answer!(reply, volume.sync(handle).await, () => reply.written(len)));
+            self.start(async move |volume| answer!(reply, volume.sync(handle).await, () => reply.written(len)));
         } else {
             reply.written(len);
         }
@@ -346,7 +366,7 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let sender = sender(request);
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             answer!(reply, volume.allocate(sender, handle, offset, len, mode))
         });
     }
@@ -365,7 +385,7 @@ impl Filesystem for Requests {
         reply: ReplyCopyFileRange,
     ) {
         let sender = sender(request);
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             let copied = volume.copy_range(sender, (source, from), (target, to), len);
             answer!(reply, copied, bytes => reply.copied(bytes));
         });
@@ -380,18 +400,18 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let sender = sender(request);
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             answer!(reply, volume.flush(sender, handle, Some(owner)).await)
         });
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.run(async move |volume| answer!(reply, volume.sync(handle).await));
+    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.run(request, async move |volume| answer!(reply, volume.sync(handle).await));
     }
 
     fn release(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
@@ -399,7 +419,7 @@ impl Filesystem for Requests {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             volume.release(handle).await;
             reply.ok();
         });
@@ -407,7 +427,7 @@ impl Filesystem for Requests {
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let sender = sender(request);
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             let opened = volume.open_folder(sender, inode).await;
             answer!(reply, opened, handle => reply.opened(handle, FopenFlags::empty()));
         });
@@ -415,31 +435,32 @@ impl Filesystem for Requests {
 
     fn readdirplus(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         mut reply: ReplyDirectoryPlus,
     ) {
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             answer!(reply, volume.list(inode, handle, offset as usize, &mut reply).await);
         });
     }
 
     fn releasedir(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
+        let _turn = self.solo.begin(request.pid(), 0);
         self.volume.release_folder(handle);
         reply.ok();
     }
 
-    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.run(async move |volume| {
+    fn fsyncdir(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.run(request, async move |volume| {
             answer!(reply, volume.durable().await);
         });
     }
@@ -453,18 +474,29 @@ impl Filesystem for Requests {
         });
     }
 
-    fn getxattr(&self, _: &Request, inode: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
+    fn getxattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        size: u32,
+        reply: ReplyXattr,
+    ) {
         let name = name.to_owned();
-        self.run(async move |volume| send_xattr(reply, size, volume.xattr(inode, &name).await));
+        self.run(request, async move |volume| {
+            send_xattr(reply, size, volume.xattr(inode, &name).await)
+        });
     }
 
-    fn listxattr(&self, _: &Request, inode: INodeNo, size: u32, reply: ReplyXattr) {
-        self.run(async move |volume| send_xattr(reply, size, volume.xattr_names(inode).await));
+    fn listxattr(&self, request: &Request, inode: INodeNo, size: u32, reply: ReplyXattr) {
+        self.run(request, async move |volume| {
+            send_xattr(reply, size, volume.xattr_names(inode).await)
+        });
     }
 
     fn setxattr(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         name: &OsStr,
         value: &[u8],
@@ -474,21 +506,21 @@ impl Filesystem for Requests {
         reply: ReplyEmpty,
     ) {
         let (name, value) = (name.to_owned(), Some(value.to_vec()));
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             answer!(reply, volume.set_xattr(inode, &name, value, flags).await)
         });
     }
 
-    fn removexattr(&self, _: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, flags) = (name.to_owned(), XattrFlags::empty());
-        self.run(async move |volume| {
+        self.run(request, async move |volume| {
             answer!(reply, volume.set_xattr(inode, &name, None, flags).await)
         });
     }
 
     fn getlk(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
@@ -498,9 +530,9 @@ impl Filesystem for Requests {
         reply: ReplyLock,
     ) {
         let owner = lock_table::Owner { family: Family::Posix, id: owner.0 };
-        let request = LockRequest { handle, owner, first, last, kind, pid: 0 };
-        self.run(async move |volume| {
-            answer!(reply, volume.lock_obstacle(request).await, obstacle => match obstacle {
+        let lock = LockRequest { handle, owner, first, last, kind, pid: 0 };
+        self.run(request, async move |volume| {
+            answer!(reply, volume.lock_obstacle(lock).await, obstacle => match obstacle {
                 None => reply.locked(first, last, LockType::Unlock, 0),
                 Some(held) => {
                     let kind = if held.exclusive { LockType::Write } else { LockType::Read };
