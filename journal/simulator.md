@@ -332,3 +332,16 @@ again, and the hub sees no repeat. Keeping the id while the move is unsent was c
 
 A second million, from 9,000,000, left 28 at `75efc65`. So failures fell from one seed in 180 to one in 18,000, and then to one in 35,000, but they have not ended. What is left
 often needs a hub or a disk that goes back in time, or several programs on one workstation at one name.
+
+## A base that said two things
+
+`Base::Unread` meant both "tell its author" and "this may follow a rename", while an edited base had a second form that stays at its
+name. So a program that filled a name which its workstation had emptied, without ever reading the file, followed a colleague's rename and
+**replaced the renamed file** (`editing` 9111001). The seed showed only because the save was half written. A whole one passed every
+checker, as its author was told. Looking for siblings found one that no seed had shown: writing over a leftover `x@` followed it to `x`.
+Both now use `Base::RefilledUnread` (`1f1ce11`).
+
+Four other seeds (9214510, 9477637, 9735764, 7101328) had one cause, in the checker. A program read a new file that its workstation then
+removed before sending it, and saved at the empty name. The checker held that save against a version of the name that had left long before.
+Keeping the unsent version as the base was considered, and would make a conflict with a file that nobody there could have seen. The
+checker now gives such a program the grounds of that file's writer (`256f6aa`), which also covers the older case of a rename that is undone.
