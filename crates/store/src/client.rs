@@ -16,6 +16,7 @@ use crate::connections::Connections;
 use crate::line::{Line, State};
 use crate::protocol::{MAX_IDS, Referral, Request, Response};
 use crate::reach::{Choice, Reach, Stores};
+use crate::unfinished::{Prefix, Unfinished};
 
 /// A block this small is sent at once: asking first would cost more than sending it.
 const MAX_UNOFFERED_BYTES: usize = 160 << 10;
@@ -55,6 +56,7 @@ pub enum Pulled {
 #[derive(Clone)]
 pub struct StoreClient {
     stores: Arc<Stores>,
+    unfinished: Arc<Unfinished>,
     _maintenance: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -107,7 +109,11 @@ impl StoreClient {
         let stores = Arc::new(Stores::new());
         let maintained = stores.clone();
         let task = tokio::spawn(async move { maintained.maintain(identity, addresses).await });
-        Self { stores, _maintenance: Arc::new(AbortOnDropHandle::new(task)) }
+        Self {
+            stores,
+            unfinished: Arc::default(),
+            _maintenance: Arc::new(AbortOnDropHandle::new(task)),
+        }
     }
 
     pub fn reach(&self) -> watch::Receiver<Reach> {
@@ -150,7 +156,14 @@ impl StoreClient {
         abandoned: &CancellationToken,
     ) -> Result<Pulled, StoreError> {
         self.exchange(|connections| {
-            pull(connections, id, urgency.clone(), referral.clone(), abandoned)
+            pull(
+                connections,
+                id,
+                self.unfinished.resume(id),
+                urgency.clone(),
+                referral.clone(),
+                abandoned,
+            )
         })
         .await
     }
@@ -314,6 +327,7 @@ impl StoreClient {
 async fn pull(
     connections: Arc<Connections>,
     id: BlockId,
+    mut prefix: Prefix<'_>,
     mut urgency: watch::Receiver<Due>,
     referral: Referral,
     abandoned: &CancellationToken,
@@ -327,12 +341,12 @@ async fn pull(
     let mut abandoning = std::pin::pin!(abandoned.cancelled().fuse());
     let (transfer, due) = (rand::random(), *urgency.borrow_and_update());
     let tell = |request| connection.notify(request, Bytes::new(), Priority::Waiting);
+    let (skipped_bytes, received) = (prefix.bytes.len(), &mut prefix.bytes);
     let mut call = connection.call(
-        Request::Pull { transfer, id, due, referral },
+        Request::Pull { transfer, id, due, referral, skipped_bytes },
         Bytes::new(),
         Priority::Waiting,
     );
-    let mut received = Vec::new();
     let bytes = loop {
         let Message { head, payload } = tokio::select! {
             reply = call.next() => reply?,
@@ -365,7 +379,7 @@ async fn pull(
         received.reserve_exact(block_bytes.saturating_sub(received.len()));
         received.extend_from_slice(&payload);
         if received.len() >= block_bytes {
-            break received.into();
+            break std::mem::take(received).into();
         }
     };
     VerifiedBlock::verify(id, bytes)

@@ -14,6 +14,7 @@ mod protocol;
 mod reach;
 mod server;
 mod siblings;
+mod unfinished;
 mod uplink;
 mod walk;
 mod wanted;

@@ -33,6 +33,9 @@ pub enum Request {
         due: Due,
         #[serde(default)]
         referral: Referral,
+        /// The caller has this many of its bytes already.
+        #[serde(default)]
+        skipped_bytes: usize,
     },
     Received {
         transfer: TransferId,

@@ -179,11 +179,15 @@ impl Service {
         };
         let response = match head {
             Request::Received { .. } | Request::Hasten { .. } | Request::Abandon { .. } => None,
-            Request::Pull { id, referral, .. } => {
+            Request::Pull { id, referral, skipped_bytes, .. } => {
                 let transfer = transfer();
                 let abandoned = transfer.progress.fate.abandoned.clone();
-                let pulling =
-                    abandoned.run_until_cancelled(self.pull(peer, id, referral, transfer));
+                let pulling = abandoned.run_until_cancelled(self.pull(
+                    peer,
+                    (id, skipped_bytes),
+                    referral,
+                    transfer,
+                ));
                 let pulling = async { pulling.await.unwrap_or(Ok(Some(Response::NotFound))) };
                 unless_cancelled(responder, Box::pin(pulling)).await?
             }
@@ -258,13 +262,13 @@ impl Service {
     async fn pull(
         &self,
         peer: &Peer,
-        id: BlockId,
+        wanted @ (id, _): (BlockId, usize),
         referral: Referral,
         transfer: Transfer<'_>,
     ) -> Result<Option<Response>> {
         let crossing = transfer.uplink.pulls.of(id);
         let Referral::Welcome { doubted } = referral else {
-            return self.send_block(peer, id, (&crossing, |_| false), transfer).await;
+            return self.send_block(peer, wanted, (&crossing, |_| false), transfer).await;
         };
         let waits_for = |carrier| !doubted.contains(&carrier);
         tokio::select! {
@@ -273,14 +277,14 @@ impl Service {
                 metrics::counter!("rushes_store_referrals_total").increment(1);
                 Ok(Some(Response::SentTo(holder)))
             }
-            answer = self.send_block(peer, id, (&crossing, waits_for), transfer) => answer,
+            answer = self.send_block(peer, wanted, (&crossing, waits_for), transfer) => answer,
         }
     }
 
     async fn send_block(
         &self,
         peer: &Peer,
-        id: BlockId,
+        (id, skipped_bytes): (BlockId, usize),
         (crossing, waits_for): (&Crossing, impl Fn(MachineId) -> bool),
         mut transfer: Transfer<'_>,
     ) -> Result<Option<Response>> {
@@ -290,12 +294,14 @@ impl Service {
         let Some(block) = self.load(id, urgency.clone()).await? else {
             return Ok(Some(Response::NotFound));
         };
-        let (bytes, claim) = (block.bytes().len() as u64, || crossing.claim(peer.id, &waits_for));
+        // Even a caller with too many bytes is sent one, and so finds that its own are wrong.
+        let rest = block.bytes().slice(skipped_bytes.min(block.bytes().len().saturating_sub(1))..);
+        let (bytes, claim) = (rest.len() as u64, || crossing.claim(peer.id, &waits_for));
         let (turn, claim) = transfer.claim(&uplink.down, place, bytes, crossing, claim).await;
-        let sending = transfer.send(turn, block.bytes().clone());
+        let sending = transfer.send(turn, rest, block.bytes().len() as u64);
         claim.lapsing(sleep(MAX_PULL_CLAIM_TIME), sending).await?;
         crossing.handle_carried(peer.id);
-        self.meter.count_sent(peer, &transfer.uplink, block.bytes().len());
+        self.meter.count_sent(peer, &transfer.uplink, bytes as usize);
         Ok(None)
     }
 
@@ -404,14 +410,14 @@ impl Transfer<'_> {
     }
 
     /// Sends the bytes in pieces, as the office's uplink has room for them.
-    async fn send(&mut self, turn: Turn<'_>, mut unsent: Bytes) -> Result<()> {
-        let block_bytes = unsent.len() as u64;
+    async fn send(&mut self, turn: Turn<'_>, mut unsent: Bytes, block_bytes: u64) -> Result<()> {
+        let total_bytes = unsent.len() as u64;
         let fate = self.progress.fate.clone();
         let piece = |bytes: u64| {
             fate.is_sent.store(bytes as usize == unsent.len(), Relaxed);
             (Response::Piece { block_bytes }, unsent.split_to(bytes as usize))
         };
-        self.run(turn, block_bytes, MAX_RECEIVER_SILENCE, piece).await
+        self.run(turn, total_bytes, MAX_RECEIVER_SILENCE, piece).await
     }
 
     /// Sends `reply` for each grant, and tells the schedule how the transfer fares, until it is done.
@@ -463,7 +469,7 @@ async fn prime(mut transfer: Transfer<'_>) -> Result<Option<Response>> {
     let _room = uplink.room_to_prime.acquire().await?;
     let place = uplink.down.place(transfer.due());
     let turn = transfer.queue(&uplink.down, place, PADDING.len() as u64);
-    transfer.send(turn, Bytes::from_static(&PADDING)).await.map(|()| None)
+    transfer.send(turn, Bytes::from_static(&PADDING), PADDING.len() as u64).await.map(|()| None)
 }
 
 /// Completes when a machine that has just been told to send has sent nothing for too long.

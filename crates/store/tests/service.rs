@@ -11,6 +11,7 @@ use rushes_store::{
 use rushes_wire::testing::TestStudio;
 use rushes_wire::{Due, Listener, Server};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 const KEY: ReceiptKey = ReceiptKey([7; 32]);
 
@@ -132,6 +133,27 @@ async fn a_second_pull_from_one_office_is_told_who_has_the_block_unless_it_objec
     assert_eq!(pull(&b, Referral::Refused).await, block);
     has_sent(2).await;
     assert_eq!(pull(&a, welcome()).await, Pulled::SentTo(second));
+}
+
+#[tokio::test]
+async fn a_pull_that_is_abandoned_at_any_moment_and_made_again_gives_the_right_block() {
+    let (rig, (_, blocks)) = (Rig::start().await, file(8 << 20));
+    rig.put(&blocks).await;
+    for (polls, block) in (0..64).zip(blocks.iter().cycle()) {
+        let (abandoned, urgency) = (CancellationToken::new(), watch::channel(Due::Warming).1);
+        let abandon = async {
+            for _ in 0..polls {
+                tokio::task::yield_now().await;
+            }
+            abandoned.cancel();
+        };
+        let pull = rig.client.pull(block.id(), urgency, Referral::Refused, &abandoned);
+        match tokio::join!(pull, abandon).0 {
+            Ok(pulled) => assert_eq!(pulled, Pulled::Block(block.clone())),
+            Err(error) => assert_eq!(error, StoreError::NotFound),
+        }
+        assert_eq!(rig.pull(block.id()).await.as_ref(), Ok(block));
+    }
 }
 
 #[tokio::test]
