@@ -1,0 +1,56 @@
+# Crossing the uplink once when machines are merely slow
+
+## The problem
+
+Three tests that count bytes failed now and then while the suite loaded the machine: readers behind a full switch
+pulled 1.106 copies against a limit of 1.10, a crowd beside two slow ports 1.10, and a render went up 1.27 times against 1.25.
+
+They were reproduced by running 6 to 12 copies of a test side by side on eight cores, in the debug build, with the store
+logging every pull and grant. That is two to three times the suite's load. The extra copies had five sources.
+
+| Source | How it showed |
+|---|---|
+| A replaced keeper's queued pulls went ahead | Its stand-in had the block in 0.2 s. Five seconds later, its port free again, the keeper was sent it too |
+| Two holders uploaded one block, or one began again when a reader made it urgent | Read in the code, not traced; the fix removed both |
+| A slow port was found out late | Healthy machines published 47 to 550 Mbit/s, so 50 looked usual. The slow ones kept slots into the first crowd |
+| A starved program paused for 150 ms and lost its read-ahead | The same machine pulled the same block twice, 0.4 s apart. Whatever was on the uplink had been thrown away |
+| The same, part of the way through a block | Left over once whole blocks were kept |
+
+## Options
+
+- **Longer timeouts before a keeper is replaced.** Lengthens the gap at every real death. Not built.
+- **A stand-in tells the keeper to stop.** The message goes through the very port that is full. Not built.
+- **The store refers a second pull to the machine that is pulling, which it then asks.** Asks could then form
+  cycles, which only a timeout breaks. Not built.
+- **The store arbitrates, and a second transfer waits at the store.** Built (`store/src/crossings.rs`). It sees both
+  requests without any new message, so the usual path gains no round trip.
+
+The claim on a block is taken at its first grant, not when it is asked for. A slow machine's backlog would otherwise hold
+back blocks that it will not be sent for seconds. A claim lapses after 300 ms, before a silent keeper is replaced, so a real
+loss waits no longer than it did.
+
+A pull names the machines that it has given up on, and is not referred to them. But a machine whose own port is full gives up on
+everyone. Its pulls also wait for seconds, so a doubt counts for one second only. A search follows one referral, and its next
+pull insists: the store cannot know that a holder is slow to send.
+
+The store names a holder when the last byte is acknowledged, which is just before the holder has verified it. A `Get` therefore
+waits for a pull that is ending.
+
+**Abandoned pulls.** Finishing every block that had begun would cost each seek half a block. So only a block that the store has
+sent in full is finished, which costs nothing, and the first bytes of any other are kept for the next try.
+
+## Measured
+
+Copies on the uplink. Each row is one series of runs side by side.
+
+| | Runs | Median | Worst | Failed |
+|---|---|---|---|---|
+| **Behind a full switch**, before | 24 | 1.06 | 1.105 | 3 |
+| The store arbitrates | 24 | 1.02 | 1.031 | 0 |
+| **A render going up**, before | 24 | 1.03 | 1.246 | 0 |
+| The store arbitrates, and a hurried upload goes on | 24 | 1.008 | 1.073 | 0 |
+| **Beside slow ports**, before (two crowds a run) | 30 | 1.004 | 1.118 | 2 |
+| The store arbitrates | 30 | 1.004 | 1.151 | 3 |
+| A port's figure is the best of three | 40 | 1.004 | 1.127 | 2 |
+| And is tried again unless it is plainly fast | 40 | 1.004 | 1.108 | 1 |
+| Blocks sent in full are kept | 40 | 1.03 | 1.061 | 0 |
