@@ -54,3 +54,13 @@ Copies on the uplink. Each row is one series of runs side by side.
 | A port's figure is the best of three | 40 | 1.004 | 1.127 | 2 |
 | And is tried again unless it is plainly fast | 40 | 1.004 | 1.108 | 1 |
 | Blocks sent in full are kept | 40 | 1.03 | 1.061 | 0 |
+| And the rest are resumed | 40 | 1.004 | 1.013 | 0 |
+
+Two wrong guesses. The slow ports were blamed for the whole of their test's failures, but with both found out in the first
+second it still pulled 1.07. Then the repeated pulls were taken for reconnections to a starved store, until its log showed that it had never been silent.
+
+## A machine that has just started
+
+`r5_a_machine_that_has_just_started…` failed in 2 runs of 336. The machine stopped waiting for its office at the first datagram, which named
+only its sender, asked that one peer, and gave up. A search that fails in the first 1.5 s now looks again if the roster
+grows. It then passed 720 runs of 720.
