@@ -12,6 +12,7 @@ mod mounts;
 mod network;
 pub(crate) mod process;
 pub mod s3;
+mod slow_disk;
 mod spec;
 mod start;
 mod state;

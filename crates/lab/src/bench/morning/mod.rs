@@ -59,6 +59,12 @@ pub struct Arguments {
     /// Keep the room's caches in memory, when one disk cannot stand in for all of theirs
     #[arg(long)]
     tmpfs: bool,
+    /// Give slow disks to the last N workstations: idle ones first, if there are any
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    slow_disks: usize,
+    /// The rate of those disks. Each seek takes 10 ms besides
+    #[arg(long, default_value = "160mbit", value_name = "RATE", requires = "slow_disks")]
+    slow_disk_rate: Rate,
     #[command(flatten)]
     wiring: Wiring,
     #[command(flatten)]
@@ -72,6 +78,7 @@ pub fn run(arguments: Arguments, seed: u64) -> Result<Report> {
     report.add("rtt_ms", arguments.rtt.as_millis());
     report.add("cache_bytes", arguments.cache_bytes);
     report.add("caches_in_memory", arguments.tmpfs);
+    report.add("slow_disks", arguments.slow_disks);
     for &case in &arguments.cases {
         let rounds = (0..arguments.rounds).map(|round| {
             let seed = seed.wrapping_add(round.into());
@@ -111,19 +118,29 @@ fn in_fresh_lab(arguments: &Arguments, room: &Room) -> Result<Report> {
     let held_bytes = disk_bytes.min(room.project_bytes());
     let cached_bytes = if arguments.tmpfs { 0 } else { held_bytes.saturating_mul(caches as u64) };
     meters::check_disk(cached_bytes.saturating_add(2 * room.project_bytes()))?;
+    let fast_count = machines.checked_sub(arguments.slow_disks);
+    let fast_count = fast_count
+        .with_context(|| format!("--slow-disks is more than the room's {machines} machines"))?;
+    // Declared first, so that they work until the lab is down.
+    let mut slow_disks = Vec::new();
     let lab = TemporaryLab::up_after(&spec, |lab| {
+        let desks = lab.workstations(ROOM)?;
+        let (fast, slow) = desks.split_at(fast_count);
         if arguments.tmpfs {
             crate::studio::check_memory(caches, held_bytes)?;
-            lab.workstations(ROOM)?
-                .iter()
-                .try_for_each(|node| lab.limit_disk(&node.name, disk_bytes))?;
+            fast.iter().try_for_each(|node| lab.limit_disk(&node.name, disk_bytes))?;
+        }
+        for node in slow {
+            let size_bytes = disk_bytes.saturating_add(DISK_OVERHEAD_BYTES);
+            slow_disks.push(lab.slow_disk(&node.name, size_bytes, arguments.slow_disk_rate)?);
         }
         Ok(())
     })?;
-    arguments.settings.finish(&lab, measure(&lab, room, &losses))
+    arguments.settings.finish(&lab, measure(&lab, room, &losses, fast_count))
 }
 
-fn measure(lab: &Lab, room: &Room, losses: &Losses) -> Result<Report> {
+/// The first `fast_count` machines have ordinary disks.
+fn measure(lab: &Lab, room: &Room, losses: &Losses, fast_count: usize) -> Result<Report> {
     let folder = lab.mount(AUTHOR)?.join(PROJECT);
     room.write(&folder)?;
     lab.artist("sync", &folder, &["--archived"])?;
@@ -164,6 +181,12 @@ fn measure(lab: &Lab, room: &Room, losses: &Losses) -> Result<Report> {
         peak_memory_mib: peaks.into_iter().reduce(f64::max),
     };
     let mut report = room.summarise(&diaries, outside);
+    if fast_count < desks.len() {
+        let fast = diaries.iter().filter(|diary| diary.person < fast_count);
+        let worst = |figure: fn(&Diary) -> f64| fast.clone().map(figure).reduce(f64::max);
+        report.add("fast_disks_slowest_seconds", worst(|diary| diary.seconds));
+        report.add("fast_disks_longest_wait_seconds", worst(|diary| diary.longest_wait_seconds));
+    }
     report.add("machines", desks.len());
     report.add("machines_lost", desks.len() - staying().count());
     let trunks = lab.trunk_traffic()?.into_iter().zip(trunks).map(|(after, before)| after - before);
