@@ -23,6 +23,7 @@ const MAX_CONNECTIONS: usize = 5;
 const BLOCKS_SHARING: usize = 8;
 /// Under half of what one connection can carry, so that more are opened before it is the limit.
 const BYTES_PER_ROUND_TRIP: f64 = 1.4e6;
+const LANES_FOR_A_FULL_ONE: usize = 2;
 /// A machine that asks for this many at once may well need every connection. It also keeps the
 /// padding to 2% of what has been asked for.
 const MIN_BACKLOG_BLOCKS: usize = 48;
@@ -125,6 +126,8 @@ impl Connections {
             let round_trip = self.first.round_trip().unwrap_or_default().minimum + TARGET_QUEUE;
             let bytes = intake.bytes as f64 * round_trip.div_duration_f64(elapsed);
             let needed = (bytes / BYTES_PER_ROUND_TRIP).ceil() as usize;
+            // One full connection hides how many more the link could fill, and each step is slow.
+            let needed = if needed > LANES_FOR_A_FULL_ONE { MAX_CONNECTIONS } else { needed };
             intake.lanes_needed = needed.clamp(intake.lanes_needed, MAX_CONNECTIONS);
             (intake.since, intake.bytes) = (Instant::now(), 0);
             self.begin_lanes(&mut intake, needed);

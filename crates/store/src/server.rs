@@ -147,7 +147,10 @@ impl Service {
             }
             Request::Prime { transfer } => return start(transfer, Due::Warming),
             Request::Hasten { transfer, due } => {
-                transfers.get(&(from, transfer))?.urgency.send_modify(|old| *old = due.min(*old));
+                transfers
+                    .get(&(from, transfer))?
+                    .urgency
+                    .send_modify(|old| *old = due.sooner(*old));
                 return None;
             }
             Request::Abandon { transfer } => {
@@ -291,7 +294,8 @@ impl Service {
         let uplink = transfer.uplink.clone();
         let (place, urgency) = (uplink.down.place(transfer.due()), &transfer.progress.urgency);
         let _room = uplink.room_to_load(urgency.clone()).await;
-        let Some(block) = self.load(id, urgency.clone()).await? else {
+        let loading = uplink.read_in_turn(urgency.clone(), self.load(id, urgency.clone()));
+        let Some(block) = loading.await? else {
             return Ok(Some(Response::NotFound));
         };
         // Even a caller with too many bytes is sent one, and so finds that its own are wrong.

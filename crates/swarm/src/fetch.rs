@@ -103,7 +103,7 @@ impl Fetch {
         self.0.urgency.send_if_modified(|current| {
             let is_news = due.is_much_sooner_than(*current);
             if is_news {
-                *current = due;
+                *current = due.sooner(*current);
             }
             is_news
         });

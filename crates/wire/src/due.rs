@@ -14,7 +14,7 @@ const MIN_HASTENING_TIME: Duration = Duration::from_millis(100);
 const HASTENING_FACTOR: u64 = 8;
 const MIN_HASTENED_BYTES: u64 = 16 << 20;
 
-/// Soonest first, so a block that several programs want is due at the least of their values.
+/// Soonest first, so a block that several programs want is due at the [`Due::sooner`] of their values.
 ///
 /// `behind` is how many bytes the program still lacks and needs before this block. Serving the
 /// least first shares a link equally, without knowing who asks or how fast the link is.
@@ -25,7 +25,11 @@ pub enum Due {
         behind: u64,
     },
     /// A player will show it then.
-    By(#[serde(with = "time_left")] Instant),
+    By {
+        #[serde(with = "time_left")]
+        time: Instant,
+        behind: u64,
+    },
     /// For a program that reads as fast as it can.
     Share {
         behind: u64,
@@ -42,11 +46,16 @@ impl Due {
     pub const NEXT: Self = Self::Share { behind: 0 };
     pub const CLASSES: usize = 7;
 
+    /// For the next block that a player lacks.
+    pub fn by(time: Instant) -> Self {
+        Self::By { time, behind: 0 }
+    }
+
     /// The variant's rank, below [`Self::CLASSES`].
     pub fn class(self) -> usize {
         match self {
             Self::Now { .. } => 0,
-            Self::By(_) => 1,
+            Self::By { .. } => 1,
             Self::Share { .. } => 2,
             Self::Save => 3,
             Self::Pinning => 4,
@@ -59,22 +68,47 @@ impl Due {
     pub fn is_pressing(self) -> bool {
         match self {
             Self::Now { .. } | Self::NEXT => true,
-            Self::By(time) => time <= Instant::now() + PRESSING_TIME,
+            Self::By { time, .. } => time <= Instant::now() + PRESSING_TIME,
             _ => false,
         }
     }
 
+    /// `None` for a class that goes in order of arrival.
+    pub(crate) fn behind(mut self) -> Option<u64> {
+        self.behind_mut().copied()
+    }
+
+    pub(crate) fn behind_mut(&mut self) -> Option<&mut u64> {
+        match self {
+            Self::Now { behind } | Self::By { behind, .. } | Self::Share { behind } => Some(behind),
+            _ => None,
+        }
+    }
+
+    /// For a block that is due at both. It is as near as for either program, or one that waits for
+    /// it could be held up by another's far guess in a sooner class.
+    pub fn sooner(self, other: Self) -> Self {
+        let mut sooner = self.min(other);
+        if let Some((behind, later)) = sooner.behind_mut().zip(self.max(other).behind()) {
+            *behind = later.min(*behind);
+        }
+        sooner
+    }
+
     /// Whether those who were told `told` should hear of this.
     pub fn is_much_sooner_than(self, told: Self) -> bool {
-        match (self, told) {
-            (Self::Now { behind }, Self::Now { behind: told })
-            | (Self::Share { behind }, Self::Share { behind: told }) => match behind {
+        let has_leapt =
+            self.behind().zip(told.behind()).is_some_and(|(behind, told)| match behind {
                 0 => told > 0,
                 _ => told >= MIN_HASTENED_BYTES && behind < told / HASTENING_FACTOR,
-            },
-            (Self::By(time), Self::By(told)) => time + MIN_HASTENING_TIME < told,
-            _ => self < told,
-        }
+            });
+        has_leapt
+            || match (self, told) {
+                (Self::By { time, .. }, Self::By { time: told, .. }) => {
+                    time + MIN_HASTENING_TIME < told
+                }
+                _ => self.class() < told.class(),
+            }
     }
 
     /// The lane of a connection for the block itself. The first lane stays free of blocks, so that
@@ -107,5 +141,23 @@ mod time_left {
         let (millis, now) = (i64::deserialize(from)?, Instant::now());
         let time = Duration::from_millis(millis.unsigned_abs().min(MAX_MILLIS));
         Ok(if millis < 0 { now.checked_sub(time).unwrap_or(now) } else { now + time })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_that_waits_is_not_held_up_by_a_far_guess_in_a_sooner_class() {
+        let (time, behind) = (Instant::now(), 1 << 20);
+        for (guess, waiting, both) in [
+            (Due::Now { behind }, Due::by(time), Due::NOW),
+            (Due::By { time, behind }, Due::NEXT, Due::by(time)),
+            (Due::By { time, behind }, Due::by(time + PRESSING_TIME), Due::by(time)),
+        ] {
+            assert!(waiting.is_much_sooner_than(guess) && !waiting.is_much_sooner_than(both));
+            assert_eq!((guess.sooner(waiting), waiting.sooner(guess)), (both, both));
+        }
     }
 }

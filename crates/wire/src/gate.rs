@@ -1,5 +1,7 @@
 //! A semaphore that admits in an [`Order`], and lets those who wait become due sooner.
 
+use std::time::Instant;
+
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
@@ -56,8 +58,9 @@ impl Gate {
 
 impl State {
     fn admit(&mut self) {
+        let now = Instant::now();
         while self.room > 0 {
-            let Some(place) = self.order.iter().next().map(|(place, _)| place) else { return };
+            let Some(place) = self.order.iter(now).next().map(|(place, _)| place) else { return };
             self.room -= 1;
             self.order.handle_moved(place, USUAL_BLOCK_BYTES);
             // One that has just stopped waiting gives the room back as its pass is dropped.
@@ -70,7 +73,7 @@ impl Pass<'_> {
     fn hasten(&mut self, due: Due) {
         let order = &mut self.gate.0.lock().order;
         if let Some(admit) = order.remove(self.place) {
-            self.place = self.place.min(order.place(due));
+            self.place = self.place.hastened(order.place(due));
             order.insert(self.place, admit);
         }
     }

@@ -72,7 +72,7 @@ impl Forecast {
             .map(|rate| distance as f64 / rate);
         match time_left.filter(|seconds| *seconds < MAX_PROMISED_TIME.as_secs_f64()) {
             _ if distance < self.urgent_bytes => Due::Now { behind },
-            Some(seconds) => Due::By(now + Duration::from_secs_f64(seconds)),
+            Some(seconds) => Due::By { time: now + Duration::from_secs_f64(seconds), behind },
             None => Due::Share { behind },
         }
     }

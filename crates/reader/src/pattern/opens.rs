@@ -39,6 +39,11 @@ impl Opens {
         (self.step, self.series_length) = found.unwrap_or_default();
     }
 
+    /// It has run off one end of the sequence, and goes on from the other at the same step.
+    pub fn go_round(&mut self, number: u64) {
+        *self = Self { numbers: vec![number], reopened: None, step: self.step, series_length: 1 };
+    }
+
     pub fn last(&self) -> u64 {
         self.numbers.last().copied().unwrap_or_default()
     }

@@ -43,6 +43,8 @@ const FAST_PLAY_TIME: Duration = Duration::from_secs(1);
 const MIN_SILENCE: Duration = Duration::from_millis(150);
 const SILENT_RESTS: u32 = 3;
 const MAX_REST: Duration = Duration::from_secs(2);
+/// A program that rests this long holds as much itself, and can wait a round trip for its next read.
+const MIN_SELDOM_REST: Duration = Duration::from_millis(300);
 /// A stream is starved once it has read this much, or waited this long.
 const MIN_STARVED_BYTES: u64 = 4 << 20;
 const MIN_STARVED_TIME: Duration = Duration::from_millis(300);
@@ -211,9 +213,22 @@ impl Pace {
         !self.is_waiting() && now - self.changed_at > MIN_SILENCE + SILENT_RESTS * self.longest_rest
     }
 
+    pub fn reads_seldom(&self) -> bool {
+        self.longest_rest >= MIN_SELDOM_REST
+    }
+
+    /// What it read at its last turn, if that was long ago and it is not reading now.
+    pub fn turn_bytes(&self, now: Instant) -> Option<u64> {
+        (!self.is_waiting() && now - self.changed_at > MIN_SILENCE).then_some(self.burst_bytes)
+    }
+
     /// Whether it has had to wait for the uplink.
     pub fn is_cold(&self, at: Moment) -> bool {
-        self.cold_bytes_left > 0 && self.waited >= at.round_trip / 2
+        self.cold_bytes_left > 0 && self.waited_by(at.now) >= at.round_trip / 2
+    }
+
+    fn waited_by(&self, now: Instant) -> Duration {
+        self.waited + if self.is_waiting() { now - self.changed_at } else { Duration::ZERO }
     }
 
     /// What a cold stream may have at once: each step of a ramp would cost several round trips.
@@ -224,7 +239,7 @@ impl Pace {
 
     /// For a read that was foreseen.
     pub fn due(&self, now: Instant) -> Due {
-        self.due_bytes_per_s(now).map_or(Due::NEXT, |_| Due::By(now))
+        self.due_bytes_per_s(now).map_or(Due::NEXT, |_| Due::by(now))
     }
 
     /// `trusted_bytes` is how far the stream's pattern can be believed.
@@ -237,7 +252,12 @@ impl Pace {
         let lead = (self.rested / PLAYED_PER_LEAD).min(MAX_LEAD);
         let lead = lead.max(MIN_LEAD + MIN_LEAD_ROUND_TRIPS * at.round_trip);
         let burst_bytes = self.burst_bytes.max(self.last_burst_bytes) as f64;
-        let lead_bytes = burst_bytes.max(self.own_bytes_per_s() * lead.as_secs_f64());
+        // A stream that has yet to rest has shown no pace, even if little has been served so far.
+        let own_bytes_per_s = match self.rested < MIN_REST {
+            true => f64::INFINITY,
+            false => self.own_bytes_per_s(),
+        };
+        let lead_bytes = burst_bytes.max(own_bytes_per_s * lead.as_secs_f64());
         let wanted = link_bytes.min(lead_bytes) + self.overtaken_bytes_at(at.now);
         (wanted as u64).min(trusted_bytes).min(MAX_WINDOW_BYTES)
     }
@@ -249,16 +269,18 @@ impl Pace {
         window_bytes: u64,
         urgent_bytes: u64,
     ) -> Forecast {
-        let waited =
-            self.waited + if self.is_waiting() { now - self.changed_at } else { Duration::ZERO };
-        let has_lasted = self.bytes > MIN_STARVED_BYTES || waited > MIN_STARVED_TIME;
+        let has_lasted = self.bytes > MIN_STARVED_BYTES || self.waited_by(now) > MIN_STARVED_TIME;
         let is_on_trial = !self.is_playing() && !self.has_lately_played(now);
         Forecast {
             spans,
             window_bytes,
             urgent_bytes,
             bytes_per_s: self.due_bytes_per_s(now),
-            promised_bytes: if is_on_trial { TRIAL_BYTES } else { u64::MAX },
+            promised_bytes: if is_on_trial {
+                TRIAL_BYTES.saturating_sub(self.bytes)
+            } else {
+                u64::MAX
+            },
             is_starved: !self.is_playing() && self.cold_bytes_left > 0 && has_lasted,
         }
     }
@@ -289,7 +311,7 @@ mod tests {
         let early = read(&mut pace, &mut at, 50, Duration::ZERO, FRAME_TIME);
         let late = read(&mut pace, &mut at, 1000, Duration::ZERO, FRAME_TIME);
         assert!((4..=7).contains(&early) && (45..=55).contains(&late), "{early} then {late} MiB");
-        assert_eq!(pace.due(at.now), Due::By(at.now));
+        assert_eq!(pace.due(at.now), Due::by(at.now));
         assert!(
             !pace.has_stopped(at.now + FRAME_TIME) && pace.has_stopped(at.now + 8 * FRAME_TIME)
         );
@@ -318,10 +340,10 @@ mod tests {
         let mut at = start();
         let mut pace = Pace::new(at.now);
         read(&mut pace, &mut at, 4, 2 * FRAME_TIME, Duration::ZERO);
-        assert_eq!(pace.due(at.now), Due::By(at.now), "it was behind from the start");
+        assert_eq!(pace.due(at.now), Due::by(at.now), "it was behind from the start");
         read(&mut pace, &mut at, 50, Duration::ZERO, FRAME_TIME);
         read(&mut pace, &mut at, 50, 2 * FRAME_TIME, Duration::ZERO);
-        assert_eq!(pace.due(at.now), Due::By(at.now));
+        assert_eq!(pace.due(at.now), Due::by(at.now));
         read(&mut pace, &mut at, 50, 2 * FRAME_TIME, Duration::ZERO);
         assert_eq!(pace.due(at.now), Due::NEXT);
     }
@@ -342,7 +364,7 @@ mod tests {
         read(&mut pace, &mut at, 50, Duration::ZERO, MIN_REST);
         assert_eq!(pace.due(at.now), Due::NEXT);
         read(&mut pace, &mut at, 250, Duration::ZERO, MIN_REST);
-        assert_eq!(pace.due(at.now), Due::By(at.now));
+        assert_eq!(pace.due(at.now), Due::by(at.now));
     }
 
     #[test]

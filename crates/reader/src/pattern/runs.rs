@@ -43,6 +43,8 @@ struct Run {
     has_resumed: bool,
     /// It has stopped, but its turn is expected before then.
     turn_by: Option<Instant>,
+    /// Where its last expected turn ends. The next will be expected too, so it needs no lead till then.
+    turn_end: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -68,6 +70,7 @@ impl Runs {
     pub fn handle_read(&mut self, now: Instant, read: &Range<u64>) -> (u64, Due) {
         let mut run = self.take_run(now, read);
         run.turn_by = None;
+        run.turn_end.take_if(|end| read.end > *end);
         let is_seeking = run.urgent_bytes() > 0;
         run.span.end = run.span.end.max(read.end);
         run.pace.handle_read(now, read.end - read.start);
@@ -92,6 +95,7 @@ impl Runs {
     pub fn expect_turn(&mut self, now: Instant) {
         if let Some(run) = self.runs.front_mut().filter(|run| run.has_had_a_turn(now)) {
             run.turn_by = Some(now + MAX_TURN_WAIT);
+            run.turn_end = run.pace.turn_bytes(now).map(|bytes| run.span.end + bytes);
         }
     }
 
@@ -139,6 +143,7 @@ impl Runs {
             is_left: false,
             has_resumed: false,
             turn_by: None,
+            turn_end: None,
         }
     }
 
@@ -171,7 +176,8 @@ impl Run {
     }
 
     fn has_had_a_turn(&self, now: Instant) -> bool {
-        self.steps.is_none() && self.pace.bytes <= MAX_TURN_BYTES && self.pace.has_stopped(now)
+        let is_brief = self.pace.turn_bytes(now).is_some_and(|bytes| bytes <= MAX_TURN_BYTES);
+        self.steps.is_none() && is_brief && (self.pace.has_stopped(now) || self.pace.reads_seldom())
     }
 
     fn is_expected(&self, now: Instant) -> bool {
@@ -214,7 +220,11 @@ impl Run {
 
     fn predict(&self, file: FileRef, at: Moment) -> Option<Forecast> {
         let is_expected = self.is_expected(at.now);
-        let trusted_bytes = if is_expected { self.pace.bytes } else { self.trusted_bytes(at) };
+        let trusted_bytes = match self.turn_end.filter(|_| is_expected || self.pace.reads_seldom())
+        {
+            Some(end) => end.saturating_sub(self.span.end),
+            None => self.trusted_bytes(at),
+        };
         let window_bytes = self.pace.window_bytes(at, trusted_bytes);
         let reach_bytes = 2 * window_bytes;
         let mut ranges = Vec::new();
@@ -323,6 +333,37 @@ mod tests {
         assert_eq!((forecast.window_bytes, forecast.urgent_bytes), (MIB, 0));
         at.now += MAX_TURN_WAIT;
         assert!(runs.predict(at).is_empty());
+    }
+
+    #[test]
+    fn a_file_whose_turns_are_foreseen_and_seldom_is_not_led_between_them() {
+        let lead_after_turns = |rest: Duration, are_foreseen: bool| {
+            let (mut runs, mut at) = after(&[0]);
+            for turn in 1..8 {
+                at.now += rest;
+                if are_foreseen {
+                    runs.expect_turn(at.now);
+                    assert!(runs.predict(at)[0].window_bytes >= MIB, "turn {turn}");
+                }
+                let (id, _) = runs.handle_read(at.now, &(turn * MIB..(turn + 1) * MIB));
+                runs.handle_served(at.now, id, Served { bytes: MIB, was_pulled: true });
+            }
+            runs.predict(at).iter().map(|forecast| forecast.window_bytes).sum::<u64>()
+        };
+        assert_eq!(lead_after_turns(25 * FRAME_TIME, true), 0);
+        assert!(lead_after_turns(25 * FRAME_TIME, false) >= MIB);
+        assert!(lead_after_turns(5 * FRAME_TIME, true) >= MIB);
+    }
+
+    #[test]
+    fn a_cold_stream_is_led_while_its_first_large_read_still_waits() {
+        let (mut runs, mut at) = after(&[]);
+        let (id, _) = runs.handle_read(at.now, &(0..4096));
+        runs.handle_served(at.now, id, Served { bytes: 4096, was_pulled: true });
+        at.now += FRAME_TIME / 40;
+        runs.handle_read(at.now, &(4096..MIB));
+        at.now += at.round_trip;
+        assert!(runs.predict(at)[0].window_bytes > Pace::start_bytes(at));
     }
 
     #[test]

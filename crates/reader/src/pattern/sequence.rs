@@ -91,12 +91,21 @@ impl Sequence {
     pub fn handle_open(&mut self, now: Instant, name: &FrameName, file: FileRef) -> u64 {
         self.folder.digits = name.digits;
         self.visits_begun += 1;
-        let mut player = self.take_player(now, name.number);
-        let was_upcoming = player.upcoming.iter().any(|(number, _)| *number == name.number);
-        player.opens.handle_open(name.number);
+        let looping = self.players.iter().position(|it| self.goes_round(it, now, name.number));
+        let looping = looping.and_then(|age| self.players.remove(age));
+        let is_looping = looping.is_some();
+        let mut player = looping.unwrap_or_else(|| self.take_player(now, name.number));
+        let skipped = player.upcoming.iter().position(|(number, _)| *number == name.number);
+        let skipped = skipped.or(is_looping.then_some(0));
+        match is_looping {
+            true => player.opens.go_round(name.number),
+            false => player.opens.handle_open(name.number),
+        }
         // A scrub may land on any of the frames ahead, and is still a scrub.
-        let was_foreseen = was_upcoming && player.opens.step().is_some();
-        if player.opens.step().is_none() && !was_upcoming {
+        let open_count = player.visits.iter().filter(|visit| visit.is_open).count();
+        let is_next = skipped.is_some_and(|frames| frames <= open_count + MAX_GAP_FRAMES);
+        let was_foreseen = is_next && player.opens.step().is_some();
+        if player.opens.step().is_none() && skipped.is_none() {
             player.pace.bytes = 0;
         }
         // A root is fetched for each frame, however little of it is read.
@@ -135,6 +144,18 @@ impl Sequence {
     /// second would idle the uplink.
     fn step(&self, player: &Player) -> Option<i64> {
         player.opens.step().or((self.visits_begun == 1).then_some(1))
+    }
+
+    /// Whether `player` has just read one end of the sequence, and `number` is the other.
+    fn goes_round(&self, player: &Player, now: Instant, number: u64) -> bool {
+        let is_first = |step: i64| {
+            let before = number.checked_add_signed(-step);
+            before.and_then(|before| self.folder.frame(before)).is_none()
+        };
+        player.upcoming.is_empty()
+            && !player.opens.is_near(number)
+            && !player.pace.has_stopped(now)
+            && player.opens.step().is_some_and(is_first)
     }
 
     /// Removes the player that goes on to `number`, or makes one.
@@ -400,11 +421,31 @@ mod tests {
     }
 
     #[test]
+    fn a_jump_forwards_is_a_scrub_even_if_it_lands_on_the_stride() {
+        let mut rig = Rig::new("shot.0001.exr");
+        rig.play(0..40, SIZE, FRAME_TIME);
+        let visit = rig.open(46);
+        assert_eq!(rig.read(visit, 0..MIB), Some(Due::NOW));
+    }
+
+    #[test]
+    fn going_round_from_the_last_frame_to_the_first_is_no_scrub() {
+        let due_after_the_end = |number| {
+            let mut rig = Rig::new("shot.0001.exr");
+            rig.play(990..1000, SIZE, Duration::ZERO);
+            let visit = rig.open(number);
+            (rig.read(visit, 0..MIB), rig.predicted().remove(0))
+        };
+        assert_eq!(due_after_the_end(0), (Some(Due::NEXT), vec![0, 1]));
+        assert_eq!(due_after_the_end(300), (Some(Due::NOW), vec![300]));
+    }
+
+    #[test]
     fn a_players_frames_are_due_when_they_will_be_read() {
         let mut rig = Rig::new("shot.0001.exr");
         rig.play(0..50, SIZE, FRAME_TIME);
         let forecast = rig.sequence.predict(rig.at).remove(0);
-        let Due::By(time) = forecast.due(rig.at.now, 3 * SIZE, 0) else { panic!() };
+        let Due::By { time, .. } = forecast.due(rig.at.now, 3 * SIZE, 0) else { panic!() };
         assert!((2 * FRAME_TIME..4 * FRAME_TIME).contains(&(time - rig.at.now)));
     }
 

@@ -7,6 +7,7 @@ mod tests;
 mod window;
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,11 @@ use crate::crossings::Crossings;
 /// Blocks read from the bucket and waiting for the link, for each class. This bounds the store's
 /// memory, and hides the bucket's latency.
 const MAX_LOADED_BLOCKS: usize = 192;
+/// Hundreds of blocks are asked for together when a program starts to stream. Read and hashed all at
+/// once, they take every core from the sending, and the link idles.
+const MAX_READS_BEGUN_AT_ONCE: usize = 4;
+/// A read that has taken this long is waiting for the bucket, and needs no core.
+const READ_WORK_TIME: Duration = Duration::from_millis(2);
 /// Few enough that they seldom fill the link, which would teach each that it is slow.
 const MAX_PRIMED_AT_ONCE: usize = 8;
 
@@ -31,6 +37,7 @@ pub struct Uplink {
     pub uploads: Crossings,
     pub room_to_prime: Semaphore,
     loading: [Gate; Due::CLASSES],
+    reading: Gate,
 }
 
 #[derive(Clone)]
@@ -69,6 +76,7 @@ impl Uplink {
             uploads: Crossings::default(),
             room_to_prime: Semaphore::new(MAX_PRIMED_AT_ONCE),
             loading: std::array::from_fn(|_| Gate::new(MAX_LOADED_BLOCKS)),
+            reading: Gate::new(MAX_READS_BEGUN_AT_ONCE),
         }
     }
 
@@ -80,6 +88,21 @@ impl Uplink {
             if let Some(pass) = self.loading[class].enter(&mut urgency, has_risen).await {
                 return pass;
             }
+        }
+    }
+
+    /// Runs `read` when its turn has come to begin.
+    pub async fn read_in_turn<T>(
+        &self,
+        mut urgency: watch::Receiver<Due>,
+        read: impl Future<Output = T>,
+    ) -> T {
+        let (pass, mut read) = (self.reading.enter(&mut urgency, |_| false).await, pin!(read));
+        let quick = tokio::time::timeout(READ_WORK_TIME, &mut read).await;
+        drop(pass);
+        match quick {
+            Ok(block) => block,
+            Err(_) => read.await,
         }
     }
 }

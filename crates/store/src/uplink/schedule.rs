@@ -16,8 +16,6 @@ const MIN_PIECE_BYTES: u64 = 128 * 1024;
 const PIECES_PER_WINDOW: u64 = 8;
 /// Even a cold connection is given this much, so that a small file needs one grant.
 const MIN_ALLOWANCE_BYTES: u64 = 128 * 1024;
-/// Covers a waiting program's block, and the next that it needs: a root leads to an index or to data.
-const MAKING_WAY_TIME: Duration = Duration::from_millis(150);
 /// How far the pace may be caught up after a late timer.
 const MAX_BURST: Duration = Duration::from_millis(4);
 
@@ -44,7 +42,7 @@ struct Transfer {
 
 impl Transfer {
     fn urgent_bytes(&self) -> u64 {
-        if self.place.is_due_now() { self.in_flight_bytes } else { 0 }
+        if self.place.is_urgent() { self.in_flight_bytes } else { 0 }
     }
 }
 
@@ -67,10 +65,8 @@ pub struct Schedule {
     transfers: BTreeMap<Ticket, Transfer>,
     connections: BTreeMap<ConnectionId, Connection>,
     ready: Order<(Ticket, ConnectionId)>,
-    /// Until then the link's queue is kept short, for a program that waits or has just waited.
-    making_way_until: Option<Instant>,
     in_flight_bytes: u64,
-    /// The part of it that is due now.
+    /// The part of it that is urgent.
     urgent_bytes: u64,
     tickets_issued: u64,
     paused_until: Option<Instant>,
@@ -88,7 +84,6 @@ impl Schedule {
             transfers: BTreeMap::new(),
             connections: BTreeMap::new(),
             ready: Order::default(),
-            making_way_until: None,
             in_flight_bytes: 0,
             urgent_bytes: 0,
             tickets_issued: 0,
@@ -133,7 +128,7 @@ impl Schedule {
 
     pub fn handle_hasten(&mut self, ticket: Ticket, due: Due) {
         let place = self.place(due);
-        self.update(ticket, |transfer| transfer.place = transfer.place.min(place));
+        self.update(ticket, |transfer| transfer.place = transfer.place.hastened(place));
     }
 
     pub fn handle_delivered(&mut self, now: Instant, ticket: Ticket, bytes: u64, path: RoundTrip) {
@@ -192,21 +187,15 @@ impl Schedule {
 
     /// The transfer that may move next, and how many bytes of it.
     pub fn poll_grant(&mut self, now: Instant) -> Option<(Ticket, u64)> {
-        // What is due now waits for neither the pace nor its connection, until it is a stream itself.
+        // What is urgent waits for neither the pace nor its connection, until it is a stream itself.
         let may_rush = self.urgent_bytes < self.window.rush_bytes();
-        let is_rushed = |place: Place| may_rush && place.is_due_now();
-        let (place, &(ticket, _)) = self.ready.iter().find(|(place, (_, id))| {
+        let is_rushed = |place: Place| may_rush && place.is_urgent();
+        let (place, &(ticket, _)) = self.ready.iter(now).find(|(place, (_, id))| {
             let connection = &self.connections[id];
             let has_room = connection.in_flight_bytes < connection.allowance_bytes;
             !connection.stalled && (has_room || is_rushed(*place))
         })?;
-        let limit = if is_rushed(place) {
-            2 * self.window.bytes()
-        } else if self.making_way_until.is_some_and(|until| now < until) {
-            self.window.bytes_beside_waiting()
-        } else {
-            self.window.bytes()
-        };
+        let limit = self.window.bytes() * if is_rushed(place) { 2 } else { 1 };
         let transfer = &self.transfers[&ticket];
         let mut granted = transfer.ungranted_bytes;
         let has_room = match self.grain {
@@ -227,9 +216,6 @@ impl Schedule {
             }
             let from = self.paused_until.unwrap_or(now).max(now - MAX_BURST);
             self.paused_until = Some(from + self.window.pause_after(granted));
-            if place.is_due_now() && self.grain == Grain::Pieces {
-                self.making_way_until = Some(now + MAKING_WAY_TIME);
-            }
             self.ready.handle_moved(place, granted);
             self.grants += 1;
             let grant = self.grants;
@@ -238,6 +224,10 @@ impl Schedule {
                 transfer.ungranted_bytes -= granted;
                 transfer.in_flight_bytes += granted;
             });
+            // While seeks queue for each other, they need the link full more than its queue short.
+            if place.is_due_now() && self.grain == Grain::Pieces && !self.ready.has_any_due_now() {
+                self.window.make_way(now);
+            }
             tracing::trace!(?ticket, ?place, granted, in_flight = self.in_flight_bytes, "granted");
             (ticket, granted)
         })

@@ -61,16 +61,12 @@ fn a_waiting_program_overtakes_a_crowd() {
 }
 
 #[test]
-fn the_queue_is_kept_short_while_a_program_waits_and_refills_afterwards() {
-    let (mut schedule, now) = (Schedule::new(Grain::Pieces, Duration::ZERO), Instant::now());
-    let root = schedule.request(now, None, WARM, Due::NOW, 1);
-    assert_eq!(schedule.poll_grant(now), Some((root, 1)));
-    schedule.handle_end(root);
-    schedule.request(now, machine(1), WARM, Due::NEXT, MIB);
-    let mut granted_at =
-        |now| std::iter::from_fn(|| schedule.poll_grant(now)).map(|(_, bytes)| bytes).sum::<u64>();
-    assert_eq!(granted_at(now), 2 * SMALL_PIECE);
-    assert_eq!(granted_at(now + Duration::from_secs(1)), 3 * SMALL_PIECE);
+fn only_the_first_block_of_a_frame_is_rushed() {
+    let (mut schedule, _) = crowded();
+    schedule.request(Instant::now(), None, WARM, Due::Now { behind: MIB }, MIB);
+    assert_eq!(grants(&mut schedule), []);
+    let first = schedule.request(Instant::now(), None, WARM, Due::NOW, 100_000);
+    assert_eq!(grants(&mut schedule), [(first, 100_000)]);
 }
 
 #[test]
@@ -145,6 +141,8 @@ struct Link {
     loss: f64,
     /// Some program is waiting for a small file all the while.
     has_bystander: bool,
+    /// It leaves after ten seconds.
+    is_bystander_brief: bool,
     /// For its first two seconds the link is this much faster.
     lost_bytes_per_s: f64,
     /// After them the route is this much longer.
@@ -176,7 +174,8 @@ impl Link {
                 link_free = now + queue + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
                 flying.push_back((link_free + base, ticket, bytes, base + queue));
             };
-            if has_bystander && unsent_bytes > 0 && now >= next_small_file {
+            let has_left = self.is_bystander_brief && now - start > Duration::from_secs(10);
+            if has_bystander && !has_left && unsent_bytes > 0 && now >= next_small_file {
                 next_small_file = now + Duration::from_millis(50);
                 schedule.request(now, None, path, Due::NOW, 1000);
                 unsent_bytes += 1000;
@@ -238,6 +237,17 @@ fn a_bystander_who_never_stops_does_not_empty_the_link() {
     let shared = Link { download: Duration::from_millis(40), ..links(&[125e6], &[0])[0] };
     let (used, _) = Link { has_bystander: true, ..shared }.run();
     assert!(used > 0.2, "beside a download: {used}");
+}
+
+#[test]
+fn the_queue_is_kept_short_while_somebody_seeks_and_refills_afterwards() {
+    for link in links(&[125e6], &[5, 20]) {
+        let (_, usual) = link.run();
+        let (_, seeking) = Link { has_bystander: true, ..link }.run();
+        let (_, afterwards) = Link { has_bystander: true, is_bystander_brief: true, ..link }.run();
+        assert!(seeking < usual * 2 / 3, "{link:?}: {seeking:?} against {usual:?}");
+        assert!(afterwards > usual * 2 / 3, "{link:?}: {afterwards:?} against {usual:?}");
+    }
 }
 
 #[test]

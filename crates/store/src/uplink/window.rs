@@ -13,9 +13,13 @@ use rushes_wire::RoundTrip;
 
 /// The queue aimed for when the office has the link to itself. It also covers the time both ends take to be scheduled.
 pub const TARGET_QUEUE: Duration = Duration::from_millis(15);
-/// The queue aimed for while a program waits. Its connection has usually been idle, so TCP starts
-/// slowly, and a block goes through the queue seven times.
-const URGENT_QUEUE: Duration = Duration::from_millis(3);
+/// The queue aimed for while somebody seeks. A frame goes through it once for each folder, for its
+/// root and for its data, and a block on a connection that has been idle goes through it seven times.
+const URGENT_QUEUE: Duration = Duration::from_millis(6);
+/// The pace answers a queue a round trip late, so a much shorter one swings to nothing and back.
+const ROUND_TRIP_PER_QUEUE: u32 = 8;
+/// Somebody who has just sought is likely to again, and a queue takes a tenth of a second to drain.
+const MAKING_WAY_TIME: Duration = Duration::from_secs(1);
 /// A link that has become slower looks like a shared one until it is sounded, so this has a bound.
 const MAX_TARGET_STRETCH: f64 = 12.0;
 const DOUBTFUL_STRETCH: f64 = 1.5;
@@ -68,6 +72,8 @@ pub struct Window {
     capacity_bytes_per_s: f64,
     recent_rates: [f64; RATE_SAMPLES_KEPT],
     sample: Option<(Instant, u64)>,
+    /// Until then the queue is kept short.
+    making_way_until: Option<Instant>,
 }
 
 impl Window {
@@ -83,6 +89,7 @@ impl Window {
             recent_rates: [0.0; RATE_SAMPLES_KEPT],
             rate_bytes_per_s: FIRST_RATE_BYTES_PER_S,
             sample: None,
+            making_way_until: None,
         };
         window.bytes = window.floor_bytes();
         window
@@ -97,15 +104,12 @@ impl Window {
         Some(self.capacity_bytes_per_s as u64).filter(|rate| self.has_been_full && *rate > 0)
     }
 
-    /// The smaller window that keeps the link full with hardly any queue. On a shared link it is
-    /// little smaller: the room would only go to the other traffic.
-    pub fn bytes_beside_waiting(&self) -> u64 {
-        let round_trip = self.base_delay + self.target_queue();
-        let share = 1.0 - (TARGET_QUEUE - URGENT_QUEUE).div_duration_f64(round_trip);
-        (self.bytes * share).max(MIN_WINDOW_BYTES) as u64
+    /// Somebody has just sought.
+    pub fn make_way(&mut self, now: Instant) {
+        self.making_way_until = Some(now + MAKING_WAY_TIME);
     }
 
-    /// How much that is due now may be sent on top of a full window. More would only wait in the
+    /// How much that is urgent may be sent on top of a full window. More would only wait in the
     /// link's queue, in front of the next seek.
     pub fn rush_bytes(&self) -> u64 {
         MIN_RUSH_BYTES.max(self.floor_bytes() as u64 / 2)
@@ -140,7 +144,7 @@ impl Window {
     /// The whole queue, if the window rests on a belief about others that should be checked.
     pub fn queue_in_doubt(&self, minimum: Duration) -> Option<Duration> {
         let foreign = self.base_delay.saturating_sub(minimum);
-        let is_stretched = self.target_queue() > TARGET_QUEUE.mul_f64(DOUBTFUL_STRETCH);
+        let is_stretched = self.stretch() > DOUBTFUL_STRETCH;
         (is_stretched || foreign >= MIN_FOREIGN_DELAY).then_some(foreign + self.queue)
     }
 
@@ -178,6 +182,7 @@ impl Window {
         path: RoundTrip,
         backlogged: bool,
     ) {
+        self.making_way_until.take_if(|until| *until <= now);
         self.idle_round_trip = self.idle_round_trip.min(path.smoothed);
         self.base_delay =
             self.idle_round_trip.clamp(path.minimum, path.minimum + MAX_FOREIGN_DELAY);
@@ -201,9 +206,21 @@ impl Window {
         tracing::trace!(bytes, ?queue, lost_bytes, backlogged, window, rate, ?path, "delivered");
     }
 
+    /// How many times slower the link seems than it has been.
+    fn stretch(&self) -> f64 {
+        (self.capacity_bytes_per_s / self.rate_bytes_per_s).clamp(1.0, MAX_TARGET_STRETCH)
+    }
+
+    fn usual_queue(&self) -> Duration {
+        TARGET_QUEUE.mul_f64(self.stretch())
+    }
+
     fn target_queue(&self) -> Duration {
-        let stretch = self.capacity_bytes_per_s / self.rate_bytes_per_s;
-        TARGET_QUEUE.mul_f64(stretch.clamp(1.0, MAX_TARGET_STRETCH))
+        let target = self.usual_queue();
+        // Until the link has been full, a short target would end the search for its rate too soon.
+        let is_making_way = self.has_been_full && self.making_way_until.is_some();
+        let urgent = URGENT_QUEUE.max(self.base_delay / ROUND_TRIP_PER_QUEUE);
+        if is_making_way { target - TARGET_QUEUE.saturating_sub(urgent) } else { target }
     }
 
     /// 1 for an empty queue, and 0 at the target.
@@ -213,7 +230,7 @@ impl Window {
 
     /// What keeps the link full with the queue at its target.
     fn floor_bytes(&self) -> f64 {
-        (self.rate_bytes_per_s * (self.base_delay + self.target_queue()).as_secs_f64())
+        (self.rate_bytes_per_s * (self.base_delay + self.usual_queue()).as_secs_f64())
             .clamp(MIN_WINDOW_BYTES, MAX_FLOOR_BYTES)
     }
 
@@ -236,7 +253,12 @@ impl Window {
         if self.queue > self.target_queue() * 2 / 3 && elapsed < sample_time * 2 {
             // The first samples are too short to lower the rate by.
             if std::mem::replace(&mut self.has_been_full, true) {
-                let best = self.recent_rates.into_iter().fold(MIN_RATE_BYTES_PER_S, f64::max);
+                // The short queue of making way may be no more than a busy machine's delay.
+                let least = match self.queue > self.usual_queue() * 2 / 3 {
+                    true => MIN_RATE_BYTES_PER_S,
+                    false => self.capacity_bytes_per_s.min(self.rate_bytes_per_s),
+                };
+                let best = self.recent_rates.into_iter().fold(least, f64::max);
                 self.rate_bytes_per_s = self.rate_bytes_per_s.midpoint(best);
             }
         } else {
