@@ -137,9 +137,12 @@ pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
         let buries = step.conflict.is_none()
             && !record.cleared.contains(&(turn.name.clone(), old.op))
             && !record.removals.iter().any(|it| it.shown.contains(&old.bytes));
+        // Another writer of its draft has saved, and it has only added to that.
+        let adds =
+            |it: &Writing| it.extends.contains(&old.bytes) && new.bytes.starts_with(&old.bytes);
         let is_allowed = |it: &&Writing| match it.is_partial {
             true => it.is_over_empty && was_cleared,
-            false => !(it.is_half_new && buries),
+            false => !(it.is_half_new && buries) || adds(it),
         };
         require!(
             old.bytes.is_empty()
