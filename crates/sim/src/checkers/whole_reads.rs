@@ -9,6 +9,7 @@ use rushes_ledger::{FileId, Name, NameKey, OpId, Time};
 use super::names::Step;
 use super::require;
 use crate::editing::hub::EPOCH;
+use crate::editing::mount::Location;
 use crate::editing::record::{Bytes, Record, Writing};
 use crate::editing::{HubFile, Tree};
 
@@ -82,6 +83,7 @@ pub fn check_own_save(
     folder: FileId,
     name: &Name,
     shown: Option<&Bytes>,
+    is_here: impl Fn(&Location) -> bool,
 ) -> Result<(), String> {
     let last = record.last_saves.get(&(machine, folder, name.key()));
     let Some(last) = last.filter(|it| it.name == *name && !record.decided.contains(&it.version))
@@ -89,11 +91,13 @@ pub fn check_own_save(
         return Ok(());
     };
     let own = record.saves[last.index].contents.borrow();
-    // Its next save at the path may be in a new folder, which the hub has merged with this one.
+    // Its next save at the name may be in a new folder, which the hub has merged with this one.
     let is_next = |bytes: &Bytes| {
         let path = &record.saves[last.index].at.path;
         record.saves[last.index..].iter().any(|it| {
-            it.machine == machine && it.at.path == *path && it.contents.borrow().contains(bytes)
+            it.machine == machine
+                && (it.at.path == *path || is_here(&it.at))
+                && it.contents.borrow().contains(bytes)
         })
     };
     require!(

@@ -9,7 +9,7 @@ mod faults;
 pub mod hub;
 mod link;
 mod memory;
-mod mount;
+pub mod mount;
 mod previewer;
 pub mod record;
 mod renderer;

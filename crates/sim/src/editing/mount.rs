@@ -227,7 +227,9 @@ impl Process {
         if let Some(folder) = drive.file_id(at.folder).filter(|_| is_certain) {
             let (record, machine) = (self.world.record.borrow(), self.run.machine.id);
             let bytes = shown.as_ref().map(|it| &it.bytes);
-            let verdict = whole_reads::check_own_save(&record, machine, folder, &at.name, bytes);
+            let is_here = |other: &Location| other.is(drive, at);
+            let verdict =
+                whole_reads::check_own_save(&record, machine, folder, &at.name, bytes, is_here);
             self.world.check(Promise::WholeReads, verdict);
         }
         shown
