@@ -149,6 +149,8 @@ pub struct LastSave {
     /// In [`Record::saves`].
     pub index: usize,
     pub name: Name,
+    /// The letter case of its name has been changed since, which a crash may undo.
+    pub is_respelt: bool,
     pub version: OpId,
     /// What programs that died there have written since, which may be saved for them.
     pub remains: Vec<Bytes>,

@@ -92,7 +92,8 @@ impl Run {
             let saves = record.saves.iter_mut().filter(|it| Rc::ptr_eq(&it.contents, empty));
             saves.for_each(|it| it.is_scrapped = true);
         }
-        let is_acknowledged = |last: &LastSave| record.saves[last.index].acknowledged.is_some();
-        record.last_saves.retain(|key, last| key.0 != self.machine.id || is_acknowledged(last));
+        let is_certain =
+            |last: &LastSave| record.saves[last.index].acknowledged.is_some() && !last.is_respelt;
+        record.last_saves.retain(|key, last| key.0 != self.machine.id || is_certain(last));
     }
 }

@@ -189,6 +189,7 @@ impl Process {
         let last = shown.map(|it| LastSave {
             index,
             name: at.name.clone(),
+            is_respelt: false,
             version: it.version,
             remains: Vec::new(),
         });
