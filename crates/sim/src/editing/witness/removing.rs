@@ -132,7 +132,15 @@ impl Process {
         let mut writing = self.begin(drive, to, replaced.and_then(|it| it.saved.as_ref()));
         let known = self.memory.borrow().get(drive, from);
         match motive {
-            Motive::Save(written) => writing.reservation = written.reservation,
+            // Another program may have written the temporary file again, under no reservation.
+            Motive::Save(written) => {
+                let (record, machine) = (self.world.record.borrow(), self.run.machine.id);
+                let mut all = (record.removals[removal].shown.iter())
+                    .flat_map(|it| record.writings(machine, it, &written.name));
+                writing.reservation = written
+                    .reservation
+                    .filter(|_| all.any(|it| it.reservation == written.reservation));
+            }
             // The file that arrives may be newer than the one that was seen.
             Motive::Move => writing.entitled = None,
             Motive::Backup => {
