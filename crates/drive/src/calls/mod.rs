@@ -33,6 +33,7 @@ impl Drive {
             backup_of: None,
             awaits_refill: false,
             taken_back: Vec::new(),
+            folder_path: None,
             drains: None,
             marker: None,
             goes_first: false,
@@ -56,6 +57,7 @@ impl Drive {
             op.reservation = self.own_reservation_over(&[&ancestors[..], &[file]].concat());
             op.ancestors = ancestors;
             op.one_above = op.places().filter_map(|it| self.parent_of(it.folder)).collect();
+            op.folder_path = op.put().and_then(|put| self.settled_path(put.at.folder));
             self.note_if_marker(now, &mut op);
         }
         op

@@ -1,6 +1,6 @@
 //! A folder that takes another's path takes over the bases in it, as programs know only paths.
 
-use rushes_ledger::{Base, FileId, Name, Place, Spot};
+use rushes_ledger::{Base, DrivePath, FileId, Name, Place, Spot};
 
 use crate::state::bases::{Departure, Owner};
 use crate::state::drafts::Basis;
@@ -11,6 +11,9 @@ use crate::{Caller, Drive, Now};
 /// How many replacements of a folder a base outlasts. After that its save is one of a file that was
 /// never read, whose author is told.
 const MAX_FORMERS: usize = 256;
+
+/// No system call takes a longer path.
+const MAX_PATH_BYTES: usize = 4096;
 
 /// A folder that had a path before.
 #[derive(Clone, Copy)]
@@ -32,6 +35,18 @@ impl Drive {
                 memory.earlier.truncate(MAX_FORMERS);
             }
         });
+    }
+
+    /// A folder's path, unless that is not known, or a move that is queued here has changed it: a
+    /// save can overtake that.
+    pub(super) fn settled_path(&self, folder: FileId) -> Option<DrivePath> {
+        let is_moving = |folder: &FileId| {
+            let mut turns = self.queue.index.placements.all(folder);
+            turns.any(|turn| matches!(self.queue.ops[&turn].action, Action::MoveFolder { .. }))
+        };
+        let lineage = self.lineage(folder);
+        let is_settled = lineage.last() == Some(&FileId::ROOT) && !lineage.iter().any(is_moving);
+        is_settled.then(|| self.path_of(folder)).filter(|it| it.to_bytes().len() <= MAX_PATH_BYTES)
     }
 
     /// Latest first.

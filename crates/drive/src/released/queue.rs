@@ -79,6 +79,7 @@ impl<'a> Walk<'a> {
             backup_of: None,
             awaits_refill: false,
             taken_back: Vec::new(),
+            folder_path: None,
             drains,
             goes_first: op.goes_first,
             queued_ns: op.queued_ns,

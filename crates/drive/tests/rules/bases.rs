@@ -176,3 +176,59 @@ fn c6_taking_turns_at_one_scratch_name_makes_no_conflict_however_slow_the_steps(
         assert_eq!(hub.conflicts(), [""; 0], "{turn}");
     }
 }
+
+#[test]
+fn c13_a_late_save_follows_its_folder_only_while_no_file_has_its_path() {
+    for style in Style::ALL {
+        let (hub, mut a, mut b) = pair();
+        let editor = process();
+        let make = |station: &mut Station, files: &[&str], text| {
+            ["p/cut", "p/cut/media"].iter().for_each(|it| _ = station.mkdir(it).unwrap());
+            files.iter().for_each(|it| station.write(&process(), it, text));
+        };
+        let (refilled, left_empty) = ("p/cut/media/f", "p/cut/media/g");
+        make(&mut b, &[refilled, left_empty], "v1");
+        sync(&mut b, &mut a);
+        [refilled, left_empty].iter().for_each(|it| _ = a.read(&editor, it));
+        a.disconnect();
+        b.rename(&process(), "p/cut", "p/old").unwrap();
+        make(&mut b, &[refilled], "bob");
+        b.sync();
+        for text in ["first", "ann"] {
+            [refilled, left_empty].iter().for_each(|it| a.save(&editor, it, text, style).unwrap());
+        }
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.conflicts(), ["/p/cut/media/f"], "{style:?}");
+        for station in [&mut a, &mut b] {
+            assert_eq!(station.sides("p/cut/media"), ["ann"], "{style:?}");
+            let texts = [refilled, "p/old/media/f", "p/old/media/g"].map(|it| station.peek(it));
+            assert_eq!(texts, ["bob", "v1", "ann"], "{style:?}");
+        }
+    }
+}
+
+#[test]
+fn c6_a_lone_writer_who_swaps_folders_never_conflicts_even_when_all_is_sent_again() {
+    let (hub, mut a, _b) = pair();
+    let editor = process();
+    for folder in ["p/cut", "p/new"] {
+        a.mkdir(folder).unwrap();
+        a.write(&editor, &format!("{folder}/f"), folder);
+    }
+    let backup = hub.0.borrow().log.clone();
+    a.disconnect();
+    a.write(&editor, "p/cut/f", "archived");
+    a.rename(&editor, "p/cut", "p/old").unwrap();
+    a.rename(&editor, "p/new", "p/cut").unwrap();
+    a.write(&editor, "p/cut/f", "v2");
+    a.connect();
+    a.sync();
+    a.disconnect();
+    a.write(&editor, "p/cut/f", "v3");
+    hub.0.borrow_mut().log = backup;
+    a.connect();
+    a.sync();
+    assert_eq!([a.peek("p/old/f"), a.peek("p/cut/f")], ["archived", "v3"]);
+    assert!(hub.conflicts().is_empty());
+}

@@ -12,7 +12,8 @@ use crate::limits::MAX_SYMLINK_BYTES;
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
     Access, Attributes, Base, ConflictReason, Content, Deletion, FileId, Hold, NoticeKind, OpId,
-    Place, Purpose, Put, Refusal, SaveKind, Side, TablesMut, Verdict, Version, VersionKind,
+    Place, Purpose, Put, Refusal, SaveKind, Side, Submission, TablesMut, Verdict, Version,
+    VersionKind,
 };
 
 /// What a save meets. Finding it changes nothing.
@@ -32,11 +33,13 @@ impl<T: TablesMut> Step<'_, T> {
         &mut self,
         op: &Op,
         put: &Put,
-        receipt: Option<&Receipt>,
+        submission: &Submission,
     ) -> Result<Verdict, Stop> {
         validate(put)?;
-        let site = self.site(put.at.folder)?;
+        let (site, receipt) = (self.site(put.at.folder)?, submission.receipt.as_ref());
         self.require_editor(op, put, site.file_project())?;
+        let path = submission.folder_path.as_ref();
+        let site = path.and_then(|it| self.refilled_site(op, &site, it, put)).unwrap_or(site);
         if put.kind == SaveKind::Exclusive && self.occupant(&site, &put.at.name).is_some() {
             return Err(Refusal::NameTaken.into());
         }

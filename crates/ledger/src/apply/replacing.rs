@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use super::conflicts::shown_again;
+use super::folders::Site;
 use super::spots::Last;
 use super::{Op, Step, Stop};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::Tree;
 use crate::{
-    Access, ConflictReason, Content, Entry, FileId, Name, NoticeKind, OpId, Place, Purpose,
-    Refusal, TablesMut, Time, Verdict, Version, keys,
+    Access, ConflictReason, Content, DrivePath, Entry, FileId, Name, NoticeKind, OpId, Place,
+    Purpose, Put, Refusal, SaveKind, TablesMut, Time, Verdict, Version, keys,
 };
 
 /// A render that goes on for longer than this is announced again.
@@ -23,6 +24,28 @@ pub(super) fn is_news(op: &Op, old: &Version, new: &Version) -> bool {
 }
 
 impl<T: TablesMut> Step<'_, T> {
+    /// The folder that has taken `path` from the save's own, if it has a file of the save's name. As
+    /// with a file's rename, a save follows its folder only while its old path stays empty.
+    pub(super) fn refilled_site(
+        &mut self,
+        op: &Op,
+        own: &Site,
+        path: &DrivePath,
+        put: &Put,
+    ) -> Option<Site> {
+        if put.kind != SaveKind::Ordinary
+            || put.purpose == Purpose::Placeholder
+            || (own.is_live() && self.lineage(own.folder()).names == path.0)
+        {
+            return None;
+        }
+        let child = |folder, name| Some(self.tables.child(folder, name)?.entry.id);
+        let folder = path.0.iter().try_fold(FileId::ROOT, child)?;
+        let site = self.site(folder).ok()?;
+        let is_filled = self.file_at(&site, &put.at.name)?.entry.purpose != Purpose::Placeholder;
+        (is_filled && op.caller.may(Access::Editor, site.file_project())).then_some(site)
+    }
+
     /// The last version of `name` in a folder that the sender has replaced, if `content` would bury
     /// it unseen.
     pub(super) fn missed_in(

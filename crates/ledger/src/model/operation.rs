@@ -9,7 +9,8 @@ use rushes_format::Receipt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributePatch, Attributes, Content, FileId, Name, OpId, Place, Purpose, ReservationId, Time,
+    AttributePatch, Attributes, Content, DrivePath, FileId, Name, OpId, Place, Purpose,
+    ReservationId, Time,
 };
 
 /// Once it may have been sent it is never altered: the hub answers a repeat with the first verdict.
@@ -38,11 +39,21 @@ pub struct Submission {
     /// still hold them, so from now on they are answered as repeats that did nothing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub taken_back: Vec<OpId>,
+    /// For a put, the path that its folder had on the sender when it was saved. If the folder has
+    /// been moved and another file has the save's path, the save is judged there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folder_path: Option<DrivePath>,
 }
 
 impl From<Operation> for Submission {
     fn from(operation: Operation) -> Self {
-        Self { operation, receipt: None, after: Vec::new(), taken_back: Vec::new() }
+        Self {
+            operation,
+            receipt: None,
+            after: Vec::new(),
+            taken_back: Vec::new(),
+            folder_path: None,
+        }
     }
 }
 

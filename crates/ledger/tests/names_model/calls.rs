@@ -92,7 +92,13 @@ impl Caller<'_> {
     }
 
     fn queue(&mut self, op: Op, expectation: Option<Expectation>) -> Option<()> {
-        let queued = Queued { op, is_applied: false, expectation };
+        let label = match op {
+            Op::Put(put) if put.new.has_content() => {
+                self.workstation().settled_label(put.at.folder)
+            }
+            _ => None,
+        };
+        let queued = Queued { op, is_applied: false, label, expectation };
         self.world.workstations[self.machine].queue.push(queued);
         Some(())
     }

@@ -140,6 +140,19 @@ impl Hub {
         })
     }
 
+    /// A save follows its folder only while no other file has its path.
+    pub fn readdressed(&self, op: Op, label: Option<Label>) -> Op {
+        let (Op::Put(put), Some(folder)) = (op, label.and_then(|it| self.labelled(it))) else {
+            return op;
+        };
+        let at = put.at.moved_to(folder);
+        if at != self.site(put.at) && self.spots[at].content().is_some() {
+            Op::Put(Put { at, ..put })
+        } else {
+            op
+        }
+    }
+
     /// Returns where the operation put content with no conflict.
     pub fn apply(&mut self, turn: Turn, op: Op) -> Option<Spot> {
         let left = op.leaving().map(|it| self.site(it.from));

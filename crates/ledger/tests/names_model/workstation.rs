@@ -25,6 +25,8 @@ impl Base {
 pub struct Queued {
     pub op: Op,
     pub is_applied: bool,
+    /// For a save, the name that its folder had, unless a move of that was queued.
+    pub label: Option<Label>,
     /// The observer's. No rule reads it.
     pub expectation: Option<Expectation>,
 }
@@ -119,6 +121,13 @@ impl Workstation {
     pub fn labelled(&self, label: Label) -> Option<Folder> {
         let queued = self.queue.iter().rev().find_map(|it| it.op.leaves_labelled(label));
         queued.unwrap_or(self.mirrored_labels[usize::from(label)])
+    }
+
+    pub fn settled_label(&self, folder: Folder) -> Option<Label> {
+        let moves_it =
+            |it: &Queued| matches!(it.op, Op::MoveFolder { folder: moved, .. } if moved == folder);
+        let label = (0..LABELS as Label).find(|it| self.labelled(*it) == Some(folder));
+        label.filter(|_| !self.queue.iter().any(moves_it))
     }
 
     pub fn spot(&self, path: Path) -> Option<Spot> {

@@ -5,7 +5,7 @@ use crate::hub::{Hub, Turn};
 use crate::observer::{Breach, Observer};
 use crate::scenario::Scenario;
 use crate::terms::{Folder, Id, Kind, LABELS, Label, MAX_WORKSTATIONS, Op, Path, Spot, Version};
-use crate::workstation::Workstation;
+use crate::workstation::{Queued, Workstation};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
@@ -105,10 +105,12 @@ impl World {
             if queued.is_applied || workstation.awaited(turn, bug).any(|it| !it.is_applied) {
                 continue;
             }
+            let op = self.hub.readdressed(op, queued.label);
+            let queued = Queued { op, ..queued };
             for guess in [false, true] {
                 let mut next = self.clone();
                 let sent = &mut next.workstations[machine].queue[turn];
-                (sent.is_applied, sent.expectation) = (true, None);
+                (sent.is_applied, sent.label, sent.expectation) = (true, None, None);
                 let landed = next.hub.apply(Turn { by: machine as u8, guess, bug }, op);
                 let hubs = [&self.hub, &next.hub];
                 let verdict = next.observer.judge_operation(queued, landed, hubs);

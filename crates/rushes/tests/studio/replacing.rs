@@ -177,6 +177,20 @@ fn c2_a_folder_that_replaces_another_conflicts_over_what_a_colleague_saved_there
 }
 
 #[test]
+fn c13_a_late_save_conflicts_with_the_file_that_has_its_path_in_a_new_folder() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/cut/index", "p/cut/notes"]);
+    studio.go_offline(&a);
+    b.shell("mv p/cut p/old; mkdir p/cut; echo -n bob > p/cut/index");
+    b.sync();
+    a.shell("echo -n ann | tee p/cut/index > p/cut/notes");
+    studio.go_online(&a);
+    converge(&a, &b);
+    assert_conflict(&[&a, &b], "p/cut/index", "bob", &["ann"]);
+    assert_eq!([b.text("p/old/index"), b.text("p/old/notes")], ["v1", "ann"]);
+}
+
+#[test]
 fn s1_whoever_sees_the_new_version_sees_its_backup() {
     let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/x.blend"]);

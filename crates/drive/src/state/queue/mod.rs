@@ -147,6 +147,14 @@ impl Queue {
                 self.insert(turn, op);
             }
         }
+        // A save can now overtake the moves that gave its folder its path.
+        for turn in Vec::from_iter(self.ops.keys().copied()) {
+            if self.ops[&turn].folder_path.is_some()
+                && let Some(op) = self.ops.edit(&turn)
+            {
+                op.folder_path = None;
+            }
+        }
         turns.len()
     }
 

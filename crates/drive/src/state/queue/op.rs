@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rushes_format::FileRef;
 use rushes_ledger::{
-    self as ledger, AttributePatch, Attributes, Base, Change, FileId, Hold, OpId, Operation, Place,
-    Purpose, ReservationId, SaveKind, Seen, Spot, Time,
+    self as ledger, AttributePatch, Attributes, Base, Change, DrivePath, FileId, Hold, OpId,
+    Operation, Place, Purpose, ReservationId, SaveKind, Seen, Spot, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,9 @@ pub(crate) struct Op {
     /// As in [`rushes_ledger::Submission`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub taken_back: Vec<OpId>,
+    /// As in [`rushes_ledger::Submission`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folder_path: Option<DrivePath>,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -13,7 +13,7 @@ use super::{Action, Op, Progress, Queue, Turn};
 
 /// Leaves room under the hub's message limit for one more operation of the largest size.
 const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
-/// More than an operation takes, apart from its extended attributes and a link's target.
+/// More than an operation takes, apart from its extended attributes, its path and a link's target.
 const OPERATION_BYTES: usize = 1536;
 /// Even a hurried delay outlasts the gap between the two halves of another program's save.
 const HURRIED_DELAY: Duration = Duration::from_millis(100);
@@ -75,8 +75,14 @@ impl Queue {
         }
         let (op, (sealed, receipt)) = (&self.ops[&turn], evidence.unzip());
         let after = predecessors.iter().map(|earlier| self.ops[earlier].id).collect();
-        let taken_back = op.taken_back.clone();
-        Some(Submission { operation: op.operation(sealed)?, receipt, after, taken_back })
+        let (taken_back, folder_path) = (op.taken_back.clone(), op.folder_path.clone());
+        Some(Submission {
+            operation: op.operation(sealed)?,
+            receipt,
+            after,
+            taken_back,
+            folder_path,
+        })
     }
 
     /// The operations that must be decided first, or go before it in its batch.
@@ -229,7 +235,10 @@ fn variable_bytes(op: &Op) -> usize {
                 Some(crate::Content::Symlink(target)) => target.len(),
                 _ => 0,
             };
-            link + attributes.xattrs.iter().map(|(name, value)| pair(name, value)).sum::<usize>()
+            let names = op.folder_path.iter().flat_map(|path| &path.0);
+            let path: usize = names.map(|name| pair(name.as_bytes(), &[])).sum();
+            link + path
+                + attributes.xattrs.iter().map(|(name, value)| pair(name, value)).sum::<usize>()
         }
         Action::SetAttributes { patch, .. } | Action::SetFolderAttributes(patch) => {
             let values = patch.xattrs.iter();
