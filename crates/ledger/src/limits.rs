@@ -36,5 +36,6 @@ pub const OFFICE_RECEIPT_HOLDERS: usize = 3;
 pub const MAX_RESERVATIONS: u64 = 100_000;
 /// How far back a file's history is searched for the version that an operation made.
 pub const MAX_HISTORY_SEARCH: usize = 4096;
-/// How many of the versions that were deleted or renamed away a name remembers.
+/// How many of the versions that were deleted or renamed away a name remembers, besides the last
+/// that each machine took.
 pub const MAX_REMOVALS: usize = 16;

@@ -444,3 +444,22 @@ fn c13_a_scratch_file_that_is_written_over_unread_does_not_follow_a_colleagues_r
     assert_eq!(hub.history("p/f"), ["ann"]);
     assert_eq!(b.peek("p/f@"), "bob");
 }
+
+#[test]
+fn a_slow_save_shows_what_it_removed_however_often_others_have_emptied_the_name() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    let mut c = third(&hub);
+    for _ in 0..=rushes_ledger::limits::MAX_REMOVALS {
+        c.write(&process(), "p/f", "cy");
+        c.unlink("p/f").unwrap();
+        c.sync();
+    }
+    a.write(&editor, "p/f", "ann");
+    assert_eq!(a.sides("p"), ["ann", "bob"]);
+}

@@ -38,7 +38,12 @@ impl<T: TablesMut> Step<'_, T> {
         let mut removals: Vec<Removal> = self.tables.row(&key).unwrap_or_default();
         let by = op.caller.author.machine;
         removals.push(Removal { by, file: entry.id, version: entry.version, history_length });
-        removals.drain(..removals.len().saturating_sub(MAX_REMOVALS));
+        // A machine's last may be the first step of a save, however many others have come since.
+        let is_superseded =
+            |at: &usize| removals[at + 1..].iter().any(|it| it.by == removals[*at].by);
+        if let Some(oldest) = (0..removals.len().saturating_sub(MAX_REMOVALS)).find(is_superseded) {
+            removals.remove(oldest);
+        }
         self.tables.put_row(&key, &removals);
     }
 
