@@ -62,3 +62,17 @@ can be a side, which is numbered after the version that beat it. A removal now r
 ## What the simulator found afterwards
 
 The model leaves out the workstation's shortcuts, and most faults were in those. [simulator.md](simulator.md#converging-by-names) lists them.
+
+## A path, and not only a name
+
+A name is a folder's id and a word, so a save still went wherever a colleague had moved its folder. After `mv cut old; mv new cut`, a late
+save of `cut/index` changed the archived copy, and nobody was told. For a while that stood as a limit.
+
+| Option | Why not |
+|---|---|
+| Send every late save to the folder that has the path | An offline session's new files would go there, and its renames and new folders to the old one |
+| Commit it in the old folder, and tell its author | The archive still changes, and a render would bring a notice for every frame |
+| Keep on the hub when each folder last moved | A lookup for every ancestor of every save |
+| **The save carries its folder's path, and is judged there if another file has it** | Chosen (`c53a2bf`). It is the rule for a file's rename, and costs one comparison |
+
+A save can overtake its own workstation's queued move of a folder, so it carries no path while there is one, nor after a hub's restore.

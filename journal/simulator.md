@@ -345,3 +345,38 @@ Four other seeds (9214510, 9477637, 9735764, 7101328) had one cause, in the chec
 removed before sending it, and saved at the empty name. The checker held that save against a version of the name that had left long before.
 Keeping the unsent version as the base was considered, and would make a conflict with a file that nobody there could have seen. The
 checker now gives such a program the grounds of that file's writer (`256f6aa`), which also covers the older case of a rename that is undone.
+
+## What only the hub can know
+
+These faults had been traced and left. In most, a workstation had settled something by its own view, and the view turned out wrong.
+
+| Seeds | Fault | Rule now |
+|---|---|---|
+| `editing` 5306359, 9574667; `crowded` 4044367, 9027431 | **Half a file became current.** Its name had shown no content, but the removal that emptied it came to nothing: a refused rename, a placeholder that met a conflict, a hub's restore | The save says that it was cut short, and the hub keeps it as unfinished if it would replace content (`a1c1293`) |
+| `editing` 5777633; `crowded` 5558924, 9724486 | A disk that was put back made a rename that its later life had taken back. So did an unlink, which no seed had shown | The next change at the name lists such steps, and the hub records them as done (`5434216`) |
+| `editing` 5013030, 5212661, 9782553; `crowded` 4018246 | A program that joined a new file's draft gave it its own base, so **the outdated program that had begun it saved with no conflict** | Writers who know different versions leave a draft no current base, in any order (`dca6a96`) |
+| `editing` 4073794 | **A save was in no history.** It had a temporary-looking name, and another program deleted it within two seconds | Only the program that saved it, or an ancestor, may withdraw it (`7d499b2`) |
+| `editing` 9434502; `crowded` 4054525 | A folder that had merged was sent again under its old id, which hid the saves queued in it | It is remembered under the id that it merged into (`a0624f5`) |
+
+For half files, dropping the base on the workstation was considered. It needs no new field, but freezes the file in a conflict, and forgets
+that the program was outdated. For steps taken back, so was comparing operation ids on the hub, which fails across a restart, and sending
+each step as an empty operation, which adds one to every save by unlink or rename.
+
+Two were the checkers'. In `editing` 9472227 the missing save was an empty `close` that a crash caught before its release; the frame was in
+history. In `crowded` 5887814 a workstation that was cut off still showed what the hub had had before its restore.
+
+`crowded` 2064130 is left. A restored hub got a slow save's removal before the save's base was sent again, so the conflict leaves out the
+removed version, which is in the trash. The hub orders the two by its log, and only the workstation knows better.
+
+## The model's long walks
+
+300,000 walks of twelve calls had never passed. They were not too large: five ended in a counter-example.
+
+| Counter-example | Fault of | Now |
+|---|---|---|
+| A program finds a file missing and renames its folder. That is refused, as another folder has the name, and the program replaces the file there | The model, **and the drive,** where any base was lost so | Bases stay at the path that a folder was refused (`9a75433`) |
+| A refill whose base is the name's last version has missed one in a replaced folder, and the name goes back to that | The model. The ledger had been mended already | The refill is current, and the other is the side |
+| Two in which a folder's move turned a miss into a read | The observer | A miss stays one |
+| A move became a copy, and arrived after a newer version had been deleted there | The observer | It counts as a person's move |
+
+The first fault is one that the simulator's checkers could not see, since they forget what a program knew when its folder changes.
