@@ -173,7 +173,8 @@ impl Swarm {
         let mut has_heard = false;
         loop {
             let (had_peers, probed_at) = (self.has_peers(), Instant::now());
-            if self.hears_a_peer().await {
+            // Behind a full switch, answers are late while the bytes before them trickle in.
+            if self.hears_a_peer().await || self.0.links.has_heard_since(probed_at + MIN_CUT) {
                 has_heard = true;
                 self.handle_heard(unheard_since);
             } else {

@@ -149,7 +149,13 @@ impl Canvass {
                     return Some(Finding::Puller(peer));
                 }
                 Some(_) => {}
-                None => silent_count += 1,
+                None => {
+                    silent_count += 1;
+                    if !swarm.0.store.is_reachable() {
+                        // So that it is among the stragglers.
+                        swarm.0.links.shun(peer.id);
+                    }
+                }
             }
         }
         if is_own_fault(silent_count, asked_count) {

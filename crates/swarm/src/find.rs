@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
 use rushes_office::Slot;
-use rushes_store::{Pulled, Referral};
+use rushes_store::{Pulled, Reach, Referral};
 use rushes_wire::{Due, Message, Priority};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -91,6 +91,13 @@ pub(crate) async fn find(
                 // The store cannot stand in for a copy that was not looked for.
                 Some(Err(_)) if !is_thorough => is_thorough = true,
                 Some(Err(Cause::Offline)) if swarm.meets_more_than(member_count).await => {}
+                Some(Err(Cause::Offline)) if !swarm.0.store.is_reachable() => {
+                    let (due, mut reach) = (*urgency.borrow(), swarm.0.store.reach());
+                    tokio::select! {
+                        found = swarm.ask_stragglers(id, due) => return found.ok_or(Cause::Offline),
+                        Ok(_) = reach.wait_for(|reach| *reach == Reach::Reachable) => {}
+                    }
+                }
                 Some(found) => return found,
                 None => {}
             }

@@ -18,6 +18,7 @@ mod recent;
 pub mod rules;
 mod serve;
 mod shelf;
+mod stragglers;
 #[cfg(test)]
 mod tests;
 mod traffic;

@@ -123,6 +123,12 @@ impl Links {
         Duration::ZERO
     }
 
+    /// Whether any bytes have come from a peer since `moment`.
+    pub fn has_heard_since(&self, moment: Instant) -> bool {
+        let links = self.links.lock();
+        links.values().filter_map(Link::connection).any(|open| open.last_heard() > moment)
+    }
+
     /// Probes a peer that may soon be needed, dialling it if need be.
     pub fn sound_out(&self, peer: Contact) {
         drop(self.dial(peer));

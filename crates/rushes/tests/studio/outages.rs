@@ -192,3 +192,28 @@ fn r11_readers_behind_a_full_switch_cost_no_second_pull() {
 fn r10_a_store_that_restarts_costs_no_second_pull() {
     the_office_pulls_once(|studio, _| studio.crash_and_restart("store-1"));
 }
+
+#[test]
+fn r5_with_the_uplink_cut_peers_that_answer_late_through_a_full_switch_are_waited_for() {
+    let (studio, author, readers) = room(6);
+    let takes = Vec::from_iter((0..12).map(|it| (format!("show/{it}/a"), random_bytes(it, 1000))));
+    let movie = [(FILE.to_owned(), random_bytes(99, 96 * MIB))];
+    publish(&author, &takes, &readers);
+    publish(&author, &movie, &readers);
+    readers[1].rushes(&["pin", "show"]);
+    readers[1].rushes(&["warm", "show"]);
+    let reader = &readers[0];
+    takes.iter().for_each(|(name, _)| assert!(reader.path(name).exists()));
+
+    // The movie fills the port's queue, so that every answer is about half a second late.
+    studio.limit_ports(&[&reader.name], Some("20mbit".parse().unwrap())).unwrap();
+    let mut cat = Command::new("cat").arg(reader.path(FILE)).stdout(Stdio::null()).spawn().unwrap();
+    sleep(SECOND);
+    studio.cut(&["soho"]).unwrap();
+    for (name, bytes) in &takes {
+        assert!(reader.read(name) == *bytes);
+        sleep(SECOND / 4);
+    }
+    studio.limit_ports(&[&reader.name], None).unwrap();
+    assert!(cat.wait().unwrap().success());
+}

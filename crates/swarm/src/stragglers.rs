@@ -1,0 +1,69 @@
+//! The last thing tried before a read fails for want of a store.
+//!
+//! A search does not wait for a peer that answers late, because the store can stand in for it. With
+//! the store out of reach nothing can, so late must not be taken for no.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rushes_format::{BlockId, VerifiedBlock};
+use rushes_wire::{Due, Priority};
+use tokio::time::sleep;
+
+use crate::Swarm;
+use crate::protocol::{Contact, Request, Response};
+use crate::rules::search::FAILED_SILENCE;
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// As long as a program waits for a read.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+impl Swarm {
+    /// Asks the peers that have lately been slow, and waits for each as long as it is heard at all.
+    pub(crate) async fn ask_stragglers(&self, id: BlockId, due: Due) -> Option<VerifiedBlock> {
+        let (links, roster) = (&self.0.links, self.0.office.roster());
+        let shunned = links.shunned();
+        let stragglers = self.peers(&roster).filter(|peer| shunned.contains(&peer.id));
+        let inquire = async |peer| {
+            let answer = self.ask_while_heard(peer, Request::Has { id }).await?;
+            matches!(answer.head, Response::Yes).then_some(peer)
+        };
+        let mut holders: FuturesUnordered<_> = stragglers.map(inquire).collect();
+        while let Some(holder) = holders.next().await {
+            let Some(holder) = holder else { continue };
+            let answer = self.ask_while_heard(holder, Request::Get { id, due }).await;
+            if let Some(Ok(block)) = answer.map(|it| VerifiedBlock::verify(id, it.payload)) {
+                self.0.shelf.keep(&block, self.0.upkeep.class_of_read(id));
+                self.0.traffic.received.add(block.bytes().len());
+                return Some(block);
+            }
+        }
+        None
+    }
+
+    async fn ask_while_heard(
+        &self,
+        peer: Contact,
+        request: Request,
+    ) -> Option<rushes_wire::Message<Response>> {
+        let (links, transfers) = (&self.0.links, &self.0.transfers);
+        let mut patience = transfers.patience();
+        let falls_silent = async {
+            // Its evidence of a full LAN may lapse during the wait.
+            while links.silence(peer.id, Some(PROBE_INTERVAL)) <= FAILED_SILENCE * patience {
+                sleep(REVIEW_INTERVAL).await;
+                self.check_for_stall();
+                patience = patience.max(transfers.patience());
+            }
+        };
+        tokio::select! {
+            biased;
+            () = falls_silent => None,
+            answer = links.ask(peer, request, Bytes::new(), Priority::Waiting) => answer.ok(),
+            () = sleep(PATIENCE) => None,
+        }
+    }
+}
