@@ -134,9 +134,21 @@ impl<'a> Faults<'a> {
         self.suffers(self.office_of(desk), at, |kind| kind == Kind::CutUplink)
     }
 
+    /// Whether a replica is of no use. One that has restarted cannot trust its disk until it has
+    /// heard from a leader or from every other replica.
+    fn is_replica_out(&self, replica: &str, at: f64) -> bool {
+        let is_incomplete =
+            |at| self.with_role(Role::Hub).any(|it| it != replica && self.is_away(it, at));
+        let is_waiting = |(kind, fault): (Kind, &Event)| {
+            let has_restarted = kind.ends_the_process() || kind == Kind::FillDisk;
+            has_restarted && fault.ended < at && moments(fault.ended, at).all(is_incomplete)
+        };
+        self.is_away(replica, at) || self.on(replica).any(is_waiting)
+    }
+
     /// Whether it cannot reach a majority of the hub, or cannot find them since it started.
     fn is_offline(&self, desk: &str, at: f64) -> bool {
-        let away = self.with_role(Role::Hub).filter(|hub| self.is_away(hub, at)).count();
+        let away = self.with_role(Role::Hub).filter(|hub| self.is_replica_out(hub, at)).count();
         let lacks_names = self.suffers(desk, at, Kind::ends_the_process)
             && self.suffers(super::saboteur::NAME_SERVICE, at, |_| true);
         self.is_unplugged(desk, at)
@@ -222,6 +234,8 @@ mod tests {
             (&[(Kill, "soho-1", 18.0), (Damage, "store-1", 14.0), (Cut, "soho-1", 14.0)], ""),
             (&[(Kill, "hub-1", 21.0), (Freeze, "hub-2", 21.0)], "late once render"),
             (&[(Kill, "soho-1", 17.0), (SilenceDns, "dns", 19.0)], "late once render"),
+            (&[(Kill, "hub-1", 14.0), (Cut, "hub-2", 16.5)], "late once render"),
+            (&[(Kill, "hub-1", 14.0), (Cut, "hub-2", 18.0)], ""),
             (&[uplink], "late once render"),
             (&[uplink, (Kill, "soho-2", 21.0)], "late once render warmed"),
             (&[uplink, (Wipe, "soho-1", 1.0)], "late once render warmed"),
