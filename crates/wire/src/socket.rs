@@ -14,6 +14,7 @@ use rustix::buffer::spare_capacity;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
 
 use crate::frame::MAX_CHUNK_BYTES;
 use crate::gauge::{Gauge, RoundTrip};
@@ -45,6 +46,8 @@ const OWN_QUEUE: Duration = Duration::from_millis(20);
 const MAX_UNSENT_BYTES_ON_LAN: u32 = 512 << 10;
 /// rustls may be holding this much of the promised bytes, as a record that is not yet whole.
 const MAX_RECORD_BYTES: usize = 17 << 10;
+/// An attempt keeps the address that this machine had when it began, which DHCP may have taken since.
+const ATTEMPT_LIFE: Duration = Duration::from_secs(1);
 /// A whole studio reconnects at once when a hub restarts.
 const LISTEN_BACKLOG: u32 = 8192;
 
@@ -82,6 +85,23 @@ fn open_for(address: SocketAddr) -> io::Result<TcpSocket> {
 
 impl Socket {
     pub async fn connect(address: SocketAddr, source: Option<IpAddr>) -> io::Result<Self> {
+        // The first goes on, for a path that is merely long.
+        let afresh = async {
+            sleep(ATTEMPT_LIFE).await;
+            loop {
+                if let Ok(outcome) = timeout(ATTEMPT_LIFE, Self::attempt(address, source)).await {
+                    break outcome;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = Self::attempt(address, source) => outcome,
+            outcome = afresh => outcome,
+        }
+    }
+
+    async fn attempt(address: SocketAddr, source: Option<IpAddr>) -> io::Result<Self> {
         let socket = open_for(address)?;
         let can_reach = |source: &IpAddr| {
             source.is_ipv4() == address.is_ipv4()

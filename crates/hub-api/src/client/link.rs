@@ -31,6 +31,8 @@ const SILENT_GRACE: Duration = Duration::from_millis(900);
 const DIAL_GRACE: Duration = Duration::from_millis(1900);
 /// Short, because a fresh attempt beats waiting for the kernel to back off and resend.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// An open connection needs no handshake, and may have died with this machine's last address.
+const SPARE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the first replica of a search has to itself.
 const HEAD_START: Duration = Duration::from_millis(300);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(200);
@@ -221,7 +223,8 @@ impl LinkKeeper {
         let identity = self.identity.clone();
         let spare = self.spares.remove(&address).filter(|spare| !spare.is_closed());
         self.dials.spawn(async move {
-            let outcome = timeout(DIAL_TIMEOUT, attach(&address, spare, &identity)).await;
+            let patience = if spare.is_some() { SPARE_TIMEOUT } else { DIAL_TIMEOUT };
+            let outcome = timeout(patience, attach(&address, spare, &identity)).await;
             let silent = |_| Err(HubError::Offline(format!("{address} does not answer")));
             Dialled { outcome: outcome.unwrap_or_else(silent), address }
         });

@@ -56,7 +56,7 @@ impl Lab {
     }
 }
 
-fn answer(query: &[u8]) -> Option<Vec<u8>> {
+pub fn answer(query: &[u8]) -> Option<Vec<u8>> {
     const TYPE_A: [u8; 2] = [0, 1];
     let name_bytes = query[HEADER_BYTES..].iter().position(|&byte| byte == 0)? + 1;
     let question = query.get(HEADER_BYTES..HEADER_BYTES + name_bytes + 4)?;

@@ -5,7 +5,7 @@
 
 mod addresses;
 pub(crate) mod delay_line;
-mod dns;
+pub mod dns;
 mod faults;
 pub(crate) mod folder_s3;
 mod mounts;

@@ -1,12 +1,13 @@
 //! R13: DNS that is silent or slow, and addresses that change.
 
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::UdpSocket;
 use std::process::Command;
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use nix::sched::{CloneFlags, unshare};
+use rushes_lab::studio::dns::{answer, host_name};
 
 use crate::support::*;
 
@@ -32,28 +33,18 @@ fn private_dns() -> (Arc<RwLock<Duration>>, tempfile::NamedTempFile) {
             thread::spawn(move || {
                 let delay = *held.read().unwrap();
                 thread::sleep(delay);
-                socket.send_to(&answer(&query), asker)
+                socket.send_to(&answer(&query).unwrap(), asker)
             });
         }
     });
     (delay, settings)
 }
 
-fn answer(query: &[u8]) -> Vec<u8> {
-    let end = 12 + query[12..].iter().position(|&byte| byte == 0).unwrap() + 5;
-    let label = String::from_utf8_lossy(&query[13..][..query[12].into()]).replace('-', ".");
-    let address = label.parse::<Ipv4Addr>().ok().filter(|_| query[end - 4..end - 2] == [0, 1]);
-    let counts = [0x81, 0x80, 0, 1, 0, address.is_some().into(), 0, 0, 0, 0];
-    let record =
-        address.map(|it| [&[0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 60, 0, 4], &it.octets()[..]].concat());
-    [&query[..2], &counts, &query[12..end], &record.unwrap_or_default()].concat()
-}
-
-fn readdress(studio: &Studio, name: &str, flag: &str, host: &str) {
+fn advertise(studio: &Studio, name: &str, host: &str) {
     let node = studio.node(name).unwrap();
     let (address, data) = (format!("{host}:{}", node.address.port()), node.data.to_str().unwrap());
     studio.stop(&[name]).unwrap();
-    studio.rushes(name, &["admin", "readdress", flag, &address, "--data", data]).unwrap();
+    studio.rushes(name, &["admin", "readdress", "--advertise", &address, "--data", data]).unwrap();
     studio.start(&[name]).unwrap();
 }
 
@@ -62,8 +53,7 @@ fn r13_silent_dns_holds_up_no_start_read_or_save_and_slow_dns_is_enough() {
     let (dns, _settings) = private_dns();
     let (studio, desk, colleague) = Studio::pair();
     for name in ["store-1", "soho-1"] {
-        let host = studio.node(name).unwrap().address.ip().to_string().replace('.', "-");
-        readdress(&studio, name, "--advertise", &format!("{host}.test"));
+        advertise(&studio, name, &host_name(*studio.node(name).unwrap().address.ip()));
     }
     let clip = random_bytes(1, 8 * MIB);
     desk.write("show/clip.mov", &clip);
@@ -92,37 +82,24 @@ fn r13_silent_dns_holds_up_no_start_read_or_save_and_slow_dns_is_enough() {
     assert_eq!(colleague.text("show/notes.txt"), "saved");
 }
 
-/// Takes the first machine's address away, or gives it one, with the routes to it.
-fn change_address(studio: &Studio, verb: &str, address: Ipv4Addr) {
-    let (node, state) = (studio.node("soho-1").unwrap(), studio.state().unwrap());
-    let ip = |netns: &Option<String>, words: String| {
-        succeed(Command::new("ip").args(["-n", netns.as_ref().unwrap()]).args(words.split(' ')))
-    };
-    let gateway = Ipv4Addr::from_bits(node.address.ip().to_bits() - 1);
-    ip(&node.netns, format!("address {verb} {address}/32 dev eth0"));
-    ip(&state.offices[0].netns, format!("route {verb} {address} dev port1"));
-    if verb == "add" {
-        ip(&node.netns, format!("route replace default via {gateway} dev eth0 onlink"));
-    }
+fn with_dhcp() -> Studio {
+    Studio::up(&Spec { dns_and_dhcp: true, ..Studio::spec(&[("soho", 3)]) })
 }
 
 #[test]
 fn r13_a_machine_that_gets_a_new_address_or_starts_without_one_rejoins() {
-    let mut spec = Studio::spec(&[("soho", 3)]);
-    spec.links.namespaces = true;
-    let studio = Studio::up(&spec);
-    readdress(&studio, "soho-1", "--listen", "0.0.0.0");
+    let studio = with_dhcp();
     let (laptop, desk) = (studio.workstation("soho-1"), studio.workstation("soho-2"));
-    let mut address = *studio.node("soho-1").unwrap().address.ip();
     for restarts in [false, true] {
         studio.wait_for_offices().unwrap();
-        change_address(&studio, "del", address);
-        desk.wait_for_status("office_machines", 2);
-        if restarts {
-            studio.crash_and_restart("soho-1");
-        }
-        address = Ipv4Addr::from_bits(address.to_bits() + 100);
-        change_address(&studio, "add", address);
+        let meanwhile = || {
+            desk.wait_for_status("office_machines", 2);
+            if restarts {
+                studio.crash_and_restart("soho-1");
+            }
+        };
+        studio.move_address("soho-1", meanwhile).unwrap();
+        let address = *studio.node("soho-1").unwrap().address.ip();
         desk.wait_for_status("office_machines", 3);
         laptop.wait_for_status("office_machines", 3);
         wait_until("the hub has the new address", || {
@@ -133,4 +110,19 @@ fn r13_a_machine_that_gets_a_new_address_or_starts_without_one_rejoins() {
         sync(&laptop, &desk);
         assert_eq!(desk.text("show/notes.txt"), address.to_string());
     }
+}
+
+#[test]
+fn r13_a_call_to_the_hub_from_the_old_address_is_not_waited_out() {
+    /// That call has four seconds left. A busy test machine may be as slow, but not every time.
+    const PROMPT: Duration = Duration::from_millis(2500);
+    let studio = with_dhcp();
+    let laptop = studio.workstation("soho-1");
+    let is_prompt = |_| {
+        studio.move_address("soho-1", || laptop.wait_for_status("online", false)).unwrap();
+        let began = Instant::now();
+        laptop.wait_for_status("online", true);
+        began.elapsed() < PROMPT
+    };
+    assert!((0..5).any(is_prompt));
 }
