@@ -180,13 +180,7 @@ impl Drive {
             || draft.live.claims_frame;
         let is_placeholder =
             content == Content::Empty && is_claim && !self.settings.is_lock(&place.name);
-        // Whatever another program has written into a renderer's draft is no render.
-        let is_render = |it: &Caller| self.settings.is_render(&it.program, &place.name);
-        let written = if draft.live.authors.iter().all(is_render) {
-            draft.basis.purpose
-        } else {
-            Purpose::Edit
-        };
+        let written = draft.purpose(&self.settings);
         let purpose = if is_placeholder { Purpose::Placeholder } else { written };
         let modified_ns = draft.attributes.modified_ns;
         // After a restart, only the user is known.

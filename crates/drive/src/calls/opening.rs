@@ -210,7 +210,9 @@ impl Drive {
     fn note_change(&mut self, now: Now, handle: HandleId) -> Option<&mut Draft> {
         let handle = self.drafts.handles.get_mut(&handle)?;
         let unread = handle.unread.take();
-        let draft = if unread.is_none() && self.drafts.all.get(&handle.draft)?.dirty {
+        let draft = self.drafts.all.get(&handle.draft)?;
+        let is_new_author = draft.live.authors.iter().all(|it| it.process != handle.opener.process);
+        let draft = if unread.is_none() && draft.dirty && !is_new_author {
             self.drafts.all.edit_volatile(&handle.draft)?
         } else {
             self.drafts.all.edit(&handle.draft)?
@@ -224,8 +226,10 @@ impl Drive {
         live.closing_until = None;
         // A script that goes on writing after one of its commands was killed means to keep it all.
         live.killed = live.killed.filter(|killed| *killed == handle.opener.process);
-        if live.authors.iter().all(|author| author.process != handle.opener.process) {
-            live.authors.push(handle.opener.clone());
+        live.authors.extend(is_new_author.then(|| handle.opener.clone()));
+        if is_new_author || unread.is_some() {
+            // A crash forgets the authors.
+            draft.basis.purpose = draft.purpose(&self.settings);
         }
         Some(draft)
     }

@@ -10,7 +10,7 @@ use rushes_ledger::{Attributes, Base, FileId, OpId, Place, Purpose, ReservationI
 use serde::{Deserialize, Serialize};
 
 use super::table::Table;
-use crate::{Caller, DraftId, HandleId, NodeId, ProcessId, Saved};
+use crate::{Caller, DraftId, HandleId, NodeId, ProcessId, Saved, Settings};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
@@ -163,6 +163,12 @@ impl Draft {
         } else if current.is_none_or(|it| self.basis.base == Base::Edited(it)) {
             self.basis = basis;
         }
+    }
+
+    /// Whatever another program has written into a renderer's draft is no render.
+    pub fn purpose(&self, settings: &Settings) -> Purpose {
+        let is_render = |it: &Caller| settings.is_render(&it.program, &self.place.name);
+        if self.live.authors.iter().all(is_render) { self.basis.purpose } else { Purpose::Edit }
     }
 
     pub fn has_history(&self) -> bool {

@@ -228,3 +228,22 @@ fn c19_a_miss_outlasts_the_removal_that_its_claim_takes_back() {
     assert_eq!((b.peek(FRAME), b.sides("p")), ("painted".into(), vec!["render".into()]));
     assert_eq!(hub.conflicts().len(), 1);
 }
+
+#[test]
+fn c20_a_draft_that_an_editor_has_written_to_is_no_render_after_a_crash() {
+    let (hub, mut a, mut b) = pair();
+    b.write(&renderer(), FRAME, "1");
+    sync(&mut b, &mut a);
+    a.unlink(FRAME).unwrap();
+    sync(&mut a, &mut b);
+    let frame = a.open_empty(&renderer(), FRAME).unwrap();
+    a.put(&frame, "half");
+    let paint =
+        a.open(&process(), FRAME, rushes_drive::OpenFlags { truncate: false, append: true });
+    a.put(&paint.unwrap(), "half, painted");
+    a.restart();
+    sync(&mut a, &mut b);
+    b.write(&renderer(), FRAME, "2");
+    sync(&mut b, &mut a);
+    assert_eq!((a.peek(FRAME), hub.conflicts().len()), ("half, painted".into(), 1));
+}
