@@ -9,12 +9,14 @@ use crate::editing::saving::SLOWEST_REFILL;
 
 impl Process {
     /// Renaming the file back then leaves both names as if nothing had happened.
-    fn was_just_renamed(&self, from: &Location, to: &Location) -> bool {
+    fn was_just_renamed(&self, from: &Location, to: &Location, file: &Occupant) -> bool {
         let record = self.world.record.borrow();
         record.removals(self.run.machine.id, &from.name.key()).last().is_some_and(|it| {
             it.folder == from.folder
                 && it.to == Some(to.name.key())
                 && it.to_folder == Some(to.folder)
+                && it.shown.first()
+                    == file.saved.as_ref().map(|it| &it.bytes).or(file.draft.as_ref())
                 && (it.folder, &it.name) != (to.folder, &to.name.key())
                 && self.world.now() - it.time < SLOWEST_REFILL
         })
@@ -114,7 +116,7 @@ impl Process {
         arrived: Option<&Shown>,
         motive: &Motive,
     ) -> (usize, Option<usize>) {
-        let is_undoing = self.was_just_renamed(to, from);
+        let is_undoing = self.was_just_renamed(to, from, moved);
         let removal = self.note_removal(drive, from, moved, Some(to));
         if let Some(saved) = moved.saved.as_ref().filter(|_| is_undoing) {
             let visit = (self.run.machine.id, from.name.key(), saved.bytes.clone());
