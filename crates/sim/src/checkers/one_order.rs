@@ -199,7 +199,7 @@ fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> b
                 true
             }
             // It has no version of theirs loaded, and buries none.
-            Some(_) if own.version.is_none() => true,
+            Some(_) if own.version.is_none() || writing.is_coming_back => true,
             None if own.version.is_none() && turn.emptied.is_some_and(|it| it.is_chosen) => true,
             // A save that was led elsewhere and committed is this name's last version too.
             _ if own

@@ -132,6 +132,7 @@ impl Process {
             extends: Vec::new(),
             is_partial: false,
             is_half_new: false,
+            is_coming_back: false,
             is_over_empty: present.is_some_and(|it| it.bytes.is_empty()),
             entitled,
             reservation: None,

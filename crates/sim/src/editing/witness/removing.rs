@@ -144,7 +144,12 @@ impl Process {
                     .filter(|_| all.any(|it| it.reservation == written.reservation));
             }
             // The file that arrives may be newer than the one that was seen.
-            Motive::Move => writing.entitled = None,
+            Motive::Move => {
+                let mut had = writing.grounds[0].own.contents.iter().zip(&moved.saved);
+                writing.is_coming_back =
+                    replaced.is_none() && had.any(|(had, it)| had.borrow().contains(&it.bytes));
+                writing.entitled = None;
+            }
             Motive::Backup => {
                 let Grounds { own, users, users_miss, .. } = &mut writing.grounds[0];
                 (*own, *users, *users_miss) = Default::default();
