@@ -93,6 +93,12 @@ impl Drive {
     }
 
     fn leave_folder(&mut self, folder: FileId) {
+        // No news will say if these lose their names, and the bases in them must outlast that.
+        let folders = self.mirror.entries_in(folder).filter(|it| it.is_folder());
+        let known = folders.filter(|it| self.bases.names.has_group(&it.id));
+        for (spot, inner) in Vec::from_iter(known.map(|it| (it.place().spot(), it.id))) {
+            self.note_folder_left(&spot, inner, None);
+        }
         self.mirror.drop_listing(folder);
         self.touched_ns.remove(&folder);
         self.listings.forget(folder);

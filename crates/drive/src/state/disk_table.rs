@@ -61,10 +61,18 @@ where
 
     /// In no useful order.
     pub fn group(&self, group: &G) -> Vec<(K, V)> {
+        self.some_of(group, usize::MAX)
+    }
+
+    pub fn has_group(&self, group: &G) -> bool {
+        !self.some_of(group, 1).is_empty()
+    }
+
+    fn some_of(&self, group: &G, limit: usize) -> Vec<(K, V)> {
         // A pair is encoded as one part after the other, and `()` as one byte.
         let mut prefix = row_key(TAG, &(group, ()));
         prefix.pop();
-        let rows = self.scan(&prefix, &prefix, usize::MAX);
+        let rows = self.scan(&prefix, &prefix, limit);
         rows.into_iter().map(|((_, key), value)| (key, value)).collect()
     }
 

@@ -232,3 +232,28 @@ fn c6_a_lone_writer_who_swaps_folders_never_conflicts_even_when_all_is_sent_agai
     assert_eq!([a.peek("p/old/f"), a.peek("p/cut/f")], ["archived", "v3"]);
     assert!(hub.conflicts().is_empty());
 }
+
+#[test]
+fn c22_a_base_outlasts_the_replacement_of_a_folder_that_a_scan_had_pushed_out_of_view() {
+    for replaced in ["p/cut", "p/cut/media"] {
+        let (hub, mut a, mut b) = pair();
+        let (editor, file) = (process(), "p/cut/media/f");
+        let others = Vec::from_iter((0..30).map(|it| format!("q/{it}")));
+        ["p/cut", "p/cut/media", "q"].iter().for_each(|it| _ = b.mkdir(it).unwrap());
+        others.iter().for_each(|it| _ = b.mkdir(it).unwrap());
+        b.write(&process(), file, "v1");
+        a.settings.max_view_entries = 20;
+        a.restart();
+        a.read(&editor, file);
+        for folder in &others {
+            hub.pass(std::time::Duration::from_secs(1));
+            a.names(folder);
+        }
+        b.rename(&process(), replaced, "p/old").unwrap();
+        ["p/cut", "p/cut/media"].iter().for_each(|it| _ = b.mkdir(it));
+        b.write(&process(), file, "bob");
+        sync(&mut b, &mut a);
+        a.write(&editor, file, "ann");
+        assert_eq!(hub.history(file), ["bob", "side:ann"], "{replaced}");
+    }
+}
