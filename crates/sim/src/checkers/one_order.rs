@@ -250,7 +250,9 @@ fn check_conflict(record: &Record, step: &Step, turn: &Turn) -> Result<(), Strin
     let ([], [side]) = (&old.sides[..], &new.sides[..]) else { return Ok(()) };
     let Some(bytes) = side.bytes.as_ref() else { return Ok(()) };
     let writings = step.writings(record, bytes, turn);
-    let is_entitled = !writings.is_empty()
+    // The check of a replaced folder makes the current version itself a side, which is no save on it.
+    let is_entitled = side.op != old.op
+        && !writings.is_empty()
         && writings.iter().all(|it| it.name == turn.name && it.entitled == Some(old.op));
     let has_placeholder = [new.op, side.op].iter().any(|op| record.placeholders.contains(op));
     require!(
