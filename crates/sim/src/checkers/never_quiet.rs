@@ -87,7 +87,10 @@ fn check_refill(record: &Record, step: &Step, turn: &Turn) -> Result<(), String>
         return Ok(());
     };
     let writings = step.writings(record, &new.bytes, turn);
+    // What a disk that is gone removed was not the first step of this save.
+    let mut removals = record.removals(step.machine, &turn.name);
     let is_news = left.by == step.machine
+        && !removals.any(|it| it.is_of_lost_disk && it.version == Some(left.version))
         && left.author != step.machine
         && step.conflict.is_none()
         && !left.is_chosen

@@ -130,6 +130,8 @@ pub struct Removal {
     pub refilled: Option<Tick>,
     /// A program there has removed its folder since, which ends the save as on a local disk.
     pub is_folder_gone: bool,
+    /// The machine's disk has been put back to before it.
+    pub is_of_lost_disk: bool,
 }
 
 /// A `close`, an `fsync`, or the rename that ends a save.
@@ -236,6 +238,7 @@ impl Record {
         }
         for removal in self.removals.iter_mut().filter(|it| it.machine == machine) {
             removal.refilled.take_if(|at| *at > copied);
+            removal.is_of_lost_disk |= removal.at > copied;
         }
         self.last_saves.retain(|(other, ..), _| *other != machine);
         self.seen.forget(machine);

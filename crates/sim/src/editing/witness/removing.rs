@@ -83,6 +83,7 @@ impl Process {
             to_folder,
             refilled: None,
             is_folder_gone: false,
+            is_of_lost_disk: false,
         });
         record.removals.len() - 1
     }
