@@ -4,6 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 
 use rushes_lab::studio::s3::{AT_ONCE, Minio, S3, Treatment, free_address};
@@ -11,17 +12,26 @@ use rushes_lab::studio::s3::{AT_ONCE, Minio, S3, Treatment, free_address};
 use crate::support::*;
 
 const PAIR: [(&str, usize); 2] = [("soho", 1), ("leith", 1)];
+/// A request that is not hedged is repeated only when it times out, after 15 s.
+const HEDGED_WITHIN: Duration = Duration::from_secs(12);
 const REEL: &str = "show/reel.mov";
 
 /// Stalls the tenth request that starts with `verb` for good, and throttles all for two seconds
-/// from the thirtieth.
-fn moody(verb: &'static str) -> impl FnMut(&str) -> Treatment + Send {
+/// from the thirtieth. Says how long after the stall that request was made again.
+fn moody(verb: &'static str, repeats: Sender<Duration>) -> impl FnMut(&str) -> Treatment + Send {
     let (mut count, mut throttled_until) = (0, Instant::now());
+    let mut stalled: Option<(String, Instant)> = None;
     move |request| {
+        if let Some((_, at)) = stalled.take_if(|(stalled, _)| stalled == request) {
+            repeats.send(at.elapsed()).unwrap();
+        }
         let is_counted = request.starts_with(verb) && request.contains("/blocks/");
         count += u32::from(is_counted);
         match count {
-            10 if is_counted => return Treatment::Delay(10 * PATIENCE),
+            10 if is_counted => {
+                stalled = Some((request.to_owned(), Instant::now()));
+                return Treatment::Delay(10 * PATIENCE);
+            }
             30 if is_counted => throttled_until = Instant::now() + Duration::from_secs(2),
             _ => {}
         }
@@ -35,15 +45,19 @@ fn r10_a_stall_and_throttling_neither_restart_a_save_nor_fail_a_read() {
     let studio = Studio::up(&Studio::spec(&PAIR).over_s3(s3.proxy.address));
     let (author, reader) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
     let reel = random_bytes(1, 64 * MIB);
-    s3.proxy.set(moody("PUT"));
+    let (repeats, repeated) = mpsc::channel();
+    s3.proxy.set(moody("PUT", repeats.clone()));
     author.write(REEL, &reel);
     author.rushes(&["sync", ".", "--archived"]);
     let log = std::fs::read_to_string(studio.node("soho-1").unwrap().log).unwrap();
     assert!(!log.contains("cannot upload"), "the save was started again:\n{log}");
 
     reader.sync();
-    s3.proxy.set(moody("GET"));
+    s3.proxy.set(moody("GET", repeats));
     assert!(reader.read(REEL) == reel);
+    // The stalled request may have been a hedge itself, which needs no repeat.
+    let waits = Vec::from_iter(repeated.try_iter());
+    assert!(waits.iter().all(|&it| it < HEDGED_WITHIN), "{waits:?}");
 }
 
 #[test]
