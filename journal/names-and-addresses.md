@@ -23,5 +23,9 @@ its gossip. It now asks the routing table every two seconds, which takes three s
 nothing; netlink would be sooner, and a second way for it to go wrong. A changed address is a rebirth, as
 after being given up for dead: the new generation replaces the old record everywhere.
 
+Chaos then showed the hub coming back 4.2 s after the store did. Calls to the replicas had begun from the old address, and each
+held its replica's one place for the five seconds that a handshake may take. A shorter limit would bring back the storm of
+handshakes in [finding-the-leader.md](finding-the-leader.md). So only the TCP attempt is repeated, each second, beside the first.
+
 A `--listen` address that the machine does not have yet is still an error at the start. Binding it anyway
 would turn a typing mistake into a machine that runs and is never heard.

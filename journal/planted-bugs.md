@@ -55,6 +55,42 @@ widens that moment.
 - **C15 without its check for cycles.** A cycle could make the hub's walks endless, so only the
   refusal's report was broken.
 
+## Outages
+
+Each promise about outages was seen to fail through real mounts. Most tests were run, as they are now, with every node
+the release `8cbe9d0`. Where that release failed too early to reach an assertion, a bug was planted in `3afb81b`.
+
+| Promise | Test | Failed on | With |
+|---|---|---|---|
+| An office leaves a store together | `r10_an_office_leaves_a_frozen_or_lost_store_together_and_comes_back` | `8cbe9d0` | EIO |
+| A store whose bucket is away is left | `r10_a_store_whose_bucket_is_away_is_left` | `8cbe9d0` | EIO |
+| An unarchived render, across two stores | `an_unarchived_render_is_read_by_an_office_that_uses_another_store` | `8cbe9d0` | EIO |
+| Streams ride out an outage | `r10_streams_go_on_when_the_store_restarts_and_freezes`, `r11_streams_go_on_when_the_uplink_is_cut`, `r11_streams_go_on_when_their_own_cables_are_out` | `8cbe9d0` | SIGBUS, all three |
+| One outage after another | `r11_a_read_that_is_waiting_for_the_store_goes_on_waiting_when_the_uplink_is_cut` | `8cbe9d0` | EIO |
+| Only streams wait, and for 30 s | `r11_only_the_process_that_was_playing_waits_for_the_next_frame`, `r10_with_no_store_a_read_waits_30_s_or_until_killed_and_later_ones_fail_at_once` | `8cbe9d0` | EIO; it did not wait |
+| A machine that has just started asks its peers | `r5_a_machine_that_has_just_started_asks_its_peers_before_it_gives_up` | `8cbe9d0` | EIO |
+| Peers that answer late are waited for | `r5_with_the_uplink_cut_peers_that_answer_late_through_a_full_switch_are_waited_for` | `54a7830` | EIO, in three runs of three |
+| No stampede after a lost cable, or behind a full switch | `r11_readers_that_lose_their_cable_cost_no_second_pull`, `r11_readers_behind_a_full_switch_cost_no_second_pull` | `8cbe9d0`; a machine that blames its peers, and neither canvasses nor takes a referral | EIO; 1.65 and 1.67 copies |
+| The same, starved of CPU | `r11_readers_that_are_starved_of_cpu_cost_no_second_pull` | `8cbe9d0` | 1.12 copies, against a limit of 1.10 |
+| The same, after a store's restart | `r10_a_store_that_restarts_costs_no_second_pull` | `8cbe9d0` | EIO. Its count of copies has not been seen to fail: it passed with the plant above |
+| A failed PUT restarts no save | `r10_a_stall_and_throttling_neither_restart_a_save_nor_fail_a_read` | `8cbe9d0` | the save was started again |
+| A late request is hedged | The same | No hedging | repeated after 15.01 s |
+| No polling for absent blocks | `a_render_that_is_read_while_it_is_archived_is_neither_polled_for_nor_read_back` | `8cbe9d0` | 1,481 requests for what was not there |
+| No block is read back | The same | Each block is read after it is written | 101 MB read for a 50 MB render |
+| Receipts are walked in parallel | `a_huge_files_receipt_is_walked_in_parallel_and_one_changed_byte_costs_few_requests` | `8cbe9d0` | 16 marks took 3.4 s |
+| A service that ignores `If-None-Match` | `a_store_that_restarts_never_writes_the_buckets_id` | `8cbe9d0` | one write, not none |
+| Another program fills the disk | `s14_with_another_program_keeping_the_disk_full_reads_go_on_and_the_queue_drains`, `s14_more_news_than_a_full_disk_can_record_takes_it_offline_until_there_is_room` | `8cbe9d0` | no save fitted; a hang past SIGKILL |
+| A queue fills its own disk | `s14_a_queue_of_tiny_saves_that_fills_its_disk_restarts_drains_and_gives_the_space_back` | `8cbe9d0` | `sync` gave up after 60 s |
+| No descriptors | `s14_running_out_of_descriptors_refuses_writes_and_ends_nothing` | `8cbe9d0` | EIO, not EMFILE |
+| Silent DNS | `r13_silent_dns_holds_up_no_start_read_or_save_and_slow_dns_is_enough` | `8cbe9d0` | waited for DNS |
+| A new address | `r13_a_machine_that_gets_a_new_address_or_starts_without_one_rejoins`, before it took the lab's way of moving one | `8cbe9d0` | it never rejoined its office |
+| The hub is found promptly from there | `r13_a_call_to_the_hub_from_the_old_address_is_not_waited_out` | No fresh attempt to connect | slow in five moves of five |
+| Warmed footage plays with the uplink down | `r12_warmed_footage_plays_offline_on_a_desk_that_never_listed_it` | `8cbe9d0` | EIO |
+| Old kernels keep paths | `an_open_file_and_a_renamed_folder_keep_their_paths`, `a_working_folder_keeps_its_path_when_the_hub_returns` | `8cbe9d0` | the paths end in "(deleted)" |
+
+One plant was missed at first. With no hedging the stalled request timed out after 15 s and was repeated, and the test
+waited for that. It now times the repeat.
+
 ## The bugs
 
 (+N) counts the other tests of the case that also failed. Messages are shortened.

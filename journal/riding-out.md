@@ -64,3 +64,18 @@ A stream first remembered two times: its last answered read, and its last before
 
 Both came from summing up the past against a date that was not yet known. A stream now keeps its last 32 spells of
 reading, and is asked about whichever moment turns out to matter.
+
+## Late is not no
+
+Chaos slowed a reader's port to 20 Mbit/s and cut the uplink. Warmed footage that a neighbour had pinned gave EIO, twice in the first
+five minutes. The port's queue holds 420 ms, so every answer was late. A canvass waits 400 ms and skips a peer that has been silent
+for 50, and a machine that gets no reply to a ping in 700 ms believes that its cable is out. All three limits are right while the
+store can stand in.
+
+| Option | Why, or why not |
+|---|---|
+| Longer limits while the store is out | Every step of the search would need them, and each dead peer would delay every read that a prompt peer could serve |
+| Ask the whole office again before failing | A room whose uplink is cut retries four times a second, so that is the square of the room in messages |
+| **Ask only the peers that were late, last, and wait while they are heard** | Chosen. It costs nothing when nobody was late. A peer that has just died delays one failure by 1.2 s |
+
+Only the last was built. Any bytes from a peer now also show that the cable is in.
