@@ -184,23 +184,25 @@ fn positions(ranking: &Ranking) -> impl Iterator<Item = usize> + Clone {
 }
 
 /// Inserts each candidate that beats the last of the ranking.
-fn admit(mut ranking: Ranking, candidates: &[usize], members: &[Member], slot: Slot) -> Ranking {
+fn admit(ranking: Ranking, candidates: &[usize], members: &[Member], slot: Slot) -> Ranking {
     if candidates.is_empty() {
         return ranking;
     }
     let key =
         |at: u16| members.get(usize::from(at)).map_or((f64::INFINITY, at), |m| (wait(m, slot), at));
     let mut worst = key(ranking[RANKED_COUNT - 1]);
+    let mut keys = None;
     for &candidate in candidates {
         let candidate_key = key(candidate as u16);
         if candidate_key < worst {
-            let place = ranking.partition_point(|&at| key(at) < candidate_key);
-            ranking[place..].rotate_right(1);
-            ranking[place] = candidate as u16;
-            worst = key(ranking[RANKED_COUNT - 1]);
+            let keys = keys.get_or_insert_with(|| ranking.map(key));
+            let place = keys.iter().filter(|&&key| key < candidate_key).count();
+            keys[place..].rotate_right(1);
+            keys[place] = candidate_key;
+            worst = keys[RANKED_COUNT - 1];
         }
     }
-    ranking
+    keys.map_or(ranking, |keys| keys.map(|(_, at)| at))
 }
 
 /// An exponential draw whose rate is the weight, so the chance of the shortest follows the weight.
