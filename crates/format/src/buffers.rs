@@ -15,7 +15,7 @@ const BUFFER_BYTES: usize = DATA_BLOCK_BYTES as usize;
 /// Enough for the opened blocks that a reader keeps. Only those that have been used take memory.
 const BUFFER_COUNT: usize = 16;
 /// A shorter block would keep a buffer from one that gains by it.
-const MIN_LENT_BYTES: usize = BUFFER_BYTES / 2;
+const MIN_LENT_BYTES: usize = BUFFER_BYTES / 4;
 
 /// Last in, first out: the buffer that was just given back is still in the processor's cache.
 static FREE: LazyLock<Mutex<Vec<&'static mut [u8]>>> = LazyLock::new(|| {

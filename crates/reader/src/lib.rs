@@ -231,8 +231,12 @@ impl Blocks {
             if !block.is_slow_to_open() {
                 return Ok(entry.open_data(&block)?);
             }
-            // On the runtime's own threads, pictures would hold up the answers that peers wait for.
             let _turn = self.decoders.acquire().await;
+            // One at a time is decoded where it arrived, which saves waking two threads and finds
+            // it in the processor's cache. More would hold up the answers that peers wait for.
+            if self.decoders.available_permits() == DECODED_AT_ONCE - 1 {
+                return Ok(entry.open_data(&block)?);
+            }
             match tokio::task::spawn_blocking(move || entry.open_data(&block)).await {
                 Ok(opened) => Ok(opened?),
                 // The runtime is shutting down.

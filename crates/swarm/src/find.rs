@@ -214,8 +214,8 @@ impl<'a> Finder<'a> {
                 },
                 Ok(()) = self.urgency.changed() => {
                     let due = *self.urgency.borrow();
-                    let hasten = |keeper: &MachineId| links.hint(*keeper, Request::Hasten { id, due });
-                    self.keepers_asked.iter().for_each(hasten);
+                    let hasten = |keeper| links.hint(keeper, Request::Hasten { id, due });
+                    self.search.asking().into_iter().for_each(hasten);
                 }
                 () = sleep(tick) => self.tick(Some(tick)),
             }

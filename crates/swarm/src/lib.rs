@@ -97,8 +97,9 @@ impl Swarm {
             stopped: CancellationToken::new(),
         }));
         let serving = swarm.clone();
-        let listener =
-            server.serve(move |peer, request, reply| serving.handle(peer, request, reply)).start();
+        let listener = server
+            .serve_at_once(move |peer, request, reply| serving.handle(peer, request, reply))
+            .start();
         swarm.spawn(async move {
             let _listener = listener;
             std::future::pending().await

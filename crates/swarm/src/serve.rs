@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{BoxFuture, ready};
-use rushes_format::BlockId;
+use rushes_format::{BlockId, VerifiedBlock};
 use rushes_wire::{Due, Message, Peer, Priority, Responder};
 
 use crate::Swarm;
@@ -20,7 +18,7 @@ impl Swarm {
         peer: Arc<Peer>,
         Message { head, payload }: Message<Request>,
         responder: Responder<Peers>,
-    ) -> BoxFuture<'static, ()> {
+    ) {
         let answer = |responder: Responder<Peers>, answer| {
             responder.finish(answer, Bytes::new(), Priority::Waiting);
         };
@@ -29,13 +27,11 @@ impl Swarm {
             _ if peer.office != self.0.links.office_name() => {}
             Request::Ask { id, due, mut tried } => {
                 tried.truncate(MAX_SOURCES_TRIED);
-                return self.handle_ask(peer.id, (id, due, tried), responder).boxed();
+                tokio::spawn(self.handle_ask(peer.id, (id, due, tried), responder));
             }
-            Request::Get { id, due } => {
-                return self.clone().hand_out(id, due, responder).boxed();
-            }
+            Request::Get { id, due } => self.handle_get(id, due, responder),
             Request::Upkeep(request) => {
-                return self.clone().handle_upkeep(peer, request, payload, responder).boxed();
+                tokio::spawn(self.clone().handle_upkeep(peer, request, payload, responder));
             }
             Request::Hasten { id, due } => self.handle_hasten(id, due),
             Request::Got { id, block_bytes } => self.handle_got(id, peer.id, block_bytes),
@@ -49,26 +45,39 @@ impl Swarm {
                 self.0.transfers.forgive(peer.id);
             }
         }
-        ready(()).boxed()
     }
 
     /// Whether a `Get` would find the block now.
     pub fn has(&self, id: BlockId) -> bool {
-        self.0.shelf.has(id)
-            || self.0.flights.get(id).is_some_and(|fetch| fetch.arrived().is_some())
+        self.0.shelf.has(id) || self.arrived(id).is_some()
     }
 
-    async fn hand_out(self, id: BlockId, due: Due, responder: Responder<Peers>) {
-        // The store names a machine as soon as the last byte is in, before the block is verified.
-        if self.0.intents.is_pulling(id)
-            && let Some(fetch) = self.0.flights.get(id)
-        {
-            let _ = tokio::time::timeout(OVERDUE_SILENCE, fetch).await;
+    fn arrived(&self, id: BlockId) -> Option<VerifiedBlock> {
+        self.0.flights.get(id)?.arrived()
+    }
+
+    fn handle_get(&self, id: BlockId, due: Due, responder: Responder<Peers>) {
+        let in_memory = self.0.shelf.in_memory(id).or_else(|| self.arrived(id));
+        if in_memory.is_some() {
+            return self.hand_out(in_memory, due, responder);
         }
-        let block = match self.0.flights.get(id).and_then(|fetch| fetch.arrived()) {
-            Some(block) => Some(block),
-            None => self.0.shelf.get(id, Reader::Peer).await,
-        };
+        let swarm = self.clone();
+        tokio::spawn(async move {
+            // The store names a machine as soon as the last byte is in, before the block is verified.
+            if swarm.0.intents.is_pulling(id)
+                && let Some(fetch) = swarm.0.flights.get(id)
+            {
+                let _ = tokio::time::timeout(OVERDUE_SILENCE, fetch).await;
+            }
+            let block = match swarm.arrived(id) {
+                Some(block) => Some(block),
+                None => swarm.0.shelf.get(id, Reader::Peer).await,
+            };
+            swarm.hand_out(block, due, responder);
+        });
+    }
+
+    fn hand_out(&self, block: Option<VerifiedBlock>, due: Due, responder: Responder<Peers>) {
         let Some(block) = block else {
             return responder.finish(Response::No, Bytes::new(), Priority::Waiting);
         };

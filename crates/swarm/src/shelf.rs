@@ -2,10 +2,10 @@
 //!
 //! A read never waits for its own cache fill, so writes queue here, and a crash loses the queue.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rushes_cache::{Cache, Class};
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_wire::Due;
@@ -20,6 +20,8 @@ const RECENT_BYTES: usize = 16 << 20;
 /// the office may queue twice as deep.
 const MAX_UNWRITTEN_BYTES: usize = 24 << 20;
 const WRITES_AT_ONCE: usize = 8;
+/// A further writer is woken only once the others are this far behind.
+const QUEUED_PER_WRITER: usize = 3;
 /// Each kind of reader has its own share of the disk, so that neither read-ahead nor serving the
 /// office stands between a waiting program and its block.
 const READS_AT_ONCE: usize = 4;
@@ -27,7 +29,6 @@ const READS_AT_ONCE: usize = 4;
 pub struct Shelf {
     pub cache: Cache,
     memory: Mutex<Memory>,
-    writers: Semaphore,
     readers: [Semaphore; 3],
 }
 
@@ -35,6 +36,9 @@ struct Memory {
     recent: Recent<BlockId, VerifiedBlock>,
     unwritten: HashMap<BlockId, VerifiedBlock>,
     unwritten_bytes: usize,
+    /// Those of the unwritten that no writer has taken yet.
+    queue: VecDeque<(VerifiedBlock, Class)>,
+    writer_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -62,8 +66,13 @@ impl Shelf {
         let recent = Recent::new(RECENT_BYTES);
         Arc::new(Self {
             cache,
-            memory: Mutex::new(Memory { recent, unwritten: HashMap::new(), unwritten_bytes: 0 }),
-            writers: Semaphore::new(WRITES_AT_ONCE),
+            memory: Mutex::new(Memory {
+                recent,
+                unwritten: HashMap::new(),
+                unwritten_bytes: 0,
+                queue: VecDeque::new(),
+                writer_count: 0,
+            }),
             readers: std::array::from_fn(|_| Semaphore::new(READS_AT_ONCE)),
         })
     }
@@ -101,18 +110,28 @@ impl Shelf {
             metrics::counter!("rushes_cache_fills_skipped_total").increment(1);
         } else if memory.unwritten.insert(id, block.clone()).is_none() {
             memory.unwritten_bytes += bytes;
-            tokio::spawn(self.clone().write(block.clone(), class));
+            memory.queue.push_back((block.clone(), class));
+            let is_backlog = memory.queue.len() > QUEUED_PER_WRITER * memory.writer_count;
+            if is_backlog && memory.writer_count < WRITES_AT_ONCE {
+                memory.writer_count += 1;
+                drop(memory);
+                let shelf = self.clone();
+                spawn_blocking(move || shelf.write_queue());
+            }
         }
     }
 
-    async fn write(self: Arc<Self>, block: VerifiedBlock, class: Class) {
-        let (id, bytes, cache) = (block.id(), block.bytes().len(), self.cache.clone());
-        let _turn = self.writers.acquire().await;
-        if let Ok(Err(error)) = spawn_blocking(move || cache.put(&block, class)).await {
-            tracing::debug!(%id, %error, "a block was not cached");
-        }
+    /// Nobody waits for it, so that a write costs one thread's waking at most.
+    fn write_queue(&self) {
         let mut memory = self.memory.lock();
-        memory.unwritten.remove(&id);
-        memory.unwritten_bytes -= bytes;
+        while let Some((block, class)) = memory.queue.pop_front() {
+            if let Err(error) = MutexGuard::unlocked(&mut memory, || self.cache.put(&block, class))
+            {
+                tracing::debug!(id = %block.id(), %error, "a block was not cached");
+            }
+            memory.unwritten.remove(&block.id());
+            memory.unwritten_bytes -= block.bytes().len();
+        }
+        memory.writer_count -= 1;
     }
 }

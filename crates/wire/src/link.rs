@@ -1,14 +1,15 @@
 //! One TLS connection, the same at both ends: one task owns the stream, writes what others queue,
 //! and hands what it reads to the client's or the server's rules.
 
+use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use metrics::{Counter, counter};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{CallId, Kind, MAX_CHUNK_BYTES, Packet, PacketReader};
@@ -31,13 +32,22 @@ pub(crate) struct Link {
     pub closed: CancellationToken,
     reason: OnceLock<Error>,
     state: Mutex<State>,
-    wake_writer: Notify,
 }
 
 #[derive(Default)]
 struct State {
     outbox: Outbox,
     close_when_idle: bool,
+    /// Set while the writer has nothing to write, and its task is not running.
+    idle_writer: Option<Waker>,
+}
+
+fn wake_writer(mut state: MutexGuard<State>) {
+    let writer = state.idle_writer.take();
+    drop(state);
+    if let Some(writer) = writer {
+        writer.wake();
+    }
 }
 
 /// The client's or the server's reaction to a message. An error ends the connection.
@@ -53,7 +63,6 @@ impl Link {
             closed: CancellationToken::new(),
             reason: OnceLock::new(),
             state: Mutex::default(),
-            wake_writer: Notify::new(),
         })
     }
 
@@ -61,8 +70,7 @@ impl Link {
         let mut state = self.state.lock();
         self.check_open()?;
         state.outbox.push(priority, message.into());
-        drop(state);
-        self.wake_writer.notify_one();
+        wake_writer(state);
         Ok(())
     }
 
@@ -83,15 +91,17 @@ impl Link {
     /// The first reason given is the one that everybody sees.
     pub fn close(&self, reason: Error) -> Error {
         let reason = self.reason.get_or_init(|| reason).clone();
-        self.state.lock().outbox = Outbox::default();
+        let mut state = self.state.lock();
+        state.outbox = Outbox::default();
+        wake_writer(state);
         self.closed.cancel();
-        self.wake_writer.notify_one();
         reason
     }
 
     pub fn close_when_idle(&self) {
-        self.state.lock().close_when_idle = true;
-        self.wake_writer.notify_one();
+        let mut state = self.state.lock();
+        state.close_when_idle = true;
+        wake_writer(state);
     }
 
     /// Runs the connection until it fails, is closed, or `interruption` gives a reason to end it.
@@ -106,6 +116,8 @@ impl Link {
         let mut writing = std::pin::pin!(self.write(writer));
         let reason = tokio::select! {
             biased;
+            // The writer's turn comes below. A task that woke itself would wake a second thread.
+            () = poll_fn(|_| { self.state.lock().idle_writer = None; Poll::Pending }) => unreachable!(),
             reason = interruption => reason,
             () = self.closed.cancelled() => self.close_here(),
             Err(reason) = self.read(&mut packets, &mut receiver) => reason,
@@ -149,23 +161,28 @@ impl Link {
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<()> {
         let sent = self.counter("rushes_wire_sent_bytes_total");
         loop {
-            let (next, close_when_idle) = {
-                let mut state = self.state.lock();
-                (state.outbox.next_write(), state.close_when_idle)
-            };
-            if let Some((copied, slice)) = next {
+            if let Some((copied, slice)) = poll_fn(|context| self.poll_next_write(context)).await {
                 sent.increment((copied.len() + slice.len()) as u64);
                 writer.write_all_buf(&mut Buf::chain(copied.as_slice(), slice)).await?;
                 writer.flush().await?;
             } else if let Some(reason) = self.reason.get() {
                 writer.write_all(&self.goodbye_frame(reason)).await?;
                 return Ok(writer.shutdown().await?);
-            } else if close_when_idle {
-                return Ok(writer.shutdown().await?);
             } else {
-                self.wake_writer.notified().await;
+                return Ok(writer.shutdown().await?);
             }
         }
+    }
+
+    /// `None` once it is time to close.
+    fn poll_next_write(&self, context: &Context) -> Poll<Option<(Vec<u8>, Bytes)>> {
+        let mut state = self.state.lock();
+        let next = state.outbox.next_write();
+        if next.is_none() && !state.close_when_idle && self.reason.get().is_none() {
+            state.idle_writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(next)
     }
 
     fn goodbye_frame(&self, reason: &Error) -> Vec<u8> {

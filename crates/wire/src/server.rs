@@ -73,8 +73,18 @@ impl Server {
     /// block; the future that it returns is spawned, and runs to its end even if the call is
     /// cancelled.
     pub fn serve<P: Protocol, F: Future<Output = ()> + Send + 'static>(
-        mut self,
+        self,
         handler: impl Fn(Arc<Peer>, Message<P::Request>, Responder<P>) -> F + Send + Sync + 'static,
+    ) -> Self {
+        self.serve_at_once(move |peer, request, responder| {
+            tokio::spawn(handler(peer, request, responder));
+        })
+    }
+
+    /// Like [`Server::serve`], for a handler that mostly answers before it returns.
+    pub fn serve_at_once<P: Protocol>(
+        mut self,
+        handler: impl Fn(Arc<Peer>, Message<P::Request>, Responder<P>) + Send + Sync + 'static,
     ) -> Self {
         let (handler, identity, stop) =
             (Arc::new(handler), self.identity.clone(), self.stop.clone());
@@ -83,7 +93,7 @@ impl Server {
             let refusal = async move { refusal(&identity, caller.as_deref(), P::CALLERS).await };
             session(stream, &stop, refusal, move |request, responder| {
                 if let Some(peer) = &peer {
-                    tokio::spawn(handler(peer.clone(), request, responder));
+                    handler(peer.clone(), request, responder);
                 }
             })
         });
