@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rushes_format::{BlockId, MachineId, VerifiedBlock};
-use rushes_office::Slot;
+use rushes_office::{Roster, Slot};
 use rushes_store::{Pulled, Reach, Referral};
 use rushes_wire::{Due, Message, Priority};
 use tokio::sync::watch;
@@ -270,9 +270,12 @@ impl<'a> Finder<'a> {
         // A suspect is hedged at once, but only this machine's own probe can make it overdue.
         let roster = self.swarm.0.office.roster();
         let mut longest_silence = Duration::ZERO;
+        let is_left_to_others = self.leaves_probing_to_others(&roster);
         let silence = |peer| {
+            let is_suspect = roster.suspects().contains(&peer);
+            let probe_after = probe_after.filter(|_| is_suspect || !is_left_to_others);
             let mut silence = links.silence(peer, probe_after);
-            if roster.suspects().contains(&peer) {
+            if is_suspect {
                 silence = silence.max(2 * SLOW_SILENCE);
             }
             // A peer that lags can be overdue, but is not given up: it may have the only copy.
@@ -298,6 +301,14 @@ impl<'a> Finder<'a> {
             self.search.next_in_line().for_each(|peer| links.sound_out(self.contacts[&peer]));
         }
         self.search.overdue().for_each(|peer| self.swarm.0.transfers.pass_over(peer));
+    }
+
+    /// A whole room probing each keeper was a third of a crowd's messages. Until a program that reads
+    /// flat out has caught up with the block, that is for the machines which would stand in.
+    fn leaves_probing_to_others(&self, roster: &Roster) -> bool {
+        matches!(*self.urgency.borrow(), Due::Share { behind: 1.. })
+            && self.search.transfer_count() <= usize::from(self.queued.is_some())
+            && roster.rank(Slot::of(self.id), self.swarm.id()).is_none()
     }
 
     fn start(&mut self, attempt: Attempt, due: Due) {

@@ -18,7 +18,10 @@ use crate::Swarm;
 const BATCHING_TIME: Duration = Duration::from_millis(20);
 /// Copies that were merely read are told in larger batches: each would cost two messages, and a keeper
 /// has already heard of them from their readers.
-const READ_BATCHING_TIME: Duration = Duration::from_secs(1);
+const MIN_READ_BATCHING_TIME: Duration = Duration::from_secs(1);
+const MAX_READ_BATCHING_TIME: Duration = Duration::from_secs(10);
+/// A batch is split among the keepers, so in a larger office it must cover a longer time.
+const READ_BATCHING_TIME_PER_KEEPER: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Mends a directory that went wrong because two machines saw roster changes in different orders.
@@ -63,7 +66,9 @@ impl Swarm {
         let upkeep = &self.0.upkeep;
         loop {
             upkeep.has_read.notified().await;
-            sleep(READ_BATCHING_TIME).await;
+            let time =
+                READ_BATCHING_TIME_PER_KEEPER * self.0.office.roster().members().len() as u32;
+            sleep(time.clamp(MIN_READ_BATCHING_TIME, MAX_READ_BATCHING_TIME)).await;
             let read = std::mem::take(&mut *upkeep.merely_read.lock());
             read.into_iter().for_each(|id| upkeep.announce(id, Cause::Read));
         }

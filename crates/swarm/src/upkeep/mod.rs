@@ -75,7 +75,7 @@ pub(crate) struct Upkeep {
     started: Instant,
     announcer: Mutex<Announcer>,
     has_news: Notify,
-    /// Not yet given to the announcer: at most a second's worth.
+    /// Not yet given to the announcer: at most one batch.
     merely_read: Mutex<Vec<BlockId>>,
     has_read: Notify,
     directory: Mutex<Directory>,
