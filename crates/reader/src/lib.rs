@@ -42,6 +42,8 @@ use subject::Subjects;
 use tree::{IndexRef, Part};
 
 const INDEX_CACHE_BYTES: usize = 8 << 20;
+/// What a short index counts for. A small file's root is quick to open again.
+const MIN_INDEX_BYTES: usize = 8 << 10;
 /// Asking for it is a system call.
 const ROUND_TRIP_LIFE: Duration = Duration::from_millis(100);
 const SPARSE_FILES_REMEMBERED_BYTES: usize = 1 << 20;
@@ -165,7 +167,7 @@ impl Blocks {
 
     fn remember_index(&self, reference: IndexRef, index: &Arc<Index>) {
         let bytes = index.head.len() + index.inline.len() + 2 * size_of_val(&index.entries[..]);
-        self.indexes.lock().insert(reference, index.clone(), bytes);
+        self.indexes.lock().insert(reference, index.clone(), bytes.max(MIN_INDEX_BYTES));
     }
 
     fn cached_index(&self, reference: &IndexRef) -> Option<Arc<Index>> {

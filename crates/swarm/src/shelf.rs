@@ -16,6 +16,8 @@ use crate::{Recent, Swarm};
 
 /// Covers the time that a block takes to pass through a room.
 const RECENT_BYTES: usize = 16 << 20;
+/// What a short block counts for. Thousands of them would leave the heap of small records that large.
+const MIN_RECENT_BYTES: usize = 32 << 10;
 /// When the disk falls this far behind, copies that were merely read are not kept. Copies kept for
 /// the office may queue twice as deep.
 const MAX_UNWRITTEN_BYTES: usize = 24 << 20;
@@ -39,6 +41,12 @@ struct Memory {
     /// Those of the unwritten that no writer has taken yet.
     queue: VecDeque<(VerifiedBlock, Class)>,
     writer_count: usize,
+}
+
+impl Memory {
+    fn remember(&mut self, block: &VerifiedBlock) {
+        self.recent.insert(block.id(), block.clone(), block.bytes().len().max(MIN_RECENT_BYTES));
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -95,7 +103,7 @@ impl Shelf {
         let cache = self.cache.clone();
         let block = spawn_blocking(move || cache.get(id)).await.ok()??;
         if matches!(reader, Reader::Peer) {
-            self.memory.lock().recent.insert(id, block.clone(), block.bytes().len());
+            self.memory.lock().remember(&block);
         }
         Some(block)
     }
@@ -104,7 +112,7 @@ impl Shelf {
     pub fn keep(self: &Arc<Self>, block: &VerifiedBlock, class: Class) {
         let (id, bytes) = (block.id(), block.bytes().len());
         let mut memory = self.memory.lock();
-        memory.recent.insert(id, block.clone(), bytes);
+        memory.remember(block);
         let limit = MAX_UNWRITTEN_BYTES * if class == Class::Read { 1 } else { 2 };
         if memory.unwritten_bytes + bytes > limit {
             metrics::counter!("rushes_cache_fills_skipped_total").increment(1);
