@@ -8,6 +8,7 @@ mod late_saves;
 mod locks;
 mod names;
 mod offline;
+mod paths;
 mod pruning;
 mod refilling;
 mod rendering;
