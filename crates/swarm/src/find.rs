@@ -20,7 +20,7 @@ use crate::protocol::{Contact, Request, Response};
 use crate::rules::search::{
     Attempt, FAILED_SILENCE, MAX_SOURCES_TRIED, SLOW_SILENCE, Search, Step,
 };
-use crate::rules::spread::lot;
+use crate::rules::spread::{Avoided, lot};
 use crate::{Cause, Swarm};
 
 /// Beyond this many silent machines in a row, the fault is more likely this machine's own.
@@ -325,9 +325,9 @@ impl<'a> Finder<'a> {
                     swarm.0.links.sound_out(self.contacts[&keeper]);
                 }
                 let shunned = swarm.0.links.shunned().into_iter().filter(|peer| *peer != keeper);
-                let tried = self.search.tried().iter().copied().chain(shunned);
-                let tried = tried.take(MAX_SOURCES_TRIED).collect();
-                let asking = ask(swarm, self.contacts[&keeper], id, urgency, tried);
+                let shunned = shunned.take(MAX_SOURCES_TRIED).collect();
+                let avoided = Avoided { tried: self.search.tried().to_vec(), shunned };
+                let asking = ask(swarm, self.contacts[&keeper], id, urgency, avoided);
                 let is_puller = self.pullers.contains(&keeper);
                 async move {
                     tokio::select! {
@@ -402,11 +402,11 @@ async fn ask(
     keeper: Contact,
     id: BlockId,
     urgency: watch::Receiver<Due>,
-    tried: Vec<MachineId>,
+    avoided: Avoided,
 ) -> Finding {
     let Ok(connection) = swarm.0.links.connect(keeper).await else { return Finding::Nothing };
     let put = || {
-        let request = Request::Ask { id, due: *urgency.borrow(), tried: tried.clone() };
+        let request = Request::Ask { id, due: *urgency.borrow(), avoided: avoided.clone() };
         connection.call(request, Bytes::new(), Priority::Waiting)
     };
     let (mut call, mut patience) = (put(), FIRST_ASK_PATIENCE);

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Swarm;
 use crate::protocol::{Peers, Response};
-use crate::rules::spread::{Seat, Spread, Step};
+use crate::rules::spread::{Avoided, Seat, Spread, Step};
 
 /// Finished rounds are remembered so that latecomers go to whoever has served least.
 const MAX_IDLE_ROUNDS: usize = 2048;
@@ -67,7 +67,7 @@ impl Swarm {
     pub(crate) fn handle_ask(
         &self,
         reader: MachineId,
-        (id, due, tried): (BlockId, Due, Vec<MachineId>),
+        (id, due, avoided): (BlockId, Due, Avoided),
         responder: Responder<Peers>,
     ) -> impl Future<Output = ()> + use<> {
         let (mut holders, seating) = (self.0.upkeep.holders(id), self.seating());
@@ -80,7 +80,7 @@ impl Swarm {
             round.due = if round.spread.is_idle() { due } else { round.due.min(due) };
             round.asks.insert(reader, Ask { number: ask, reply: Some(reply), _open });
             round.spread.handle_listed(Instant::now(), holders);
-            round.spread.handle_ask(reader, seating.of(reader), tried);
+            round.spread.handle_ask(reader, seating.of(reader), avoided);
             self.advance(id, round);
             ask
         };
@@ -148,7 +148,9 @@ impl Swarm {
                         round.answer(reader, Response::naming(source.into(), was_pulled))
                     }
                     // Gossip has not heard of this source yet, or has just lost it.
-                    None => round.spread.handle_ask(reader, seating.of(reader), vec![source]),
+                    None => {
+                        round.spread.handle_ask(reader, seating.of(reader), Avoided::tried(source))
+                    }
                 },
                 Step::Refuse(reader) => round.answer(reader, Response::No),
                 Step::Obtain => round.obtaining = Some(self.obtain(id, round.due)),

@@ -15,6 +15,7 @@ use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, Role};
 use rushes_wire::{Due, Protocol};
 use serde::{Deserialize, Serialize};
 
+use crate::rules::spread::Avoided;
 use crate::{Cause, upkeep};
 
 pub(crate) struct Peers;
@@ -29,11 +30,11 @@ impl Protocol for Peers {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Where can this block be had, other than from `tried`? The answer waits for any pull.
+    /// Where can this block be had, other than where the caller avoids? The answer waits for any pull.
     Ask {
         id: BlockId,
         due: Due,
-        tried: Vec<MachineId>,
+        avoided: Avoided,
     },
     Hasten {
         id: BlockId,

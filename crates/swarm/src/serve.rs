@@ -25,9 +25,10 @@ impl Swarm {
         match head {
             // Offices share no uplink and no duty to keep each other's copies.
             _ if peer.office != self.0.links.office_name() => {}
-            Request::Ask { id, due, mut tried } => {
-                tried.truncate(MAX_SOURCES_TRIED);
-                tokio::spawn(self.handle_ask(peer.id, (id, due, tried), responder));
+            Request::Ask { id, due, mut avoided } => {
+                avoided.tried.truncate(MAX_SOURCES_TRIED);
+                avoided.shunned.truncate(MAX_SOURCES_TRIED);
+                tokio::spawn(self.handle_ask(peer.id, (id, due, avoided), responder));
             }
             Request::Get { id, due } => self.handle_get(id, due, responder),
             Request::Upkeep(request) => {

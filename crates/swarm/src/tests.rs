@@ -213,7 +213,7 @@ async fn an_ask_that_a_stale_message_from_the_same_reader_displaces_is_still_ans
     let keeper = Contact::from(reader.office().roster().member(keeper.id()).unwrap());
     let connection = reader.0.links.connect(keeper).await.unwrap();
     let (id, due) = (BlockId([9; 32]), Due::NOW);
-    let ask = || Request::Ask { id, due, tried: Vec::new() };
+    let ask = || Request::Ask { id, due, avoided: Default::default() };
     for stale in [ask(), Request::Got { id, block_bytes: 1 }] {
         let mut live = connection.call(ask(), Bytes::new(), Priority::Waiting);
         let _stale = connection.call(stale, Bytes::new(), Priority::Waiting);

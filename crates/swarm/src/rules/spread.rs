@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use rushes_format::{BlockId, MachineId};
 use rushes_office::Switch;
+use serde::{Deserialize, Serialize};
 
 /// Two at once keeps a port busy across the gap between one transfer and the next.
 const MAX_SERVING: u32 = 2;
@@ -38,6 +39,26 @@ pub struct Seat {
     pub is_slow: bool,
 }
 
+/// The sources that a reader would rather not be given.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Avoided {
+    /// They have failed it, or been slow for it, with this block.
+    pub tried: Vec<MachineId>,
+    /// They have lately done so with others. On a busy processor most machines have, so that is no
+    /// reason to bring the block over a trunk again.
+    pub shunned: Vec<MachineId>,
+}
+
+impl Avoided {
+    pub fn tried(source: MachineId) -> Self {
+        Self { tried: vec![source], shunned: Vec::new() }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.tried.is_empty() && self.shunned.is_empty()
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
     Pair {
@@ -56,12 +77,13 @@ struct Source {
     serving: u32,
     served: u32,
     failed: bool,
+    is_shunned: bool,
     got_at: Option<Instant>,
 }
 
 struct Waiter {
     seat: Seat,
-    tried: Vec<MachineId>,
+    avoided: Avoided,
 }
 
 /// Slow machines last, and otherwise by lot, not by arrival: the same machines tend to ask first,
@@ -113,13 +135,15 @@ impl Spread {
         sources.chain(waiting).chain(receiving).for_each(|(id, seat)| seat.switch = switch_of(*id));
     }
 
-    /// `tried` are the sources that have already failed this reader or been slow for it.
-    pub fn handle_ask(&mut self, reader: MachineId, seat: Seat, tried: Vec<MachineId>) {
+    pub fn handle_ask(&mut self, reader: MachineId, seat: Seat, avoided: Avoided) {
         self.handle_gone(reader);
-        for machine in tried.iter().chain([&reader]) {
+        for machine in avoided.tried.iter().chain([&reader]) {
             self.sources.entry(*machine).and_modify(|source| source.failed = true);
         }
-        self.waiting.insert(self.key(reader, seat.is_slow), Waiter { seat, tried });
+        for machine in &avoided.shunned {
+            self.sources.entry(*machine).and_modify(|source| source.is_shunned = true);
+        }
+        self.waiting.insert(self.key(reader, seat.is_slow), Waiter { seat, avoided });
     }
 
     /// A machine has just verified the block.
@@ -129,7 +153,8 @@ impl Spread {
         self.small = block_bytes <= SMALL_BLOCK_BYTES;
         self.obtaining &= holder != self.keeper;
         let source = self.sources.entry(holder).or_default();
-        (source.seat, source.failed, source.got_at) = (seat, false, Some(now));
+        (source.seat, source.got_at) = (seat, Some(now));
+        (source.failed, source.is_shunned) = (false, false);
     }
 
     /// The keeper's own fetch failed. Returns the readers to tell.
@@ -157,20 +182,20 @@ impl Spread {
 
     pub fn poll_step(&mut self) -> Option<Step> {
         self.obtaining &= !self.waiting.is_empty();
-        // Readers of one switch that have tried nobody would all be given the same answer.
+        // Readers of one switch that avoid nobody would all be given the same answer.
         let mut held_up = Vec::new();
         let mut waiting = self.waiting.iter();
         let (key, step) = loop {
-            let (&key, Waiter { seat, tried }) = waiting.next()?;
-            if tried.is_empty() && held_up.contains(&seat.switch) {
+            let (&key, Waiter { seat, avoided }) = waiting.next()?;
+            if avoided.is_empty() && held_up.contains(&seat.switch) {
                 continue;
             }
-            match self.choose(key.2, *seat, tried) {
+            match self.choose(key.2, *seat, avoided) {
                 Some(Step::Obtain) if self.obtaining => {}
                 Some(step) => break (key, step),
                 None => {}
             }
-            held_up.extend(tried.is_empty().then_some(seat.switch));
+            held_up.extend(avoided.is_empty().then_some(seat.switch));
         };
         if step == Step::Obtain {
             self.obtaining = true;
@@ -186,16 +211,22 @@ impl Spread {
     }
 
     /// `None` if the reader does better to wait for a transfer that is under way.
-    fn choose(&self, reader: MachineId, seat: Seat, tried: &[MachineId]) -> Option<Step> {
+    fn choose(&self, reader: MachineId, seat: Seat, avoided: &Avoided) -> Option<Step> {
+        let Avoided { tried, shunned } = avoided;
         let is_near = |other: &Seat| seat.switch.is_some() && other.switch == seat.switch;
-        let drawbacks = |other: &Seat| (other.is_slow, !is_near(other));
-        let usable = self.sources.iter();
-        let usable = usable.filter(|(machine, source)| !source.failed && !tried.contains(machine));
-        let Some(best) = usable.clone().map(|(_, source)| drawbacks(&source.seat)).min() else {
+        let drawbacks = |other: &Seat, is_shunned| (other.is_slow, !is_near(other), is_shunned);
+        let usable = self.sources.iter().filter_map(|(machine, source)| {
+            let is_shunned = source.is_shunned || shunned.contains(machine);
+            let is_usable = !source.failed
+                && !tried.contains(machine)
+                && (!is_shunned || is_near(&source.seat));
+            is_usable.then(|| (*machine, source, drawbacks(&source.seat, is_shunned)))
+        });
+        let Some(best) = usable.clone().map(|(.., drawbacks)| drawbacks).min() else {
             let is_refused = tried.contains(&self.keeper);
             return Some(if is_refused { Step::Refuse(reader) } else { Step::Obtain });
         };
-        let coming = self.receiving.values().map(|(_, seat)| drawbacks(seat)).min();
+        let coming = self.receiving.values().map(|(_, seat)| drawbacks(seat, false)).min();
         if coming.is_some_and(|coming| coming < best) {
             return None;
         }
@@ -204,9 +235,9 @@ impl Spread {
             self.small && !source.seat.is_slow
                 || source.serving < at_once && (source.served < FAIR_SERVES || coming != Some(best))
         };
-        let (&source, _) = usable
-            .filter(|(_, source)| drawbacks(&source.seat) == best && is_free(source))
-            .min_by_key(|(machine, source)| (source.served, lot(self.block, **machine)))?;
+        let (source, ..) = usable
+            .filter(|(_, source, drawbacks)| *drawbacks == best && is_free(source))
+            .min_by_key(|(machine, source, _)| (source.served, lot(self.block, *machine)))?;
         Some(Step::Pair { reader, source })
     }
 
@@ -264,7 +295,7 @@ mod tests {
             let keeper = MachineId(number % 80);
             let mut spread = Spread::new(block(number), keeper);
             let readers = (0..80).map(MachineId).filter(|reader| *reader != keeper);
-            readers.for_each(|reader| spread.handle_ask(reader, ANY, vec![]));
+            readers.for_each(|reader| spread.handle_ask(reader, ANY, Avoided::default()));
             assert_eq!(steps(&mut spread), [Step::Obtain]);
             spread.handle_got(now, keeper, ANY, MIB);
             let mut rounds = 0;
@@ -290,7 +321,9 @@ mod tests {
         };
         for number in 0..64 {
             let (mut spread, now) = (Spread::new(block(number), KEEPER), Instant::now());
-            (0..80).map(MachineId).for_each(|it| spread.handle_ask(it, seat(it), vec![]));
+            (0..80)
+                .map(MachineId)
+                .for_each(|it| spread.handle_ask(it, seat(it), Avoided::default()));
             spread.handle_got(now, KEEPER, seat(KEEPER), MIB);
             let mut crossings = 0;
             while !spread.is_idle() {
@@ -306,12 +339,28 @@ mod tests {
     }
 
     #[test]
+    fn a_shunned_source_is_named_only_to_spare_a_trunk() {
+        let on = |name| Seat { switch: Some(Switch::named(name)), is_slow: false };
+        let (reader, shunned) = (MachineId(1), MachineId(2));
+        for (readers_seat, source) in [(on("b"), shunned), (on("c"), KEEPER), (ANY, KEEPER)] {
+            let mut spread = Spread::new(block(0), KEEPER);
+            spread.handle_listed(Instant::now(), [(KEEPER, on("a")), (shunned, on("b"))].into());
+            spread.handle_ask(
+                reader,
+                readers_seat,
+                Avoided { tried: vec![], shunned: vec![shunned] },
+            );
+            assert_eq!(steps(&mut spread), [Step::Pair { reader, source }]);
+        }
+    }
+
+    #[test]
     fn a_failed_source_is_not_named_again_though_it_is_listed() {
         let (mut spread, now) = (Spread::new(block(0), KEEPER), Instant::now());
         spread.handle_listed(now, [(MachineId(9), ANY)].into());
-        spread.handle_ask(MachineId(1), ANY, vec![MachineId(9)]);
+        spread.handle_ask(MachineId(1), ANY, Avoided::tried(MachineId(9)));
         spread.handle_listed(now, [(MachineId(9), ANY)].into());
-        spread.handle_ask(MachineId(2), ANY, vec![]);
+        spread.handle_ask(MachineId(2), ANY, Avoided::default());
         assert_eq!(steps(&mut spread), [Step::Obtain]);
         assert_eq!(spread.handle_unobtainable().len(), 2);
     }
@@ -321,7 +370,7 @@ mod tests {
         let (mut spread, now) = (Spread::new(block(0), KEEPER), Instant::now());
         spread.handle_got(now, MachineId(1), ANY, MIB);
         spread.handle_listed(now + UNLISTED_TIME, [(MachineId(9), ANY)].into());
-        spread.handle_ask(MachineId(2), ANY, vec![]);
+        spread.handle_ask(MachineId(2), ANY, Avoided::default());
         assert_eq!(steps(&mut spread), [Step::Pair { reader: MachineId(2), source: MachineId(9) }]);
     }
 
@@ -329,7 +378,7 @@ mod tests {
     fn readers_that_vanish_do_not_strand_the_rest() {
         let mut spread = Spread::new(block(0), KEEPER);
         spread.handle_got(Instant::now(), KEEPER, ANY, MIB);
-        (0..20).for_each(|reader| spread.handle_ask(MachineId(reader), ANY, vec![]));
+        (0..20).for_each(|reader| spread.handle_ask(MachineId(reader), ANY, Avoided::default()));
         let mut paired = 0;
         while !spread.is_idle() {
             let round = steps(&mut spread);
