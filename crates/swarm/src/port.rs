@@ -95,7 +95,11 @@ impl Swarm {
     async fn is_port_slow(&self, was_slow: bool) -> Option<bool> {
         let roster = self.0.office.roster();
         let mut peers = self.peers(&roster).choose_multiple(&mut rand::rng(), PEERS_COMPARED);
-        peers.sort_by_cached_key(|peer| (roster.is_slow(peer.id), rand::random::<u32>()));
+        // A sample that crosses a trunk times the trunk, and adds to its load.
+        let seating = self.seating();
+        let is_far = |peer| seating.of(peer).switch != seating.of(self.id()).switch;
+        peers
+            .sort_by_cached_key(|it| (roster.is_slow(it.id), is_far(it.id), rand::random::<u32>()));
         let enough = match self.0.port.bytes_per_s() >= AMPLE_BYTES_PER_S {
             true => AMPLE_BYTES_PER_S,
             false => DECISIVE_BYTES_PER_S,
