@@ -294,8 +294,11 @@ impl Names {
         let is_known =
             self.places.contains_key(&folder) || self.taken.keys().any(|key| key.0 == folder);
         let is_there = |key: &Key| key.1 == name && (key.0 == folder || !is_known);
+        // Saves made at its other names may have changed the file in between.
+        let file = self.entries.get(&(turn.folder, turn.name.clone())).filter(|_| old.op != new.op);
+        let earlier = file.and_then(|it| self.contents.get(&it.id)).map_or(&[][..], Vec::as_slice);
         let names = self.taken.iter_mut().filter(|(key, _)| is_there(key));
-        for taken in names.flat_map(|(_, it)| it).filter(|it| it.latest == old.bytes) {
+        for taken in names.flat_map(|(_, it)| it).filter(|it| earlier.contains(&it.latest)) {
             taken.latest.clone_from(&new.bytes);
         }
     }
