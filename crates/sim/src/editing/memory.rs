@@ -3,7 +3,7 @@
 use rushes_drive::Drive;
 
 use super::mount::Location;
-use super::record::{Bytes, Contents, Knowledge};
+use super::record::{Bytes, Contents, Knowledge, Tick};
 
 #[derive(Default)]
 pub struct Memory {
@@ -13,7 +13,7 @@ pub struct Memory {
     /// What it has read or saved at a name, and may or may not still have as its base there.
     uncertain: Vec<(Location, Contents)>,
     /// Names that some call of its found empty, and where it has learnt nothing since.
-    passed: Vec<Location>,
+    passed: Vec<(Location, Tick)>,
 }
 
 impl Memory {
@@ -25,19 +25,18 @@ impl Memory {
     pub fn set(&mut self, drive: &Drive, at: &Location, known: Knowledge) {
         self.names.retain(|(other, _)| !other.is(drive, at));
         self.uncertain.retain(|(other, _)| !other.is(drive, at));
-        self.passed.retain(|other| !other.is(drive, at));
+        self.passed.retain(|(other, _)| !other.is(drive, at));
         self.had.extend(known.contents.clone());
         self.names.push((at.clone(), known));
     }
 
-    pub fn note_passing(&mut self, drive: &Drive, at: &Location) {
-        if !self.has_passed(drive, at) {
-            self.passed.push(at.clone());
-        }
+    pub fn note_passing(&mut self, drive: &Drive, at: &Location, now: Tick) {
+        self.passed.retain(|(other, _)| !other.is(drive, at));
+        self.passed.push((at.clone(), now));
     }
 
-    pub fn has_passed(&self, drive: &Drive, at: &Location) -> bool {
-        self.passed.iter().any(|other| other.is(drive, at))
+    pub fn passed(&self, drive: &Drive, at: &Location) -> Option<Tick> {
+        self.passed.iter().find(|(other, _)| other.is(drive, at)).map(|(_, tick)| *tick)
     }
 
     pub fn doubt_all(&mut self) {

@@ -170,7 +170,7 @@ impl Process {
             && self.world.bug != Some(Bug::ForgetMisses)
         {
             drive.note_missing(now, &self.caller, at.folder, &at.name);
-            self.memory.borrow_mut().note_passing(drive, at);
+            self.memory.borrow_mut().note_passing(drive, at, self.world.record.borrow_mut().tick());
         }
         found
     }

@@ -82,8 +82,8 @@ pub struct Grounds {
     /// If it knows nothing there: what it had under other names, and programs here have moved there.
     /// Also what it or its user may have last read or saved there, where that is uncertain.
     pub carried: Vec<Bytes>,
-    /// One of its calls had found the name empty, such as a read that failed.
-    pub has_passed: bool,
+    /// When one of its calls had last found the name empty, such as a read that failed.
+    pub passed: Option<Tick>,
     pub at: Tick,
 }
 

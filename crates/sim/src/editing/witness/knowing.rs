@@ -117,18 +117,11 @@ impl Process {
                 && record.rendered.contains(*it)
         });
         let carried = carried.chain(discarded).cloned().chain(uncertain.concat()).collect();
-        let has_passed = present.is_some() && self.memory.borrow().has_passed(drive, at);
+        let passed = present.and(self.memory.borrow().passed(drive, at));
         Writing {
             unread: unread.map(|it| it.version),
             name: at.name.key(),
-            grounds: vec![Grounds {
-                own,
-                users,
-                users_miss,
-                carried,
-                has_passed,
-                at: record.tick(),
-            }],
+            grounds: vec![Grounds { own, users, users_miss, carried, passed, at: record.tick() }],
             extends: Vec::new(),
             is_partial: false,
             is_half_new: false,
