@@ -83,6 +83,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     ensure!(arguments.episode >= Duration::from_secs(1), "--episode must be 1s or more");
     ensure!((MIB..=1024 * MIB).contains(&arguments.reel_bytes), "--reel must be 1MiB to 1GiB");
     audit::check_python()?;
+    // The stores keep hundreds of connections to their bucket, which is in this process.
+    rushes_terminal::raise_open_file_limit()?;
     let spec = arguments.settings.apply(Spec {
         offices: arguments.offices.clone(),
         hubs: arguments.hubs,
@@ -101,7 +103,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         episodes: 0,
         totals: BTreeMap::new(),
     };
-    let mut has_s3 = true;
+    let mut has_s3 = arguments.seed % 2 == 1;
     loop {
         let lab = TemporaryLab::up_after(&spec, |lab| give_disks(lab, &arguments))?;
         let report = add_stores(&lab, &arguments, has_s3)
