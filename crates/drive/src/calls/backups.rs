@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{Base, Name, Place, SaveKind};
+use rushes_ledger::{Base, Name, OpId, Place, SaveKind, Spot};
 
 use super::joining::delay;
+use crate::state::bases::Departure;
 use crate::state::queue::{Action, Put, Turn};
 use crate::{Drive, Now};
 
@@ -37,7 +38,9 @@ impl Drive {
     }
 
     fn turn_move_into_put(&mut self, now: Now, turn: Turn) {
-        let Action::Move { from, to, .. } = self.queue.ops[&turn].action.clone() else { return };
+        let Action::Move { from, to, is_back, .. } = self.queue.ops[&turn].action.clone() else {
+            return;
+        };
         let (spot, moved) = (to.spot(), self.queue.ops[&turn].file);
         let later = Vec::from_iter(self.queue.index.names.all(&spot).filter(|it| *it > turn));
         let next_save =
@@ -53,10 +56,6 @@ impl Drive {
         }
         let (file, node) = (self.new_file_id(), filling.node);
         // A move back would have brought the newest version to its old name. A copy does not.
-        let is_back = (self.queue.index.names.before(&spot, turn))
-            .filter_map(|it| self.queue.ops[&it].taken())
-            .rfind(|it| it.at.spot() == spot)
-            .is_some_and(|it| it.version == from.version);
         let base = if is_back { Base::Refilled(from.version) } else { Base::Nothing };
         let put = Put { base, ..Put::creation(to.clone(), filling, Some(SaveKind::Ordinary)) };
         let mut op = self.new_op(now, file, Action::Put(put));
@@ -80,6 +79,17 @@ impl Drive {
             self.move_drafts(node, file, &to, Some((from.version, op.id)));
         }
         self.queue.insert(turn, op.into());
+    }
+
+    /// The version that a program here last took from an empty name, while that is remembered.
+    pub(super) fn last_taken_from(&self, spot: &Spot) -> Option<OpId> {
+        let mut queued =
+            self.queue.index.names.all(spot).filter_map(|it| self.queue.ops[&it].taken());
+        match (queued.rfind(|it| it.at.spot() == *spot), self.bases.get(spot, &[]).departure) {
+            (Some(taken), _) => Some(taken.version),
+            (None, Some(Departure::File { version, .. })) => version,
+            _ => None,
+        }
     }
 
     /// A backup may be dropped if it collides, so a name that a person chose must not pass for one.

@@ -96,7 +96,7 @@ impl Drive {
     pub(super) fn undo_move(&mut self, now: Now, caller: &Caller, from: &Spot, to: &Place) -> bool {
         let is_last = |turn: &Turn| self.queue.index.names.last(from) == Some(*turn);
         let Some(turn) = self.joinable(now, to).filter(is_last) else { return false };
-        let Action::Move { from: seen, to: moved_to, filling } = &self.queue.ops[&turn].action
+        let Action::Move { from: seen, to: moved_to, filling, .. } = &self.queue.ops[&turn].action
         else {
             return false;
         };

@@ -144,7 +144,8 @@ impl Drive {
         let is_move = is_free && unsent.is_none() && !is_local;
 
         let (file, action) = if is_move {
-            (source.file, Action::Move { from: left.clone(), to: to.clone(), filling })
+            let is_back = self.last_taken_from(&to.spot()) == Some(left.version);
+            (source.file, Action::Move { from: left.clone(), to: to.clone(), filling, is_back })
         } else {
             let from = (unsent.is_none() && !is_local).then(|| left.clone());
             let put = Put { from, ..put_over(&to, filling, basis, target, is_local) };

@@ -153,6 +153,7 @@ impl<'a> Walk<'a> {
                     from: Seen { at: from, version },
                     to,
                     filling: file.filling(content),
+                    is_back: false,
                 }
             }
             old::Action::Delete { from, version: Some(version) } => {

@@ -208,6 +208,23 @@ fn r3_a_copy_that_goes_back_to_its_files_old_name_is_judged_there() {
 }
 
 #[test]
+fn r3_such_a_copy_is_judged_even_if_the_first_move_has_been_decided() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.disconnect();
+    b.write(&process(), "p/f", "bob");
+    a.rename(&editor, "p/f", "p/g").unwrap();
+    a.sync();
+    a.rename(&editor, "p/g", "p/f").unwrap();
+    a.connect();
+    a.run();
+    a.write(&editor, "p/g", "ann");
+    sync(&mut a, &mut b);
+    assert_eq!([b.peek("p/f"), b.peek("p/g")], ["bob", "bob"]);
+}
+
+#[test]
 fn an_open_file_stays_at_its_backups_name_when_its_first_name_is_refilled() {
     let (_hub, mut a, _b) = pair_with_file();
     let (writer, editor) = (process(), process());

@@ -60,6 +60,9 @@ pub(crate) enum Action {
         from: Seen,
         to: Place,
         filling: Filling,
+        /// This version is the last that was taken from `to` here.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_back: bool,
     },
     SetAttributes {
         of: Seen,
@@ -191,7 +194,7 @@ impl Op {
             Action::Put(put) if put.kind != Some(SaveKind::Unfinished) => {
                 Some((&put.at, self.id, &put.filling))
             }
-            Action::Move { from, to, filling } => Some((to, from.version, filling)),
+            Action::Move { from, to, filling, .. } => Some((to, from.version, filling)),
             _ => None,
         }
     }
@@ -301,7 +304,7 @@ impl Op {
                 ledger::Put { kind: kind?, purpose, from, replaced, is_cut_short, ..put }.into()
             }
             Action::Clear(seen) => Change::Clear(seen),
-            Action::Move { from, to, filling } => {
+            Action::Move { from, to, filling, .. } => {
                 Change::Move { from, to, is_render: filling.purpose == Purpose::Render }
             }
             Action::SetAttributes { of, patch } => Change::SetAttributes { of, patch },
