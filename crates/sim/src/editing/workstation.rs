@@ -117,6 +117,9 @@ impl Machine {
         let surviving = world.between(0..unsynced.len() as u64 + 1) as usize;
         trace!(world, "{} crashes: {surviving} of {} writes survive", self.id.0, unsynced.len());
         world.count(if is_power_cut { "power cuts" } else { "crashes" });
+        if surviving < unsynced.len() {
+            run.note_lost_records();
+        }
         let mut disk = self.disk.borrow_mut();
         unsynced.into_iter().take(surviving).for_each(|writes| disk.commit(writes));
         for draft in disk.drafts.values_mut().filter(|_| is_power_cut) {

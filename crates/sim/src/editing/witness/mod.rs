@@ -49,6 +49,7 @@ pub struct Draft {
     truncated_on: Option<(Grounds, OpId)>,
     /// The last program to write to it was killed.
     is_cut_short: bool,
+    has_renderer: bool,
 }
 
 /// Why a program renames a file.
@@ -78,6 +79,17 @@ impl Run {
         {
             last.remains.extend(self.drafts.borrow()[&file.draft].stages.iter().cloned());
         }
+    }
+
+    /// The crash has taken unsynced records, perhaps the one that said who else was writing a frame.
+    pub fn note_lost_records(&self) {
+        let (drafts, disk) = (self.drafts.borrow(), self.machine.disk.borrow());
+        let open = drafts.iter().filter(|(id, it)| it.has_renderer && disk.drafts.contains_key(id));
+        self.world
+            .record
+            .borrow_mut()
+            .rendered
+            .extend(open.flat_map(|(_, it)| it.stages[1..].to_vec()));
     }
 
     pub fn note_crash(&self) {

@@ -44,6 +44,7 @@ impl Process {
         let mut drafts = self.run.drafts.borrow_mut();
         let shared = drafts.entry(draft).or_default();
         shared.openers += 1;
+        shared.has_renderer |= self.caller.program == renderer::PROGRAM;
         if flags.truncate {
             shared.truncated_on = present.map(|it| (writing.grounds[0].clone(), it.version));
         }
