@@ -25,9 +25,10 @@ const MAX_CALLERS: usize = 2;
 /// Longer than a program takes between two calls, when it is doing nothing else.
 const MAX_AWAKE: Duration = Duration::from_micros(100);
 /// A soloist that has waited this long for its core is on a busy machine, where a thread that
-/// sleeps gets a core back sooner. No run then begins for a while.
+/// sleeps gets a core back sooner. No run then begins for many times as long as was lost.
 const MAX_OFF_CORE: Duration = Duration::from_micros(500);
-const BUSY_TIME: Duration = Duration::from_millis(100);
+const BUSY_FACTOR: u32 = 16;
+const MAX_BUSY_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Solo {
@@ -77,9 +78,10 @@ impl Solo {
         while since.elapsed() < MAX_AWAKE && poll(&mut requests, PollTimeout::ZERO) == Ok(0) {
             thread::yield_now();
         }
-        if since.elapsed() > MAX_AWAKE + MAX_OFF_CORE {
+        let lost = since.elapsed().saturating_sub(MAX_AWAKE);
+        if lost > MAX_OFF_CORE {
             let mut run = self.run.lock();
-            run.busy_until = Some(Instant::now() + BUSY_TIME);
+            run.busy_until = Some(Instant::now() + MAX_BUSY_TIME.min(lost * BUSY_FACTOR));
             self.end(&mut run);
         }
     }
