@@ -42,7 +42,7 @@ The render is 2 GiB among 8 machines at 1 and 10 Gbit/s, with disks in memory, t
 The 100 KB save's change is within the range of the runs. Part of the gain in the large writes and the
 reads is the lab's: its buffer was not aligned to a page, so each MiB was two requests.
 
-## What is still missed, and why
+## What was still missed, and why
 
 - **The large write** is bound by its two stages, not by the disk: with the servers' disks in memory it
   was 0.81 GB/s. The mount's profile is two copies, the kernel pinning the program's pages one by one,
@@ -66,7 +66,31 @@ reads is the lab's: its buffer was not aligned to a page, so each MiB was two re
   brought it to 162 MiB, and a further large write to 192. Before two spare lists were trimmed, a heap
   profile gave each file 715 bytes of bases, 570 of kernel inodes, 500 of changes kept for a restored hub,
   420 of view and 310 of block records. Reading bases and decided changes from the queue's database when
-  they are needed would halve that.
+  they are needed would halve that. Bases have since moved. A later profile gave 770 bytes of kept changes, 430 of view, 440 of
+  inodes and names and 230 of block records, and 13 MiB of bounded caches. The rest is freed memory that the heap keeps after a backlog:
+  three builds in turn ended `everyday --case memory` at 189 (8cbe9d0), 209 and 161 MiB, with no change to what they keep between the last two.
+
+## Pictures, and the large write again
+
+Writing DPX had become slower than with 8cbe9d0. While the codec runs, the request threads spent as long in `malloc` and page faults as in
+copying: each held write took a fresh MiB from the one arena that eight sealers were churning. Four changes were measured together:
+
+- Held writes use the pool of buffers that reads already had.
+- A first write that fills a whole request starts the stream, where it took two.
+- The disk starts on a spool after 1 MiB and not 3, and the spool's name is synced then, and not at `close`.
+- A large save commits the journal on its own thread, since the journal's may be deleting the spools of sent frames.
+
+An idle 8-core virtual machine, with its memory touched beforehand; three runs of each, in turn. The frames are one real picture with bytes changed in every block.
+
+| Until `close` returns, s | 8cbe9d0 | c1db377 | Starting the disk at 2 MiB | At 1 MiB |
+|---|---|---|---|---|
+| 1 GiB in 154 DPX frames | 2.05, 2.06, 1.90 | 2.06, 2.13, 2.09 | 2.00, 2.09, 1.98 | 2.04, 1.90, 1.90 |
+| 1 GiB of noise in one file | 0.76, 0.76, 0.68 | 0.64, 0.60, 0.83 | 0.82, 0.60, 0.74 | 0.75, 0.65, 0.55 |
+
+So the large write makes 1.3 to 2.0 GB/s in every build, **if the guest's memory is warm**. `bench single` gave 0.28 to 1.50 on the same machine, and its bare
+disk 0.32 to 1.7. The host takes freed pages back, and a write that needs 3 GiB of new page cache waits for it: zeroing pages was then the largest item in the request
+threads. Nearly half of a frame's time is `close`: three syncs, one after another. Answering a write before it is copied would save about 0.15 ms a MiB,
+but every reader of a draft would have to wait for that copy. It was not built.
 
 ## What failed
 

@@ -1,4 +1,4 @@
-//! A few buffers that data blocks are decrypted into, over and over.
+//! A few buffers that data blocks are decrypted into, and large writes held in, over and over.
 //!
 //! A fresh buffer must be zeroed before the cipher may write to it. And the kernel pins a FUSE
 //! reply's pages one by one as it copies them, which costs far less when they share a huge page.
@@ -33,8 +33,7 @@ pub(crate) fn fill<E>(
     length: usize,
     write: impl FnOnce(&mut [u8]) -> Result<(), E>,
 ) -> Result<Bytes, E> {
-    let fits = (MIN_LENT_BYTES..=BUFFER_BYTES).contains(&length);
-    match fits.then(|| FREE.lock().pop()).flatten().map(Lent) {
+    match lend(length) {
         Some(lent) => {
             write(&mut lent.0[..length]).map(|()| Bytes::from_owner(lent).slice(..length))
         }
@@ -43,6 +42,22 @@ pub(crate) fn fill<E>(
             write(&mut fresh).map(|()| fresh.into())
         }
     }
+}
+
+/// For bytes that will not be kept long.
+pub fn copy(bytes: &[u8]) -> Bytes {
+    match lend(bytes.len()) {
+        Some(lent) => {
+            lent.0[..bytes.len()].copy_from_slice(bytes);
+            Bytes::from_owner(lent).slice(..bytes.len())
+        }
+        None => Bytes::copy_from_slice(bytes),
+    }
+}
+
+fn lend(length: usize) -> Option<Lent> {
+    let fits = (MIN_LENT_BYTES..=BUFFER_BYTES).contains(&length);
+    fits.then(|| FREE.lock().pop()).flatten().map(Lent)
 }
 
 impl AsRef<[u8]> for Lent {

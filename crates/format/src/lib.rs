@@ -3,7 +3,7 @@
 //! Nothing here does I/O, reads a clock or draws a random number.
 
 mod block;
-mod buffers;
+pub mod buffers;
 pub mod codec;
 mod compression;
 pub mod cut;

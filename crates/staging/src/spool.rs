@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Once, Weak};
 use std::thread;
 
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::descriptors;
 use crate::draft::MAX_INLINE_BYTES;
 
 /// The disk starts on a large write this early, so that `close` waits only for the tail.
-const WRITEBACK_BYTES: u64 = 2 << 20;
+const WRITEBACK_BYTES: u64 = 1000 << 10;
 
 /// Deleting more than this takes long enough to stall whoever dropped the last reference.
 const INLINE_DELETE_BYTES: u64 = 16 << 20;
@@ -53,6 +53,7 @@ pub(crate) struct Spool {
     durable_below: AtomicU64,
     unflushed_bytes: AtomicU64,
     flushing: AtomicBool,
+    name_synced: Once,
     /// Held for the whole of a write, so that whoever holds it finds it true of the file.
     checksums: Mutex<Checksums>,
     /// As they were when the spool was last frozen: true for good of the bytes that they cover.
@@ -79,6 +80,7 @@ impl Spool {
             durable_below: 0.into(),
             unflushed_bytes: 0.into(),
             flushing: false.into(),
+            name_synced: Once::new(),
             checksums: Mutex::default(),
             frozen_runs: Mutex::default(),
             durable_runs: Mutex::default(),
@@ -105,7 +107,9 @@ impl Spool {
     pub fn write(self: &Arc<Self>, file: &Arc<File>, offset: u64, data: &[u8]) -> io::Result<()> {
         self.write_with_checksums(file, offset, data)?;
         let unflushed_bytes = self.unflushed_bytes.fetch_add(data.len() as u64, SeqCst);
-        if unflushed_bytes >= WRITEBACK_BYTES && !self.flushing.swap(true, SeqCst) {
+        if unflushed_bytes + data.len() as u64 >= WRITEBACK_BYTES
+            && !self.flushing.swap(true, SeqCst)
+        {
             let (spool, file) = (self.clone(), file.clone());
             thread::spawn(move || spool.write_back(&file));
         }
@@ -139,6 +143,7 @@ impl Spool {
         while self.unflushed_bytes.load(SeqCst) >= WRITEBACK_BYTES {
             self.unflushed_bytes.store(0, SeqCst);
             self.expect_synced(file.sync_data());
+            self.make_name_durable();
         }
         self.flushing.store(false, SeqCst);
     }
@@ -229,11 +234,13 @@ impl Spool {
             *durable_runs = frozen_runs;
         }
         drop(durable_runs);
-        if self.durable_below.load(SeqCst) == 0 {
-            self.expect_synced(self.folder.handle.sync_all());
-        }
+        self.make_name_durable();
         self.assume_durable_below(end);
         Ok(())
+    }
+
+    fn make_name_durable(&self) {
+        self.name_synced.call_once(|| self.expect_synced(self.folder.handle.sync_all()));
     }
 
     pub fn assume_durable_below(&self, end: u64) {

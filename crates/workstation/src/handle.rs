@@ -104,6 +104,11 @@ impl Workstation {
         self.0.local.save(ticket)
     }
 
+    /// Does the work of [`Self::durable`] ahead of it, for a thread that may block.
+    pub fn commit_blocking(&self) {
+        self.0.local.journal.commit_blocking();
+    }
+
     /// For the one thread that notifies the kernel. It ends when the workstation stops.
     pub fn invalidations(&self) -> Receiver<Invalidations> {
         self.0.local.invalidations()

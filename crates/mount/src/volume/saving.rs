@@ -96,10 +96,13 @@ impl Volume {
         let Some(ticket) = self.workstation.with_drive(event) else { return Ok(()) };
 
         let (workstation, revision) = (self.workstation.clone(), draft.bytes.revision());
-        let save = move || workstation.save(ticket);
         let saved = match draft.bytes.len() <= MAX_INLINE_SNAPSHOT_BYTES {
-            true => save(),
-            false => tokio::task::spawn_blocking(save).await.map_err(|_| Errno::EIO)?,
+            true => workstation.save(ticket),
+            false => {
+                let save =
+                    move || workstation.save(ticket).inspect(|_| workstation.commit_blocking());
+                tokio::task::spawn_blocking(save).await.map_err(|_| Errno::EIO)?
+            }
         };
         let content = saved.map_err(disk_errno)?;
         let stat = self.workstation.with_drive(|drive, now| drive.stat(now, handle.node));

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
+use rushes_format::buffers;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::{Draft, MAX_INLINE_BYTES, State, checked_range};
@@ -23,6 +24,9 @@ const MAX_HELD_WRITES: usize = 64;
 
 /// Shorter appends start no stream: answering them early saves less than setting space aside costs.
 const MIN_STREAMED_BYTES: usize = 128 << 10;
+
+/// A file's first write may be all of it, unless it fills a request of the kernel's, less a page.
+const MIN_FIRST_STREAMED_BYTES: usize = 1020 << 10;
 
 /// How far a stream's program may run ahead of its spool.
 const RESERVED_BYTES: u64 = 4 << 20;
@@ -131,7 +135,11 @@ impl Draft {
             return Ok(None);
         }
         self.note_write(state, &range)?;
-        let bytes = Bytes::copy_from_slice(data);
+        // A small draft's bytes may stay for as long as its save is queued.
+        let bytes = match spooling {
+            Spooling::Now => buffers::copy(data),
+            _ => Bytes::copy_from_slice(data),
+        };
         state.extents.put(Extent::inline(offset, bytes.clone()));
         state.held.push_back((offset, bytes));
         let was_due = std::mem::replace(&mut state.is_spooling_due, true);
@@ -208,7 +216,8 @@ impl Top {
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<Range<u64>> {
         let (end, is_append) = (offset + data.len() as u64, offset == self.spool.len());
         self.spool.write(&self.file, offset, data)?;
-        let is_stream = is_append && data.len() >= MIN_STREAMED_BYTES && offset > 0;
+        let min_bytes = if offset == 0 { MIN_FIRST_STREAMED_BYTES } else { MIN_STREAMED_BYTES };
+        let is_stream = is_append && data.len() >= min_bytes;
         let needs_more = self.reserved.end < end + RESERVED_BYTES * 3 / 4;
         let reserve = || fallocate(&*self.file, FallocateFlags::KEEP_SIZE, end, RESERVED_BYTES);
         Ok(match is_stream && needs_more && reserve().is_ok() {

@@ -188,6 +188,11 @@ impl Journal {
         }
     }
 
+    /// One attempt, on this thread. The journal's own may be busy deleting what has been sent.
+    pub fn commit_blocking(&self) {
+        self.commit_through(self.mark(), self.log.lock());
+    }
+
     /// Starts the commit now, without waiting for it.
     pub fn hasten(&self, mark: u64) {
         let mut pending = self.pending.lock();
