@@ -20,6 +20,9 @@ use crate::{Lab, Links, Node, Spec, TemporaryLab, parallel};
 const FILES_PER_FOLDER: usize = 10;
 const PROJECT_FILES_READ: usize = 2_000;
 const SMALL_FILES: usize = 300;
+/// Sequences, shots, tasks and versions.
+const MOST_SUBFOLDERS: [usize; 4] = [8, 16, 4, 3];
+const FRAMES_IN_FOLDER: usize = 120;
 const QUERIES: usize = 100;
 const LOG_BYTES: usize = 1_500_000;
 const LOG_LINES: usize = 300;
@@ -50,6 +53,8 @@ enum Case {
     Project,
     /// Cold small files are read one after another
     Small,
+    /// Frames are found at the ends of long paths that were never listed
+    Path,
     /// Memory after listing many files
     Memory,
     /// SQLite queries
@@ -87,6 +92,7 @@ fn measure(lab: &Lab, arguments: &Arguments, seed: u64) -> Result<Report> {
         match case {
             Case::Project => bench.project(arguments.files as usize).context("the project"),
             Case::Small => bench.small_files().context("small files"),
+            Case::Path => bench.paths().context("cold paths"),
             Case::Memory => bench.memory(arguments.listed as usize).context("many files"),
             Case::Sqlite => bench.sqlite().context("SQLite"),
             Case::Append => bench.append().context("the log"),
@@ -178,6 +184,30 @@ impl Bench<'_> {
             let figure = format!("small_files_{name}_uplink_over_allowance");
             self.report.add(&figure, fetched as f64 / allowed as f64);
         }
+        Ok(())
+    }
+
+    fn paths(&mut self) -> Result<()> {
+        let mut folders = vec![PathBuf::new()];
+        for most in MOST_SUBFOLDERS {
+            let mut below = Vec::new();
+            for folder in folders {
+                let count = self.random.random_range(most.div_ceil(2)..=most);
+                below.extend((0..count).map(|_| folder.join(self.word())));
+            }
+            folders = below;
+        }
+        let top = self.path(AUTHOR, "show")?;
+        folders.iter().try_for_each(|folder| fs::create_dir_all(top.join(folder)))?;
+        folders.shuffle(&mut self.random);
+        let frames = self.tree(1, FRAMES_IN_FOLDER, 200);
+        let (shot, (name, bytes)) = (folders[0].join("frames"), &frames[0]);
+        write(&top.join(&shot), &frames)?;
+        self.settle()?;
+        let (frame, began) =
+            (self.path(&self.desks[1].name, "show")?.join(shot).join(name), Instant::now());
+        ensure!(fs::metadata(&frame)?.len() == bytes.len() as u64, "{frame:?} has a wrong size");
+        self.report.add("cold_path_of_6_folders_ms", began.elapsed().as_secs_f64() * 1e3);
         Ok(())
     }
 
