@@ -94,6 +94,8 @@ but every reader of a draft would have to wait for that copy. It was not built.
 
 ## What failed
 
+- **Starting the stream at the first write** filled the power-cut test's disk. A crash had always left a stream's 4 MiB set aside for as long as
+  its save was queued, and now every 1 MiB file was a stream. A start gives that space back.
 - **Spooling under the draft's lock.** A buffer that is not page-aligned arrives as 1 MiB less 16 bytes
   and then 16 bytes, and the second write would wait for the first to be spooled. Held appends are now a queue.
 - **Spooling a small draft 10 ms later.** The crash test lost an unfinished save: the journal said that the

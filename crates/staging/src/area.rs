@@ -55,7 +55,11 @@ impl Staging {
         for entry in fs::read_dir(path)? {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().and_then(SpoolName::parse) {
-                let spool = Spool::existing(&folder, name, entry.metadata()?.len());
+                let len = entry.metadata()?.len();
+                // This gives back what a stream had set aside, so a failure loses only space.
+                let _ =
+                    File::options().write(true).open(entry.path()).and_then(|it| it.set_len(len));
+                let spool = Spool::existing(&folder, name, len);
                 folder.register(&spool);
                 found.spools.push(spool);
             } else if entry

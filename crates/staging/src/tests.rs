@@ -480,6 +480,18 @@ fn an_append_is_answered_early_only_into_space_that_is_set_aside() {
     assert!(spool().len() == 20 * MIB && spool().blocks() * 512 < 21 * MIB);
 }
 
+#[test]
+fn a_start_gives_back_the_space_that_a_crashed_stream_had_set_aside() {
+    let (folder, staging) = started();
+    let draft = staging.draft(1, &Snapshot::default());
+    draft.write(0, &vec![1; MIB as usize]).unwrap();
+    std::mem::forget(draft);
+    let spool = || std::fs::metadata(folder.path().join("1-0.spool")).unwrap();
+    assert!(spool().blocks() * 512 > 4 * MIB);
+    let _restarted = Staging::open(folder.path()).unwrap();
+    assert!(spool().len() == MIB && spool().blocks() * 512 < 2 * MIB);
+}
+
 #[tokio::test]
 async fn a_stream_that_is_spooled_and_saved_by_other_threads_loses_nothing() {
     let ((_folder, staging), store) = (started(), Store::default());
