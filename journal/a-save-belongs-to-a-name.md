@@ -76,6 +76,7 @@ save of `cut/index` changed the archived copy, and nobody was told. For a while 
 | **The save carries its folder's path, and is judged there if another file has it** | Chosen (`c53a2bf`). It is the rule for a file's rename, and costs one comparison |
 
 A save can overtake its own workstation's queued move of a folder, so it carries no path while there is one, nor after a hub's restore.
+The model's walks then beat the first version once: a save that commits at its path must be its old name's last version too.
 
 Bases had a like gap, found by reading the code. They go with a path because the workstation hears that a folder has lost it. But a scan
 of a million names pushes the folder above out of view, and then no such news comes. A folder with bases in it is now noted at its name

@@ -257,3 +257,25 @@ fn c22_a_base_outlasts_the_replacement_of_a_folder_that_a_scan_had_pushed_out_of
         assert_eq!(hub.history(file), ["bob", "side:ann"], "{replaced}");
     }
 }
+
+#[test]
+fn c13_a_save_that_commits_at_its_path_is_the_last_version_in_its_old_folder_too() {
+    let (hub, mut a, mut b) = pair();
+    let (outdated, editor) = (process(), process());
+    b.mkdir("p/cut").unwrap();
+    b.write(&outdated, "p/cut/f", "v1");
+    b.write(&process(), "p/cut/f", "v2");
+    sync(&mut b, &mut a);
+    a.read(&editor, "p/cut/f");
+    a.disconnect();
+    b.rename(&process(), "p/cut", "p/old").unwrap();
+    b.mkdir("p/cut").unwrap();
+    b.rename(&process(), "p/old/f", "p/cut/f").unwrap();
+    b.sync();
+    a.write(&editor, "p/cut/f", "ann");
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!(hub.history("p/cut/f"), ["v1", "v2", "ann"]);
+    b.write(&outdated, "p/old/f", "outdated");
+    assert_eq!((b.peek("p/old/f"), b.sides("p/old")), ("ann".into(), vec!["outdated".into()]));
+}

@@ -1,7 +1,7 @@
 //! Saves. Each is one check: it commits if its base is the last version at its name, and no
 //! conflict is open there. Otherwise it is a side.
 
-use rushes_format::Receipt;
+use rushes_format::{MachineId, Receipt};
 
 use super::conflicts::{objection, shown_again};
 use super::folders::Site;
@@ -36,23 +36,24 @@ impl<T: TablesMut> Step<'_, T> {
         submission: &Submission,
     ) -> Result<Verdict, Stop> {
         validate(put)?;
-        let (site, receipt) = (self.site(put.at.folder)?, submission.receipt.as_ref());
-        self.require_editor(op, put, site.file_project())?;
+        let (own, receipt) = (self.site(put.at.folder)?, submission.receipt.as_ref());
+        self.require_editor(op, put, own.file_project())?;
         let path = submission.folder_path.as_ref();
-        let site = path.and_then(|it| self.refilled_site(op, &site, it, put)).unwrap_or(site);
-        if put.kind == SaveKind::Exclusive && self.occupant(&site, &put.at.name).is_some() {
+        let refilled = path.and_then(|it| self.refilled_site(op, &own, it, put));
+        let site = refilled.as_ref().unwrap_or(&own);
+        if put.kind == SaveKind::Exclusive && self.occupant(site, &put.at.name).is_some() {
             return Err(Refusal::NameTaken.into());
         }
         let item = self.item(op, VersionKind::Saved, Some(put.content.clone()), &put.attributes);
         let item = Version { purpose: put.purpose, ..item };
-        let target = self.target(op, &site, put);
+        let target = self.target(op, site, put);
         if put.kind == SaveKind::Unfinished || (put.is_cut_short && target.buries_content(put)) {
-            let receipt = self.check_receipt(op.caller, &site, put, receipt)?;
-            let verdict = self.keep_unfinished(op, &site, put, item);
+            let receipt = self.check_receipt(op.caller, site, put, receipt)?;
+            let verdict = self.keep_unfinished(op, site, put, item);
             self.note_receipt_of(op, put, receipt, &verdict);
             return Ok(verdict);
         }
-        if put.kind == SaveKind::Backup && !target.is_plain(op, &site, put) {
+        if put.kind == SaveKind::Backup && !target.is_plain(op, site, put) {
             return Err(Refusal::Stale.into());
         }
         match &target {
@@ -62,18 +63,21 @@ impl<T: TablesMut> Step<'_, T> {
                 self.require_editor(op, put, project)?;
                 self.require_changeable(op, stored, put.base.version())?;
             }
-            Target::Free(None) => self.require_free(op, &site, put, None)?,
+            Target::Free(None) => self.require_free(op, site, put, None)?,
             Target::Free(Some(last)) | Target::Contested(last, None) => {
-                self.require_free(op, &site, put, Some(last))?
+                self.require_free(op, site, put, Some(last))?
             }
         }
         put.from.iter().try_for_each(|from| self.require_clearable(op, from))?;
-        let receipt = self.check_receipt(op.caller, &site, put, receipt)?;
+        let receipt = self.check_receipt(op.caller, site, put, receipt)?;
 
-        let removed = self.removed_unread(op, &site, put);
-        let verdict = self.land(op, &site, put, target, item.clone());
+        let removed = self.removed_unread(op, site, put);
+        let verdict = self.land(op, site, put, target, item.clone());
         if let Verdict::Conflict { file, .. } = verdict {
             self.show_removed(op, file, removed, put.base, &item);
+        } else if refilled.is_some() {
+            let emptied_by = self.last_at(&own, &put.at).and_then(|it| it.emptied_by);
+            self.leave_trail(&own, put, &verdict, emptied_by);
         }
         self.note_receipt_of(op, put, receipt, &verdict);
         // A save that has followed its file to the name it came from must not delete itself.
@@ -178,8 +182,19 @@ impl<T: TablesMut> Step<'_, T> {
             Target::Free(last) => (self.put_afresh(op, site, put, last, item), None),
             Target::Contested(last, held) => (self.contest(op, site, put, last, held, item), None),
         };
-        // The save ended up under another name, by following or beside a folder. It is this name's
-        // last version too, and the next save here must find it.
+        self.leave_trail(site, put, &verdict, emptied_by);
+        verdict
+    }
+
+    /// A save can end up under another name, by following or beside a folder. It is its own name's
+    /// last version too, and the next save there must find it.
+    fn leave_trail(
+        &mut self,
+        site: &Site,
+        put: &Put,
+        verdict: &Verdict,
+        emptied_by: Option<MachineId>,
+    ) {
         if let Some(file) = verdict.file()
             && self.file_at(site, &put.at.name).is_none()
             && let Some(stored) =
@@ -189,7 +204,6 @@ impl<T: TablesMut> Step<'_, T> {
             self.leave(&at, Departed { emptied_by, ..Departed::of(&stored.entry) });
             self.note_followed(&at, &stored);
         }
-        verdict
     }
 
     pub(super) fn put_over(&mut self, op: &Op, old: &Stored, base: Base, item: Version) -> Verdict {

@@ -153,6 +153,15 @@ impl Hub {
         }
     }
 
+    /// A save that has committed at its path is the last version of its own spot too.
+    pub fn leave_trail(&mut self, op: Op) {
+        let Some((at, version)) = op.arriving() else { return };
+        let at = self.site(at);
+        if self.spots[at].emptied_by.is_some() {
+            self.spots[at].last = Some(version);
+        }
+    }
+
     /// Returns where the operation put content with no conflict.
     pub fn apply(&mut self, turn: Turn, op: Op) -> Option<Spot> {
         let left = op.leaving().map(|it| self.site(it.from));

@@ -105,13 +105,16 @@ impl World {
             if queued.is_applied || workstation.awaited(turn, bug).any(|it| !it.is_applied) {
                 continue;
             }
-            let op = self.hub.readdressed(op, queued.label);
+            let (as_made, op) = (op, self.hub.readdressed(op, queued.label));
             let queued = Queued { op, ..queued };
             for guess in [false, true] {
                 let mut next = self.clone();
                 let sent = &mut next.workstations[machine].queue[turn];
                 (sent.is_applied, sent.label, sent.expectation) = (true, None, None);
                 let landed = next.hub.apply(Turn { by: machine as u8, guess, bug }, op);
+                if op != as_made && landed.is_some() {
+                    next.hub.leave_trail(as_made);
+                }
                 let hubs = [&self.hub, &next.hub];
                 let verdict = next.observer.judge_operation(queued, landed, hubs);
                 let verdict = verdict.and(next.observer.judge_removals(machine, queued, hubs));
