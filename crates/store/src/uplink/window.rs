@@ -35,6 +35,8 @@ const MIN_RUSH_BYTES: u64 = 1280 << 10;
 const MAX_FLOOR_BYTES: f64 = 128.0 * 1024.0 * 1024.0;
 /// A connection that is seldom used reports a queue late, and the window grows meanwhile.
 const MAX_OVER_FLOOR: f64 = 2.0;
+/// Until the link has been full its rate is a guess, and a seek would wait behind all the excess.
+const MAX_OVER_GUESSED_FLOOR: f64 = 1.4;
 /// After this long, pings have flushed the last transfer's queue out of the smoothed round trip.
 const IDLE_TIME: Duration = Duration::from_secs(20);
 const MAX_FOREIGN_DELAY: Duration = Duration::from_millis(100);
@@ -96,7 +98,10 @@ impl Window {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes as u64
+        match self.making_way_until.is_some() && !self.has_been_full {
+            true => self.bytes.min(self.floor_bytes() * MAX_OVER_GUESSED_FLOOR) as u64,
+            false => self.bytes as u64,
+        }
     }
 
     /// Unknown until the link has been full.
