@@ -73,7 +73,7 @@ impl Pass<'_> {
     fn hasten(&mut self, due: Due) {
         let order = &mut self.gate.0.lock().order;
         if let Some(admit) = order.remove(self.place) {
-            self.place = self.place.hastened(order.place(due));
+            self.place = order.hastened(self.place, due);
             order.insert(self.place, admit);
         }
     }

@@ -17,9 +17,11 @@ use crate::Due;
 const BYTES_YIELDED: [i64; Due::CLASSES] = [0, 16, 16, 16, 64, 64, 256];
 /// A class takes its share once it is owed this much, so a short burst ahead of it is not broken up.
 const MIN_OWED_BYTES: i64 = 256 << 10;
-/// How far what is due now may get ahead of the rest, before they share the link equally. Only a
-/// program that seeks for ever gets so far, such as one that copies frames in no order.
+/// How far what is due now may get ahead of the rest, before it is held to three fifths of the link.
+/// That takes more seeks than the link can carry, or a program that copies frames in no order.
 const MAX_URGENT_LEAD_BYTES: u64 = 64 << 20;
+/// Every seek is waiting then. If each went to the front, the clock would stop for all other blocks.
+const OVERLOADED_LEAP_BYTES: u64 = 3 << 20;
 /// The link has failed to keep up with players once a block is this late.
 const MAX_LATENESS: Duration = Duration::from_millis(100);
 /// Each block that a loader waits for is owed a byte in so many, so that its wait does not grow with
@@ -53,15 +55,6 @@ impl Place {
 
     fn stalls_loader(self) -> bool {
         matches!(self.due, Due::Share { .. }) && self.is_next
-    }
-
-    /// Its place once it is also due at `other`.
-    pub fn hastened(self, other: Self) -> Self {
-        // Each class has a clock of its own.
-        let is_same_class = self.class() == other.class();
-        let due = if is_same_class { self.due.sooner(other.due) } else { self.due.min(other.due) };
-        let is_next = self.is_next || other.is_next;
-        Self { due, arrival: if due == self.due { self.arrival } else { other.arrival }, is_next }
     }
 
     fn players_turn(self) -> Option<(u64, u64, Self)> {
@@ -114,6 +107,26 @@ impl<T> Order<T> {
         Place { due, arrival: self.arrivals, is_next }
     }
 
+    /// The place of a transfer that stood at `place`, and is now also `due`.
+    pub fn hastened(&mut self, place: Place, due: Due) -> Place {
+        let mut new = self.place(due);
+        // Each class has a clock of its own.
+        let is_same_class = place.class() == new.class();
+        if let Due::Now { behind } = &mut new.due
+            && is_same_class
+            && self.is_overloaded()
+        {
+            *behind = behind.saturating_add(OVERLOADED_LEAP_BYTES);
+        }
+        let due = if is_same_class { place.due.sooner(new.due) } else { place.due.min(new.due) };
+        let arrival = if due == place.due { place.arrival } else { new.arrival };
+        Place { due, arrival, is_next: place.is_next || new.is_next }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.urgent_lead_bytes > MAX_URGENT_LEAD_BYTES
+    }
+
     pub fn insert(&mut self, place: Place, item: T) {
         self.players_turns.extend(place.players_turn());
         self.loader_stalls += i64::from(place.stalls_loader());
@@ -137,7 +150,7 @@ impl<T> Order<T> {
 
     /// Everything that waits, with whose turn it is first.
     pub fn iter(&self, now: Instant) -> impl Iterator<Item = (Place, &T)> {
-        let passed_over = usize::from(self.urgent_lead_bytes > MAX_URGENT_LEAD_BYTES);
+        let passed_over = usize::from(self.is_overloaded());
         let classes = move |are_owed| {
             let classes = self.classes.iter().zip(BYTES_YIELDED).skip(passed_over);
             classes.filter(move |(class, yielded)| {
@@ -172,7 +185,7 @@ impl<T> Order<T> {
         self.urgent_lead_bytes = match place.is_due_now() {
             true if later.iter().all(|class| class.waiting.is_empty()) => 0,
             true => self.urgent_lead_bytes + bytes,
-            false => self.urgent_lead_bytes.saturating_sub(bytes),
+            false => self.urgent_lead_bytes.saturating_sub(bytes * 3 / 2),
         };
         if let Some(behind) = place.due.behind() {
             // No faster than the link, or a far block that found it idle would put off all others.
@@ -263,7 +276,7 @@ mod tests {
     }
 
     #[test]
-    fn seeking_for_ever_gets_a_whole_frame_ahead_and_then_half_the_link() {
+    fn seeking_for_ever_gets_a_whole_frame_ahead_and_then_three_fifths_of_the_link() {
         let (mut order, dues) = (Order::default(), [Due::NOW, Due::NEXT]);
         dues.iter().for_each(|due| add(&mut order, *due, *due));
         let mut seeks_among = |turns| {
@@ -275,7 +288,25 @@ mod tests {
             (0..turns).filter(turn).count()
         };
         assert!(seeks_among(68) >= 63);
-        assert!((495..=510).contains(&seeks_among(1000)));
+        assert!((595..=610).contains(&seeks_among(1000)));
+    }
+
+    #[test]
+    fn a_seek_that_waits_goes_to_the_front_unless_they_all_do() {
+        let turn_after_seeks = |count| {
+            let mut order = Order::default();
+            add(&mut order, Due::Warming, "chore");
+            let busy = order.place(Due::NOW);
+            order.handle_moved(busy, count * MIB);
+            add(&mut order, Due::Now { behind: MIB }, "other");
+            let place = order.place(Due::Now { behind: 2 * MIB });
+            let place = order.hastened(place, Due::NOW);
+            order.insert(place, "waiting");
+            let seeks = order.iter(Instant::now()).filter(|(place, _)| place.is_due_now());
+            seeks.map(|(_, name)| *name).collect::<Vec<_>>()
+        };
+        assert_eq!(turn_after_seeks(8), ["waiting", "other"]);
+        assert_eq!(turn_after_seeks(80), ["other", "waiting"]);
     }
 
     #[test]

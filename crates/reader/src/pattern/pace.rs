@@ -53,7 +53,8 @@ const MIN_STARVED_TIME: Duration = Duration::from_millis(300);
 /// stay behind. It has this long to catch up, and any new stream has this much to show what it is.
 const CATCH_UP_TIME: Duration = Duration::from_secs(5);
 const TRIAL_BYTES: u64 = 8 << 20;
-/// Less rest than this may be a loader's wait for a processor, and earns no time to catch up.
+/// Less rest than this, or than it has waited, may be a loader's wait for a processor. It earns no
+/// time to catch up.
 const MIN_PLAYED_SECONDS: f64 = 0.1;
 /// Meanwhile its blocks fall due at this rate, so that a copy taken for one makes no player late.
 const CATCH_UP_BYTES_PER_S: f64 = 25e6;
@@ -126,7 +127,7 @@ impl Pace {
         self.advance(now);
         if self.is_playing()
             && self.own_bytes_per_s() < UPLINK_BYTES_PER_S
-            && self.recent_rest_seconds >= MIN_PLAYED_SECONDS
+            && self.recent_rest_seconds >= MIN_PLAYED_SECONDS.max(self.recent_seconds / 2.0)
         {
             self.played_at = Some(now);
         }
@@ -354,6 +355,15 @@ mod tests {
         let mut pace = Pace::new(at.now);
         read(&mut pace, &mut at, 2, Duration::ZERO, 5 * MIN_REST);
         read(&mut pace, &mut at, 20, FRAME_TIME, Duration::ZERO);
+        assert_eq!(pace.due(at.now), Due::NEXT);
+    }
+
+    #[test]
+    fn a_loader_that_is_short_of_processor_earns_no_time_to_catch_up() {
+        let mut at = start();
+        let mut pace = Pace::new(at.now);
+        read(&mut pace, &mut at, 50, FRAME_TIME, FRAME_TIME / 2);
+        read(&mut pace, &mut at, 10, FRAME_TIME, Duration::ZERO);
         assert_eq!(pace.due(at.now), Due::NEXT);
     }
 

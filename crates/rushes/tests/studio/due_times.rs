@@ -65,17 +65,16 @@ fn a_long_read_that_begins_late_neither_takes_the_link_nor_queues_for_it() {
     let reel = random_bytes(100, REEL_BYTES);
     beside_loaders("show/shot.1001.dpx", &reel, |_, desk, counts| {
         let mut file = File::open(desk.path("show/shot.1001.dpx")).unwrap();
-        let mut read = |range: std::ops::Range<u64>| {
-            for expected in
-                reel.chunks(MIB as usize).take(range.end as usize).skip(range.start as usize)
-            {
-                let mut piece = vec![0; expected.len()];
-                file.read_exact(&mut piece).unwrap();
-                assert!(piece == expected);
-            }
+        // It is checked afterwards: a program that works between reads, on a busy machine, rests
+        // as a player does, and would rightly go first.
+        let mut bytes = vec![1; 76 * MIB as usize];
+        let mut read = |part: &mut [u8]| {
+            part.chunks_mut(MIB as usize).for_each(|piece| file.read_exact(piece).unwrap());
             counts.iter().map(|count| count.load(Relaxed)).collect::<Vec<_>>()
         };
-        let (before, after) = (read(0..4), read(4..76));
+        let (start, rest) = bytes.split_at_mut(4 * MIB as usize);
+        let (before, after) = (read(start), read(rest));
+        assert!(reel.starts_with(&bytes));
         for got in before.iter().zip(&after).map(|(before, after)| after - before) {
             assert!(got >= 16, "others went from {before:?} to {after:?} MiB while it read 72");
         }

@@ -127,8 +127,9 @@ impl Schedule {
     }
 
     pub fn handle_hasten(&mut self, ticket: Ticket, due: Due) {
-        let place = self.place(due);
-        self.update(ticket, |transfer| transfer.place = transfer.place.hastened(place));
+        let Some(transfer) = self.transfers.get(&ticket) else { return };
+        let place = self.ready.hastened(transfer.place, due);
+        self.update(ticket, |transfer| transfer.place = place);
     }
 
     pub fn handle_delivered(&mut self, now: Instant, ticket: Ticket, bytes: u64, path: RoundTrip) {
