@@ -370,7 +370,7 @@ async fn pull(
             Response::SentTo(holder) => return Ok(Pulled::SentTo(holder)),
             other => return Err(other.into()),
         };
-        connections.handle_received(payload.len(), block_bytes as usize);
+        connections.handle_received(payload.len());
         tell(Request::Received { transfer, bytes: payload.len() as u64 })?;
         let block_bytes = MAX_BLOCK_BYTES.min(block_bytes as usize);
         if received.is_empty() && payload.len() >= block_bytes {

@@ -27,8 +27,8 @@ const LANES_FOR_A_FULL_ONE: usize = 2;
 /// A machine that asks for this many at once may well need every connection. It also keeps the
 /// padding to 2% of what has been asked for.
 const MIN_BACKLOG_BLOCKS: usize = 48;
-/// A burst of small files would not repay the padding.
-const MIN_BACKLOG_BLOCK_BYTES: usize = 128 << 10;
+/// A burst of small files would not repay the padding, so the reader must be this far behind too.
+const MIN_BACKLOG_BYTES: u64 = 32 << 20;
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(100);
 
 pub(crate) struct Connections {
@@ -44,7 +44,6 @@ pub(crate) struct Connections {
 struct Intake {
     since: Instant,
     bytes: usize,
-    last_block_bytes: usize,
     /// It never falls, as a connection that has been used stays warm.
     lanes_needed: usize,
     lanes_begun: usize,
@@ -93,15 +92,7 @@ impl Connections {
         let is_primed = std::array::from_fn(|n| n == 0);
         let is_warm = watch::Sender::new(is_primed);
         let since = Instant::now();
-        let intake = Intake {
-            since,
-            bytes: 0,
-            last_block_bytes: 0,
-            lanes_needed: 1,
-            lanes_begun: 1,
-            is_primed,
-        }
-        .into();
+        let intake = Intake { since, bytes: 0, lanes_needed: 1, lanes_begun: 1, is_primed }.into();
         Ok(Self {
             identity: identity.clone(),
             address: address.into(),
@@ -117,10 +108,9 @@ impl Connections {
         &self.first
     }
 
-    pub fn handle_received(self: &Arc<Self>, bytes: usize, block_bytes: usize) {
+    pub fn handle_received(self: &Arc<Self>, bytes: usize) {
         let mut intake = self.intake.lock();
         intake.bytes += bytes;
-        intake.last_block_bytes = block_bytes;
         let elapsed = intake.since.elapsed();
         if elapsed >= MIN_SAMPLE_TIME {
             let round_trip = self.first.round_trip().unwrap_or_default().minimum + TARGET_QUEUE;
@@ -164,10 +154,9 @@ impl Connections {
         let is_long = |path: RoundTrip| path.minimum >= MIN_PRIMED_ROUND_TRIP;
         if self.lanes[0].load_count() > MIN_BACKLOG_BLOCKS
             && self.first.round_trip().is_some_and(is_long)
-            && let mut intake = self.intake.lock()
-            && intake.last_block_bytes >= MIN_BACKLOG_BLOCK_BYTES
+            && due.behind().is_none_or(|bytes| bytes >= MIN_BACKLOG_BYTES)
         {
-            self.begin_lanes(&mut intake, MAX_CONNECTIONS);
+            self.begin_lanes(&mut self.intake.lock(), MAX_CONNECTIONS);
         }
         let (is_due_now, is_warm) = (matches!(due, Due::Now { .. }), *self.is_warm.borrow());
         self.least_loaded(|n| if is_due_now { n == 0 } else { is_warm[n] }).await

@@ -74,7 +74,7 @@ impl Due {
     }
 
     /// `None` for a class that goes in order of arrival.
-    pub(crate) fn behind(mut self) -> Option<u64> {
+    pub fn behind(mut self) -> Option<u64> {
         self.behind_mut().copied()
     }
 
