@@ -18,6 +18,7 @@ mod subject;
 mod tree;
 
 use std::collections::HashMap;
+use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,7 +26,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use rushes_format::{BlockError, BlockId, FileRef, Index, IndexEntry, Target};
+use rushes_format::{BlockError, BlockId, FileRef, Index, IndexEntry, Target, VerifiedBlock};
 use rushes_swarm::{FetchError, Recent, Swarm};
 use rushes_wire::Due;
 
@@ -229,10 +230,14 @@ impl Blocks {
         due: Due,
     ) -> Result<&'a Bytes, ReadError> {
         let open = || async {
-            let block = self.swarm.fetch(id, due).await?;
-            if !block.is_slow_to_open() {
-                return Ok(entry.open_data(&block)?);
-            }
+            let open_if_quick = move |block: VerifiedBlock| match block.is_slow_to_open() {
+                true => Continue(block),
+                false => Break(entry.open_data(&block)),
+            };
+            let block = match self.swarm.fetch_then(id, due, open_if_quick).await? {
+                Continue(block) => block,
+                Break(opened) => return Ok(opened?),
+            };
             let _turn = self.decoders.acquire().await;
             // One at a time is decoded where it arrived, which saves waking two threads and finds
             // it in the processor's cache. More would hold up the answers that peers wait for.

@@ -12,7 +12,7 @@ use rushes_wire::Due;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
-use crate::{Recent, Swarm};
+use crate::{FetchError, Recent, Swarm};
 
 /// Covers the time that a block takes to pass through a room.
 const RECENT_BYTES: usize = 16 << 20;
@@ -67,6 +67,23 @@ impl Swarm {
     pub fn is_coming(&self, id: BlockId) -> bool {
         self.0.flights.get(id).is_some()
     }
+
+    /// [`Swarm::fetch`], and `then` on the thread that has the block in its processor's cache.
+    pub async fn fetch_then<T: Send + 'static>(
+        &self,
+        id: BlockId,
+        due: Due,
+        then: impl FnOnce(VerifiedBlock) -> T + Copy + Send + 'static,
+    ) -> Result<T, FetchError> {
+        let shelf = &self.0.shelf;
+        if !self.is_coming(id)
+            && shelf.in_memory(id).is_none()
+            && let Some(made) = shelf.read(id, due.into(), then).await
+        {
+            return Ok(made);
+        }
+        self.fetch(id, due).await.map(then)
+    }
 }
 
 impl Shelf {
@@ -98,14 +115,23 @@ impl Shelf {
         if let Some(block) = self.in_memory(id) {
             return Some(block);
         }
-        self.cache.contains(id).then_some(())?;
-        let _turn = self.readers[reader as usize].acquire().await;
-        let cache = self.cache.clone();
-        let block = spawn_blocking(move || cache.get(id)).await.ok()??;
+        let block = self.read(id, reader, |block| block).await?;
         if matches!(reader, Reader::Peer) {
             self.memory.lock().remember(&block);
         }
         Some(block)
+    }
+
+    async fn read<T: Send + 'static>(
+        &self,
+        id: BlockId,
+        reader: Reader,
+        then: impl FnOnce(VerifiedBlock) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.cache.contains(id).then_some(())?;
+        let _turn = self.readers[reader as usize].acquire().await;
+        let cache = self.cache.clone();
+        spawn_blocking(move || cache.get(id).map(then)).await.ok()?
     }
 
     /// Keeps a block that has just arrived. Returns at once.
