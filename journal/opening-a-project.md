@@ -35,6 +35,7 @@ A quiet run still took 2.1 s, with the machine 88% idle. A walker that printed e
 | 0.3 ms a folder, warm | [Waking threads](small-requests.md) | One thread answers |
 
 On an idle 8-core virtual machine, `bench everyday --case project` went from 1.64 s to 0.92 cold, and from 0.58 to 0.32 warm.
+Later, with a busier host and in turn, it was 2.01 and 1.77 s against 1.10 and 0.89, so the goal is met only just, and not in every run.
 What is left is 0.07 s to reach the hub after the start, about 0.3 s of round trips while the tree is discovered and
 TCP speeds up, and the program's own calls.
 
@@ -53,7 +54,8 @@ FUSE asks for one name at a time, so the mount cannot know where a path is going
 An offer is used only if the drive then asks for that folder, and only if the feed has brought no news at all since. It is
 then exactly what the hub would have answered, so the drive, its rules and the simulator are unchanged. A folder of over
 96 entries is left out: it is usually frames, and a new connection carries only about 14 KB in its first round trip. So
-`project/shots/shot/frame` takes two round trips and not three.
+`project/shots/shot/frame` takes two round trips and not three. Through six cold folders with uneven siblings
+(`bench everyday --case path`), two runs took 96 and 85 ms against 152 and 148.
 
 ## Small files
 
@@ -68,7 +70,7 @@ trigger is a read that reaches a file's end, and not an open, or a scan of heade
 | A random tenth of a folder of 3,000 | 6.8 s | 6.8 s | 0.96 |
 
 A random order now gets the **smallest files first**, since each saves the same round trip. The first credit then covers half
-of the files and not 30%. On the idle machine that gave 0.89 to 0.97 s against 0.99 to 1.05, and 5.9 s against 6.3 for the last row.
+of the files and not 30%. On the idle machine that gave 0.89 to 0.98 s against 0.99 to 1.05, and 5.9 to 6.1 s against 6.3 for the last row.
 It also showed a fault: over 48 pulls at once made the store's client prime four more connections, with 1 MB of padding each,
 and the last row reached 1.11 of its bound. Priming now needs large blocks.
 

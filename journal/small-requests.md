@@ -40,7 +40,8 @@ Small saves had been recorded as slower than with 8cbe9d0, from runs on differen
 | Readable elsewhere, p50, ms | 8.0, 8.3 | 6.9, 7.4 | 7.2, 7.7 |
 | rsync of 20,000 files, s | 55 | 38 | 35 |
 
-The host moves these by a third from one minute to the next, so only runs in turn can be compared. A new 1 KB file gains little from the soloist:
+Half an hour later the host was busier. In turn, c1db377 then made 559 to 825 files a second against 774 to 998 with the soloist, saved 100 KB in
+1.65 to 2.04 ms against 1.54 to 2.00, and took 55 and 58 s for the rsync against 41 twice. So only runs in turn can be compared. A new 1 KB file gains little from the soloist:
 half of its 0.65 ms is `close`, whose sync shares the disk with the store and the hub.
 
 One cost belongs to the test disk. ext4 without a journal steps over every inode freed in the last minutes, so after one lab has been deleted, the

@@ -69,6 +69,7 @@ reads is the lab's: its buffer was not aligned to a page, so each MiB was two re
   they are needed would halve that. Bases have since moved. A later profile gave 770 bytes of kept changes, 430 of view, 440 of
   inodes and names and 230 of block records, and 13 MiB of bounded caches. The rest is freed memory that the heap keeps after a backlog:
   three builds in turn ended `everyday --case memory` at 189 (8cbe9d0), 209 and 161 MiB, with no change to what they keep between the last two.
+  Two later runs gave 188.
 
 ## Pictures, and the large write again
 
