@@ -42,7 +42,7 @@ The render is 2 GiB among 8 machines at 1 and 10 Gbit/s, with disks in memory, t
 The 100 KB save's change is within the range of the runs. Part of the gain in the large writes and the
 reads is the lab's: its buffer was not aligned to a page, so each MiB was two requests.
 
-## What was still missed, and why
+## What is still missed, and why
 
 - **The large write** is bound by its two stages, not by the disk: with the servers' disks in memory it
   was 0.81 GB/s. The mount's profile is two copies, the kernel pinning the program's pages one by one,
