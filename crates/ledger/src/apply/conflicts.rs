@@ -121,7 +121,7 @@ impl<T: TablesMut> Step<'_, T> {
                 }
                 let choice = format!("version {} by {}", item.number, item.author.user);
                 let kind = VersionKind::Chosen(item.number);
-                self.add_version(&mut stored, Version { kind, ..item });
+                self.replace_version(op, &old, &mut stored, Version { kind, ..item });
                 choice
             }
             Keep::Both(kept) => {

@@ -242,13 +242,7 @@ impl<T: TablesMut> Step<'_, T> {
             let replaced = Version { purpose: entry.purpose, ..replaced };
             self.tell_of_replacement(op, entry, &replaced, &item);
         }
-        // It stands for a deletion and a creation that their workstation has joined.
-        if item.purpose == Purpose::Placeholder && entry.purpose != Purpose::Placeholder {
-            self.vacate(op, old);
-            let deletion = self.item(op, VersionKind::Deleted, None, &Attributes::default());
-            self.add_version(&mut stored, deletion);
-        }
-        self.add_version(&mut stored, item);
+        self.replace_version(op, old, &mut stored, item);
         self.store(Some(old), &stored);
         Verdict::Committed { file: entry.id }
     }

@@ -77,6 +77,23 @@ impl<T: TablesMut> Step<'_, T> {
         adopt(stored, item);
     }
 
+    /// A placeholder is no content, so one that takes the place of some is a deletion too.
+    pub(super) fn replace_version(
+        &mut self,
+        op: &Op,
+        old: &Stored,
+        stored: &mut Stored,
+        item: Version,
+    ) {
+        let had_content = old.entry.has_version() && old.entry.purpose != Purpose::Placeholder;
+        if item.purpose == Purpose::Placeholder && had_content {
+            self.vacate(op, old);
+            let deletion = self.item(op, VersionKind::Deleted, None, &Attributes::default());
+            self.add_version(stored, deletion);
+        }
+        self.add_version(stored, item);
+    }
+
     /// Ends the conflict of a file that has no version, and trashes it with its last content.
     pub(super) fn discard(&mut self, op: &Op, old: &Stored) {
         let mut stored = old.clone();

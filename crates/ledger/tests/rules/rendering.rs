@@ -103,3 +103,17 @@ fn c21_a_placeholder_does_not_hide_a_version_that_a_save_has_missed() {
     let file = studio.conflict(A, save_of(&v1, 3));
     assert_eq!((sides(&file), file.content), (vec![Some(bytes(3))], bytes(2)));
 }
+
+#[test]
+fn c21_choosing_a_placeholder_deletes_the_content_and_an_outdated_save_still_conflicts() {
+    let (mut studio, v1) = with_file();
+    let v2 = studio.commit(B, save_of(&v1, 2));
+    let held = studio.reserve(A, studio.project);
+    (studio.now, studio.reservation) = (held.until, Some(held.id));
+    let late = placeholder(&mut studio);
+    let conflicted = studio.conflict(A, late);
+    studio.reservation = None;
+    studio.commit(A, resolve_of(&conflicted, Keep::Side(conflicted.sides[0].op)));
+    let contested = studio.conflict(A, save_of(&v1, 3));
+    assert_eq!((sides(&contested), contested.content), (vec![Some(bytes(3))], v2.content));
+}
