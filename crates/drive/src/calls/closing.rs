@@ -303,7 +303,8 @@ impl Drive {
         // The file's ctime stays that of the program's last change, unless a restart has lost it.
         let changed_ns = Some(draft.live.changed_ns).filter(|time| *time != 0);
         let now = Now { wall_ns: changed_ns.unwrap_or(now.wall_ns), ..now };
-        let saved_by = draft.live.saved_by.clone();
+        let saved_by =
+            if draft.live.was_renamed { Vec::new() } else { draft.live.saved_by.clone() };
         let mut op = self.new_op(now, file, Action::Put(put));
         op.progress.saved_by = saved_by;
         // Programs here already know the save by this id.

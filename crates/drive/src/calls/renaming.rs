@@ -3,7 +3,7 @@
 use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, SaveKind, Seen};
 
 use super::backups::{extends, is_alike};
-use super::bases::{Target, family};
+use super::bases::Target;
 use super::names::exists;
 use crate::state::drafts::Basis;
 use crate::state::queue::{Action, Filling, Put, Turn};
@@ -154,7 +154,6 @@ impl Drive {
             (file, Action::Put(put))
         };
         let mut op = self.new_op(now, file, action);
-        op.progress.saved_by = family(caller);
         if unsent.is_some() {
             op.id = left.version;
             op.reservation = self.written_under(&left.at, &to).or(op.reservation);
@@ -261,7 +260,7 @@ impl Drive {
         for id in self.drafts.ids_of(node) {
             self.drafts.relink(id, |draft| {
                 (draft.file, draft.place, draft.is_local) = (file, to.clone(), is_local);
-                draft.live.claims_frame = false;
+                (draft.live.claims_frame, draft.live.was_renamed) = (false, true);
                 // A writer that had missed the content which moved has missed its copy too.
                 let Some((old, new)) = renamed.filter(|(old, new)| old != new) else { return };
                 if draft.basis.base.version() == Some(old) {

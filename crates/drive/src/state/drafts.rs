@@ -102,6 +102,8 @@ pub(crate) struct Live {
     pub authors: Vec<Caller>,
     /// The authors of its last save, and their ancestors.
     pub saved_by: Vec<ProcessId>,
+    /// So they may not know what its name is.
+    pub was_renamed: bool,
     pub changes: u64,
     /// How many changes its last save held.
     pub changes_saved: u64,

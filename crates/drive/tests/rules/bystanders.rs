@@ -133,3 +133,16 @@ fn c15_c22_bases_stay_at_the_path_that_a_folder_was_refused() {
         assert_eq!(hub.history("p/e/f"), ["bob", "side:ann"]);
     }
 }
+
+#[test]
+fn a_save_that_another_program_has_moved_to_a_temporary_name_is_not_its_writers_scratch() {
+    let (hub, mut a, _b) = pair();
+    let editor = process();
+    let opened = a.open_empty(&editor, "p/mix.wav").unwrap();
+    a.rename(&process(), "p/mix.wav", "p/mix.wav~").unwrap();
+    a.put(&opened, "mix");
+    a.close(&editor, &opened);
+    a.unlink_as(&editor, "p/mix.wav~").unwrap();
+    a.sync();
+    assert_eq!(hub.history("p/mix.wav~"), ["mix", "deleted"]);
+}

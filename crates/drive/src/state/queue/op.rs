@@ -148,7 +148,7 @@ pub(crate) struct Progress {
     pub not_before: Option<Duration>,
     /// When it was queued, if it then waited to see whether it was part of a larger save.
     pub delayed_at: Option<Duration>,
-    /// The processes that made a save, and their ancestors.
+    /// The processes that opened a file at this name and saved it, and their ancestors.
     pub saved_by: Vec<ProcessId>,
     /// Why the hub last put it off.
     pub hold: Option<Hold>,
