@@ -143,10 +143,12 @@ class Promises(DoctoredRecords):
     def test_a_full_disk_cuts_short_only_a_save_at_the_name_itself(self) -> None:
         save = self.save("ann", self.second)
         self.commit_half(save, "saved", 40)
-        save.ended_s, save.error = 0, "ENOSPC"
-        self.expect()
-        save.arguments["style"] = "rename-over"
+        save.ended_s, save.error = 0, "EIO"
         self.expect("whole-reads")
+        for save.error in ("EMFILE", "ENOSPC"):
+            self.expect()
+        for save.arguments["style"] in ("rename-over", "rename-twice"):
+            self.expect("whole-reads")
         save.arguments["style"] = "truncate"
         with patch.dict(save.result, {"never_opened": True}):
             self.expect("whole-reads")

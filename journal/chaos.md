@@ -44,7 +44,7 @@ faults on their own workstation. What it gave up:
 - Large saves used to have names of their own, whose failed reads were not judged. Any name can now take one, so a failed read
   is not judged from the start of a large save there until the reader has seen a later version.
 - A hold whose disk is lost within its term, or that follows an unanswered release, is certain only up to its last grant.
-- The recorder has no Blender-style save. The simulator and the studio tests do.
+- The recorder had no Blender-style save. It has one again ([below](#every-outage)).
 - A disk is copied only between saves. The first run with the audit's checker reported a partial version: the save had finished on the
   disk that was lost, and on the copy it was a new file open in a crash, which rightly keeps what it has. The recorder is now killed before the copy.
 
@@ -183,3 +183,49 @@ At `c158db3`, six runs of nine minutes, side by side on separate machines, ran t
 
 Each correction of the check was judged and made from the cases and the records, without sight of the product's source, and read by a second model.
 The change to the viewer had no second reader.
+
+## Every outage
+
+Chaos had no bucket that throttles or fails, no new address, no silent DNS, no shortage of descriptors, no full switch and no starved
+machine. `242ae0b` adds them, and Blender's save.
+
+| Need | Option | Why, or why not |
+|---|---|---|
+| An S3 bucket | MinIO, as in the benchmarks | Chaos could no longer flip a block's bits, and would need a 117 MB program on each machine that runs it |
+| | **The benchmarks' proxy, before 70 lines that serve a folder** | Damage and a full disk work as they did. Studios take turns with a plain folder, so both kinds are covered |
+| DNS | Bind another `resolv.conf`, as the test of silent DNS does | Needs a mount namespace, which hides the lab from outside for the whole run |
+| | **Give each namespace the name server's address** | The resolver is untouched, and silence is one flag in `lab.json` |
+| Blender's names | `f@` and `f1`, as Blender has them | Two workstations would share them, and the checker finds a backup's save by its name |
+| | **A temporary name and a backup for each save** | The three steps are Blender's. Reuse of the two names is left to the simulator and the studio tests |
+
+The excuses for a failed read were far wider than the cases:
+
+| Was excused | Now |
+|---|---|
+| Any error but EIO in a recorder's read, and any error of a held handle | Judged |
+| Any read but a stream's, during any fault of any one replica | Only without a majority |
+| A stream, if its mount had been restarted or the bucket damaged at any time in its life | Only at the time of the read that failed |
+| Any read of a name that had a large save | Only while that save's holders may be out of reach |
+| A frame, from the first moment of a cut, or in any office of two | After 1.5 s in which nobody could be heard |
+| Any read with the uplink cut, even if a peer had the blocks | A third program reads warmed takes that one neighbour has pinned |
+
+Three things are still wider than the cases. A recorder's read is excused offline, because chaos cannot know whether a peer has its blocks.
+A damaged bucket excuses any read, though an office may have a good copy. And a fault counts for 4 s after its end.
+
+Two bugs were planted in `3afb81b`. With no read waiting while the hub answers, seed 5 failed in its third episode. With no stream waiting
+offline, seed 7 failed in its first, but seed 5 passed its three: read-ahead and peers carry a stream through most short cuts.
+
+The first 160 episodes raised five alarms:
+
+| Seed | Alarm | Cause |
+|---|---|---|
+| 4200, 4301 | A warmed take gave EIO | **The product.** Late answers were taken for none ([riding-out.md](riding-out.md#late-is-not-no)). Fixed in `45952de` |
+| 4305, 5303 | EIO over 4 s after a new address | **The product.** It was still calling the hub from the old one ([names-and-addresses.md](names-and-addresses.md#a-new-address)). Fixed in `3afb81b` |
+| 4201 | EIO with one replica cut off | The check. Another had just restarted, and by the [restart rule](restart-rule.md) the hub had no leader. Corrected in `7cefc5f` |
+
+Each run below had a machine of eight cores, most often with a second run beside it. Those that did not fail ran to their end, or were stopped for a newer commit.
+
+| Commit | Seeds | Clean episodes | Longest run | Alarms |
+|---|---|---|---|---|
+| `c1db377`, before these faults | 3104, 3105; 3106 with `--uplink 100mbit` | 82 | 19 min | none |
+| `242ae0b` | 4100, 4200 to 4202, 4300 to 4309, 5100, 5200, 5300 to 5309; 6100 to 6105 and 6200 with `--uplink 100mbit` | 160 | 18 min | the five above |
