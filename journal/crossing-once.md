@@ -64,3 +64,19 @@ second it still pulled 1.07. Then the repeated pulls were taken for reconnection
 `r5_a_machine_that_has_just_started…` failed in 2 runs of 336. The machine stopped waiting for its office at the first datagram, which named
 only its sender, asked that one peer, and gave up. A search that fails in the first 1.5 s now looks again if the roster
 grows. It then passed 720 runs of 720.
+
+## Trunks
+
+With four labs of 16 on eight cores, a block entered a switch up to 2.39 times, against a limit of 2. The guess was that switches
+had been learnt wrongly. The logs showed them found exactly, again and again. Logging each transfer between switches showed two causes.
+
+- A reader's `Ask` listed the peers that had lately been slow for it together with those that had failed it for this block, and the keeper
+  named neither. On a busy processor the one neighbour with the block was often on that list, so a second copy crossed, and the trunk's
+  queue made more peers slow. Such a peer is now named if it is on the reader's switch.
+- Port samples went to any peer, and taking the best of three had made more of them. They now go to the machine's own switch first.
+
+| | Runs | Median | Worst |
+|---|---|---|---|
+| Before | 32 | 1.36 | 2.15, and 2.39 in another series |
+| A shunned neighbour is named | 16 | 1.47 | 1.81 |
+| And samples stay off the trunk | 16 | 1.23 | 1.59 |

@@ -96,7 +96,7 @@ lowered. A port now steps down against the median and comes back only against th
 slow machine stepped down 4.8 s after it started, and the other never did. In three further labs, three slow machines of six first judged
 themselves fast, while the office was still forming, and were right a second later. The pause before the next try doubles after a
 wrong or empty verdict too, so a few in a row last into the first crowd. Its readers then presumably replace keepers that have pulls under way.
-Backing off only once most peers have given a figure should close it. That is not built.
+[crossing-once.md](crossing-once.md) has what closed it.
 
 Only sending is timed. A machine that is slow only to receive keeps its slots.
 

@@ -51,7 +51,7 @@ death. A canvass before every pull needs no notion of absence, but puts a round 
 peers in front of every cold block, and of every frame in a header scan.
 
 One case remains: a machine that passes over a slow keeper cannot wait for that keeper's pull, since it could
-not get the bytes out of it. What was already on the uplink is pulled twice.
+not get the bytes out of it. What was already on the uplink is pulled twice. What was only queued no longer is: see [crossing-once.md](crossing-once.md).
 
 ## When one fault follows another
 
