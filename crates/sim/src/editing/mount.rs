@@ -51,7 +51,9 @@ impl Location {
     }
 
     pub fn looks_temporary(&self) -> bool {
-        ["@", "~", ".tmp", ".part", ".temp.wav"].iter().any(|ending| self.path.ends_with(ending))
+        ["@", "~", ".tmp", ".part", ".temp.wav", ".temp.wav1"]
+            .iter()
+            .any(|it| self.path.ends_with(it))
     }
 }
 
