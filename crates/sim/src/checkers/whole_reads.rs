@@ -100,8 +100,12 @@ pub fn check_own_save(
                 && it.contents.borrow().contains(bytes)
         })
     };
+    let is_left = |bytes: &Bytes| {
+        let mut since = record.remains.iter().filter(|it| it.after > last.index);
+        since.any(|it| it.machine == machine && is_here(&it.at) && it.stages.contains(bytes))
+    };
     require!(
-        shown.is_some_and(|it| is_next(it) || last.remains.contains(it)),
+        shown.is_some_and(|it| is_next(it) || is_left(it)),
         "workstation {} shows {shown:?} at {name}, where its own {own:?} is queued",
         machine.0
     );

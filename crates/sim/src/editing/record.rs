@@ -147,6 +147,15 @@ pub struct Save {
     pub is_scrapped: bool,
 }
 
+/// What a program had written when it died or lost track of its file, which may be saved for it.
+pub struct Remains {
+    pub machine: MachineId,
+    pub at: Location,
+    pub stages: Vec<Bytes>,
+    /// How many saves had been made by then.
+    pub after: usize,
+}
+
 /// The last save at a name on a machine, until a program there moves or removes it.
 #[derive(Debug)]
 pub struct LastSave {
@@ -156,8 +165,6 @@ pub struct LastSave {
     /// The letter case of its name has been changed since, which a crash may undo.
     pub is_respelt: bool,
     pub version: OpId,
-    /// What programs that died there have written since, which may be saved for them.
-    pub remains: Vec<Bytes>,
 }
 
 #[derive(Default)]
@@ -168,6 +175,7 @@ pub struct Record {
     /// Contents that were renamed to a name, and straight back.
     pub renamed_back: BTreeSet<(MachineId, NameKey, Bytes)>,
     pub saves: Vec<Save>,
+    pub remains: Vec<Remains>,
     pub last_saves: BTreeMap<(MachineId, FileId, NameKey), LastSave>,
     /// When a program on each machine first read, wrote, opened, moved or removed each content.
     pub met: BTreeMap<(MachineId, Bytes), Tick>,

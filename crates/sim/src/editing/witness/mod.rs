@@ -14,7 +14,7 @@ use rushes_format::MachineId;
 use rushes_ledger::{FileId, NameKey, OpId};
 
 use super::mount::Location;
-use super::record::{Bytes, Contents, Grounds, LastSave, Writing};
+use super::record::{Bytes, Contents, Grounds, LastSave, Remains, Writing};
 use super::workstation::Run;
 
 /// From the open until `close` is called.
@@ -73,12 +73,16 @@ impl Run {
     }
 
     /// The file's program has died, or does not know where the file is.
-    fn note_remains(&self, drive: &Drive, file: &OpenFile) {
+    fn note_remains(&self, file: &OpenFile) {
         let mut record = self.world.record.borrow_mut();
-        if let Some(last) = self.key(drive, &file.at).and_then(|it| record.last_saves.get_mut(&it))
-        {
-            last.remains.extend(self.drafts.borrow()[&file.draft].stages.iter().cloned());
-        }
+        let (stages, after) =
+            (self.drafts.borrow()[&file.draft].stages.clone(), record.saves.len());
+        record.remains.push(Remains {
+            machine: self.machine.id,
+            at: file.at.clone(),
+            stages,
+            after,
+        });
     }
 
     /// The crash has taken unsynced records, perhaps the one that said who else was writing a frame.
@@ -93,8 +97,7 @@ impl Run {
     }
 
     pub fn note_crash(&self) {
-        let drive = self.drive.borrow();
-        self.open_files.borrow().values().for_each(|file| self.note_remains(&drive, file));
+        self.open_files.borrow().values().for_each(|file| self.note_remains(file));
         let record = &mut *self.world.record.borrow_mut();
         // An empty file is saved only at the release, which follows `close`.
         let (drafts, disk) = (self.drafts.borrow(), self.machine.disk.borrow());

@@ -157,7 +157,7 @@ impl Process {
                 self.memory.borrow_mut().add_uncertain(&file.at, &contents);
                 self.run.user.borrow_mut().add_uncertain(&file.at, &contents);
             }
-            self.run.note_remains(drive, file);
+            self.run.note_remains(file);
         }
         let shown = shown.filter(|_| standing == Standing::InPlace);
         self.note_save(drive, &file.at, contents, shown, standing)
@@ -192,7 +192,6 @@ impl Process {
             name: at.name.clone(),
             is_respelt: false,
             version: it.version,
-            remains: Vec::new(),
         });
         match (self.run.key(drive, at), last) {
             (Some(key), Some(last)) => _ = record.last_saves.insert(key, last),
@@ -215,7 +214,7 @@ impl Process {
         let file = self.run.open_files.borrow_mut().remove(&handle).expect("it is open");
         if killed {
             self.run.drafts.borrow_mut().entry(file.draft).or_default().is_cut_short = true;
-            self.run.note_remains(drive, &file);
+            self.run.note_remains(&file);
             self.run.user.borrow_mut().set(drive, &file.at, Knowledge::default());
         }
         file.standing
