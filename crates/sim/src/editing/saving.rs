@@ -100,8 +100,14 @@ impl Process {
             if let Some(removal) = removal.filter(|_| is_refilled) {
                 let mut record = self.world.record.borrow_mut();
                 let now = record.tick();
-                let removal = &mut record.removals[removal];
-                removal.refilled = (!removal.is_folder_gone).then_some(now);
+                let (removal, later) =
+                    record.removals[removal..].split_first_mut().expect("it was noted");
+                // Another program has had a file at the name in between.
+                let is_interrupted = later.iter().any(|it| {
+                    (it.machine, it.folder, &it.name)
+                        == (removal.machine, removal.folder, &removal.name)
+                });
+                removal.refilled = (!removal.is_folder_gone && !is_interrupted).then_some(now);
             }
         }
         Ok(Ending::Saved(written.expect("every style writes").bytes))
