@@ -21,6 +21,8 @@ pub struct Step {
     pub conflict: Option<ConflictReason>,
     /// The name that it says a program saved, which a colleague may have taken the file from.
     pub saved_at: Option<NameKey>,
+    /// The folder of that name is in the trash, so another at its path may take the save.
+    pub has_lost_folder: bool,
     /// The version that it says a program unlinked or renamed.
     pub taken: Option<OpId>,
     /// The version or side that it says a save is built on.
@@ -129,6 +131,7 @@ type Key = (FileId, NameKey);
 pub struct Names {
     entries: BTreeMap<Key, Entry>,
     places: BTreeMap<FileId, Key>,
+    deleted_folders: BTreeSet<FileId>,
     /// Every content that each file has had, in order.
     contents: BTreeMap<FileId, Vec<Bytes>>,
     /// Each name's last version, by its place in those.
@@ -164,6 +167,7 @@ impl Names {
                 before.entry(key.clone()).or_insert(self.entries.remove(&key));
             }
             if let Update::Present(entry) = update {
+                self.deleted_folders.remove(&entry.id);
                 let key = (entry.parent, entry.name.key());
                 let displaced = self.entries.insert(key.clone(), (**entry).clone());
                 displaced.as_ref().and_then(|it| self.places.remove(&it.id));
@@ -210,6 +214,11 @@ impl Names {
                 self.led_away.extend(store.open(&put.content).map(|it| (key, it)));
             }
         }
+        if let (Change::DeleteFolder { folder, .. }, Verdict::Committed { .. }) =
+            (&operation.change, verdict)
+        {
+            self.deleted_folders.insert(*folder);
+        }
         let choice = match &operation.change {
             Change::Resolve { current, seen, .. } => {
                 Some(Choice { current: Some(*current), seen: seen.clone() })
@@ -241,6 +250,7 @@ impl Names {
             op: operation.id,
             time: applied.time,
             saved_at: put.map(|it| it.at.name.key()),
+            has_lost_folder: put.is_some_and(|it| self.deleted_folders.contains(&it.at.folder)),
             base: put.and_then(|it| it.base.version()),
             content: put.and_then(|it| store.open(&it.content)),
             notices: notices.collect(),

@@ -205,7 +205,11 @@ fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> b
             }
             // It has no version of theirs loaded, and buries none.
             Some(_) if own.version.is_none() || writing.is_coming_back => true,
-            None if own.version.is_none() && turn.emptied.is_some_and(|it| it.is_chosen) => true,
+            None if own.version.is_none()
+                && (step.has_lost_folder || turn.emptied.is_some_and(|it| it.is_chosen)) =>
+            {
+                true
+            }
             // A save that was led elsewhere and committed is this name's last version too.
             _ if own
                 .contents
