@@ -39,7 +39,7 @@ impl Process {
                 && (Some(file.node) == node || file.at.is(drive, at))
         });
         let orphan = |(handle, file): (&HandleId, &mut OpenFile)| {
-            file.standing = Standing::Nameless;
+            (file.standing, file.was_hidden) = (Standing::Nameless, Some(file.node) != node);
             *handle
         };
         files.map(orphan).collect()
@@ -190,6 +190,7 @@ impl Process {
             }
             _ => Knowledge::default(),
         };
+        let left_behind = self.memory.borrow().uncertain(drive, from);
         self.memory.borrow_mut().set(drive, to, travelling);
         if let Motive::Save(_) = motive {
             // It is finished with its scratch file, and has not looked there since.
@@ -201,6 +202,13 @@ impl Process {
             moved.saved.as_ref().filter(|it| matches!(motive, Motive::Save(_)) && is_whole(it));
         let save =
             |it: &Shown| self.note_save(drive, to, only(&it.bytes), arrived, Standing::InPlace);
-        (removal, saved.map(save))
+        let save = saved.map(save);
+        // It may have renamed someone else's scratch file, and what it had there goes along.
+        if saved.is_some_and(|it| !left_behind.is_empty() && !left_behind.contains(&it.bytes)) {
+            let mut memory = self.memory.borrow_mut();
+            memory.doubt_all();
+            left_behind.iter().for_each(|it| memory.add_uncertain(to, &only(it)));
+        }
+        (removal, save)
     }
 }

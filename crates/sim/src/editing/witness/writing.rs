@@ -66,6 +66,8 @@ impl Process {
             is_replacing,
             writing,
             synced: None,
+            shared_saves: Vec::new(),
+            was_hidden: false,
         };
         self.run.open_files.borrow_mut().insert(handle, file);
         self.note_write(handle, false);
@@ -143,18 +145,31 @@ impl Process {
                 record.last_saves.remove(&key);
             }
         }
-        let is_shared = draft.openers > 1;
+        let (is_shared, id) = (draft.openers > 1, file.draft);
+        for (_, other) in files.iter_mut().filter(|(it, file)| **it != handle && file.draft == id) {
+            other.shared_saves.push((other.at.clone(), contents.clone()));
+        }
+        let file = &files[&handle];
         drop(drafts);
         if standing != Standing::InPlace {
             // What it knows is no longer certain, unless it wrote alone, and to no name at all.
             // A miss may have been only a step of this save.
             let has_missed = self.memory.borrow().get(drive, &file.at).missed.is_some();
             let was_renamed = file.writing.grounds.len() > 1;
-            if file.standing != Standing::Nameless || was_renamed || is_shared || has_missed {
-                self.memory.borrow_mut().doubt_all();
+            let mut memory = self.memory.borrow_mut();
+            if file.standing != Standing::Nameless
+                || was_renamed
+                || is_shared
+                || has_missed
+                || file.was_hidden
+            {
+                memory.doubt_all();
+            }
+            file.shared_saves.iter().for_each(|(at, it)| memory.add_uncertain(at, it));
+            if standing == Standing::Renamed || file.was_hidden {
+                memory.add_uncertain(&file.at, &contents);
             }
             if standing == Standing::Renamed {
-                self.memory.borrow_mut().add_uncertain(&file.at, &contents);
                 self.run.user.borrow_mut().add_uncertain(&file.at, &contents);
             }
             self.run.note_remains(file);
