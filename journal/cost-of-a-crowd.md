@@ -6,7 +6,7 @@ Eighty readers of DPX on one 32-core machine took 0.55 to 0.60 of the floor, whe
 spent 7 CPU seconds for each GB, and about an eighth less would have met the goal. Streaming memory had risen from 111 MiB to 128, and a
 reader's peak grew from crowd to crowd. [read-path.md](read-path.md) has the earlier work.
 
-**The memory is mended. The CPU is not:** what was kept saves about 2% in a crowd, which is within the noise.
+**The memory is mended. The goals for CPU are still missed:** what was kept saves 5 to 10% in a crowd of 20, and 2% in a slower one of 48.
 
 ## How it was measured
 
@@ -32,10 +32,11 @@ One run, of the build with mimalloc that lost below, in CPU seconds for each GB 
 | FUSE | 0.22 |
 | All | 7.6 |
 
-**A third is the test machine's.** Its kernel gives memory back to the host two seconds after it is freed. When a cache grows into such a page,
+**Nearly a third is the test machine's.** Its kernel gives memory back to the host two seconds after it is freed. When a cache grows into such a page,
 the host must map it again: about 14 µs for 4 KiB, charged to the kernel's `post_alloc_hook`. On a machine whose free memory other work
-kept in use, that function was 1% of the profile and the same crowd of 24 cost 4.1 s a GB. A physical workstation pays only for the zeroing, and
-nor should a full cache, which writes over its own files. It is also a quarter of the profile of `bench play`.
+kept in use, that function was 1% of the profile and the same crowd of 24 cost 4.1 s a GB. A physical workstation pays only for the zeroing. With
+caches of 40 MiB, which soon write over their own files, first touches were 3% of one profile, and that crowd took 0.491 at 4.4 s a GB.
+But the host was quieter then: see the other runs below. First touches are also a quarter of the profile of `bench play`.
 The lab was not changed to hide it.
 
 A block is received into one buffer after three copies in rustls. It is hashed once, deciphered twice (TLS and its own key), copied once into the
@@ -59,9 +60,23 @@ Each message finds the processor's caches cold, and no function in that work rea
 - Only a keeper that has yet to answer is told to hurry.
 - A request that needs no waiting is answered by the connection's own task, which no longer wakes itself. Tokio takes that for yielding, and wakes a second thread.
 - A cache write wakes nobody when it ends. One picture at a time is decoded on the thread where it arrived.
+- A cached block is deciphered on the thread that read and hashed it: 1.04 and 1.28 s a GB against 1.31 and 1.33.
 
-With 48 readers behind 80 Mbit/s, in turn with `c1db377`: 9.96 and 9.62 s a GB against 10.12 and 9.82, and 0.594 and 0.586 of the
-floor against 0.613 and 0.596. The new build had frame pointers, and the old had none.
+These are pairs of runs, in turn with `c1db377`. The new build had frame pointers, and the old had none. In the crowds the machine was 85 to 99% busy.
+
+| | CPU s a GB | `c1db377` | Over the floor | `c1db377` |
+|---|---|---|---|---|
+| 20 readers of DPX, 250 Mbit/s | 7.14, 7.46 | 7.60, 7.83 | 0.599, 0.692 | 0.640, 0.657 |
+| The same, with caches of 40 MiB | 6.33, 5.85 | 6.78, 6.53 | 0.541, 0.510 | 0.568, 0.548 |
+| 48 readers, 80 Mbit/s | 9.96, 9.62 | 10.12, 9.82 | 0.594, 0.586 | 0.613, 0.596 |
+| 2 readers of noise, 10 Gbit/s | 6.41 | 6.79 | 2.18 | 2.32 |
+
+With 24 readers and churn, the longest gaps were 0.18 to 0.68 s in four rounds, against 0.36 to 0.92.
+
+**The other rows.** Sixteen readers of noise cost 10.2 s a GB against 8cbe9d0's 8.8, in one pair: its blocks are 1.4 times as long, so there are fewer events.
+`bench single` read cold at 1.28 GB/s and from the cache at 1.65 and 1.94, and 8cbe9d0 next at 1.29 and 1.71. At a quieter time they gave 1.62 and 2.28, and 1.72 and 2.67.
+Decoding only 3 or 5 MiB ahead was slower, and 11 no faster. Hashing, deciphering and two copies are about half of a cached read's profile, and waking threads an eighth.
+One reader of DPX on four cores got 0.85 GB/s at 4.2 s a GB, and 0.43 at 6.8 under `perf` at a busier time; 1.5 GB/s allows 2.7, of which decoding alone takes 1.0 to 1.4.
 
 ## What lost
 
