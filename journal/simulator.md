@@ -365,8 +365,9 @@ each step as an empty operation, which adds one to every save by unlink or renam
 Two were the checkers'. In `editing` 9472227 the missing save was an empty `close` that a crash caught before its release; the frame was in
 history. In `crowded` 5887814 a workstation that was cut off still showed what the hub had had before its restore.
 
-`crowded` 2064130 is left. A restored hub got a slow save's removal before the save's base was sent again, so the conflict leaves out the
-removed version, which is in the trash. The hub orders the two by its log, and only the workstation knows better.
+In `crowded` 2064130 and 42198799 a restored hub got a slow save's removal before the save's base was sent again, so the conflict left out
+the removed version. The hub ordered the two by its log. Clocks cannot be trusted with that, so a removal now names its program's base if
+that is outdated. And in `editing` 70000619 a resolve chose a placeholder, and the name forgot the content before it.
 
 ## The model's long walks
 

@@ -126,6 +126,13 @@ impl Drive {
             && own.is_some_and(|it| it.has_claimed)
     }
 
+    /// The version that the caller, or else its user, last had at that very name.
+    pub(super) fn known_version(&self, now: Now, caller: &Caller, place: &Place) -> Option<OpId> {
+        let memory = self.bases.get(&place.spot(), &[caller.process]);
+        let known = self.owners(caller).find_map(|owner| memory.of(owner, now))?;
+        known.base.version().filter(|it| *it != OpId::NONE)
+    }
+
     /// Whose bases count for a caller, in order.
     pub(super) fn owners(&self, caller: &Caller) -> impl Iterator<Item = Owner> + use<> {
         let is_shell = self.settings.is_shell(&caller.program);

@@ -20,7 +20,16 @@ const START_ALLOWANCE: Duration = Duration::from_secs(2);
 
 impl Drive {
     /// Queues an operation that empties `from`.
-    pub(super) fn vacate(&mut self, now: Now, mut op: Op, from: &Place, may_be_refilled: bool) {
+    pub(super) fn vacate(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        mut op: Op,
+        from: &Place,
+        may_be_refilled: bool,
+    ) {
+        let removed = op.taken().map(|it| it.version);
+        op.outdated_base = self.known_version(now, caller, from).filter(|it| Some(*it) != removed);
         if self.settings.is_lock(&from.name) && !matches!(op.action, Action::Move { .. }) {
             // Whoever takes the lock next must find the saves that it protected.
             (op.drains, op.awaits_refill) = (Some(from.folder), true);

@@ -34,6 +34,7 @@ impl Drive {
             awaits_refill: false,
             taken_back: Vec::new(),
             folder_path: None,
+            outdated_base: None,
             drains: None,
             marker: None,
             goes_first: false,

@@ -160,7 +160,7 @@ impl Drive {
         if let Some(seen) = shown.seen() {
             self.note_emptied(now, caller, shown, true);
             let op = self.new_op(now, shown.file, Action::Clear(seen));
-            self.vacate(now, op, &shown.place, true);
+            self.vacate(now, caller, op, &shown.place, true);
         }
     }
 

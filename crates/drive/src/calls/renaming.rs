@@ -191,7 +191,7 @@ impl Drive {
             self.queue.push(op);
         } else {
             self.note_emptied(now, caller, &source, is_finished);
-            self.vacate(now, op, &left.at, !is_scratch);
+            self.vacate(now, caller, op, &left.at, !is_scratch);
         }
         if is_finished && is_scratch {
             self.forget_scratch(caller, &left.at.spot());

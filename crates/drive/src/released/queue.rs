@@ -80,6 +80,7 @@ impl<'a> Walk<'a> {
             awaits_refill: false,
             taken_back: Vec::new(),
             folder_path: None,
+            outdated_base: None,
             drains,
             goes_first: op.goes_first,
             queued_ns: op.queued_ns,

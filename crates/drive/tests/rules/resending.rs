@@ -152,3 +152,24 @@ fn a_folder_that_had_merged_shows_its_queued_saves_while_it_is_sent_again() {
     sync(&mut a, &mut b);
     assert_eq!((b.names("p"), b.peek("p/d/f")), (vec!["d".into()], "ann".into()));
 }
+
+#[test]
+fn a_slow_save_shows_what_it_removed_though_its_base_is_sent_again_only_after_that() {
+    let (hub, mut a, mut b) = pair();
+    let mut c = third(&hub);
+    let (backup, editor) = (hub.0.borrow().log.clone(), process());
+    b.write(&process(), "p/f", "v1");
+    sync(&mut b, &mut a);
+    a.read(&editor, "p/f");
+    b.write(&process(), "p/f", "v2");
+    hub.0.borrow_mut().log = backup;
+    [&mut a, &mut c].into_iter().for_each(Station::connect);
+    c.write(&process(), "p/f", "cy");
+    a.run();
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    b.connect();
+    b.sync();
+    a.write(&editor, "p/f", "ann");
+    assert_eq!((a.peek("p/f"), a.sides("p")), ("v2".into(), vec!["ann".into(), "cy".into()]));
+}

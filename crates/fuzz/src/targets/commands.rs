@@ -142,6 +142,7 @@ pub fn requests() -> Vec<Request> {
         receipt: Some(Receipt::Store { epoch: 0, proof: [0; 32] }),
         after: vec![op(1)],
         taken_back: vec![op(0)],
+        outdated_base: Some(op(1)),
         folder_path: Some(Default::default()),
     };
     let submits = batches.map(|batch| {

@@ -14,8 +14,8 @@ use crate::limits::{MAX_REMOVALS, MAX_SIDES};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Base, ConflictReason, Content, Entry, FileId, OpId, Place, Put, TablesMut, Version,
-    VersionKind, keys,
+    Access, Base, Change, ConflictReason, Content, Entry, FileId, OpId, Place, Put, TablesMut,
+    Version, VersionKind, keys,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -26,6 +26,9 @@ struct Removal {
     version: u64,
     /// How long that history was then. Sides can come after the version.
     history_length: u64,
+    /// As in [`crate::Submission`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    outdated_base: Option<OpId>,
 }
 
 impl<T: TablesMut> Step<'_, T> {
@@ -36,8 +39,14 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let key = keys::removals(entry.parent, &entry.name);
         let mut removals: Vec<Removal> = self.tables.row(&key).unwrap_or_default();
-        let by = op.caller.author.machine;
-        removals.push(Removal { by, file: entry.id, version: entry.version, history_length });
+        let (by, outdated_base) = (op.caller.author.machine, None);
+        removals.push(Removal {
+            by,
+            file: entry.id,
+            version: entry.version,
+            history_length,
+            outdated_base,
+        });
         // A machine's last may be the first step of a save, however many others have come since.
         let is_superseded =
             |at: &usize| removals[at + 1..].iter().any(|it| it.by == removals[*at].by);
@@ -45,6 +54,27 @@ impl<T: TablesMut> Step<'_, T> {
             removals.remove(oldest);
         }
         self.tables.put_row(&key, &removals);
+    }
+
+    /// If `change` has just removed the version that it saw, its program's base was `base`.
+    pub(super) fn note_outdated_base(
+        &mut self,
+        op: &Op,
+        change: &Change,
+        base: OpId,
+    ) -> Option<()> {
+        let seen = match change {
+            Change::Clear(from) | Change::Move { from, .. } => from,
+            Change::Put(put) => put.from.as_ref()?,
+            _ => return None,
+        };
+        let key = keys::removals(self.site(seen.at.folder).ok()?.folder(), &seen.at.name);
+        let mut removals: Vec<Removal> = self.tables.row(&key)?;
+        let last = removals.last_mut().filter(|it| it.by == op.caller.author.machine)?;
+        self.tables.version(last.file, last.version).filter(|it| it.op == seen.version)?;
+        last.outdated_base = Some(base);
+        self.tables.put_row(&key, &removals);
+        Some(())
     }
 
     /// A save at `at` has followed its file away, so whoever moved that has taken this version too.
@@ -82,7 +112,8 @@ impl<T: TablesMut> Step<'_, T> {
             None => removals.iter().rposition(|it| is_own(&it)).unwrap_or(removals.len()),
         };
         let mut missed = Vec::new();
-        for removal in removals[since..].iter().filter(is_own) {
+        let resent = removals[..since].iter().filter(|it| it.outdated_base == Some(base));
+        for removal in resent.chain(&removals[since..]).filter(is_own) {
             let file = self.tables.stored(removal.file).map(|it| it.entry);
             let file = file.filter(|it| op.caller.may(Access::Viewer, self.project(it)));
             missed.extend(file.zip(self.tables.version(removal.file, removal.version)));

@@ -70,6 +70,9 @@ impl<T: TablesMut> Step<'_, T> {
             self.head.totals.operations += 1;
             self.audit_change(caller, &operation.change, &verdict);
         }
+        if let Some(base) = submission.outdated_base {
+            self.note_outdated_base(&op, &operation.change, base);
+        }
         for key in submission.taken_back.iter().map(|step| keys::verdict(sender, *step)) {
             if self.tables.get(&key).is_none() {
                 self.tables.put_row(&key, &Verdict::Done);

@@ -43,6 +43,10 @@ pub struct Submission {
     /// been moved and another file has the save's path, the save is judged there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folder_path: Option<DrivePath>,
+    /// For a step that empties a name, its program's base there if that is another version. After
+    /// the hub's restore, the log need not have the two in the order in which they were seen.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outdated_base: Option<OpId>,
 }
 
 impl From<Operation> for Submission {
@@ -53,6 +57,7 @@ impl From<Operation> for Submission {
             after: Vec::new(),
             taken_back: Vec::new(),
             folder_path: None,
+            outdated_base: None,
         }
     }
 }

@@ -37,6 +37,9 @@ pub(crate) struct Op {
     /// As in [`rushes_ledger::Submission`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folder_path: Option<DrivePath>,
+    /// Likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outdated_base: Option<OpId>,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -82,6 +82,7 @@ impl Queue {
             after,
             taken_back,
             folder_path,
+            outdated_base: op.outdated_base,
         })
     }
 
