@@ -237,14 +237,16 @@ fn check_removed(record: &Record, step: &Step, turn: &Turn) -> Result<(), String
         return Ok(());
     };
     let writings = step.writings(record, own, turn);
-    let has_removed = |lost: &Bytes, writing: &Writing| {
-        let removed = |it: &Grounds| it.own.removed_unread.as_ref() == Some(lost);
+    let has_removed = |lost: &Bytes, latest: &Bytes, writing: &Writing| {
+        // It has missed nothing if it has read what a save that followed the file made of it.
+        let has_read = |it: &Grounds| it.own.contents.iter().any(|it| it.borrow().contains(latest));
+        let removed = |it: &Grounds| it.own.removed_unread.as_ref() == Some(lost) && !has_read(it);
         writing.name == turn.name && writing.grounds.iter().all(removed)
     };
     for Taken { bytes: lost, latest, .. } in turn.taken.iter().filter(|it| it.by == step.machine) {
         require!(
             writings.is_empty()
-                || !writings.iter().all(|it| has_removed(lost, it))
+                || !writings.iter().all(|it| has_removed(lost, latest, it))
                 || turn.before.as_ref().is_some_and(|it| it.bytes == *lost)
                 || step.shown.contains(latest),
             "the save of {own:?} removed {lost:?} unread, and its conflict leaves that out"
