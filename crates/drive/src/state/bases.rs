@@ -179,7 +179,16 @@ impl Bases {
         }
         for (key, copied) in self.names.group(&from) {
             self.update(&Spot { folder: into, key }, &[], |memory| {
-                copied.records.into_iter().for_each(|record| memory.set(record));
+                for record in copied.records {
+                    // As at one name, a miss never replaces a base.
+                    let has_base = memory
+                        .records
+                        .iter()
+                        .any(|it| it.owner == record.owner && it.origin != Origin::Missing);
+                    if record.origin != Origin::Missing || !has_base {
+                        memory.set(record);
+                    }
+                }
                 memory.misses.extend(copied.misses);
                 memory.has_spilled |= copied.has_spilled;
                 memory.earlier.extend(copied.earlier);

@@ -279,3 +279,22 @@ fn c13_a_save_that_commits_at_its_path_is_the_last_version_in_its_old_folder_too
     b.write(&outdated, "p/old/f", "outdated");
     assert_eq!((b.peek("p/old/f"), b.sides("p/old")), ("ann".into(), vec!["outdated".into()]));
 }
+
+#[test]
+fn c4_a_miss_in_a_new_folder_does_not_replace_a_base_in_the_one_that_it_merges_with() {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    a.mkdir("p/old").unwrap();
+    a.write(&process(), "p/old/f", "v1");
+    sync(&mut a, &mut b);
+    a.disconnect();
+    b.rename(&process(), "p/old", "p/new").unwrap();
+    b.sync();
+    a.mkdir("p/new").unwrap();
+    a.look(&editor, "p/new/f").unwrap_err();
+    a.read(&editor, "p/old/f");
+    a.connect();
+    a.sync();
+    a.write(&editor, "p/new/f", "v2");
+    assert_eq!(hub.history("p/new/f"), ["v1", "v2"]);
+}
