@@ -6,7 +6,7 @@ use rushes_drive::{Drive, HandleId, OpenFlags, Opened};
 
 use super::{OpenFile, Standing, only};
 use crate::editing::mount::{Location, Process, Shown};
-use crate::editing::record::{Bytes, Contents, Knowledge, LastSave, Save, Writing, grant};
+use crate::editing::record::{Bytes, Contents, Grounds, Knowledge, LastSave, Save, Writing, grant};
 use crate::editing::renderer;
 use crate::editing::saving::PROMPT_REFILL;
 
@@ -47,6 +47,11 @@ impl Process {
         shared.has_renderer |= self.caller.program == renderer::PROGRAM;
         if flags.truncate {
             shared.truncated_on = present.map(|it| (writing.grounds[0].clone(), it.version));
+        } else if let Some((grounds, version)) = &shared.truncated_on
+            && present.is_some_and(|it| it.version == *version)
+        {
+            // What is there is another program's unsaved rewrite, and not the file's last save.
+            writing.grounds[0] = Grounds { at: writing.grounds[0].at, ..grounds.clone() };
         }
         drop(drafts);
         let record = self.world.record.borrow();
