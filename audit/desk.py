@@ -9,7 +9,8 @@ import os
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import layout
@@ -26,6 +27,7 @@ class Stage:
         self.desk, self.log, self.programs = desk, log, programs
         self.acting, self.handovers = "a", 0
         self.processes = ExitStack()
+        self.holders: set[str] = set()
         if desk == self.acting:
             self.folder.mkdir()
 
@@ -35,7 +37,8 @@ class Stage:
         last, self.acting, self.handovers = self.acting, desk, self.handovers + 1
         baton = self.batons / f"{self.folder.name}.{self.handovers}"
         if last == self.desk:
-            rushes("sync", self.folder)
+            if last not in self.holders:
+                rushes("sync", self.folder)
             baton.mkdir()
         if desk != self.desk:
             return
@@ -70,6 +73,15 @@ class Program:
             print(json.dumps(words), file=process.stdin, flush=True)
             call.result["answer"] = json.loads(process.stdout.readline())
 
+    def awaits(self, path: str, history: list[str]) -> None:
+        self("await_history", path, len(history), expect=history)
+
+    def kill(self) -> None:
+        self.stage.turn_to(self.desk)
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
     def _start(self) -> subprocess.Popen[str]:
         return subprocess.Popen(
             [self.stage.programs / self.name, Path(__file__).with_name("program.py")],
@@ -87,3 +99,10 @@ class Desk:
 
     def run(self, program: str) -> Program:
         return Program(self.stage, self.name, program)
+
+    @contextmanager
+    def holding(self) -> Iterator[None]:
+        """While this desk has a held save, it hands over without `sync`, which would fail."""
+        self.stage.holders.add(self.name)
+        yield
+        self.stage.holders.remove(self.name)

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 import faults
 import footage
+import outsider
 from full import MOUNT_DESCRIPTORS
 from lab import STORES, UNDO, Lab
 from studio import Studio
@@ -38,12 +39,15 @@ def work(lab: Lab, seconds: float, inflict: Callable[[Studio, float], None] | No
     studio.finish()
 
 
-def cases(lab: Lab, _: float, settings: dict[str, list[str]] | None = None) -> None:
+def cases(
+    lab: Lab, _: float, settings: dict[str, list[str]] | None = None, all_projects: str = "off"
+) -> None:
     machines = {"a": "soho-1", "b": "leith-1", "c": "soho-2"}
     lab.up("soho=2,leith=1", "--hubs=1", "--cache=256MiB")
     if settings:
         lab.configure(list(machines.values()), **settings)
     lab.wait(*[lab.start("cases.py", name, f"--desk={desk}") for desk, name in machines.items()])
+    outsider.shut_out(lab, insider=machines["b"], outsider=machines["c"], all_projects=all_projects)
 
 
 def screen_take(lab: Lab, take: int, outages: Callable[[], Result]) -> Result:

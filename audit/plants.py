@@ -152,6 +152,12 @@ PLANTS: dict[str, tuple[str, Callable[[Lab, float], None], str]] = {
     "empty-frames": ("work", _at_work(empty_frames), "races"),
     "lock-offline": ("work", _at_work(lock_offline), "shared-locks"),
     "no-renderers": ("cases", partial(parts.cases, settings={"renderers": []}), "cases"),
+    "no-bases": (
+        "cases",
+        partial(parts.cases, settings={"shells": ["*"], "previewers": ["*"]}),
+        "cases",
+    ),
+    "keep-access": ("cases", partial(parts.cases, all_projects="on"), "cases"),
     "flip-a-bit": ("screening", partial(parts.screening, screen=flip_a_bit), "pictures"),
     "outlast-patience": (
         "screening",

@@ -6,10 +6,13 @@ It is a process of its own, under the name that the case gives, because bases go
 import errno
 import fcntl
 import json
+import mmap
 import os
 import shutil
+import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import files
@@ -18,12 +21,14 @@ from tallies import LOCKS
 
 OPEN_FLAGS = {
     "create": os.O_WRONLY | os.O_CREAT,
+    "truncate": os.O_WRONLY | os.O_TRUNC,
     "read": os.O_RDONLY,
     "update": os.O_RDWR,
     "append": os.O_WRONLY | os.O_APPEND,
 }
 LOCK_MODES = {"shared": fcntl.LOCK_SH, "exclusive": fcntl.LOCK_EX, "none": fcntl.LOCK_UN}
 NOTICE_PATIENCE_S = 10
+QUEUE_PATIENCE_S = 60
 
 
 class Calls:
@@ -42,6 +47,16 @@ class Calls:
             return
         files.save_at_once(path, style, "new", text.encode())
 
+    def in_a_child(self, path: Path, script: str) -> None:
+        subprocess.run(["sh", "-c", script], cwd=path, check=True, stdout=subprocess.DEVNULL)
+
+    def store_after_close(self, path: Path, text: str) -> None:
+        # Python's own mapping keeps a copy of the descriptor, so its `close` is not the last.
+        with path.open("r+b") as file:
+            mapping = mmap.mmap(file.fileno(), 0)
+        with mapping:
+            mapping[:] = text.encode()
+
     def touch(self, path: Path) -> None:
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644))
 
@@ -59,6 +74,9 @@ class Calls:
 
     def delete_folder(self, path: Path) -> None:
         shutil.rmtree(path)
+
+    def names(self, path: Path) -> list[str]:
+        return sorted(each.name for each in path.iterdir())
 
     def tree(self, path: Path) -> list[str]:
         return sorted(str(each.relative_to(path)) for each in path.rglob("*"))
@@ -96,6 +114,36 @@ class Calls:
         rushes("sync", path.parent)
         versions = report("history", path)
         return [f"{v['kind']} {Path(v['file']).read_text() if v['file'] else ''}" for v in versions]
+
+    def await_history(self, path: Path, count: int) -> list[str]:
+        """A save whose program died, or that was held, is sent a moment after the call before."""
+        deadline_s = time.monotonic() + QUEUE_PATIENCE_S
+        while time.monotonic() < deadline_s:
+            with suppress(CommandError):
+                if len(history := self.history(path)) >= count:
+                    return history
+            time.sleep(0.1)
+        return self.history(path)
+
+    def await_hold(self, path: Path) -> str | None:
+        deadline_s = time.monotonic() + QUEUE_PATIENCE_S
+        while time.monotonic() < deadline_s:
+            try:
+                rushes("sync", path)
+            except CommandError as error:
+                return None if "held" in str(error) else str(error)
+            time.sleep(0.1)
+        return "nothing was held"
+
+    def reserve(self, path: Path) -> None:
+        rushes("reserve", path, "--for=1h")
+
+    def release(self, path: Path) -> None:
+        rushes("release", path)
+
+    def trash(self, path: Path) -> list[str]:
+        rushes("sync", path)
+        return sorted(Path(each["file"]).read_text() for each in report("trash", path))
 
     def restore(self, path: Path, *flags: str) -> None:
         rushes("sync", path.parent)

@@ -6,6 +6,7 @@ Each desk has heard of all that the others did before its next call.
 from collections.abc import Callable
 from functools import partial
 
+import open_files
 from desk import Desk
 from files import STYLES
 from tallies import LOCKS
@@ -160,6 +161,37 @@ def the_name_looks_temporary(a: Desk, b: Desk, name: str) -> None:
     _falls_behind(a, b, name)
     a.editor("save", name, "a1")
     b.editor("history", name, expect=OUTDATED)
+
+
+def a_temporary_name_is_deleted_by_another(a: Desk, b: Desk, name: str) -> None:
+    a.editor("save", name, "a1")
+    a.run("player")("delete", name)
+    b.editor("trash", expect=["a1"])
+
+
+def a_child_acts_first(a: Desk, b: Desk, act: str) -> None:
+    """A child's save counts as its parent's, and its read does not."""
+    if act == "reads":
+        _falls_behind(a, b)
+        a.editor("in_a_child", "", "cat f")
+        history = OUTDATED
+    else:
+        a.editor("save", "f", "a0")
+        a.editor("in_a_child", "", "printf child > f")
+        history = ["saved a0", "saved child", "saved a1"]
+    a.editor("save", "f", "a1")
+    b.editor("history", "f", expect=history)
+
+
+def listings_come_ahead(a: Desk, b: Desk, first: str) -> None:
+    """Those that come with a parent's listing go out of date, whether or not they were used."""
+    b.editor("in_a_child", "", "mkdir -p d/e/deep d/gone; for f in f g h; do echo 1 >d/e/$f; done")
+    a.editor("names", "d", expect=["e", "gone"])
+    if first == "used":
+        a.editor("names", "d/e", expect=["deep", "f", "g", "h"])
+    b.editor("in_a_child", "d", "rmdir gone; cd e; rm g; mv h deep; printf b2 >f; printf b2 >new")
+    a.editor("tree", "d", expect=["e", "e/deep", "e/deep/h", "e/f", "e/new"])
+    a.editor("read", "d/e/f", expect="b2")
 
 
 def replaced_unread(a: Desk, b: Desk, style: str) -> None:
@@ -411,6 +443,8 @@ _PLAIN = [
     a_folder_comes_back_twice,
     an_append_before_the_lock,
     a_folder_comes_back_as_it_was,
+    open_files.a_mapping_outlives_its_close,
+    open_files.a_folder_moves_under_an_open_file,
 ]
 _VARIED: dict[Callable[[Desk, Desk, str], None], list[str]] = {
     another_program_reads_first: STYLES,
@@ -423,6 +457,15 @@ _VARIED: dict[Callable[[Desk, Desk, str], None], list[str]] = {
     a_deleted_backup_meets_a_save: ["current", "outdated"],
     open_lock_append: list(LOCKS),
     shared_locks: list(LOCKS),
+    a_temporary_name_is_deleted_by_another: ["f.tmp", "f~"],
+    a_child_acts_first: ["reads", "saves"],
+    listings_come_ahead: ["used", "unused"],
+    open_files.a_draft_is_shared: ["neither", "first", "second"],
+    open_files.a_writer_is_killed: ["truncate", "append", "update"],
+    open_files.a_refill_is_killed: [".f.Xy12zQ", "f@"],
+    open_files.half_a_new_file: ["f", FRAMES[0]],
+    open_files.a_held_save_meets: ["nothing", "a-save", "a-rename", "a-new-folder"],
+    open_files.an_open_file_is: ["deleted", "orphaned", "renamed", "replaced"],
 }
 
 
