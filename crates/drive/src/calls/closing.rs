@@ -200,10 +200,13 @@ impl Drive {
             self.note_emptied(now, &authors[0], &removed, true);
         }
         if is_half_new {
-            // Nobody will go on from half a file, such as the scratch file of a save.
-            authors
-                .iter()
-                .for_each(|author| self.note_placed(author, &place.spot(), Some(version)));
+            // Nobody will go on from half a file, such as the scratch file of a save. But a
+            // writer that has outlived the killed one still knows what it knew.
+            let killed = self.drafts.all[&id].live.killed;
+            let own = authors.iter().position(|it| Some(it.process) == killed);
+            for author in own.map_or(&authors[..], |at| &authors[at..=at]) {
+                self.note_placed(author, &place.spot(), Some(version));
+            }
         } else if !is_local {
             authors.iter().for_each(|author| self.note_save(now, author, &saved, purpose));
         }

@@ -247,3 +247,20 @@ fn c20_a_draft_that_an_editor_has_written_to_is_no_render_after_a_crash() {
     sync(&mut b, &mut a);
     assert_eq!((a.peek(FRAME), hub.conflicts().len()), ("half, painted".into(), 1));
 }
+
+#[test]
+fn c21_a_claim_still_binds_its_renderer_when_another_writer_of_the_frame_is_killed() {
+    let (_hub, mut a, mut b) = pair();
+    let (anns, killed) = (renderer(), renderer());
+    let claim = a.open_empty(&anns, FRAME).unwrap();
+    let half = a.open_empty(&killed, FRAME).unwrap();
+    a.close(&anns, &claim);
+    a.put(&half, "half");
+    a.kill(&killed, &half);
+    sync(&mut a, &mut b);
+    b.write(&renderer(), FRAME, "bob");
+    sync(&mut b, &mut a);
+    a.write(&anns, FRAME, "ann");
+    sync(&mut a, &mut b);
+    assert_eq!((b.peek(FRAME), b.sides("p")), ("bob".into(), vec!["ann".into()]));
+}
