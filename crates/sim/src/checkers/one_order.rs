@@ -97,7 +97,10 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
             && (turn.last.is_empty()
                 || turn.last.iter().chain(&turn.led_away).any(|last| step.shown.contains(last)))
             && (!turn.former.contains(&new.bytes)
-                || turn.last.last().into_iter().chain(&step.succeeded).any(|it| *it == new.bytes))
+                || [turn.last.last(), turn.led_away.as_ref(), step.succeeded.as_ref()]
+                    .into_iter()
+                    .flatten()
+                    .any(|it| *it == new.bytes))
     };
     match (before, after) {
         (_, Some(new)) if shows_both(new) => {}
