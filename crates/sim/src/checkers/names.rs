@@ -344,6 +344,9 @@ impl Names {
                 contents.push(new.bytes.clone());
                 self.versions.entry(key.clone()).or_default().push(new.bytes.clone());
                 self.led_away.remove(&key);
+                // A conflict can bring a deleted version back, in a folder that has been made again.
+                let emptyings = self.emptyings.values_mut().filter(|it| it.version == new.op);
+                emptyings.for_each(|it| it.is_deletion = false);
                 self.lasts.insert(key, (entry.id, contents.len() - 1));
             }
             (Some(entry), None) if entry.is_folder() => _ = self.lasts.remove(&key),
