@@ -96,6 +96,8 @@ fn check_refill(record: &Record, step: &Step, turn: &Turn) -> Result<(), String>
         && !left.is_chosen
         // A placeholder yields to a save that has followed what left, and so replaces nothing.
         && !(new.is_placeholder && turn.last.len() > 1)
+        // One that takes a render's place is announced once for the folder, like any render.
+        && !(new.is_placeholder && record.renders.contains(&left.version))
         && !writings.is_empty()
         && writings.iter().all(|it| it.name == turn.name && it.unread == Some(left.version));
     let has_told =
