@@ -77,6 +77,6 @@ had been learnt wrongly. The logs showed them found exactly, again and again. Lo
 
 | | Runs | Median | Worst |
 |---|---|---|---|
-| Before | 32 | 1.36 | 2.15, and 2.39 in another series |
+| Before | 32 | 1.30 | 2.15, and 2.39 in another series |
 | A shunned neighbour is named | 16 | 1.47 | 1.81 |
 | And samples stay off the trunk | 16 | 1.23 | 1.59 |
