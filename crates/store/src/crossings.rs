@@ -71,6 +71,11 @@ impl Crossing {
         let _ = self.carrier.subscribe().wait_for(Option::is_none).await;
     }
 
+    /// Whether a request for the block is open that would end if another machine carried it.
+    pub fn is_awaited(&self) -> bool {
+        self.carried.receiver_count() > 0
+    }
+
     pub fn handle_carried(&self, machine: MachineId) {
         self.carried.send_replace(Some((machine, Instant::now())));
     }

@@ -100,6 +100,9 @@ pub enum Referral {
         /// Machines that have just failed the caller, or been too slow for it.
         doubted: Vec<MachineId>,
     },
+    /// The same, from a machine that is waiting for a slow neighbour. It gets `NotFound` unless the
+    /// office is pulling the block already.
+    Relieving,
     #[default]
     Refused,
 }

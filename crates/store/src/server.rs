@@ -270,8 +270,13 @@ impl Service {
         transfer: Transfer<'_>,
     ) -> Result<Option<Response>> {
         let crossing = transfer.uplink.pulls.of(id);
-        let Referral::Welcome { doubted } = referral else {
-            return self.send_block(peer, wanted, (&crossing, |_| false), transfer).await;
+        let doubted = match referral {
+            Referral::Welcome { doubted } => doubted,
+            Referral::Relieving if crossing.is_awaited() => Vec::new(),
+            Referral::Relieving => return Ok(Some(Response::NotFound)),
+            Referral::Refused => {
+                return self.send_block(peer, wanted, (&crossing, |_| false), transfer).await;
+            }
         };
         let waits_for = |carrier| !doubted.contains(&carrier);
         tokio::select! {

@@ -157,6 +157,35 @@ async fn a_pull_that_is_abandoned_at_any_moment_and_made_again_gives_the_right_b
 }
 
 #[tokio::test]
+async fn a_relieving_pull_goes_ahead_only_beside_another_and_one_of_them_gets_the_block() {
+    let (rig, (_, blocks)) = (Rig::start().await, file(1 << 20));
+    let (id, [(_, keeper), (_, stand_in)]) =
+        (blocks[0].id(), ["soho"; 2].map(|it| rig.machine_in(it)));
+    let pull = async |client: &StoreClient, id, referral| {
+        client.pull(id, watch::channel(Due::NOW).1, referral, &Default::default()).await
+    };
+    rig.put(&blocks[1..]).await;
+    assert_eq!(
+        pull(&stand_in, blocks[1].id(), Referral::Relieving).await,
+        Err(StoreError::NotFound)
+    );
+
+    // The bucket lacks the block, so the keeper's pull stays open.
+    let relieving = async {
+        assert_eq!(rig.client.wanted().await, Ok(vec![id]));
+        let storing = async {
+            while rig.client.wanted().await.unwrap().len() < 2 {}
+            rig.put(&blocks[..1]).await;
+        };
+        tokio::join!(pull(&stand_in, id, Referral::Relieving), storing).0
+    };
+    let pulling = pull(&keeper, id, Referral::Welcome { doubted: vec![] });
+    let outcomes: [_; 2] = tokio::join!(pulling, relieving).into();
+    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    assert!(outcomes.contains(&Ok(Pulled::Block(blocks[0].clone()))));
+}
+
+#[tokio::test]
 async fn a_block_that_three_machines_offer_together_is_sent_by_one() {
     let (rig, (_, blocks)) = (Rig::start().await, file(1 << 20));
     let [(_, a), (_, b), (_, c)] = ["soho"; 3].map(|office| rig.machine_in(office));

@@ -169,6 +169,9 @@ impl<'a> Finder<'a> {
                 self.search.handle_return(Instant::now()).then_some(())?;
             }
             let due = *self.urgency.borrow_and_update();
+            if due.is_pressing() {
+                self.search.handle_pressing();
+            }
             while let Some(step) = self.search.poll_step(Instant::now()) {
                 let Step::Start(attempt) = step else { return Some(Err(cause)) };
                 self.start(attempt, due);
@@ -351,6 +354,16 @@ impl<'a> Finder<'a> {
                 let whole_office = self.is_thorough && !self.is_settled;
                 Canvass { id, whole_office, tried, asking }.run(swarm).boxed()
             }
+            // Two starved machines would each be too slow for the store to hold the other back.
+            Attempt::Relieve if swarm.0.links.has_had_a_false_alarm() => {
+                std::future::ready(Finding::Nothing).boxed()
+            }
+            Attempt::Relieve => pull(swarm, id, urgency, Referral::Relieving)
+                .map(|finding| match finding {
+                    Finding::Unobtainable(_) => Finding::Nothing,
+                    finding => finding,
+                })
+                .boxed(),
             Attempt::Pull => pull(swarm, id, urgency, self.referral()).boxed(),
         };
         tracing::trace!(?id, ?attempt, ?due, "searching");
@@ -360,7 +373,7 @@ impl<'a> Finder<'a> {
 
     fn arrived(&self, attempt: Attempt, block: VerifiedBlock) -> VerifiedBlock {
         let (id, block_bytes, swarm) = (self.id, block.bytes().len(), &self.swarm.0);
-        if attempt != Attempt::Pull {
+        if let Attempt::Get(_) = attempt {
             swarm.shelf.keep(&block, swarm.upkeep.class_of_read(id));
             swarm.traffic.received.add(block_bytes);
         }

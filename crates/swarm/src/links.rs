@@ -148,6 +148,19 @@ impl Links {
         shunned.keys().chain(self.office.roster().suspects()).copied().collect()
     }
 
+    /// Whether a peer that lately seemed slow has answered after all, as they do on busy processors.
+    pub fn has_had_a_false_alarm(&self) -> bool {
+        self.shunned.lock().iter().any(|(peer, since)| {
+            since.elapsed() < SHUN_TIME
+                && self
+                    .links
+                    .lock()
+                    .get(peer)
+                    .and_then(Link::connection)
+                    .is_some_and(|open| open.last_heard() > *since)
+        })
+    }
+
     /// A peer is back. If its connection is silent, that is only TCP waiting to retry.
     pub fn forgive(&self, peer: MachineId) {
         self.shunned.lock().remove(&peer);

@@ -42,6 +42,8 @@ pub enum Attempt {
     Get(MachineId),
     /// Ask the whole office who holds it, or is pulling it.
     Canvass,
+    /// Take over the pull that a slow keeper has queued at the store, if there is one.
+    Relieve,
     Pull,
 }
 
@@ -79,6 +81,8 @@ pub struct Search {
     /// Nothing has been waited for since a canvass found nobody.
     has_just_canvassed: bool,
     may_pull: bool,
+    is_pressing: bool,
+    may_relieve: bool,
     was_referred: bool,
 }
 
@@ -96,6 +100,8 @@ impl Search {
             canvass_count: 0,
             has_just_canvassed: false,
             may_pull: true,
+            is_pressing: false,
+            may_relieve: true,
             was_referred: false,
         }
     }
@@ -137,6 +143,11 @@ impl Search {
         is_canvassing.then(|| Intent::Canvassing { asking: self.asking() })
     }
 
+    /// A program is waiting.
+    pub fn handle_pressing(&mut self) {
+        self.is_pressing = true;
+    }
+
     /// A canvass found a machine that is pulling the block. It is asked like a keeper.
     pub fn handle_puller(&mut self, puller: MachineId) {
         self.running.remove(&Attempt::Canvass);
@@ -169,6 +180,7 @@ impl Search {
     /// The store has just sent the block to `holder`, which gets a fresh chance if it is known. The
     /// next pull takes no such answer.
     pub fn handle_referred(&mut self, now: Instant, holder: Option<MachineId>) {
+        self.running.remove(&Attempt::Relieve);
         self.running.remove(&Attempt::Pull);
         (self.may_pull, self.was_referred) = (true, true);
         let Some(holder) = holder else { return };
@@ -222,7 +234,7 @@ impl Search {
                 // A keeper that answers probes is pulling, however long the uplink takes.
                 Attempt::Ask(keeper) => (silence(keeper), Duration::ZERO),
                 Attempt::Get(source) => (silence(source), now - *started),
-                Attempt::Canvass | Attempt::Pull => return true,
+                Attempt::Canvass | Attempt::Relieve | Attempt::Pull => return true,
             };
             let exceeds = |silence, factor| {
                 let floor = MIN_SLOW_TRANSFER * factor / SLOW_TRANSFER_FACTOR;
@@ -254,6 +266,7 @@ impl Search {
                 self.may_canvass = false;
                 self.canvass_count += 1;
             }
+            Attempt::Relieve => self.may_relieve = false,
             Attempt::Pull => self.may_pull = false,
             Attempt::Ask(_) => {}
         }
@@ -289,8 +302,13 @@ impl Search {
             }
         }
         let office_has_failed = self.running.values().all(|(_, pace)| *pace == Pace::Overdue);
-        if !office_has_failed || !self.may_pull || self.is_own_port_slow() {
+        if !self.may_pull || self.is_own_port_slow() {
             return None;
+        } else if !office_has_failed {
+            let awaits_only_keepers = self.asking().len() == self.running.len();
+            let should_relieve = self.is_pressing && self.may_relieve && !self.was_referred;
+            return (should_relieve && awaits_only_keepers && !expects_an_answer)
+                .then_some(Attempt::Relieve);
         }
         let canvass_is_stale = self.canvass_count > 0 && !self.has_just_canvassed;
         Some(if canvass_is_stale && can_canvass { Attempt::Canvass } else { Attempt::Pull })
@@ -368,6 +386,19 @@ mod tests {
         search.handle_tick(now, USUAL, 1, |_| Duration::from_millis(500));
         expect(&mut search, now, &[Canvass]);
         search.handle_failed(Canvass);
+        expect(&mut search, now, &[Pull]);
+    }
+
+    #[test]
+    fn a_waiting_program_has_a_slow_keeper_relieved_once_and_replaced_only_when_overdue() {
+        let (mut search, now) = (Search::new(vec![A], vec![], true), Instant::now());
+        search.handle_pressing();
+        expect(&mut search, now, &[Ask(A)]);
+        search.handle_tick(now, USUAL, 1, |_| Duration::from_millis(100));
+        expect(&mut search, now, &[Relieve]);
+        search.handle_failed(Relieve);
+        expect(&mut search, now, &[]);
+        search.handle_tick(now, USUAL, 1, |_| Duration::from_millis(500));
         expect(&mut search, now, &[Pull]);
     }
 
