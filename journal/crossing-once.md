@@ -80,3 +80,33 @@ had been learnt wrongly. The logs showed them found exactly, again and again. Lo
 | Before | 32 | 1.30 | 2.15, and 2.39 in another series |
 | A shunned neighbour is named | 16 | 1.47 | 1.81 |
 | And samples stay off the trunk | 16 | 1.23 | 1.59 |
+
+## A shorter gap after a loss
+
+A stand-in waited for 400 ms of silence because a wrong guess cost a copy. With the store arbitrating it need not be sure. Once a program
+is waiting and the keeper has been silent for 50 ms, it sends a *relieving* pull, which the store takes only if another pull of that block is open.
+
+`crowd --tmpfs --readers 16 --idle 44 --size 192MiB --uplink 200mbit --lan 2gbit --rtt 20ms --case file+churn`, debug build,
+eight cores about 55% busy. The longest gap in seconds, by seed. Every run pulled 1.01 copies or less.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Before | 0.37 | 0.68 | 0.64 | 0.37 | 0.52 | 0.21 | 0.63 | 0.68 |
+| Always relieve | 0.39 | 0.36 | 0.38 | 0.24 | 0.16 | 0.24 | 0.40 | 0.29 |
+| Only with no recent false alarm (kept) | | 0.29 | 0.40 | | | | 0.18 | 0.28 |
+
+Always relieving was thought to be free, and was not. When both machines are starved, the first one's claim lapses and both are sent the block.
+Behind a full switch the worst of 12 runs was 1.087, and 24 readers on two busy cores pulled 1.29 copies, against 1.08 and 1.15 before any of this work.
+So a machine does not relieve within two seconds of having shunned a peer that then answered. The worst of 18 runs was then 1.054.
+
+This does nothing for a block that the office already has, whose gap is a chain of hedges of about 70 ms each.
+
+## What is left
+
+- **Behind a full switch the figure is wider than in the first table:** median 1.025, and 1.053 to 1.062 at worst, in three later series of 18
+  with and without relief. The load average was then twice as high, which was not traced. Nearly all that remains is pulls whose machine had
+  given up on a holder after 400 ms or more, as it must.
+- **Deep starvation.** Forty readers of 96 MiB on two cores, at 20 to 47 times the floor, pulled 2.4, 3.8 and 1.9 copies before and 2.2, 1.75 and 1.6 after.
+  Their longest gaps rose, from 9 to 15 s to 16 to 21 s. A search that has been referred once insists, and a claim lapses after 300 ms however slow everyone is.
+  Stretching both by how late the office's answers have lately been is the next thing to try.
+- Two stores do not share what they have carried. An office uses one at a time, so this matters only as it moves.
