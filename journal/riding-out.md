@@ -79,3 +79,12 @@ store can stand in.
 | **Ask only the peers that were late, last, and wait while they are heard** | Chosen. It costs nothing when nobody was late. A peer that has just died delays one failure by 1.2 s |
 
 Only the last was built. Any bytes from a peer now also show that the cable is in.
+
+## A cut after the hub has gone
+
+A new open stops waiting once its machine has heard nobody for 2 s. Nothing counted those seconds: it took that long to give up on the hub.
+Chaos took the hub away first and then a cable, and a player's next frame failed after 1.2 s.
+
+Counting them in every case was tried first. An idle line to the store notices a cut up to 0.6 s late, so `status` said offline while a reopened
+file still waited out its 30 s, and an old test went from a few seconds to 39. They are now counted only if an open has seen the hub gone while
+others were heard. That misses a hub that goes in the moment between two opens.

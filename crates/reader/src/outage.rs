@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -50,11 +51,26 @@ enum Subject {
     Sequence(u128, NamePattern),
 }
 
-pub(crate) struct Streams(Mutex<Recent<(u32, Subject), Arc<Stream>>>);
+pub(crate) struct Streams {
+    recent: Mutex<Recent<(u32, Subject), Arc<Stream>>>,
+    /// The hub was out of reach while others were still heard.
+    hub_went_first: AtomicBool,
+}
 
 impl Streams {
     pub fn new() -> Self {
-        Self(Mutex::new(Recent::new(REMEMBERED_BYTES)))
+        Self { recent: Mutex::new(Recent::new(REMEMBERED_BYTES)), hub_went_first: false.into() }
+    }
+
+    /// Whether nobody has been heard for [`HUB_NOTICE_TIME`]. Losing the hub in the same silence
+    /// shows that, so opens fail at once from the moment that `status` says offline.
+    fn is_offline(&self, blocks: &Blocks) -> bool {
+        let hub_answers = (blocks.hub_answers)();
+        let Some(silence) = blocks.swarm.silence().filter(|_| !hub_answers) else {
+            self.hub_went_first.store(!hub_answers, Relaxed);
+            return false;
+        };
+        silence >= HUB_NOTICE_TIME || !self.hub_went_first.load(Relaxed)
     }
 
     /// The stream that an open continues. On a machine that hears nobody, every open is a new one.
@@ -65,12 +81,11 @@ impl Streams {
         place: Option<&Place>,
         name: Option<&FrameName>,
     ) -> Arc<Stream> {
-        let is_offline = || !(blocks.hub_answers)() && blocks.swarm.hears_nobody();
-        let Some(place) = place.filter(|_| !is_offline()) else { return Arc::default() };
+        let Some(place) = place.filter(|_| !self.is_offline(blocks)) else { return Arc::default() };
         let subject = name.map_or(Subject::File(root), |name| {
             Subject::Sequence(place.folder, name.pattern.clone())
         });
-        let (key, mut streams) = ((place.process, subject), self.0.lock());
+        let (key, mut streams) = ((place.process, subject), self.recent.lock());
         let stream = streams.get(&key).cloned().unwrap_or_default();
         streams.insert(key, stream.clone(), 0);
         stream

@@ -34,12 +34,16 @@ const MEETING_TIME: Duration = Duration::from_millis(500);
 const LONGEST_MEETING_TIME: Duration = Duration::from_millis(1500);
 /// Long enough for a whole office to have noticed that the store has gone, or come back.
 const STEADYING_TIME: Duration = Duration::from_millis(1200);
+/// A store has been silent for at least this long when it falls into doubt, unless it hung up.
+const DOUBTING_TIME: Duration = Duration::from_millis(400);
 
 pub(crate) struct Absence {
     /// Neither the store nor any peer answers, so a search would only waste time.
     pub isolated: watch::Sender<bool>,
     /// When this machine started, or last came back.
     pub arrived_at: watch::Sender<Instant>,
+    /// In an outage, when the store or a peer may last have been heard.
+    heard_at: Mutex<Instant>,
     last_ran_at: Mutex<Instant>,
     last_stall: Mutex<Range<Instant>>,
     store: Mutex<Spell>,
@@ -57,6 +61,7 @@ impl Absence {
         Self {
             isolated: watch::Sender::new(false),
             arrived_at: watch::Sender::new(now),
+            heard_at: Mutex::new(now),
             last_ran_at: Mutex::new(now),
             last_stall: Mutex::new(now..now),
             store: Mutex::new(Spell::Outage { noticed_at: now }),
@@ -83,10 +88,11 @@ impl Swarm {
         self.0.absence.last_stall.lock().clone()
     }
 
-    /// Whether the store and every peer are silent.
-    pub fn hears_nobody(&self) -> bool {
-        *self.0.store.reach().borrow() == Reach::Unreachable
-            && (*self.0.absence.isolated.borrow() || !self.has_peers())
+    /// For how long the store and every peer have been silent, once that is noticed.
+    pub fn silence(&self) -> Option<Duration> {
+        let is_silent = *self.0.store.reach().borrow() == Reach::Unreachable
+            && (*self.0.absence.isolated.borrow() || !self.has_peers());
+        is_silent.then(|| self.0.absence.heard_at.lock().elapsed())
     }
 
     /// Whether it is too soon to blame others for what may be this machine's own cut, or the store's.
@@ -165,6 +171,7 @@ impl Swarm {
             *absence.store.lock() = Spell::Serving { since: Instant::now() };
             let _ = reach.wait_for(|reach| *reach != Reach::Reachable).await;
             let noticed_at = *unheard_since.insert(Instant::now());
+            *absence.heard_at.lock() = noticed_at - DOUBTING_TIME;
             *absence.store.lock() = Spell::Outage { noticed_at };
         }
     }
@@ -176,6 +183,7 @@ impl Swarm {
             // Behind a full switch, answers are late while the bytes before them trickle in.
             if self.hears_a_peer().await || self.0.links.has_heard_since(probed_at + MIN_CUT) {
                 has_heard = true;
+                *self.0.absence.heard_at.lock() = Instant::now();
                 self.handle_heard(unheard_since);
             } else {
                 if std::mem::take(&mut has_heard) {

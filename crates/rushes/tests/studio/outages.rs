@@ -95,6 +95,30 @@ fn r11_only_the_process_that_was_playing_waits_for_the_next_frame() {
 }
 
 #[test]
+fn r11_with_the_hub_already_gone_a_next_frame_still_waits_in_a_cuts_first_two_seconds() {
+    let (studio, author, readers) = room(1);
+    let (shot, reader) = (frames(60, MIB), &readers[0]);
+    publish(&author, &shot, &readers);
+    reader.read(&shot[0].0);
+    studio.kill(&["hub-1"]).unwrap();
+    reader.wait_for_status("online", false);
+    let began = Instant::now();
+    reader.read(&shot[20].0);
+    studio.cut(&[&reader.name]).unwrap();
+    sleep(Duration::from_millis(1750).saturating_sub(began.elapsed()));
+    let (last, bytes) = shot.last().unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| match fs::read(reader.path(last)) {
+            Ok(read) => assert!(read == *bytes),
+            // A busy test machine may have opened it too late.
+            Err(_) => assert!(began.elapsed() >= 2 * SECOND, "after {:?}", began.elapsed()),
+        });
+        sleep(2 * SECOND);
+        studio.heal(&[&reader.name]).unwrap();
+    });
+}
+
+#[test]
 fn r10_with_no_store_a_read_waits_30_s_or_until_killed_and_later_ones_fail_at_once() {
     let (studio, a, b) = Studio::pair();
     b.write("p/clip", random_bytes(1, 64 * MIB));
