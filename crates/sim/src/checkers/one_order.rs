@@ -126,7 +126,10 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
         (None, Some(new)) => {
             // A newer version than was renamed may have content that was once written at this name.
             let is_newer = step.taken.is_some_and(|it| it != new.op);
-            let is_back = turn.emptied.is_some_and(|it| it.version == new.op);
+            let is_back = turn.emptied.is_some_and(|it| {
+                it.version == new.op
+                    || it.by == step.machine && !it.is_deletion && it.seen == Some(new.op)
+            });
             let is_carried = step.has_moved(new.op)
                 && (is_newer || is_back || writings(new).iter().all(|it| it.name != turn.name))
                 && record
