@@ -56,8 +56,8 @@ pub struct Turn {
     pub led_away: Option<Bytes>,
     /// The versions that it had had before that one.
     pub former: Vec<Bytes>,
-    /// All that it has shown, as a version or as a side.
-    pub offered: BTreeSet<Bytes>,
+    /// All that it has shown, as a version or as a side, and whose that was.
+    pub offered: BTreeSet<(Bytes, OpId, MachineId)>,
     pub emptied: Option<Emptying>,
     pub taken: Vec<Taken>,
 }
@@ -138,7 +138,7 @@ pub struct Names {
     lasts: BTreeMap<Key, (FileId, usize)>,
     led_away: BTreeMap<Key, Bytes>,
     versions: BTreeMap<Key, Vec<Bytes>>,
-    offered: BTreeMap<Key, BTreeSet<Bytes>>,
+    offered: BTreeMap<Key, BTreeSet<(Bytes, OpId, MachineId)>>,
     emptyings: BTreeMap<Key, Emptying>,
     taken: BTreeMap<Key, Vec<Taken>>,
 }
@@ -316,8 +316,13 @@ impl Names {
     fn remember(&mut self, machine: MachineId, turn: &Turn, seen: Option<OpId>, is_chosen: bool) {
         let key = (turn.folder, turn.name.clone());
         if let Some(new) = &turn.after {
-            let sides = new.sides.iter().filter_map(|it| it.bytes.clone());
-            self.offered.entry(key.clone()).or_default().extend(sides.chain([new.bytes.clone()]));
+            let sides =
+                new.sides.iter().filter_map(|it| Some((it.bytes.clone()?, it.op, it.author)));
+            self.offered.entry(key.clone()).or_default().extend(sides.chain([(
+                new.bytes.clone(),
+                new.op,
+                new.author,
+            )]));
         }
         let taken = self.taken.entry(key.clone()).or_default();
         match (&turn.before, &turn.after) {

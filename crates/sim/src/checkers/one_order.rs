@@ -196,7 +196,9 @@ fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> b
             let all = record.writings(step.machine, bytes, &turn.name);
             let is_earlier = |it: &Writing| it.grounds.iter().all(|it| it.at < *at);
             let mut earlier = all.into_iter().filter(|it| it.name == turn.name && is_earlier(it));
-            !turn.offered.contains(bytes)
+            // A colleague's copy of the same content is not the version that it read.
+            let is_known = |op, by| by == step.machine || own.version.is_none_or(|it| it == op);
+            !turn.offered.iter().any(|(it, op, by)| it == bytes && is_known(*op, *by))
                 && record.removals(step.machine, &turn.name).any(|it| it.shown.contains(bytes))
                 && earlier.any(|it| may_refill(record, it, step, turn))
         };
