@@ -381,3 +381,28 @@ that is outdated. And in `editing` 70000619 a resolve chose a placeholder, and t
 | A move became a copy, and arrived after a newer version had been deleted there | The observer | It counts as a person's move |
 
 The first fault is one that the simulator's checkers could not see, since they forget what a program knew when its folder changes.
+
+## Equal bytes, and what a crowd does to one name
+
+Of about 40 `crowded` failures that were traced in one round, four were faults of the rules that are described here. In each, the
+workstation **forgot something between two steps of one program's work**. None lost content from history.
+
+| Seeds | Fault | Rule now |
+|---|---|---|
+| 9797500, `editing` 9645958 | A creation that took an unlink back erased its program's miss. If a colleague's frame came before the claim was saved, the fill replaced it | The miss counts against any later version (`6e47070`) |
+| 42011454 | When one writer of a new file was killed, the other lost its miss too | Only the killed one's base goes (`1665d08`) |
+| 40275649 | A crash forgot that an editor had written into a renderer's draft, so the next render replaced the painting | That is recorded at the first write (`7712e1c`). Until it is synced, a crash can still lose it (40031249) |
+| 40415053 | A move back that became a copy was judged only while the first move was still queued | The move itself says that it goes back (`77b9441`) |
+
+The rest were the checkers', and most had one of two causes. **The record goes by content and by a name without its folder,** so it took
+one writing for another that had equal bytes, `a/x` for `x`, or a copy for its original. And **it knew less than the program did:** of a
+read that failed, of a save that another writer made of a shared draft, or of the newer version that a rename carried. Each change names
+its case in its commit. Nearly all are looser, by the case that they name. The one for markers is also stricter: it goes by the holds that
+the sender had heard of. A record keyed by version would end the first cause, and was not tried.
+
+A wrong guess: a base that goes along with a rename matched the target's version in 41186480, and looked like a fault of the drive. But a
+base only ever names content that its program has read or helped to write, so that save replaced nothing unseen.
+
+A harsher variant was tried, with more editors, no lone writers, and more restores and old disks. It failed 6 of 222,000 seeds, no more
+than twice the usual rate, so it was not kept. Three of those six were not pursued. Each needs a hub's restore, and all contents stayed in
+history: a missing notice, a needless conflict after two folders merged, and a save over its own workstation's that was not traced.
