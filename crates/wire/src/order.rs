@@ -17,7 +17,7 @@ use crate::Due;
 const BYTES_YIELDED: [i64; Due::CLASSES] = [0, 16, 16, 16, 64, 64, 256];
 /// A class takes its share once it is owed this much, so a short burst ahead of it is not broken up.
 const MIN_OWED_BYTES: i64 = 256 << 10;
-/// How far what is due now may get ahead of the rest, before it is held to three fifths of the link.
+/// How far what is due now may get ahead of the rest, before it is held to five ninths of the link.
 /// That takes more seeks than the link can carry, or a program that copies frames in no order.
 const MAX_URGENT_LEAD_BYTES: u64 = 64 << 20;
 /// Every seek is waiting then. If each went to the front, the clock would stop for all other blocks.
@@ -185,7 +185,7 @@ impl<T> Order<T> {
         self.urgent_lead_bytes = match place.is_due_now() {
             true if later.iter().all(|class| class.waiting.is_empty()) => 0,
             true => self.urgent_lead_bytes + bytes,
-            false => self.urgent_lead_bytes.saturating_sub(bytes * 3 / 2),
+            false => self.urgent_lead_bytes.saturating_sub(bytes * 5 / 4),
         };
         if let Some(behind) = place.due.behind() {
             // No faster than the link, or a far block that found it idle would put off all others.
@@ -276,7 +276,7 @@ mod tests {
     }
 
     #[test]
-    fn seeking_for_ever_gets_a_whole_frame_ahead_and_then_three_fifths_of_the_link() {
+    fn seeking_for_ever_gets_a_whole_frame_ahead_and_then_five_ninths_of_the_link() {
         let (mut order, dues) = (Order::default(), [Due::NOW, Due::NEXT]);
         dues.iter().for_each(|due| add(&mut order, *due, *due));
         let mut seeks_among = |turns| {
@@ -288,7 +288,7 @@ mod tests {
             (0..turns).filter(turn).count()
         };
         assert!(seeks_among(68) >= 63);
-        assert!((595..=610).contains(&seeks_among(1000)));
+        assert!((550..=565).contains(&seeks_among(1000)));
     }
 
     #[test]
