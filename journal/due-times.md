@@ -18,7 +18,7 @@ pins and repair, and a 256th for warming.
 
 Beside one first frame of 72 MiB, four loaders got a MiB each. That is exactly their sixteenth, so the order was
 right, but nothing ended it: frames copied in no order are all "first". Now only a frame's first 52 MiB are due
-now, and once that class is 64 MiB ahead of the rest it gets half the link. The same test then showed a worse
+now, and once that class is 64 MiB ahead of the rest it is held to a part of the link ([five ninths](overload.md)). The same test then showed a worse
 fault. One stall of 4 ms made a loader a player that had fallen behind, for five seconds. In one trace, a crowd of
 16 went as players from start to end. That grace now takes 0.1 s of recent rest.
 
@@ -72,9 +72,18 @@ each on a saturated machine. It was not kept.
 | Priming begins once 48 pulls are queued | 1.23 | 1.014 | The guess that it began too late was wrong. The first connection had been granted 12 MB, where its send buffer carries 3 a round trip. That filled the window, and the padding waited for up to a second |
 | Grants bounded by the buffer; the head of a queue stays put | 1.15 | 1.006 | The link is full after 1.9 s, where it took 2.6 |
 
-The rest is a miss. Read-ahead opens 0.5 s in, and the other connections then need a handshake and a slow start. It is paid
-once for each connection, and only where a few machines must fill a long link. Priming them all in advance, in an office of
-so few machines, would close it. The store's client does not know the office's size, so that was not built.
+Read-ahead opened 0.5 s in, and the other connections then needed a handshake and a slow start. Later, on eight idle cores
+unless a load is given:
+
+| | Over the floor | The trace |
+|---|---|---|
+| `8cbe9d0` | 1.069 | |
+| Before | 1.116 | Nothing past the first 3 MiB was asked for until the first MiB had come |
+| A stream counts as cold while its first read still waits | 1.113 | No change. Its pace was taken from the 4 KiB that had been served, which gave it a lead of 4 MB |
+| A stream that has yet to rest has no pace; one full connection opens all five | 1.052 at a load of 113; 1.076 at 190; 1.065 | The link is full after 1.3 s, where it took 1.8 |
+
+In between it went back to 1.097. Priming had been made to wait for a large block, so that a burst of small files would not
+start it, and the last block before a stream's first burst is its index. It now goes by how far the reader is behind.
 
 ## Figures so far
 
@@ -152,6 +161,59 @@ The bystander's p99 in ms, for 512 MiB at 1 Gbit/s and 20 ms, where the goal is 
 | | `8cbe9d0`; 2.8 floors | 695 | 886 |
 
 The slowest seek in the one trace that was read was the first. It needs a listing, a root and a block while the crowd is starting.
-Two things in the traces are not mended. While the crowd makes way its window still grows, so the queue stays at 10 to 20 ms and not 3.
-And a connection opened under load reports a least round trip 7 or 8 ms too long, which hides as much queue. On a full
+One thing in the traces is not mended: a connection opened under load reports a least round trip 7 or 8 ms too long, which hides as much queue. On a full
 processor, some of a crowd's loaders are also still taken for players.
+
+## A scrub, traced
+
+The store's trace and the readers' (`RUSHES_LOG=rushes_store::uplink=trace,rushes_reader=trace`) were laid side by side, in
+steps of 50 ms. A scrub took 145 ms: 26 to 68 for the root, and the rest for data that needs 67 and a round trip. A first
+frame added three listings. Two faults were the store's.
+
+**Making way did nothing.** It shrank the window by a third, but the window was twice what was in flight. The pace sets
+the queue, and that still aimed at 15 ms. Now the pace aims at 6 ms, and for a second after each seek, since
+draining takes a tenth of a second and people seek again. The root takes 27 to 36 ms, and the link stays full.
+
+- Shrinking the window's floor too cost 5% of the link on a busy machine, where deliveries are reported late.
+- So did making way in a room where seeks queue for each other. It is now done only when none is left waiting.
+- At 80 ms a target of 6 ms swung to nothing and back, and the model link fell to 0.967. It is an eighth of the round trip at least.
+- Removing the old shrinking altogether let a crowd's first window overfill a 250 Mbit/s link, and a bystander's first seek took 325 ms
+  against 193. It stays until the link has been full. At 1 Gbit/s that seek takes 108 to 124 ms, against 127 to 152 before.
+
+**The store stopped sending whenever somebody began to stream.** It read and hashed up to 192 blocks at once, each on a
+thread of its own, and for 40 to 60 ms nothing was granted or heard. It now begins four reads at a time, in the order that they
+are due. A read gives up its place after 2 ms, so a slow bucket is still asked for many at once.
+
+Smaller things: any block of a first frame could be rushed, so its last sometimes went before its first. And a jump
+that landed within 128 frames of a chance stride passed for play.
+
+The hub now also offers the small folders below a cold one, which saves a listing. On eight idle cores, the slowest scrub or first
+frame took 299 and 345 ms before. After, on seven runs of fresh seeds, it took 236 to 271, with the median scrub at 92 to 132.
+What is left is a first frame that meets a scrub: two frames of link, two listings and a root.
+
+## Different starts, traced
+
+The goal is a longest wait of two fair shares: 134 ms for eight readers at 1 Gbit/s. It is **missed**. The waits over 140 ms were of three kinds.
+
+| | Was, ms | Cause | Now |
+|---|---|---|---|
+| The second frame | 180 to 270 | The store's pause, above. And a new stream's trial as a player covered the next 8 MiB however much it had read | 120 to 160 |
+| Going round to the first frame | 140 to 200, for the others | It was a scrub, and went before everyone | The stream goes on |
+| The first MiB | 330 to 390 | Below | 270 to 330 |
+
+In fair shares, it was 5.0 to 5.9 and is 4.0 to 5.0. At 500 Mbit/s, where the round trips count for half, it is 2.7 to 3.3.
+
+**The first MiB cannot make it.** The wait includes `open`, so it needs a listing, a root and a request in turn: 64 ms.
+Eight readers' first MiB then need 70 ms of the link, which is the goal already. Blocks are cut by content, so that MiB lies in up to 2 MiB of
+them. With a perfect store it is about 2.6 shares. The lab adds a second listing, and a store that has never seen the link: it starts at
+40 MB/s, and is at the full rate after 0.2 s.
+
+Measuring the link with padding when an office first connects would save about 0.1 s of that, once in a store's life. It was not
+built: it costs 16 MiB that nobody asked for. Starting faster was not tried again, as it overfills a slower link.
+What would close the rest is a listing that carries its frames' roots, and blocks of half the size.
+
+Later reads wait 120 to 185 ms at worst, and the bound for a perfect order is near that: one MiB may need two blocks, and so two rounds.
+
+**The slowest reader** took 1.07 floors on 32 cores that were a third busy, and on eight with both links halved. At the full rate, eight
+cores gave 1.13 to 1.20, as they did before. In the traces the link finishes first, and the rest is each reader reading and checking what
+it has gleaned, at 5 to 8 CPU seconds a GB.

@@ -48,7 +48,7 @@ and a scrub to a 30 MB frame needs much more than a player does. The model shows
 | All that they ask | 0 | 4.5 | 4.4 |
 
 The store gives players a sixteenth, and half once what is due now is 64 MiB ahead. Players first, from that point on,
-looks better than half in the model: it would end the late frames for two more seconds of scrub. It was not built.
+looks better than half in the model: it would end the late frames for two more seconds of scrub. [It did not](overload.md).
 
 The real store did not land on the model's "half". At `7e25f98`, with twelve of 240 lost, seed 14 had 232 late frames and a scrub p99 of
 5.3 s, which is about where `8cbe9d0` stands. A guess is that loaders take whatever players leave of their half.

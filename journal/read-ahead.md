@@ -58,8 +58,9 @@ the floor on these ports, and [far more on slower ones](eighty-machines.md#reade
   rest of seconds one read looked like a burst. With that mended it was still 2.0, in 13 s, against 1.29 and 5.3 s for 8cbe9d0.
   A trace of every read (`RUSHES_LOG=rushes_reader=trace`) put 9 s in the second turn: each clip had seemed to stop, and waited
   30 to 55 ms behind the others' read-ahead. Now a file that is resumed wakes the 16 that were begun after it, and a
-  stream that reads seldom is led by one burst. That gives 1.49 to 1.58 and 5.1 to 6.3 s. **The bytes are still worse
-  than 8cbe9d0's:** each 2 MiB read ends with one burst and part of a block unread.
+  stream that reads seldom is led by one burst. That gives 1.49 to 1.58 and 5.1 to 6.3 s. Each file still ended with one
+  burst and part of a block unread. So a file that is read seldom, and whose turns are foreseen, is no longer led between them. In the
+  full-length room that took the bytes from 1.26 to 1.11, which is the part of a block, and memory from 143 to 112 MiB, in the same 8.4 s.
 - **Loaders were taken for players.** One that checks what it reads seems to rest while it is being fed. Its whole window then
   went first, which kept it fed. In a room with no player, most bytes were granted by time, and the others waited
   up to 1.1 s for a MiB. Now a stream that could fill the uplink must keep up for a second first. The trial that a new
@@ -91,7 +92,9 @@ free. Those came before the trial was cut and the root was listed early. The fig
 
 The longer wait was not traced. The likely cause is large first frames, beside which loaders share a sixteenth of the link.
 
-**Half of a first frame is its path.** In the starred run the reads took 135 to 150 ms: 37 for the root block, and 105 for data
+Scrubs and different starts have since been [traced and partly mended](due-times.md#a-scrub-traced), and so has the [overloaded room](overload.md).
+
+**Half of a first frame was its path.** In the starred run the reads took 135 to 150 ms: 37 for the root block, and 105 for data
 that the link needs 67 for, after a round trip. The other 155 ms came before the first read, and match four folder listings
 in turn, at 37 ms each behind the link's queue. The root folder is now listed on coming online, which leaves three. To close the
 gap, the hub would send the listings of a few small subfolders with a folder that a path passes through. Asking

@@ -32,5 +32,20 @@ Late frames are harsher here, and the slowest reader a little kinder.
 - The uplink is counted until it falls quiet, and not until the last reader ends. Read-ahead still on its way is waste too.
 - ffmpeg and oiiotool convert PPM to PPM, because both then write back exactly the file that they read, and the usual
   check applies. Piping oiiotool's picture to standard output gave nothing.
-- No slow disks. The lab's machines share one page cache, which would serve their reads whatever a throttle on the
-  device said, and cgroup v1, which the test machine has, does not throttle buffered writes.
+
+**Slow disks.** The test machine has cgroup v1, which does not charge the writing back of pages to whoever wrote them. A limit on the
+root group would catch that, but it outlives a lab that is killed, and v2 has no such thing. So a slow disk is ext4 on a loop device,
+whose image is one FUSE file that sleeps: 20 MB/s, and 10 ms for a seek. The lab's machines share one page cache, which would
+take all that a room writes, so the device may have only 64 MiB unwritten. Reads of what was just written still come from memory, as
+they would on a workstation.
+
+**Does one delay others?** No. Both links were halved, at `--length 0.6`, one run each:
+
+| | None slow: slowest; longest wait, s | The others, beside slow disks | Those with slow disks |
+|---|---|---|---|
+| `spread`, one slow of eight | 9.66; 0.44 | 9.56; 0.40 | 11.98; 1.65 |
+| `spread`, two slow | 9.71; 0.36 | 9.74; 0.33 | 11.71; 1.64 |
+| `timeline`, two slow of twelve | 19.4; 0.51 | 19.4; 0.40 | No late frame, but the slowest took 0.73 s against 0.14 |
+
+The uplink carried no more. A machine does delay itself, with single reads of up to 1.6 s, and its memory peaks at 165 MiB against 106. The likely
+cause is a read of its own cache behind its writes, where a peer would be quicker. That was not traced.
