@@ -116,7 +116,9 @@ impl Drive {
                 let Some(shown) = self.shown_at(&spot).filter(|it| !it.is_local) else { continue };
                 let name = &shown.place.name;
                 if shown.is_folder() {
-                    pairs.push((shown.file, self.formers_within(&formers, name).collect()));
+                    let others =
+                        self.formers_within(&formers, name).filter(|it| it.folder != shown.file);
+                    pairs.push((shown.file, others.collect()));
                     continue;
                 }
                 let mut owners = self.owners(caller);

@@ -298,3 +298,21 @@ fn c4_a_miss_in_a_new_folder_does_not_replace_a_base_in_the_one_that_it_merges_w
     a.write(&editor, "p/new/f", "v2");
     assert_eq!(hub.history("p/new/f"), ["v1", "v2"]);
 }
+
+#[test]
+fn c6_a_folder_that_comes_back_inside_a_new_one_does_not_succeed_itself() {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    a.mkdir("p/old").unwrap();
+    a.mkdir("p/old/in").unwrap();
+    a.write(&process(), "p/old/in/f", "gone");
+    a.unlink("p/old/in/f").unwrap();
+    a.sync();
+    b.write(&editor, "p/old/in/f", "bob");
+    b.mkdir("p/new").unwrap();
+    b.rename(&editor, "p/old/in", "p/new/in").unwrap();
+    b.rename(&editor, "p/old", "p/older").unwrap();
+    b.rename(&editor, "p/new", "p/old").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(hub.history("p/old/in/f"), ["bob"]);
+}
