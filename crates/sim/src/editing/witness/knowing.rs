@@ -4,7 +4,7 @@ use rushes_drive::Drive;
 
 use super::only;
 use crate::editing::mount::{Location, Process, Shown};
-use crate::editing::record::{Grounds, Knowledge, Record, Writing};
+use crate::editing::record::{Grounds, Knowledge, Record, Removal, Writing};
 use crate::editing::saving::SLOWEST_REFILL;
 use crate::editing::{previewer, renderer};
 
@@ -75,7 +75,17 @@ impl Process {
     pub(super) fn begin(&self, drive: &Drive, at: &Location, present: Option<&Shown>) -> Writing {
         let mut record = self.world.record.borrow_mut();
         present.iter().for_each(|it| record.meet(self.run.machine.id, &it.bytes));
-        let own = self.memory.borrow().get(drive, at);
+        let mut own = self.memory.borrow().get(drive, at);
+        // What was removed here from a folder that has since merged with this one was never missed.
+        let is_elsewhere = |it: &&Removal| {
+            it.folder != at.folder && at.is(drive, &Location { folder: it.folder, ..at.clone() })
+        };
+        let removed = record
+            .removals(self.run.machine.id, &at.name.key())
+            .filter(is_elsewhere)
+            .last()
+            .map(|it| it.at);
+        own.missed = own.missed.map(|missed| missed.max(removed.unwrap_or(missed)));
         let is_rerender = self.caller.program == renderer::PROGRAM
             && own.contents.is_none()
             && own.missed.is_none()
