@@ -54,7 +54,8 @@ has under half its late frames in all, with scrubs and waits that are as good. I
   of asking. Letting large frames go faster (by counting an eighth) only moved the wait to the small ones, and was not kept.
 - **Not mended:** a player whose first frame is large and late is never seen to rest, and gets a loader's share.
 
-This has not been run again on 80 machines.
+This has not been run again on 80 machines. A room that fits (twelve people at the full rate, seeds 303 and 304, with three fifths) had
+no late frame with either build. Its scrub p99 was 0.35 and 0.54 s against 1.16 and 2.76 for `8cbe9d0`, and its longest wait 0.24 and 0.66 s against 0.39 and 0.38.
 
 ## A loader taken for a player
 
