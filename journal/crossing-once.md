@@ -99,7 +99,10 @@ Always relieving was thought to be free, and was not. When both machines are sta
 Behind a full switch the worst of 12 runs was 1.087, and 24 readers on two busy cores pulled 1.29 copies, against 1.08 and 1.15 before any of this work.
 So a machine does not relieve within two seconds of having shunned a peer that then answered. The worst of 18 runs was then 1.054.
 
-This does nothing for a block that the office already has, whose gap is a chain of hedges of about 70 ms each.
+This does nothing for a block that the office already has. One run of `churn --machines 150 --percent 30 --for 60s --working-set 256MiB --cache 128MiB`
+(debug build, eight cores 44% busy) had a longest such gap of 243 ms. In each of the four worst, read-ahead had asked a frozen or cut-off keeper and hedged only
+550 to 800 ms later, and the next in rank then answered within 1 ms. A patient search probes at one tick of 300 ms and judges at the next. Judging 150 ms
+after the probe should close it. That is not built: a hedge after 55 ms [made a busy office worse](nearness.md#losing-machines-in-a-large-office), so it needs measuring.
 
 ## What is left
 
