@@ -16,8 +16,6 @@ const REEL_BYTES: u64 = 80 * MIB;
 fn beside_loaders(name: &str, file: &[u8], work: impl FnOnce(&Studio, &Workstation, &[AtomicU64])) {
     let mut spec = Studio::spec(&[("soho", LOADERS + 1), ("leith", 1)]);
     spec.links.uplink = Some("200mbit".parse().unwrap());
-    let grants = "info,rushes_store::uplink::schedule=trace";
-    spec.environment.push(("RUSHES_LOG".into(), grants.into()));
     let studio = Studio::up(&spec);
     let desks: Vec<_> =
         (0..=LOADERS).map(|n| studio.workstation(&format!("soho-{}", n + 1))).collect();
@@ -27,7 +25,6 @@ fn beside_loaders(name: &str, file: &[u8], work: impl FnOnce(&Studio, &Workstati
     publish(&studio.workstation("leith-1"), &files, &desks);
 
     let (counts, is_over) = ([const { AtomicU64::new(0) }; LOADERS], &AtomicBool::new(false));
-    let is_starting = &|| counts.iter().any(|count| count.load(Relaxed) < 16);
     std::thread::scope(|scope| {
         let load = |desk: &Workstation, (name, bytes): &(String, Vec<u8>), count: &AtomicU64| {
             let (mut reel, mut piece) =
@@ -35,11 +32,7 @@ fn beside_loaders(name: &str, file: &[u8], work: impl FnOnce(&Studio, &Workstati
             for expected in bytes.chunks(piece.len()).take_while(|_| !is_over.load(Relaxed)) {
                 reel.read_exact(&mut piece).unwrap();
                 assert!(piece == expected, "{} read wrong bytes", desk.name);
-                // One that gets far ahead on a busy machine must have some left to read.
-                let is_far_ahead = count.fetch_add(1, Relaxed) >= 40;
-                while is_far_ahead && is_starting() && !is_over.load(Relaxed) {
-                    std::thread::sleep(Duration::from_millis(10));
-                }
+                count.fetch_add(1, Relaxed);
             }
         };
         let loaders = desks.iter().zip(&files).zip(&counts);
@@ -47,23 +40,13 @@ fn beside_loaders(name: &str, file: &[u8], work: impl FnOnce(&Studio, &Workstati
             .map(|((desk, reel), count)| scope.spawn(move || load(desk, reel, count)))
             .collect();
         // By then each is reading far ahead.
-        while loaders.iter().all(|it| !it.is_finished()) && is_starting() {
+        while counts.iter().any(|count| count.load(Relaxed) < 16) {
+            assert!(loaders.iter().all(|it| !it.is_finished()), "one ended before another began");
             std::thread::sleep(Duration::from_millis(10));
         }
-        // Otherwise a loader has failed, which the scope reports.
-        if !is_starting() {
-            work(&studio, &desks[LOADERS], &counts);
-        }
+        work(&studio, &desks[LOADERS], &counts);
         is_over.store(true, Relaxed);
     });
-}
-
-/// What the store has sent as to a player. A loader that a busy machine keeps from a processor
-/// rests as a player does, and goes first while it does.
-fn played_mebibytes(studio: &Studio) -> u64 {
-    let log = std::fs::read_to_string(studio.logs().join("store-1.log")).unwrap();
-    let bytes = |line: &str| line.split_once(" granted=")?.1.split(' ').next()?.parse::<u64>().ok();
-    log.lines().filter(|line| line.contains("due: By")).filter_map(bytes).sum::<u64>() / MIB
 }
 
 #[test]
@@ -80,22 +63,20 @@ fn a_first_frame_overtakes_those_who_are_loading() {
 #[test]
 fn a_long_read_that_begins_late_neither_takes_the_link_nor_queues_for_it() {
     let reel = random_bytes(100, REEL_BYTES);
-    beside_loaders("show/shot.1001.dpx", &reel, |studio, desk, counts| {
+    beside_loaders("show/shot.1001.dpx", &reel, |_, desk, counts| {
         let mut file = File::open(desk.path("show/shot.1001.dpx")).unwrap();
-        // It is checked afterwards, so that it seldom rests between reads.
+        // It is checked afterwards: a program that works between reads, on a busy machine, rests
+        // as a player does, and would rightly go first.
         let mut bytes = vec![1; 76 * MIB as usize];
         let mut read = |part: &mut [u8]| {
             part.chunks_mut(MIB as usize).for_each(|piece| file.read_exact(piece).unwrap());
             counts.iter().map(|count| count.load(Relaxed)).collect::<Vec<_>>()
         };
         let (start, rest) = bytes.split_at_mut(4 * MIB as usize);
-        let played_before = played_mebibytes(studio);
         let (before, after) = (read(start), read(rest));
-        let played = played_mebibytes(studio) - played_before;
         assert!(reel.starts_with(&bytes));
-        eprintln!("others went from {before:?} to {after:?} MiB, and {played} were played");
         for got in before.iter().zip(&after).map(|(before, after)| after - before) {
-            assert!(got + played >= 16, "a loader got {got} MiB while it read 72");
+            assert!(got >= 16, "others went from {before:?} to {after:?} MiB while it read 72");
         }
     });
 }
