@@ -17,8 +17,10 @@ use crate::editing::{HubFile, Tree};
 #[derive(Default)]
 pub struct Seen {
     newest: BTreeMap<(MachineId, FileId), u64>,
-    /// The folders that each machine has listed since the hub's last restore, if there has been one.
-    listed_again: Option<BTreeSet<(MachineId, FileId)>>,
+    /// What the hub had decided before its last restore.
+    before_restore: BTreeSet<OpId>,
+    /// The folders that each machine has listed since.
+    listed_again: BTreeSet<(MachineId, FileId)>,
     /// How often something has been forgotten. A read that spans that proves nothing.
     lapses: u64,
 }
@@ -59,20 +61,21 @@ impl Seen {
         self.lapses += 1;
     }
 
-    pub fn forget_all(&mut self) {
+    pub fn forget_all(&mut self, decided: &BTreeSet<OpId>) {
         self.newest.clear();
-        self.listed_again = Some(BTreeSet::new());
+        self.before_restore.clone_from(decided);
+        self.listed_again.clear();
         self.lapses += 1;
     }
 
     pub fn note_listing(&mut self, machine: MachineId, folder: FileId) {
-        self.listed_again.iter_mut().for_each(|it| _ = it.insert((machine, folder)));
+        self.listed_again.insert((machine, folder));
     }
 
     /// Whether the machine may still be showing what the hub had there before it was restored. Its
     /// author may be about to send that again, and the versions before it first.
-    pub fn is_of_lost_history(&self, machine: MachineId, folder: FileId) -> bool {
-        self.listed_again.as_ref().is_some_and(|it| !it.contains(&(machine, folder)))
+    pub fn is_of_lost_history(&self, machine: MachineId, folder: FileId, version: OpId) -> bool {
+        self.before_restore.contains(&version) && !self.listed_again.contains(&(machine, folder))
     }
 }
 

@@ -51,9 +51,7 @@ impl Location {
     }
 
     pub fn looks_temporary(&self) -> bool {
-        ["@", "~", ".tmp", ".part", ".temp.wav", ".temp.wav1"]
-            .iter()
-            .any(|it| self.path.ends_with(it))
+        ["@", "~", ".tmp", ".part", ".temp.wav"].iter().any(|ending| self.path.ends_with(ending))
     }
 }
 
@@ -277,7 +275,11 @@ impl Process {
                     };
                     let seen = &self.world.record.borrow().seen;
                     if drive.status(file).changes.iter().any(is_renamed_here)
-                        || seen.is_of_lost_history(self.run.machine.id, drive.file_id(at.folder)?)
+                        || seen.is_of_lost_history(
+                            self.run.machine.id,
+                            drive.file_id(at.folder)?,
+                            shown.version,
+                        )
                     {
                         return None;
                     }
@@ -468,6 +470,9 @@ impl Process {
         let what = format_args!("renames {} to {}", from.path, to.path);
         let (removal, save) = self.change(what, rename).await?;
         save.into_iter().for_each(|save| self.note_answer(save));
+        for last in self.world.record.borrow_mut().last_saves.values_mut() {
+            last.respelling.take_if(|it| *it == removal);
+        }
         Ok(removal)
     }
 

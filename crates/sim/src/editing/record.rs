@@ -162,8 +162,8 @@ pub struct LastSave {
     /// In [`Record::saves`].
     pub index: usize,
     pub name: Name,
-    /// The letter case of its name has been changed since, which a crash may undo.
-    pub is_respelt: bool,
+    /// The removal that has changed its letter case, which a crash may undo until that call returns.
+    pub respelling: Option<usize>,
     pub version: OpId,
 }
 

@@ -106,6 +106,7 @@ impl Process {
                 let is_interrupted = later.iter().any(|it| {
                     (it.machine, it.folder, &it.name)
                         == (removal.machine, removal.folder, &removal.name)
+                        && !it.shown.contains(&closed.bytes)
                 });
                 removal.refilled = (!removal.is_folder_gone && !is_interrupted).then_some(now);
             }

@@ -113,12 +113,12 @@ impl Machine {
         run.life.end();
         run.note_crash();
         let is_power_cut = world.chance(0.5);
-        let unsynced = run.journal.take().unsynced;
+        let Journal { unsynced, synced, .. } = run.journal.take();
         let surviving = world.between(0..unsynced.len() as u64 + 1) as usize;
         trace!(world, "{} crashes: {surviving} of {} writes survive", self.id.0, unsynced.len());
         world.count(if is_power_cut { "power cuts" } else { "crashes" });
         if surviving < unsynced.len() {
-            run.note_lost_records();
+            run.note_lost_records(synced + surviving as u64);
         }
         let mut disk = self.disk.borrow_mut();
         unsynced.into_iter().take(surviving).for_each(|writes| disk.commit(writes));
@@ -340,6 +340,10 @@ impl Run {
         {
             self.spawn(|run| async move { run.machine.crash() });
         }
+    }
+
+    pub fn transactions(&self) -> u64 {
+        self.journal.borrow().taken
     }
 
     pub async fn all_synced(&self) {

@@ -7,9 +7,10 @@ mod removing;
 mod writing;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use rushes_drive::{DraftId, Drive, NodeId};
+use rushes_drive::{DraftId, Drive, NodeId, ProcessId};
 use rushes_format::MachineId;
 use rushes_ledger::{FileId, NameKey, OpId};
 
@@ -56,6 +57,8 @@ pub struct Draft {
     /// The last program to write to it was killed.
     is_cut_short: bool,
     has_renderer: bool,
+    /// How many transactions the journal had taken when each other program first changed it.
+    editors: BTreeMap<ProcessId, u64>,
 }
 
 /// Why a program renames a file.
@@ -91,10 +94,15 @@ impl Run {
         });
     }
 
-    /// The crash has taken unsynced records, perhaps the one that said who else was writing a frame.
-    pub fn note_lost_records(&self) {
+    /// The crash has left only the first `kept` transactions, and so perhaps not the one that said
+    /// who else was writing a frame.
+    pub fn note_lost_records(&self, kept: u64) {
         let (drafts, disk) = (self.drafts.borrow(), self.machine.disk.borrow());
-        let open = drafts.iter().filter(|(id, it)| it.has_renderer && disk.drafts.contains_key(id));
+        let open = drafts.iter().filter(|(id, it)| {
+            it.has_renderer
+                && it.editors.values().any(|before| kept <= *before)
+                && disk.drafts.contains_key(id)
+        });
         self.world
             .record
             .borrow_mut()
@@ -113,8 +121,9 @@ impl Run {
             let saves = record.saves.iter_mut().filter(|it| Rc::ptr_eq(&it.contents, empty));
             saves.for_each(|it| it.is_scrapped = true);
         }
-        let is_certain =
-            |last: &LastSave| record.saves[last.index].acknowledged.is_some() && !last.is_respelt;
+        let is_certain = |last: &LastSave| {
+            record.saves[last.index].acknowledged.is_some() && last.respelling.is_none()
+        };
         record.last_saves.retain(|key, last| key.0 != self.machine.id || is_certain(last));
     }
 }

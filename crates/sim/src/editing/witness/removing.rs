@@ -129,7 +129,8 @@ impl Process {
         if from.is(drive, to) {
             let mut record = self.world.record.borrow_mut();
             let last = self.run.key(drive, to).and_then(|key| record.last_saves.get_mut(&key));
-            last.into_iter().for_each(|it| (it.name, it.is_respelt) = (to.name.clone(), true));
+            last.into_iter()
+                .for_each(|it| (it.name, it.respelling) = (to.name.clone(), Some(removal)));
             return (removal, None);
         }
         let mut writing = self.begin(drive, to, replaced.and_then(|it| it.saved.as_ref()));

@@ -115,6 +115,9 @@ impl Process {
         if draft.stages.last() != Some(&bytes) {
             draft.stages.push(bytes.clone());
             draft.is_cut_short = false;
+            if self.caller.program != renderer::PROGRAM && !bytes.is_empty() {
+                draft.editors.entry(self.caller.process).or_insert(self.run.transactions());
+            }
             draft.saves.iter().for_each(|save| save.borrow_mut().push(bytes.clone()));
         }
         let mut record = self.world.record.borrow_mut();
@@ -213,7 +216,7 @@ impl Process {
         let last = shown.map(|it| LastSave {
             index,
             name: at.name.clone(),
-            is_respelt: false,
+            respelling: None,
             version: it.version,
         });
         match (self.run.key(drive, at), last) {
