@@ -11,9 +11,11 @@ impl Process {
     /// Renaming the file back then leaves both names as if nothing had happened.
     fn was_just_renamed(&self, from: &Location, to: &Location, file: &Occupant) -> bool {
         let record = self.world.record.borrow();
-        record.removals(self.run.machine.id, &from.name.key()).last().is_some_and(|it| {
-            it.folder == from.folder
-                && it.to == Some(to.name.key())
+        let name = from.name.key();
+        let there =
+            record.removals(self.run.machine.id, &name).filter(|it| it.folder == from.folder);
+        there.last().is_some_and(|it| {
+            it.to == Some(to.name.key())
                 && it.to_folder == Some(to.folder)
                 && it.shown.first()
                     == file.saved.as_ref().map(|it| &it.bytes).or(file.draft.as_ref())
