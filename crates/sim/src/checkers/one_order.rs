@@ -190,8 +190,8 @@ fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> b
     let is_current = |Grounds { own, at, .. }: &Grounds| {
         let is_last =
             |contents: &Contents| contents.borrow().iter().any(|it| turn.last.contains(it));
-        // It was removed here before the hub had it at this name. So it never was a version there,
-        // and whoever knows it has the grounds that its writer had.
+        // It was removed here, or its draft went on, before the hub had it at this name. So it never
+        // was a version there, and whoever knows it has the grounds that its writer had.
         let is_unsent_refill = |bytes: &Bytes| {
             let all = record.writings(step.machine, bytes, &turn.name);
             let is_earlier = |it: &Writing| it.grounds.iter().all(|it| it.at < *at);
@@ -199,7 +199,8 @@ fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> b
             // A colleague's copy of the same content is not the version that it read.
             let is_known = |op, by| by == step.machine || own.version.is_none_or(|it| it == op);
             !turn.offered.iter().any(|(it, op, by)| it == bytes && is_known(*op, *by))
-                && record.removals(step.machine, &turn.name).any(|it| it.shown.contains(bytes))
+                && (writing.extends.contains(bytes)
+                    || record.removals(step.machine, &turn.name).any(|it| it.shown.contains(bytes)))
                 && earlier.any(|it| may_refill(record, it, step, turn))
         };
         match by_colleague {
