@@ -215,7 +215,7 @@ A damaged bucket excuses any read, though an office may have a good copy. And a 
 Two bugs were planted in `3afb81b`. With no read waiting while the hub answers, seed 5 failed in its third episode. With no stream waiting
 offline, seed 7 failed in its first, but seed 5 passed its three: read-ahead and peers carry a stream through most short cuts.
 
-The first 160 episodes raised five alarms:
+The first 162 episodes raised five alarms:
 
 | Seed | Alarm | Cause |
 |---|---|---|
@@ -228,4 +228,12 @@ Each run below had a machine of eight cores, most often with a second run beside
 | Commit | Seeds | Clean episodes | Longest run | Alarms |
 |---|---|---|---|---|
 | `c1db377`, before these faults | 3104, 3105; 3106 with `--uplink 100mbit` | 82 | 19 min | none |
-| `242ae0b` | 4100, 4200 to 4202, 4300 to 4309, 5100, 5200, 5300 to 5309; 6100 to 6105 and 6200 with `--uplink 100mbit` | 160 | 18 min | the five above |
+| `242ae0b` | 4100, 4200 to 4202, 4300 to 4309, 5100, 5200, 5300 to 5309; 6100 to 6105 and 6200 with `--uplink 100mbit` | 162 | 18 min | the five above |
+| `3afb81b` | 4400, 4410 to 4418, 5400, 5410 to 5426; 6400 and 6410 to 6417 with `--uplink 100mbit` | 176 | 30 min, in two studios | 5423 |
+| `93ee868` | 4500, 4501, 4510 to 4515; 6501 and 6511 to 6516 with `--uplink 100mbit` | 52 | 10 min | 4500 |
+| `ae2b02a` | 4601, 4611, 4612; 6600, 6610 and 6611 with `--uplink 100mbit` | 10 | 2 min | none |
+| A first form of `867c834` | 4700, 4710 to 4714, 5701, 5711 to 5715; 6701 and 6711 to 6715 with `--uplink 100mbit` | 66 | 8 min | none |
+| `867c834`, before its last rebase | 4800, 4810 to 4813, 5801, 5811 to 5815; 6801 and 6811 to 6814 with `--uplink 100mbit` | 58 | 8 min | none |
+
+Seeds 5423 and 4500 met one more fault of **the product**: a player's next frame failed 1.2 s into a cut, because the hub had gone first
+([riding-out.md](riding-out.md#a-cut-after-the-hub-has-gone)). `867c834` fixes it.

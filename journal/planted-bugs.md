@@ -68,6 +68,7 @@ the release `8cbe9d0`. Where that release failed too early to reach an assertion
 | Streams ride out an outage | `r10_streams_go_on_when_the_store_restarts_and_freezes`, `r11_streams_go_on_when_the_uplink_is_cut`, `r11_streams_go_on_when_their_own_cables_are_out` | `8cbe9d0` | SIGBUS, all three |
 | One outage after another | `r11_a_read_that_is_waiting_for_the_store_goes_on_waiting_when_the_uplink_is_cut` | `8cbe9d0` | EIO |
 | Only streams wait, and for 30 s | `r11_only_the_process_that_was_playing_waits_for_the_next_frame`, `r10_with_no_store_a_read_waits_30_s_or_until_killed_and_later_ones_fail_at_once` | `8cbe9d0` | EIO; it did not wait |
+| A next frame waits, though the hub went first | `r11_with_the_hub_already_gone_a_next_frame_still_waits_in_a_cuts_first_two_seconds` | `93ee868` | EIO after 1.75 s, in three runs of three |
 | A machine that has just started asks its peers | `r5_a_machine_that_has_just_started_asks_its_peers_before_it_gives_up` | `8cbe9d0` | EIO |
 | Peers that answer late are waited for | `r5_with_the_uplink_cut_peers_that_answer_late_through_a_full_switch_are_waited_for` | `54a7830` | EIO, in three runs of three |
 | No stampede after a lost cable, or behind a full switch | `r11_readers_that_lose_their_cable_cost_no_second_pull`, `r11_readers_behind_a_full_switch_cost_no_second_pull` | `8cbe9d0`; a machine that blames its peers, and neither canvasses nor takes a referral | EIO; 1.65 and 1.67 copies |
