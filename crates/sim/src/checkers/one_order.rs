@@ -153,7 +153,7 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
 fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Shown) -> bool {
     let was_here_by =
         |tick| record.met.get(&(machine, old.bytes.clone())).is_some_and(|it| *it < tick);
-    let is_base = |Grounds { own, users, users_miss, carried, passed, at }: &Grounds| {
+    let is_base = |Grounds { own, users, users_miss, carried, merged_in, passed, at }: &Grounds| {
         let has = |contents: &Contents| contents.borrow().contains(&old.bytes);
         // A miss is about colleagues' files, and not one that a program here made or removed.
         let is_own_doing = |missed| old.author == machine || was_here_by(missed);
@@ -163,6 +163,7 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
                 || removals.any(|it| it.at < passed && it.shown.contains(&old.bytes))
         };
         match (&own.contents, own.missed) {
+            _ if merged_in.contains(&old.bytes) => true,
             (None, None) if carried.contains(&old.bytes) => true,
             (None, None) if passed.is_some_and(is_put_here) => true,
             (None, None) => {

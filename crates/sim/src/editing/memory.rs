@@ -1,6 +1,6 @@
 //! What a process, or a workstation's user, has read and saved at each name.
 
-use rushes_drive::Drive;
+use rushes_drive::{Drive, NodeId};
 
 use super::mount::Location;
 use super::record::{Bytes, Contents, Knowledge, Tick};
@@ -20,6 +20,11 @@ impl Memory {
     pub fn get(&self, drive: &Drive, at: &Location) -> Knowledge {
         let last = self.names.iter().rev().find(|(other, _)| other.is(drive, at));
         last.map(|(_, known)| known.clone()).unwrap_or_default()
+    }
+
+    /// The folder in which it learnt what it knows there, which the hub may have merged since.
+    pub fn folder_of(&self, drive: &Drive, at: &Location) -> Option<NodeId> {
+        self.names.iter().rev().find(|(other, _)| other.is(drive, at)).map(|(it, _)| it.folder)
     }
 
     pub fn set(&mut self, drive: &Drive, at: &Location, known: Knowledge) {

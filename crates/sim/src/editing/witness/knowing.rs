@@ -128,10 +128,30 @@ impl Process {
         });
         let carried = carried.chain(discarded).cloned().chain(uncertain.concat()).collect();
         let passed = present.and(self.memory.borrow().passed(drive, at));
+        let memory = self.memory.borrow();
+        let is_merged = |folder| {
+            memory.folder_of(drive, at).is_some_and(|it| it != folder)
+                && at.is(drive, &Location { folder, ..at.clone() })
+        };
+        let moves = record.removals.iter().filter(|it| {
+            it.machine == self.run.machine.id
+                && it.to == Some(at.name.key())
+                && it.to_folder.is_some_and(is_merged)
+        });
+        let merged_in =
+            moves.flat_map(|it| &it.shown).filter(|it| memory.has_had(it)).cloned().collect();
         Writing {
             unread: unread.map(|it| it.version),
             name: at.name.key(),
-            grounds: vec![Grounds { own, users, users_miss, carried, passed, at: record.tick() }],
+            grounds: vec![Grounds {
+                own,
+                users,
+                users_miss,
+                carried,
+                merged_in,
+                passed,
+                at: record.tick(),
+            }],
             extends: Vec::new(),
             is_partial: false,
             is_half_new: false,

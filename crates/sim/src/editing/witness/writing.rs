@@ -33,6 +33,7 @@ impl Process {
             writing.grounds[0].own = Knowledge { contents, ..Knowledge::default() };
             (writing.grounds[0].users, writing.grounds[0].users_miss) = (None, None);
             writing.grounds[0].carried.clear();
+            writing.grounds[0].merged_in.clear();
             writing.grounds[0].passed = None;
             (writing.entitled, writing.unread) = (present.map(|it| it.version), None);
         }
