@@ -358,18 +358,21 @@ The rest were the checkers'. Most assumed one program for each draft, or one fol
 | Change to a checker | Seed | Stricter, or not |
 |---|---|---|
 | Appending to a placeholder is a miss, also once that has been deleted | 9871675 | Looser, unless the name had an empty version |
-| A killed creator may add to what a second writer of its draft saved | 40005201 | Looser only if that content is still whole |
+| A killed creator may add to what a second writer of its draft saved | 40005201, `crowded` 45043928 | Looser only if that content is still whole |
 | An appender has the grounds of the unsaved rewrite that it joins | 43219505 | Stricter if that program was outdated |
 | A renamed temporary file is late only if its bytes were written under the reservation | 40213692 | Looser by that |
 | A name may show a later save, or a killed program's, from a folder that has merged with its own | 40354032, 42465472 | Looser by that |
 | A miss does not count against a file that was deleted here in a folder that has merged | 43164439 | Looser by that |
 | A program with nothing loaded may fill an empty name through a deleted folder | 42355921 | Looser by that |
-| A queued save need not show after a crash, if its letter case was changed | 40117503 | Looser, even if that rename had returned |
+| A queued save need not show after a crash, if its letter case was changed | 40117503 | Looser by that |
 | No notice is owed for what a lost disk had deleted | 40334377 | Looser by that |
 | A version that a replaced folder makes a side is no save on itself | `crowded` 40499958 | Looser by that |
 | Any call's miss allows replacing a file that had been removed here and put back | `crowded` 41414549 | Looser by that |
-| A save is not prompt if another file was removed from its name between its steps | 42222452 | Looser, in any letter case |
-| `m.temp.wav1` is a temporary name, as the default patterns say | 42253263 | Looser by that |
+| A save is not prompt if another file was removed from its name between its steps | 42222452 | Looser by that |
+
+One change was wrong. Calling `m.temp.wav1` a temporary name made seed 42253263 pass, but another program had moved that file there
+while it was open, so its save really was lost. The drive now keeps it (`858fdea`). `ecc4ea1` took that excuse back, and narrowed
+the ones for letter case and for prompt saves.
 
 ## What only the hub can know
 

@@ -152,7 +152,7 @@ pub fn check_step(record: &Record, step: &Step) -> Result<(), String> {
         let adds =
             |it: &Writing| it.extends.contains(&old.bytes) && new.bytes.starts_with(&old.bytes);
         let is_allowed = |it: &&Writing| match it.is_partial {
-            true => it.is_over_empty && was_cleared,
+            true => it.is_over_empty && (was_cleared || adds(it)),
             false => !(it.is_half_new && buries) || adds(it),
         };
         require!(
