@@ -374,6 +374,10 @@ One change was wrong. Calling `m.temp.wav1` a temporary name made seed 42253263 
 while it was open, so its save really was lost. The drive now keeps it (`858fdea`). `ecc4ea1` took that excuse back, and narrowed
 the ones for letter case and for prompt saves.
 
+`crowded` 45098819 is traced and not fixed. Two workstations make the same rename, and on one it turns into a copy because the old name
+is refilled. A program there that had read the file now has the copy as its base. The copy loses a conflict to the same bytes, and
+after the resolve that program's save conflicts needlessly. Nothing is lost.
+
 ## What only the hub can know
 
 These faults had been traced and left. In most, a workstation had settled something by its own view, and the view turned out wrong.
