@@ -29,8 +29,6 @@ pub struct OpenFile {
     writing: Writing,
     /// Its last `fsync`: the save's index, until it writes again.
     synced: Option<usize>,
-    /// What the program knew that had already truncated the draft that this one only adds to.
-    appends_to: Option<Grounds>,
     /// What other writers have saved of its draft, which holds its own writes too, and where.
     shared_saves: Vec<(Location, Contents)>,
     /// Its name was given to another file while it was not shown there, so it may still save there.

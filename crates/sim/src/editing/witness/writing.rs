@@ -54,7 +54,6 @@ impl Process {
             // What is there is another program's unsaved rewrite, and not the file's last save.
             writing.grounds[0] = Grounds { at: writing.grounds[0].at, ..grounds.clone() };
         }
-        let appends_to = shared.truncated_on.clone().filter(|_| !flags.truncate).map(|it| it.0);
         drop(drafts);
         let record = self.world.record.borrow();
         let is_just_emptied = record
@@ -73,7 +72,6 @@ impl Process {
             is_replacing,
             writing,
             synced: None,
-            appends_to,
             shared_saves: Vec::new(),
             was_hidden: false,
         };
@@ -103,7 +101,6 @@ impl Process {
                 .grounds
                 .iter()
                 .chain(truncator.map(|it| &it.0))
-                .chain(&file.appends_to)
                 .cloned()
                 .collect(),
             extends: draft.stages.clone(),
