@@ -125,7 +125,10 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
         ),
         (None, Some(new)) => {
             // A newer version than was renamed may have content that was once written at this name.
-            let is_newer = step.taken.is_some_and(|it| it != new.op);
+            // But a disk that is put back must not repeat a rename that its later life took back.
+            let is_taken_back = new.author == step.machine
+                && record.removals(step.machine, &turn.name).any(|it| it.is_of_lost_disk);
+            let is_newer = !is_taken_back && step.taken.is_some_and(|it| it != new.op);
             let is_back = turn.emptied.is_some_and(|it| {
                 it.version == new.op
                     || it.by == step.machine && !it.is_deletion && it.seen == Some(new.op)
@@ -216,7 +219,9 @@ fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> b
             // It has no version of theirs loaded, and buries none.
             Some(_) if own.version.is_none() || writing.is_coming_back => true,
             None if own.version.is_none()
-                && (step.has_lost_folder || turn.emptied.is_some_and(|it| it.is_chosen)) =>
+                && (step.has_lost_folder
+                    && turn.emptied.is_none_or(|it| it.author == step.machine)
+                    || turn.emptied.is_some_and(|it| it.is_chosen)) =>
             {
                 true
             }
