@@ -51,7 +51,7 @@ pub struct Draft {
     saves: Vec<Contents>,
     pub openers: u32,
     /// What the last program to truncate it knew, and the version that the name showed then.
-    truncated_on: Option<(Grounds, OpId)>,
+    truncated_on: Option<(Grounds, Option<OpId>)>,
     /// The last program to write to it was killed.
     is_cut_short: bool,
     has_renderer: bool,

@@ -47,9 +47,9 @@ impl Process {
         shared.openers += 1;
         shared.has_renderer |= self.caller.program == renderer::PROGRAM;
         if flags.truncate {
-            shared.truncated_on = present.map(|it| (writing.grounds[0].clone(), it.version));
+            shared.truncated_on = Some((writing.grounds[0].clone(), present.map(|it| it.version)));
         } else if let Some((grounds, version)) = &shared.truncated_on
-            && present.is_some_and(|it| it.version == *version)
+            && present.is_some_and(|it| Some(it.version) == *version)
         {
             // What is there is another program's unsaved rewrite, and not the file's last save.
             writing.grounds[0] = Grounds { at: writing.grounds[0].at, ..grounds.clone() };
@@ -93,7 +93,9 @@ impl Process {
         let draft = drafts.get_mut(&file.draft).expect("it was noted at the open");
         // It only adds to a later truncator's save, if it had the newest version and so could share.
         let truncator = draft.truncated_on.iter().filter(|(it, newest)| {
-            it.at > file.writing.grounds[0].at && file.writing.entitled == Some(*newest)
+            it.at > file.writing.grounds[0].at
+                && newest.is_some()
+                && file.writing.entitled == *newest
         });
         let writing = Writing {
             grounds: file
