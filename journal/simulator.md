@@ -438,3 +438,37 @@ base only ever names content that its program has read or helped to write, so th
 A harsher variant was tried, with more editors, no lone writers, and more restores and old disks. It failed 6 of 222,000 seeds, no more
 than twice the usual rate, so it was not kept. Three of those six were not pursued. Each needs a hub's restore, and all contents stayed in
 history: a missing notice, a needless conflict after two folders merged, and a save over its own workstation's that was not traced.
+
+## A second review of the checkers
+
+Someone who wrote none of them read every change to a checker or to an existing test since `c1db377`, and `fed167a` and `7040ae1`.
+
+**Method.** The simulator of `c1db377` and today's were built on the same drive. Their counts are equal over 1,000 seeds of `editing` and
+of `crowded`, and so are 20 whole traces: the workload, dice and faults have not changed. Each of the nine planted bugs of `editing` and
+`crowded` is caught by the same seeds of 300 (109, 286, 122, 215, 56, 21, 1, 1 and 38 of them). That proved little, as it held for the
+excuses below too. What found them was to **build each commit's checkers on the drive of `c1db377`, and replay the seeds that had ever
+failed.** Its faults are real ones, so a seed that stops failing there names the commit that excuses it.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `413ce03`: the backup of a temporary name is one too | **Hid a lost save,** in `editing` 4073794 and 42253263. The drive was mended for both | Reverted |
+| `23cc1b1`: a rename may carry its own machine's newer version | **Hid the rename that an old disk repeats** (S7) | Not if a lost disk had emptied that name. 5558924 and 9724486 are caught again; `editing` 5777633 is not |
+| `e3fc5b9`: a crash forgets who wrote into a render | Any lost record was an excuse, which hid the fault of `7712e1c` in `editing` 41342447 | Only a crash that took that editor's record. No case allows even that; the write was never acknowledged |
+| `3a1a849`: a crash may undo a change of letter case | Also after the call had returned (S2) | Only until it returns |
+| `2a23e1d`: no floor from before a restore | R3 was off until the drive chose to list a folder | Only for versions from before the restore |
+| `6666cb0`: a save is interrupted by another file | Also by a later removal of its own content | Not by that |
+| `ebcb155`: a save through a deleted folder | Could follow a colleague's unseen content | Only its own workstation's |
+| `ba3e450`: an appender has the truncator's grounds | A wider copy of `433cda9`, which no known seed needed | Removed |
+| `885ac1d`: no notice for what a lost disk deleted | Right: the content left by a deletion of its own | A narrower rule was tried, and was wrong |
+
+The simulator's other changes stand. Two are wider than they need be. `5d82cfb` makes a process doubt its bases at every name when one is
+in doubt. `dcaa3ce` relies on a notice for the folder, and does not check that it was sent. In the model of names, the observer judges a
+late save at the address that the hub's rule gave it (`c53a2bf`), so it cannot fault that rule's choice.
+
+Chaos excuses no more than it did, under the faults that it had. Of its new excuses, one goes beyond the cases: while the uplink is cut, a
+congested or starved holder excuses a failed read of warmed footage, though R5 promises it. EMFILE cuts a save short as ENOSPC does (S14).
+
+The test of a late reader is **looser**. It no longer works between reads (`a8a8267`), and it runs alone. Its limit is unchanged, but it
+no longer shows that a copy which is short of processor is taken for a player, and takes the link. A version that discounted what the
+store called playing (`b893a6d`) took the store's own word, and was reverted. The other tests that changed are as strict, or follow a
+change of design.
