@@ -49,7 +49,8 @@ impl Process {
         if flags.truncate {
             shared.truncated_on = Some((writing.grounds[0].clone(), present.map(|it| it.version)));
         } else if let Some((grounds, version)) = &shared.truncated_on
-            && present.is_some_and(|it| Some(it.version) == *version)
+            && present
+                .is_some_and(|it| version.map_or(shared.saves.is_empty(), |on| it.version == on))
         {
             // What is there is another program's unsaved rewrite, and not the file's last save.
             writing.grounds[0] = Grounds { at: writing.grounds[0].at, ..grounds.clone() };
