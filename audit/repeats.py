@@ -59,7 +59,7 @@ def _may_overtake(backup: Version, saves: dict[str, Call], is_own: IsOwn) -> boo
     A save that could begin a file is left out: the backup might be that very file, moved away.
     """
     copied = saves.get(backup.content or "")
-    if not copied or copied.arguments["style"] == files.CREATE or may_have_vacated(copied):
+    if not copied or _could_begin_a_file(copied, saves, is_own):
         return False
     return backup.machine == copied.machine and any(
         is_own(copied, save)
@@ -67,6 +67,21 @@ def _may_overtake(backup: Version, saves: dict[str, Call], is_own: IsOwn) -> boo
         and save.arguments["base"] == copied.id
         and files.backup_of(Path(copied.path), save.id) == Path(backup.path)
         for save in saves.values()
+    )
+
+
+def _could_begin_a_file(save: Call, saves: dict[str, Call], is_own: IsOwn) -> bool:
+    """A creation does not if it promptly refills the name that an interrupted save had emptied."""
+    if save.arguments["style"] != files.CREATE:
+        return may_have_vacated(save)
+    return not any(
+        is_own(emptying, save)
+        and emptying.path == save.path
+        and may_have_vacated(emptying)
+        and not emptying.succeeded
+        and save.ended_s is not None
+        and emptying.started_s < save.started_s < save.ended_s < emptying.started_s + files.REFILL_S
+        for emptying in saves.values()
     )
 
 

@@ -37,6 +37,16 @@ class SlowSaves(DoctoredRecords):
         copied.arguments["style"], copied.ended_s = "unlink", 3
         self.expect("one-order")
 
+    def test_only_a_creation_that_is_a_prompt_refill_may_have_an_early_backup(self) -> None:
+        emptying = self.save("ann", self.second)
+        emptying.arguments["style"], emptying.ended_s = "rename-away", None
+        copied, _ = self.early_backup()
+        copied.arguments.update(style="create", base=None)
+        copied.started_s, copied.ended_s = emptying.started_s + 0.5, emptying.started_s + 1
+        self.expect()
+        copied.ended_s = emptying.started_s + 3
+        self.expect("one-order")
+
     def test_a_save_that_is_moved_away_and_then_lands_again_as_a_new_file(self) -> None:
         copied, _ = self.early_backup()
         self.earlier_files[-1]["versions"].pop()
