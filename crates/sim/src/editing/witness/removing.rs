@@ -169,6 +169,10 @@ impl Process {
                 (file.writing.name, file.writing.entitled) = (to.name.key(), None);
                 file.writing.reservation = None;
                 file.writing.grounds.extend(writing.grounds.iter().cloned());
+                // What its creator knew of the old name says nothing of this one.
+                self.run.drafts.borrow_mut().entry(file.draft).and_modify(|draft| {
+                    draft.truncated_on.take_if(|(_, version)| version.is_none());
+                });
                 self.note_stage(file, false);
             }
         }
