@@ -215,7 +215,7 @@ pub fn copies(copies: Copies) -> Result<()> {
         if copies.archived {
             "All archived in the store"
         } else {
-            "Not all archived in the store yet"
+            "The store has not confirmed that it is all archived"
         }
         .into(),
     ];
