@@ -18,6 +18,66 @@ Locks are local while a workstation is offline, and a recorder cannot tell when 
 is judged only on turns that every workstation takes at once after healing. Whether a lock holds
 across a fault is not checked.
 
+## The runs at b4bd2a3
+
+**At b4bd2a3 every promise held in every run.** No seed was run twice, and no check was changed after a run.
+
+| Commit | Where | Runs | Saves | Reads | Saves in trees | Failed |
+|---|---|---|---|---|---|---|
+| b4bd2a3 | One machine; seeds 31001 to 31011 for 30 s, 32001 to 32007 for 60 s | 18 of each part | 13,815 | 25,664 | 53,612 | None |
+| b4bd2a3 | Separate virtual machines; seed 7002 | Each part once, with 5 minutes of `work` | 4,790 | 9,147 | 20,663 | None |
+| 2f100ec | One machine, at a load of up to 370; seeds 21001 to 21012 | 12 of each part | 5,731 | 10,110 | 22,248 | None |
+| 2f100ec | One machine, slow-heavy; every third seed from 22002 to 22023 | 8 of `work`, for 60 s, and of `cases` | 6,683 | 12,409 | 31,879 | None |
+
+A shorter rehearsal on the separate machines, with a build from between those commits, held too. Five of the
+thirteen plants were tried at b4bd2a3, and caught: `ignore-reads`, `forget-queue`, `flip-a-bit` and the two new ones.
+Some faults have needed hundreds of rounds, so these runs would probably miss one as rare.
+
+### On separate machines
+
+There were 15 machines of two cores: three replicas, one with two stores over one folder, offices of six and three,
+and two spares. One spare first ran the three workstations of `full`, each on a 200 MB ext4 disk. The hub was 15 ms
+away and the stores 20. Throughout, three workstations' clocks were 3 to 23 hours out. One replica's was 20 hours
+fast, and then a day slow, and it led the hub like that.
+
+- **`work`.** Power cuts dropped unsynced writes on one workstation, most of an office, the other office, the stores,
+  all replicas, and everything at once. Workstations, replicas and stores were frozen. Partitions cut an office off,
+  split both offices and the hub in two, and went one way in each direction.
+- **Destroyed machines.** With the stores' power off, a 24 MiB render was committed, its whole office lost power, and
+  the author's machine and another were destroyed. A neighbour read it in 0.3 s with the stores still off, and the
+  other office in 4.0 s once they were back. Then the replica with the wrong clock was destroyed. Fresh machines
+  replaced all three under load. `admin verify` found none of 32,577 versions unarchived or damaged.
+- **`screening`.** Twelve streams on 50 Mbit/s had no failed read through a power cut of all servers, a cut uplink, a
+  one-way cut, cut cables, frozen peers, and both stores frozen. One store was also frozen, and later killed, and the
+  streams finished from the other. The longest wait was 8.9 s, for outages of up to 8 s.
+
+`admin verify` took five minutes over those versions with the hub 15 ms away, and the machines nearly idle. It seems
+to be bound by round trips; that was not looked into.
+
+The rehearsal had two mistakes of its own. Automatic warming had fetched the second take before anyone played it, so
+its faults met nothing. And a cap of 16 Mbit/s on 60 kB packets made TCP send about four times the footage, and
+reads wait 13 s with no fault at all; at 50 Mbit/s it did not.
+
+### What was added
+
+Scripted cases now cover shared drafts, killed writers, half a new file, held saves, folders that are replaced under
+a save, edits against renames and deletions, temporary names, children, and listings sent ahead. After them one
+user loses a project.
+
+A late save needs to be closed and not yet at the hub. Cutting a link would disturb the other cases, and could not be
+done from a script on separate machines. So the colleague reserves the folder, which holds the save, makes the change,
+and releases it.
+
+| Shown to fail by | Cases |
+|---|---|
+| c1db377, and 8cbe9d0 | A held save whose folder is replaced; a temporary name that another program deletes |
+| `no-bases` | Shared drafts with an outdated writer; a child's read |
+| `keep-access` | The project that is taken away, and the viewer's writes |
+| Doctored records alone | The rest. Each of 82 recorded answers in the new cases was changed in turn, and each was reported |
+
+The shared-draft and half-file cases pass at c1db377 too. So they hold the product to the manual, but do not reach the
+rarer forms that the simulator found there. The access check sees only what a mount shows, not what the hub sent it.
+
 ## Beyond the five promises
 
 Streams through outages, markers, placeholders, re-renders, shared locks and full disks each allow
@@ -72,7 +132,7 @@ An empty creation gives way to content, so that now passes if its author logged 
 that name; emptying a file is still an edit. That run's records were not kept, so this was judged from the
 alarm's text alone, and the interrupted creation is inferred.
 
-### The last runs
+### The runs up to 19cacd5
 
 | Commit | Where | Runs | Failed |
 |---|---|---|---|
