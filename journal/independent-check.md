@@ -20,7 +20,8 @@ across a fault is not checked.
 
 ## The runs at b4bd2a3
 
-**At b4bd2a3 every promise held in every run.** No seed was run twice, and no check was changed after a run.
+**At b4bd2a3 every promise held in every run.** No seed was run twice. The runs were judged without the excuse
+that 07b78a9 added meanwhile, for an early backup of a creation that promptly refills a name. It has had a second reader.
 
 | Commit | Where | Runs | Saves | Reads | Saves in trees | Failed |
 |---|---|---|---|---|---|---|
