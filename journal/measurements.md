@@ -1,9 +1,35 @@
 # Measurements
 
-## Timing against `8cbe9d0`
+## `b4bd2a3` against `8cbe9d0`
+
+Both were built on one fresh, idle 32-core virtual machine, and 64 GiB of its memory was touched. They then took turns, in three pairs of batches of 3 to 5 minutes.
+Every batch had the 80 on DPX and on noise, the 16 on noise, and `scrub`. The other cases took turns to fill the batch's time, so they ran once or twice,
+and `8cbe9d0` never reached `streams` or `mixed`. A case's first, second and third runs had seeds 11201, 11202 and 11203 with either build. No run failed or was left out.
+
+The machine's processors waited for the host 92, 16 and 59 s in the batches of `b4bd2a3`, and 13, 142 and 101 s in those of `8cbe9d0`. Here † means over 50 s.
+
+| 80 readers of DPX | Over the floor | CPU s a GB | Busy | Peak memory, MiB |
+|---|---|---|---|---|
+| `b4bd2a3` | 0.634†, 0.582, 0.594† | 7.7, 7.1, 7.3 | 96% | 90, 89, 90 |
+| With caches of 40 MiB | 0.614†, 0.582, 0.582† | 7.5, 7.2, 7.2 | 96% | 90, 90, 91 |
+| `8cbe9d0` | 1.003, 1.004†, 1.031† | 9.0, 8.8, 8.8 | 71 to 79% | 72, 71, 81 |
+| `75efc65`, on another such machine | 0.596, 0.561, 0.554 | 6.9 to 7.4 | 96% | |
+
+**The main case did not improve, and reads about 6% worse than at `75efc65`.** The two were not run in turn, so the host may be the cause. Against that,
+`8cbe9d0` cost the same on noise as on an earlier machine (8.5 to 8.6 s a GB, against 8.4 and 8.5). The [savings in CPU](cost-of-a-crowd.md#what-was-kept)
+show on noise, which fell from 9.3 and 9.5 to between 8.1 and 8.6, and not on DPX. That was not traced.
+
+**A wrong guess:** that small caches would close the gap, by sparing the host's first touch of each page. They saved 2% at most. This machine
+keeps its memory, which had been touched, so there was probably little to save.
+
+**Still open.** A loader in `scrub` once waited 1.81 s for a MiB. The bystander's slowest seek took 146 ms in its one run.
+
+Only crowds and mornings were run. `single`, `everyday`, `play`, `handoff`, the other formats, second versions and outages keep older commits' figures.
+
+## Earlier commits against `8cbe9d0`
 
 Both commits were built on a fresh, idle 32-core virtual machine, and took turns in batches of 0.5 to 6 minutes. There were four such
-machines, one for each commit in [performance.md](../docs/performance.md). Before the crowds, 48 GB of memory was touched, because a virtual machine's first touch of a
+machines, one for each of `c6bfff3`, `4866091`, `7c10333` and `75efc65`. Before the crowds, 48 GB of memory was touched, because a virtual machine's first touch of a
 page is slow. Footage was made beforehand with `--keep`. Seeds were 8101 to 8103, 8201 to 8203, 8301 to 8303 and 8401 to 8403, one for each pair of batches;
 `scripts/compare` used its own. Time was short, so most cases ran once or twice, and `8cbe9d0` ran fewer. In `scrub` and `single` its seed was that of the
 first new run, and in `timeline` that of the second.
@@ -15,8 +41,28 @@ Every batch of `8cbe9d0` waited under 7 s, so small differences in its favour ma
 was only 53% busy on average. The runs on noise showed nothing, nor did links slowed eightfold. A busy fraction that is low while the time is bad means a stall, and
 not a shortage of processors. See [the cause](eighty-machines.md#gaps). After the fix, three new seeds on a quiet host took 0.60, 0.56 and 0.55.
 
-**Still open.** Compressed EXR once took 1.39 floors with no gap over 0.17 s, on the busiest host. A cold 4 KiB read once moved 1.55 MiB.
-rsync, a warm `find`, small saves, CPU on noise and memory are all somewhat worse than with `8cbe9d0`.
+**Still open.** Compressed EXR once took 1.39 floors with no gap over 0.17 s, on the busiest host. A cold 4 KiB read that moved 1.55 MiB,
+and the rise in memory, were [traced later](cost-of-a-crowd.md#memory-that-grew-with-every-crowd). rsync and small saves looked worse than with `8cbe9d0`, and
+[were not when taken in turn](small-requests.md#the-regressions-that-were-not).
+
+These figures have been superseded. § marks `4866091` in a row of `c6bfff3`.
+
+| | Commit | Measured | `8cbe9d0` |
+|---|---|---|---|
+| 80 readers of DPX, over the floor | `75efc65` | 0.596, 0.561, 0.554 | 1.002, 1.002 |
+| The same on a shared machine, 90 to 100% busy | After the fix | 0.82, 0.54, 1.28 | |
+| The same before the fix | `c6bfff3` | 1.33, 1.38†, 0.79††, 0.70§† | |
+| The same with links slowed 8 times | `c6bfff3` | 0.480, 0.780††, 0.485§† | |
+| 80 readers of noise | `c6bfff3` | 1.009, 1.020†, 1.009†† | 1.006, 1.011 |
+| Their CPU seconds a GB | `c6bfff3` | 9.5, 9.3†, 9.3†† | 8.5, 8.4 |
+| The same on four switches, over the floor | `c6bfff3` | 1.013, 1.012† | |
+| 16 readers of noise: over the floor; CPU seconds a GB | `4866091` | 1.003; 5.8 | |
+| With a bystander: over the floor; its small file and its seek, p99, ms | `4866091` | 1.022; 64 and 111 | |
+| `scrub`, p99, s | `4866091` | 0.35, 0.29†, 0.31† | 0.63 |
+| `timeline`: a seek, p99, s; late frames; uplink bytes | `4866091` | 0.123, 0.116†; 0, 0†; 1.09, 1.09† | 0.265; 18; 1.63 |
+| `spread`: over the floor; wait over a fair share | `4866091` | 1.112, 1.114†; 4.7, 5.8† | |
+| `streams`, MiB | `4866091` | 143† | |
+| `mixed`: p99 of scrubs and of first frames, s; late frames of 726 | `4866091` | 0.64†, 0.74†; 2 | |
 
 # Before `8cbe9d0`
 
