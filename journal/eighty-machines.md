@@ -93,11 +93,72 @@ its port fast again, and became the block's keeper. The room asked it, while it 
 it, and each cycle was broken only by a timeout of two seconds. The first guess, one ask repeated after 2 s and 4 s, was wrong.
 
 A search now leaves a keeper at the moment that it outranks it (`f8a60ab`). Three such crowds then had longest gaps of 1.2, 0.4 and 1.5 s,
-and took 0.82, 0.54 and 1.28 of the floor, as other work left them more or less of the processors. The separate machines were not run again,
-so that their stall had this cause is likely, and not shown. A busy processor can still be taken for a slow port for a few seconds.
+and took 0.82, 0.54 and 1.28 of the floor, as other work left them more or less of the processors. At `b4bd2a3` the same crowd on separate
+machines had a longest gap of 1.02 s. That is one run, so that their stall had this cause is likely, and not shown. A busy processor can still be taken for a slow port for a few seconds.
 
 ## A straggler that was not ours
 
 In five crowds of ten, one machine finished 2 to 8 s after the rest. It had no long gap, and its processor was as fast as any.
 With every machine sending at once, a plain stream to it got 57 MB/s, against 109 to 259 for the others. It was replaced and the
 runs were repeated; both series are in the figures. Time every port before a series.
+
+## Readers who depend on one neighbour
+
+At `b4bd2a3`, on new machines, the slowest reader of DPX took 0.63 to 0.77 floors in nine runs. The median took 0.48 to 0.50, and no gap passed 0.6 s.
+The network was not the earlier one. Of 249 plain streams, in three rings of 83 machines, 134 got under 100 MB/s (median 67) and the rest a median
+of 241. The speed went with the pair, not with the port, so timing each port did not weed it out.
+
+Three guesses were wrong.
+
+- **A slow port again.** But the late readers changed from run to run, and the first of them had received 232 to 313 MB/s.
+- **New machines paying for their first touch of memory.** But runs with full caches were as slow, and a late reader's processors were half idle.
+- **The changes since `c1db377`.** That commit, on the same machines with its own store and empty caches, took 0.586 and 0.603. `b4bd2a3`
+  then took 0.651 and 0.644 on the same footage. So the fault is older. Two runs each cannot say whether it has grown.
+
+A late reader received a steady 60 to 70 MB/s or less, which is one slow pair's rate, and sent almost nothing. So two more runs noted the bytes
+received on each connection, every second. (They ran while the idle machines were being started.) One late reader:
+
+| Second | 2 | 4 | 5 | 6 | 7 | 8 | 10 |
+|---|---|---|---|---|---|---|---|
+| MiB received | 120 | 116 | 106 | 100 | 69 | 71 | 72 |
+| Sources of over 200 kB | 64 | 63 | 57 | 44 | 7 | 5 | 1 |
+| The largest one's share | 4% | 5% | 52% | 70% | 93% | 93% | 99% |
+
+All seven readers over 0.55 had seconds with 96% or more from one machine. And about 60 of the 80, in each run, at some time took 35 to 65% from one.
+In 310 of 345 such seconds that machine took over a fifth from them in return, and the two shares added up to about one.
+
+That is how two machines behave if they are alone on a switch: one fetches each block, and the other gets it from the first. There were no switches.
+The rest is from reading the code, since no log of surveys was kept.
+
+1. A transfer that takes five times the best seen starts a survey. Uneven pairs and busy tunnels would do that all the time.
+2. A survey accepts a group of any size, down to one other machine, and a smaller group displaces a larger (`crates/office/src/nearness.rs`).
+3. A keeper ranks a source on the reader's switch above any other, even a shunned one, and has the reader wait for it (`Spread::choose`).
+4. While two partners keep level, each takes half from the other, which a slow pair can just carry. Once one is behind, its partner always has the block
+   first, so it takes everything over that pair and cannot catch up.
+
+Not tried: refusing groups of two or three; dropping a group when transfers inside it are no faster than those from outside; and giving every
+machine the same `switch`, which overrides what is learnt and would test the explanation. The lab has no way yet to slow a pair of machines.
+`spread` also had a late reader or two (1.31 and 1.30, with medians of 1.09 and 1.08). They were not traced, nor was its one wait of 4.3 s.
+
+In the office of 240, all 76 readers finished together, at 1.23 floors. One that was looked at received only 107 MiB in its first three seconds, and then
+94 to 123 MiB a second. The idle machines had joined 13 s before. The first such crowd at `7e25f98` took 1.24 and the next 1.00, so a young office may be
+the cause. There was no second run, and no run of `mixed`: the machines were not available for longer.
+
+For these runs one machine held the store and the hub's only replica. The writer had no ffmpeg, so a small program packed the frames.
+Its files were the same as ffmpeg's, byte for byte, in the one 2 GiB sequence and two short ones that were compared.
+
+## The figures at `7e25f98`
+
+These are the rows that `b4bd2a3` has replaced. The footage was stored by `447be2c`, and the floor was 17.5 s.
+
+| | Slowest over the floor | With [the slow machine](#a-straggler-that-was-not-ours) | Uplink bytes | Longest gap, s |
+|---|---|---|---|---|
+| 10-bit DPX, from the raw frame | 0.486, 0.483, 0.483 | 0.944, 0.663, 0.483 | 0.482 | 0.19, 0.19, 0.17 |
+| The same, with faults | 0.482, 0.481 | 0.482, 0.663 | 0.482 | 0.51, 0.57 |
+| Noise | 0.996 | 1.118 | 1.004 | 0.35 |
+| `spread`, 840 MiB | 1.103, 1.099 | 1.30, 1.28 | 1.004, 1.003 | 1.08, 1.13 |
+| Noise in the office of 240, twelve lost, 12 s after the idle machines joined | 1.24 | | | 7.1 |
+
+The slow machine was the last in each slower run, and the median reader was not delayed. In its second DPX run two others were late too, at 0.52 and 0.54.
+A reader spent 3.4 to 4.4 CPU seconds for each GB. Its peak memory was 113 MiB in the first crowd, 179 MiB after nine, and 240 MiB in the larger
+office. `8cbe9d0` used 102 MiB in its one crowd.
