@@ -208,7 +208,12 @@ impl Drive {
                 self.note_placed(author, &place.spot(), Some(version));
             }
         } else if !is_local {
-            authors.iter().for_each(|author| self.note_save(now, author, &saved, purpose));
+            // A claim came first, and its miss still binds: it has yet to render that frame.
+            let draft = &self.drafts.all[&id];
+            let (claimants, writers): (Vec<_>, Vec<_>) =
+                authors.iter().partition(|it| draft.is_only_claimed_by(it, &self.settings));
+            claimants.iter().for_each(|it| self.note_save(now, it, &saved, Purpose::Placeholder));
+            writers.iter().for_each(|author| self.note_save(now, author, &saved, purpose));
         }
         for other in self.drafts.ids_at(&place.spot()).into_iter().filter(|it| *it != id) {
             self.send_mark(now, other);
@@ -228,6 +233,7 @@ impl Drive {
             (draft.live.claims_frame, draft.basis.purpose) = (false, written);
             if !draft.dirty {
                 draft.live.authors.clear();
+                draft.live.writers.clear();
             }
         });
     }

@@ -169,15 +169,23 @@ impl Drive {
         {
             handle.writers.insert(by);
         }
-        if let Some(draft) = self.note_change(now, handle) {
-            draft.live.written = true;
+        if self.note_change(now, handle).is_some() {
+            self.note_written(handle);
         }
     }
 
     /// Call it after the draft has been cut or grown to `size`.
     pub fn truncated(&mut self, now: Now, handle: HandleId, size: u64) {
-        if let Some(draft) = self.note_resize(now, handle, size) {
+        if self.note_resize(now, handle, size).is_some() {
+            self.note_written(handle);
+        }
+    }
+
+    fn note_written(&mut self, handle: HandleId) {
+        let handle = &self.drafts.handles[&handle];
+        if let Some(draft) = self.drafts.all.edit_volatile(&handle.draft) {
             draft.live.written = true;
+            draft.live.writers.insert(handle.opener.process);
         }
     }
 

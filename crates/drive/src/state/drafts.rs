@@ -100,6 +100,8 @@ pub(crate) struct Live {
     pub handles: BTreeSet<HandleId>,
     /// Who has changed it since its last save.
     pub authors: Vec<Caller>,
+    /// Those of them that have done more than open it.
+    pub writers: BTreeSet<ProcessId>,
     /// The authors of its last save, and their ancestors.
     pub saved_by: Vec<ProcessId>,
     /// So they may not know what its name is.
@@ -171,6 +173,15 @@ impl Draft {
     pub fn purpose(&self, settings: &Settings) -> Purpose {
         let is_render = |it: &Caller| settings.is_render(&it.program, &self.place.name);
         if self.live.authors.iter().all(is_render) { self.basis.purpose } else { Purpose::Edit }
+    }
+
+    /// Whether `author` is a renderer that has only made this new frame empty, and another program
+    /// has written it before that could be saved as a placeholder.
+    pub fn is_only_claimed_by(&self, author: &Caller, settings: &Settings) -> bool {
+        (self.live.claims_frame || self.is_new())
+            && settings.is_render(&author.program, &self.place.name)
+            && !self.live.writers.is_empty()
+            && !self.live.writers.contains(&author.process)
     }
 
     pub fn has_history(&self) -> bool {

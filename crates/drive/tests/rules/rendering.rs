@@ -264,3 +264,29 @@ fn c21_a_claim_still_binds_its_renderer_when_another_writer_of_the_frame_is_kill
     sync(&mut a, &mut b);
     assert_eq!((b.peek(FRAME), b.sides("p")), ("bob".into(), vec!["ann".into()]));
 }
+
+#[test]
+fn c21_a_claim_still_binds_its_renderer_when_another_program_fills_it_before_its_release() {
+    for is_released in [true, false] {
+        let (_hub, mut a, mut b) = pair();
+        let (anns, painter) = (renderer(), process());
+        let claim = a.open_empty(&anns, FRAME).unwrap();
+        a.flush(&anns, &claim, false);
+        if is_released {
+            a.release(&claim);
+        }
+        let paint = a.open_empty(&painter, FRAME).unwrap();
+        if !is_released {
+            a.release(&claim);
+        }
+        a.put(&paint, "painted");
+        a.close(&painter, &paint);
+        sync(&mut a, &mut b);
+        b.write(&renderer(), FRAME, "bob");
+        sync(&mut b, &mut a);
+        a.write(&anns, FRAME, "ann");
+        sync(&mut a, &mut b);
+        let expected = ("bob".into(), vec!["ann".into()]);
+        assert_eq!((b.peek(FRAME), b.sides("p")), expected, "released: {is_released}");
+    }
+}
