@@ -472,3 +472,15 @@ The test of a late reader is **looser**. It no longer works between reads (`a8a8
 no longer shows that a copy which is short of processor is taken for a player, and takes the link. A version that discounted what the
 store called playing (`b893a6d`) took the store's own word, and was reverted. The other tests that changed are as strict, or follow a
 change of design.
+
+## A claim that was never saved, and a deletion that was undone elsewhere
+
+Two late faults of the rules. Each left every content in history, but made no conflict where one was owed.
+
+| Seed | Fault | Rule now |
+|---|---|---|
+| `editing` 47231106 | An editor filled a renderer's claim before its release had come. The renderer counted as an author, lost its miss, and later replaced a colleague's render (C19) | A renderer that has written nothing to a new frame has made a placeholder, whichever came first |
+| `editing` 46472673 | A deleted file came back in a second folder at the same path, which then moved. Its old name took that for a rename, so a slow save there became a new file (C11) | If a name's last version was followed by its deletion, a save on that version contests it, wherever the file is now |
+
+For the second, updating the old name's last version when the file comes back was considered. It would let saves commit that conflict
+today. The chosen rule only adds conflicts. Its price is one for a slow save whose file a colleague has renamed, deleted and restored.

@@ -1,4 +1,4 @@
-//! Files that come back after a late save of theirs has gone to another file.
+//! Files that come back from the trash, and the late saves that were made of them.
 
 use crate::support::*;
 
@@ -45,4 +45,36 @@ fn a_revived_file_is_its_own_again_where_it_had_been_merged() {
         assert_eq!((a.peek("p/f"), a.peek("p/g")), ("bob".into(), "ann".into()));
         assert!(hub.conflicts().is_empty());
     }
+}
+
+#[test]
+fn c11_an_edit_contests_a_deletion_although_the_file_has_come_back_in_another_folder() {
+    let (hub, mut a, mut b) = pair();
+    let (mut c, editor) = (third(&hub), process());
+    a.mkdir("p/d").unwrap();
+    a.write(&editor, "p/d/f", "1");
+    a.sync();
+    for (station, text) in [(&mut b, "bob"), (&mut c, "cy")] {
+        station.sync();
+        station.read(&editor, "p/d/f");
+        station.names("p/d");
+        station.disconnect();
+        station.rename(&editor, "p/d/f", "p/d/f~").unwrap();
+        hub.pass(std::time::Duration::from_secs(3));
+        station.run();
+        station.write(&editor, "p/d/f", text);
+    }
+    a.unlink_as(&editor, "p/d/f").unwrap();
+    a.rmdir("p/d").unwrap();
+    a.sync();
+    a.mkdir("p/d").unwrap();
+    a.sync();
+    c.connect();
+    sync(&mut c, &mut a);
+    a.rename(&editor, "p/d", "p/e").unwrap();
+    a.sync();
+    b.connect();
+    sync(&mut b, &mut a);
+    assert_eq!((a.peek("p/d/f"), a.peek("p/e/f")), ("bob".into(), "cy".into()));
+    assert!(hub.entry("p/d/f").is_conflicted() && b.was_told("deleted on another"));
 }

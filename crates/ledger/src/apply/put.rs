@@ -155,7 +155,7 @@ impl<T: TablesMut> Step<'_, T> {
         let follows = put.base.may_follow()
             && put.kind != SaveKind::Backup
             && put.purpose != Purpose::Placeholder;
-        let is_deleted_unseen = self.deletion_of(&last).is_some() && !last.is_emptied_by(op);
+        let is_deleted_unseen = self.deletion_unseen(op, &last, put).is_some();
         if follows && last.file.is_live() && !last.is_emptied_by(op) {
             Target::Followed(last)
         } else if base == last.version.op && !is_deleted_unseen && !op.is_late {
@@ -291,7 +291,7 @@ impl<T: TablesMut> Step<'_, T> {
             Some(stored) => (Some((*stored).clone()), *stored),
             None => self.heir(op, site, put, Some(&last)),
         };
-        let deletion = self.deletion_of(&last).filter(|_| !last.is_emptied_by(op));
+        let deletion = self.deletion_unseen(op, &last, put);
         let reason = match deletion {
             _ if op.is_late => ConflictReason::ReservationEnded,
             Some(_) => ConflictReason::EditedAndDeleted,

@@ -5,9 +5,10 @@ use rushes_format::MachineId;
 
 use super::folders::Site;
 use super::{Op, Step};
+use crate::limits::MAX_HISTORY_SEARCH;
 use crate::rows::RowsMut;
 use crate::tree::{Departed, Stored, Tree};
-use crate::{Content, Deletion, FileId, Name, OpId, Place, Purpose, TablesMut, Version, keys};
+use crate::{Content, Deletion, FileId, Name, OpId, Place, Purpose, Put, TablesMut, Version, keys};
 
 /// What an empty name remembers.
 pub(super) struct Last {
@@ -65,6 +66,24 @@ impl<T: TablesMut> Step<'_, T> {
         let Version { op, number: version, author, committed, content, .. } =
             history.find(|it| it.purpose != Purpose::Placeholder)?;
         content.is_none().then_some(Deletion { op, version, author, committed, since: None })
+    }
+
+    /// A colleague's deletion that `put` contests. A file that has come back from the trash in
+    /// another folder has left no trace of that at its old name, where it still counts as deleted.
+    pub(super) fn deletion_unseen(&self, op: &Op, last: &Last, put: &Put) -> Option<Deletion> {
+        if last.is_emptied_by(op) {
+            return None;
+        }
+        self.deletion_of(last).or_else(|| {
+            (put.base.version() == Some(last.version.op)).then_some(())?;
+            let Version { op, number: version, author, committed, content, .. } =
+                (last.version.number + 1..)
+                    .take(MAX_HISTORY_SEARCH)
+                    .map_while(|number| self.tables.version(last.origin, number))
+                    .find(|it| it.kind.took_effect())?;
+            let has_emptied_name = content.is_none() && last.emptied_by == Some(author.machine);
+            has_emptied_name.then_some(Deletion { op, version, author, committed, since: None })
+        })
     }
 
     /// The file that has, or last had, the name, and its version that `seen` made.
