@@ -30,6 +30,9 @@ const MIN_QUEUE: Duration = Duration::from_micros(250);
 const LATE_DIVISOR: u32 = 5;
 /// If less than this fraction of the office is late, it is their own ports that are full.
 const FAR_SHARE_DIVISOR: usize = 7;
+/// A reader prefers its own switch, so in a smaller group it would depend on one or two links. A real
+/// switch with so few machines costs its trunk three copies at most.
+const MIN_GROUP: usize = 4;
 /// How many machines survey, when every machine of an office reports slow transfers once.
 const SURVEYORS: f64 = 16.0;
 /// Each survey heard of makes another less likely, until it has faded.
@@ -148,14 +151,20 @@ impl Nearness {
         }
     }
 
-    /// Every machine's switch, if any has changed since this was last asked.
+    /// Every machine's switch, if any has changed since this was last asked. Later findings take
+    /// machines out of earlier groups, so a group's size is what is left of it.
     pub fn poll_switches(&mut self) -> Option<Switches> {
+        std::mem::take(&mut self.has_changed).then_some(())?;
         let switches = self.groups.iter().map(|(machine, (group, _))| (*machine, group.switch));
-        std::mem::take(&mut self.has_changed).then(|| switches.collect())
+        let mut sizes = BTreeMap::<Switch, usize>::new();
+        switches.clone().for_each(|(_, switch)| *sizes.entry(switch).or_default() += 1);
+        Some(switches.filter(|(_, switch)| sizes[switch] >= MIN_GROUP).collect())
     }
 
     pub fn keep_only(&mut self, is_member: impl Fn(MachineId) -> bool) {
+        let count = self.groups.len();
         self.groups.retain(|machine, _| is_member(*machine));
+        self.has_changed |= self.groups.len() < count;
     }
 
     pub fn next_timeout(&self) -> Option<Duration> {
@@ -303,7 +312,7 @@ fn near_side(delays: &[(Duration, MachineId)]) -> Option<&[(Duration, MachineId)
     let (far_delay, _) = delays[delays.len().checked_sub(far_count)?];
     let limit = MIN_QUEUE.max(far_delay / LATE_DIVISOR);
     let near = &delays[..delays.partition_point(|(delay, _)| *delay < limit)];
-    (far_delay >= 2 * MIN_QUEUE && !near.is_empty()).then_some(near)
+    (far_delay >= 2 * MIN_QUEUE && near.len() + 1 >= MIN_GROUP).then_some(near)
 }
 
 #[cfg(test)]

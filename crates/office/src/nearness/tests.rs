@@ -63,3 +63,16 @@ fn a_confirmed_switch_outlasts_noise_and_coarser_findings_and_yields_to_a_confir
     assert_eq!([20, 21].map(|at| hear(3, machines(|n| n % 4 != 3), at)), [1, 1]);
     assert_eq!([30, 31].map(|at| hear(4, moved.clone(), at)), [1, 4]);
 }
+
+#[test]
+fn too_few_machines_make_no_switch_whether_found_so_or_left_over() {
+    assert_eq!(survey(|peer| Some(if peer < 3 { MS } else { 20 * MS })), []);
+
+    let mut nearness = Nearness::new(MachineId(0), 1);
+    for (label, machines) in [(1, machines(|n| n < 10)), (2, machines(|n| (2..10).contains(&n)))] {
+        let found = Sounding::Found { switch: Switch(label), count: machines.len(), machines };
+        nearness.handle(MachineId(1), found, Duration::ZERO, Duration::ZERO);
+    }
+    let placed: Vec<_> = nearness.poll_switches().unwrap().into_keys().collect();
+    assert_eq!(placed, machines(|n| (2..10).contains(&n)));
+}
