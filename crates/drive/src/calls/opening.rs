@@ -75,6 +75,14 @@ impl Drive {
             // Only a truncation applies it at once, before another save of the draft can outdate it.
             (flags.truncate && !basis.knows_no_file()).then_some(Unread { basis, current: None })
         });
+        // A new file that follows a colleague's rename replaces a version that is not shown here.
+        let unread = unread.or_else(|| {
+            let Draft { file, basis: Basis { base, purpose, .. }, .. } = self.drafts.all[&draft];
+            let follows = flags.truncate && shown.saved.is_none() && base.may_follow();
+            let target = Target { file, version: base.version().filter(|_| follows)?, purpose };
+            let basis = self.basis(now, caller, &shown.place, Some(target));
+            (basis.base.version() != base.version()).then_some(Unread { basis, current: None })
+        });
         let handle = self.add_handle(caller, draft, unread);
         if flags.truncate {
             self.truncate_at_open(now, handle);

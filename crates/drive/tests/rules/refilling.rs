@@ -438,3 +438,33 @@ fn c2_unlinking_an_unsent_file_unread_leaves_the_program_outdated() {
         assert_eq!(hub.history(file), [kept, &["3", "side:4"]].concat());
     }
 }
+
+#[test]
+fn c2_truncating_a_refill_whose_file_a_colleague_has_moved_does_not_borrow_its_base() {
+    for has_read in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (script, editor) = (process(), process());
+        a.write(&script, "p/f", "v2");
+        a.read(&editor, "p/f");
+        a.write(&editor, "p/f", "v3");
+        if has_read {
+            a.read(&script, "p/f");
+        }
+        sync(&mut a, &mut b);
+        // Bob's wait runs out during Ann's.
+        b.rename(&process(), "p/f", "p/g").unwrap();
+        hub.pass(Duration::from_millis(1500));
+        a.rename(&editor, "p/f", "p/f~").unwrap();
+        hub.pass(Duration::from_secs(1));
+        b.run();
+        a.run();
+        let refill = a.open_empty(&editor, "p/f").unwrap();
+        a.write(&script, "p/f", "script");
+        a.close(&editor, &refill);
+        sync(&mut a, &mut b);
+        assert_eq!(b.peek("p/g"), "v3");
+        let kept = if has_read { vec![b.peek("p/f")] } else { b.sides("p") };
+        assert_eq!(kept, ["script"]);
+        assert_eq!(hub.conflicts().len(), usize::from(!has_read));
+    }
+}
