@@ -484,3 +484,13 @@ Two late faults of the rules. Each left every content in history, but made no co
 
 For the second, updating the old name's last version when the file comes back was considered. It would let saves commit that conflict
 today. The chosen rule only adds conflicts. Its price is one for a slow save whose file a colleague has renamed, deleted and restored.
+
+## A borrowed base, and a name emptied at another path
+
+**`crowded` 47359434 was real.** A program renamed a file away and made it again, just as a colleague moved it. Its draft then showed as a new file,
+but kept a base that follows the move. A second program that truncated it was judged as at an empty name, borrowed that base, and replaced a
+version that it had not read (C2). It is now judged against the version that the draft will replace. A first test did not show the fault: the
+colleague's move must arrive within the two seconds that the rename waits.
+
+**`editing` 47252278 was the checker's** (C12). A save through a deleted folder filled an empty name in the folder that had taken its path. That
+name had been emptied before the folder was moved there, so the emptying was no step of this save. The checker now allows only that case more.

@@ -83,6 +83,8 @@ pub struct Emptying {
     pub is_deletion: bool,
     /// By a resolve, and not by a program.
     pub is_chosen: bool,
+    /// Its folder has been moved since, so it was no step of a save at the path that it has now.
+    pub was_elsewhere: bool,
 }
 
 pub struct Shown {
@@ -219,6 +221,12 @@ impl Names {
         {
             self.deleted_folders.insert(*folder);
         }
+        if let (Change::MoveFolder { folder, .. }, Verdict::Committed { .. }) =
+            (&operation.change, verdict)
+        {
+            let inside = self.emptyings.iter_mut().filter(|((parent, _), _)| parent == folder);
+            inside.for_each(|(_, it)| it.was_elsewhere = true);
+        }
         let choice = match &operation.change {
             Change::Resolve { current, seen, .. } => {
                 Some(Choice { current: Some(*current), seen: seen.clone() })
@@ -340,7 +348,9 @@ impl Names {
         {
             let is_deletion = self.places.get(&self.lasts[&key].0).is_none_or(|it| *it == key);
             let (by, version, author) = (machine, old.op, old.author);
-            let emptying = Emptying { by, version, author, seen, is_deletion, is_chosen };
+            let was_elsewhere = false;
+            let emptying =
+                Emptying { by, version, author, seen, is_deletion, is_chosen, was_elsewhere };
             self.emptyings.insert(key.clone(), emptying);
         }
         match (self.entries.get(&key), &turn.after) {

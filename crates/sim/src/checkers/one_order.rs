@@ -220,7 +220,9 @@ fn may_refill(record: &Record, writing: &Writing, step: &Step, turn: &Turn) -> b
             Some(_) if own.version.is_none() || writing.is_coming_back => true,
             None if own.version.is_none()
                 && (step.has_lost_folder
-                    && turn.emptied.is_none_or(|it| it.author == step.machine)
+                    && turn
+                        .emptied
+                        .is_none_or(|it| it.author == step.machine || it.was_elsewhere)
                     || turn.emptied.is_some_and(|it| it.is_chosen)) =>
             {
                 true
