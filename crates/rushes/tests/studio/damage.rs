@@ -10,12 +10,10 @@ const FILE: &str = "show/plate.exr";
 
 /// The files under `folder` that are large enough to be data blocks, with their bytes.
 fn blocks_in(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
-    let listing = succeed(std::process::Command::new("find").arg(folder).args([
-        "-path",
-        "*/blocks/*",
-        "-size",
-        "+500k",
-    ]));
+    // A running node renames each block into place, perhaps in the middle of the listing.
+    let whole_blocks = "-ignore_readdir_race -path */blocks/* -not -name *.part -size +500k";
+    let listing =
+        succeed(std::process::Command::new("find").arg(folder).args(whole_blocks.split(' ')));
     let read = |path: &str| Some((PathBuf::from(path), fs::read(path).ok()?));
     listing.lines().filter_map(read).collect()
 }

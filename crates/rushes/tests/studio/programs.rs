@@ -164,7 +164,9 @@ fn s4_a_killed_rsync_leaves_the_last_save_and_its_own_work_in_history() {
     let mut rsync = Command::new("rsync");
     rsync.arg("--bwlimit=500").arg(source).arg(a.path("p")).process_group(0);
     let mut rsync = rsync.spawn().unwrap();
-    wait_until("some is written", || !a.shell("find p -name '.f.wav.*' -size +0").is_empty());
+    wait_until("some is written", || {
+        !a.shell("find p -ignore_readdir_race -name '.f.wav.*' -size +0").is_empty()
+    });
     // Its receiver is the one that writes, and would tidy up if it outlived the others.
     let group = Pid::from_raw(rsync.id() as i32);
     [Signal::SIGSTOP, Signal::SIGKILL].into_iter().for_each(|it| killpg(group, it).unwrap());
