@@ -128,7 +128,7 @@ All seven readers over 0.55 had seconds with 96% or more from one machine. And a
 In 310 of 345 such seconds that machine took over a fifth from them in return, and the two shares added up to about one.
 
 That is how two machines behave if they are alone on a switch: one fetches each block, and the other gets it from the first. There were no switches.
-The rest is from reading the code, since no log of surveys was kept.
+The rest came from reading the code, since no log of surveys was kept. [A later run](#no-switch-of-fewer-than-four) bore it out.
 
 1. A transfer that takes five times the best seen starts a survey. Uneven pairs and busy tunnels would do that all the time.
 2. A survey accepts a group of any size, down to one other machine, and a smaller group displaces a larger (`crates/office/src/nearness.rs`).
@@ -136,8 +136,6 @@ The rest is from reading the code, since no log of surveys was kept.
 4. While two partners keep level, each takes half from the other, which a slow pair can just carry. Once one is behind, its partner always has the block
    first, so it takes everything over that pair and cannot catch up.
 
-Not tried: refusing groups of two or three; dropping a group when transfers inside it are no faster than those from outside; and giving every
-machine the same `switch`, which overrides what is learnt and would test the explanation. The lab has no way yet to slow a pair of machines.
 `spread` also had a late reader or two (1.31 and 1.30, with medians of 1.09 and 1.08). They were not traced, nor was its one wait of 4.3 s.
 
 In the office of 240, all 76 readers finished together, at 1.23 floors. One that was looked at received only 107 MiB in its first three seconds, and then
@@ -147,9 +145,59 @@ the cause. There was no second run, and no run of `mixed`: the machines were not
 For these runs one machine held the store and the hub's only replica. The writer had no ffmpeg, so a small program packed the frames.
 Its files were the same as ffmpeg's, byte for byte, in the one 2 GiB sequence and two short ones that were compared.
 
+## No switch of fewer than four
+
+`10a7bcf` refuses a group of under four machines, whether a survey finds it so or later findings leave it so. It was tested on 80 new machines,
+with none left out, and with `b4bd2a3` as the control. One store and hub, at `b4bd2a3`, served both. Every reader logged the groups that its surveys found,
+and noted each second how much came from each source. The runs are in order, and the floor was 17.55 s (7.3 s for `spread`).
+
+| Readers at | Slowest over the floor | Groups found | Of two or three | Readers who in some second took over 35% from one source | Over 90% |
+|---|---|---|---|---|---|
+| `10a7bcf`, newly joined | 0.488 | 62 | 0 | 0 | 0 |
+| `b4bd2a3`, the same footage | 0.667 | 99 | 47 | 63 | 2 |
+| `10a7bcf` | 0.487 | 46 | 0 | 0 | 0 |
+| `10a7bcf` | 0.487 | 47 | 0 | 1 | 0 |
+| `10a7bcf`, four lost | 0.495 | 42 | 0 | 11 | 0 |
+| `10a7bcf`, `spread` | 1.12 | 38 | 0 | 37 | 0 |
+
+Each change of build was a restart with empty caches. The last three runs followed without a restart, each on footage that no reader had seen.
+Seconds in which a reader received under 30 MB are not counted.
+
+**The explanation held.** In the control, surveys found 22 groups of two and 25 of three. Its two last readers, at 0.667 and 0.612, were the two
+that took over 90% from one source: 99% and 98%. The third, at 0.562, took 80%. Without such groups, the slowest reader of DPX was within
+0.11 s of the median in all four runs. The log gives a group's size and not its members, so it does not show that a late reader's source was its partner.
+
+What is left:
+
+- **The office still learns switches that we did not build,** 38 to 62 times a run, of 4 to 24 machines. They cost the DPX runs nothing that could be seen.
+  But a group of four whose pairs are all slow could still hold a reader back. Dropping a group when transfers inside it are no faster than those from outside
+  would mend the whole kind. That was not tried, and the lab has no way yet to slow a pair of machines.
+- **`spread` still misses 1.10,** though it has lost its stragglers: the slowest was 0.28 s behind the median. Seed 31 had a wait of 4.2 s, as it had one of 4.3 s
+  at `b4bd2a3`. So that wait repeats, and has another cause. It was not traced.
+- Pairs of readers were not timed on these machines. That the network was uneven rests on plain streams from the store: one of three readers got 65 MB/s,
+  and the other two 118. The floor was timed to one of those two. A machine used for rehearsal took 34 s over the same stream.
+- Noise, the office of 240 and `mixed` were not run at `10a7bcf`.
+
+## The figures at `b4bd2a3`
+
+These are the rows that `10a7bcf` has replaced. While all sent at once, about half of the pairs of machines got 0.5 Gbit/s, and the rest 1.9.
+The three slowest machines of 83 were left out. The floor was 17.7 s for 2 GiB, and 7.3 s for `spread`.
+With faults, two readers were killed and two frozen, 1.5 to 5.5 s in.
+
+| At `b4bd2a3` | Goal | Slowest over the floor | Median reader | Longest gap, s | |
+|---|---|---|---|---|---|
+| 10-bit DPX, from the raw frame | 0.50 | 0.772, 0.683, 0.627 | 0.490, 0.496, 0.488 | 0.50, 0.38, 0.33 | **Missed** |
+| The same footage, after a restart with empty caches | 0.50 | 0.651, 0.644, 0.713 | 0.504, 0.493, 0.493 | 0.28, 0.39, 0.39 | **Missed** |
+| With faults | | 0.700, 0.730, 0.706 | 0.482, 0.484, 0.486 | 0.33, 0.53, 0.58 | |
+| Noise | 1.02 | 0.989 | 0.986 | 0.29 | Met |
+| `spread`: each starts at a different frame, 857 MiB | 1.10 | 1.31, 1.30 | 1.09, 1.08 | 4.3, 1.3 | **Missed** |
+
+The uplink carried 0.482 to 0.483 of a plain copy for DPX, and 1.003 for the others. The median reader spent 5.0 to 6.6 CPU seconds for each GB.
+The highest peak of memory was 122 MiB in the first crowd, and 148 MiB after eight.
+
 ## The figures at `7e25f98`
 
-These are the rows that `b4bd2a3` has replaced. The footage was stored by `447be2c`, and the floor was 17.5 s.
+These are the rows that `b4bd2a3` replaced. The footage was stored by `447be2c`, and the floor was 17.5 s.
 
 | | Slowest over the floor | With [the slow machine](#a-straggler-that-was-not-ours) | Uplink bytes | Longest gap, s |
 |---|---|---|---|---|
