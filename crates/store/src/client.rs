@@ -155,7 +155,7 @@ impl StoreClient {
         referral: Referral,
         abandoned: &CancellationToken,
     ) -> Result<Pulled, StoreError> {
-        self.exchange(|connections| {
+        self.exchange(Duration::ZERO, |connections| {
             pull(
                 connections,
                 id,
@@ -173,7 +173,7 @@ impl StoreClient {
     pub async fn put(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
         let urgency = watch::channel(due).1;
         let upload = |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_BYTES);
-        self.exchange_within(UPLOAD_PATIENCE, upload).await
+        self.exchange(UPLOAD_PATIENCE, upload).await
     }
 
     /// As [`Self::put`], for a block that the store is likely to have, and that may become urgent.
@@ -184,7 +184,7 @@ impl StoreClient {
     ) -> Result<(), StoreError> {
         let upload =
             |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_AGAIN_BYTES);
-        self.exchange_within(UPLOAD_PATIENCE, upload).await
+        self.exchange(UPLOAD_PATIENCE, upload).await
     }
 
     /// Which of `ids` the store lacks. It does not reread the others, so whoever is about to
@@ -201,6 +201,13 @@ impl StoreClient {
 
     pub async fn receipt(&self, root: BlockId) -> Result<Walked, StoreError> {
         self.ask(|| Request::Walk { root, thorough: false }, Bytes::new(), walked).await
+    }
+
+    /// As [`Self::receipt`], but it waits out an outage as the uploads before it did. Their last
+    /// answers can arrive before the news that the outage is over.
+    pub async fn receipt_of_upload(&self, root: BlockId) -> Result<Walked, StoreError> {
+        let request = || Request::Walk { root, thorough: false };
+        self.ask_within(UPLOAD_PATIENCE, request, Bytes::new(), walked).await
     }
 
     /// Like [`Self::receipt`], but the store reads and hashes every block.
@@ -241,7 +248,17 @@ impl StoreClient {
         payload: Bytes,
         read: fn(Message<Response>) -> Result<T, Response>,
     ) -> Result<T, StoreError> {
-        self.exchange(|connections| {
+        self.ask_within(Duration::ZERO, request, payload, read).await
+    }
+
+    async fn ask_within<T>(
+        &self,
+        patience: Duration,
+        request: impl Fn() -> Request,
+        payload: Bytes,
+        read: fn(Message<Response>) -> Result<T, Response>,
+    ) -> Result<T, StoreError> {
+        self.exchange(patience, |connections| {
             let mut call =
                 connections.first().call(request(), payload.clone(), Priority::Streaming);
             async move { Ok(read(call.next().await?)?) }
@@ -249,15 +266,8 @@ impl StoreClient {
         .await
     }
 
-    async fn exchange<T, F: Future<Output = Result<T, Failure>>>(
-        &self,
-        attempt: impl Fn(Arc<Connections>) -> F,
-    ) -> Result<T, StoreError> {
-        self.exchange_within(Duration::ZERO, attempt).await
-    }
-
     /// Fails once no store has served for `patience`.
-    async fn exchange_within<T, F: Future<Output = Result<T, Failure>>>(
+    async fn exchange<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         patience: Duration,
         attempt: impl Fn(Arc<Connections>) -> F,

@@ -167,7 +167,11 @@ impl Publication {
         self.check_progress()?;
         let delivered = self.progress.lock().delivered.clone();
         if delivered.values().all(Vec::is_empty) {
-            match self.swarm.store().receipt(root).await {
+            let walked = match delivered.is_empty() || self.swarm.can_stand_in_for_store() {
+                true => self.swarm.store().receipt(root).await,
+                false => self.swarm.store().receipt_of_upload(root).await,
+            };
+            match walked {
                 Ok(Walked::Whole(receipt)) => return Ok(receipt),
                 Ok(Walked::Missing(_)) => {}
                 Err(StoreError::Unreachable) if self.swarm.can_stand_in_for_store() => {}
