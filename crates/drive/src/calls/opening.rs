@@ -68,6 +68,13 @@ impl Drive {
                     || (target.purpose == Purpose::Placeholder && basis.knows_no_file());
                 Unread { basis, current: is_current.then_some(target.version) }
             });
+        // An appender builds on the version present, which the draft's first writer may have missed.
+        let unread = unread.or_else(|| {
+            let present = Target::of(&shown).filter(|it| it.purpose != Purpose::Placeholder)?;
+            let (basis, current) = (Base::Edited(present.version).into(), Some(present.version));
+            let known = self.drafts.all[&draft].basis.base.version()?;
+            (known != present.version && !shown.is_local).then_some(Unread { basis, current })
+        });
         // Writing into another program's new file does not make up for what was missed at its name.
         let unread = unread.or_else(|| {
             let basis =

@@ -1,5 +1,6 @@
 //! Changes that are sent again after the hub's restore, and verdicts that come out of order.
 
+use rushes_drive::OpenFlags;
 use rushes_ledger::{Command, Reply};
 
 use crate::support::*;
@@ -172,4 +173,27 @@ fn a_slow_save_shows_what_it_removed_though_its_base_is_sent_again_only_after_th
     b.sync();
     a.write(&editor, "p/f", "ann");
     assert_eq!((a.peek("p/f"), a.sides("p")), ("v2".into(), vec!["ann".into(), "cy".into()]));
+}
+
+#[test]
+fn c22_an_appender_does_not_borrow_the_base_of_an_outdated_draft() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (backup, outdated, appender) = (hub.0.borrow().log.clone(), process(), process());
+    a.read(&outdated, "p/f");
+    a.unlink_as(&outdated, "p/f").unwrap();
+    b.write(&process(), "p/f", "v2");
+    b.run();
+    a.run();
+    let first = a.open_empty(&outdated, "p/f").unwrap();
+    a.put(&first, "from v1");
+    let second = a.open(&appender, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    assert_eq!(first.draft, second.draft);
+    a.disconnect();
+    a.put(&second, "from v1, for v2");
+    a.close(&appender, &second);
+    a.close(&outdated, &first);
+    hub.0.borrow_mut().log = backup;
+    a.connect();
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "side:from v1, for v2"]);
 }
