@@ -494,3 +494,16 @@ colleague's move must arrive within the two seconds that the rename waits.
 
 **`editing` 47252278 was the checker's** (C12). A save through a deleted folder filled an empty name in the folder that had taken its path. That
 name had been emptied before the folder was moved there, so the emptying was no step of this save. The checker now allows only that case more.
+
+## An appender's base, and two saves in folders that merged
+
+**`crowded` 49387542 was real.** A program refilled a name on an outdated base, and a second one appended to its draft, having opened the newest
+version. The save kept the first one's base. That is a conflict, until a restored hub makes the old version current again: then it committed (C22).
+An appender now counts as a writer that knows the version present, so the writers disagree, and the save is a conflict whichever version the hub has.
+
+**`crowded` 49073836 was the checker's** (C6). A program saved `a/x` and `b/x`, the hub merged the two folders, and its user kept the first save. The
+program then replaced its own last save at `a/x`. The checker remembered only the later of the two, and now counts the last save in each folder.
+
+**`crowded` 49490715 is real, and left.** Two workstations made one rename onto a name that a third had just filled, so one version became two sides.
+A resolve kept the colleague's. The program here had read that very version, but its base had become the other side, so its next save
+is a needless conflict. Both contents are kept. A fix would let more saves commit, which is the riskier direction.

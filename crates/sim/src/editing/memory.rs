@@ -27,6 +27,13 @@ impl Memory {
         self.names.iter().rev().find(|(other, _)| other.is(drive, at)).map(|(it, _)| it.folder)
     }
 
+    /// What it last saved at that name in each other folder that the hub has since merged with it.
+    pub fn saved_before_merge(&self, drive: &Drive, at: &Location) -> Vec<Bytes> {
+        let earlier = self.names.iter().rev().filter(|(other, _)| other.is(drive, at)).skip(1);
+        let saved = earlier.map(|(_, known)| known).filter(|it| it.version.is_none());
+        saved.flat_map(|it| &it.contents).flat_map(|it| it.borrow().clone()).collect()
+    }
+
     pub fn set(&mut self, drive: &Drive, at: &Location, known: Knowledge) {
         self.names.retain(|(other, _)| !other.is(drive, at));
         self.uncertain.retain(|(other, _)| !other.is(drive, at));

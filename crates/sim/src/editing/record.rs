@@ -83,7 +83,8 @@ pub struct Grounds {
     /// Also what it or its user may have last read or saved there, where that is uncertain.
     pub carried: Vec<Bytes>,
     /// What it had, and a program here moved to this name in a folder where it knew nothing, and
-    /// which the hub has since merged with the one where it did.
+    /// which the hub has since merged with the one where it did. Also its own last save at this
+    /// name in each of the merged folders.
     pub merged_in: Vec<Bytes>,
     /// When one of its calls had last found the name empty, such as a read that failed.
     pub passed: Option<Tick>,

@@ -138,8 +138,8 @@ impl Process {
                 && it.to == Some(at.name.key())
                 && it.to_folder.is_some_and(is_merged)
         });
-        let merged_in =
-            moves.flat_map(|it| &it.shown).filter(|it| memory.has_had(it)).cloned().collect();
+        let moved_in = moves.flat_map(|it| &it.shown).filter(|it| memory.has_had(it)).cloned();
+        let merged_in = moved_in.chain(memory.saved_before_merge(drive, at)).collect();
         Writing {
             unread: unread.map(|it| it.version),
             name: at.name.key(),
