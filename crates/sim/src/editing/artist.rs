@@ -14,6 +14,7 @@ use super::renderer::FRAMES;
 use super::saving::{Ending, Style};
 use super::witness::Motive;
 use super::workstation::Run;
+use crate::Promise;
 
 const FOLDERS: [&str; 7] =
     ["/mixed", "/mixed", "/mixed/a", "/mixed/b", "/mixed/A", "/mixed/a/b", "/mixed/b/a"];
@@ -31,6 +32,9 @@ pub async fn work(run: Rc<Run>) {
         _ = process.act().await;
     }
 }
+
+/// Far deeper than any program here makes folders.
+const MAX_DEPTH: usize = 32;
 
 impl Process {
     async fn act(&mut self) -> Result<(), Errno> {
@@ -133,6 +137,11 @@ impl Process {
     }
 
     async fn children(&self, top: &Location) -> Result<Vec<Location>, Errno> {
+        if top.path.matches('/').count() > MAX_DEPTH {
+            self.world
+                .fail(Promise::WholeReads, format!("a folder is inside itself: {}", top.path));
+            return Err(Errno::NotFound);
+        }
         let folder = self.stat(top).await?.node;
         let locate = |name| Location { folder, path: format!("{}/{name}", top.path), name };
         Ok(self.list(folder).await?.into_iter().map(|child| locate(child.name)).collect())
