@@ -507,3 +507,10 @@ program then replaced its own last save at `a/x`. The checker remembered only th
 **`crowded` 49490715 is real, and left.** Two workstations made one rename onto a name that a third had just filled, so one version became two sides.
 A resolve kept the colleague's. The program here had read that very version, but its base had become the other side, so its next save
 is a needless conflict. Both contents are kept. A fix would let more saves commit, which is the riskier direction.
+
+## A rename away and back counted as a read
+
+**`crowded` 49152010, 49428431 and 49483115 were real** (C8), and lost no content. A rename looks its new name up, so a program that renamed a
+colleague's file away and back had a miss there, which became a base when the file returned. If it then removed the file and slowly saved
+another, the author was not told. That base is now marked unread when the name is emptied, unless a user has a base there. The first try marked it
+even over a user's outdated base, and a renderer's claim then hid that base: a test of C21 lost its conflict. A claim now turns it back into a miss.

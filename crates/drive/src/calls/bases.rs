@@ -210,7 +210,8 @@ impl Drive {
             return self.bases.update(&saved.at.spot(), &[author.process], |memory| {
                 let Some(own) = memory.of(Owner::Process(author.process), now) else { return };
                 // The version that its miss had become has given way to the placeholder.
-                let is_miss = own.origin == Origin::Missing && !own.outlasts_file;
+                let is_miss =
+                    own.origin == Origin::Missing && (!own.outlasts_file || own.base.is_unread());
                 let base = if is_miss { Base::Nothing } else { own.base };
                 memory.set(Record { base, has_claimed: true, ..own });
             });
@@ -286,6 +287,9 @@ impl Drive {
         };
         self.bases.update(&left.place.spot(), &family, |memory| {
             memory.outlast_file(now.wall_ns);
+            if is_colleagues {
+                memory.mark_unread(version);
+            }
             // Whoever removes the very version that they had may simply start a new file.
             for record in memory.records.iter_mut().filter(|it| is_finished && is_callers(it)) {
                 record.outlasts_file = record.base != Base::Edited(version);
@@ -424,6 +428,16 @@ impl Memory {
         }
         let misses = self.records.iter_mut().filter(|record| record.base == Base::Nothing);
         misses.for_each(|record| record.base = Base::Edited(OpId::NONE));
+    }
+
+    /// A miss becomes a base when its file is put back, but that is no read of `version`. If no user
+    /// has a base there either, its author must hear of a save that replaces it.
+    fn mark_unread(&mut self, version: OpId) {
+        if self.records.iter().all(|it| matches!(it.owner, Owner::Process(_))) {
+            let is_miss =
+                |it: &&mut Record| it.origin == Origin::Missing && it.base == Base::Edited(version);
+            self.records.iter_mut().filter(is_miss).for_each(|it| it.base = Base::Unread(version));
+        }
     }
 
     /// This workstation has taken the file from its path, which may be the first half of a save.

@@ -316,3 +316,22 @@ fn c6_a_folder_that_comes_back_inside_a_new_one_does_not_succeed_itself() {
     sync(&mut a, &mut b);
     assert_eq!(hub.history("p/old/in/f"), ["bob"]);
 }
+
+#[test]
+fn c8_renaming_a_file_away_and_back_is_not_reading_it() {
+    for (renames, user_reads) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let script = process();
+        if user_reads {
+            b.read(&process(), "p/f");
+        }
+        b.rename(&script, "p/f", "p/g").unwrap();
+        b.rename(&script, "p/g", "p/f").unwrap();
+        empty(&mut b, &script, "p/f", renames);
+        b.write(&script, "p/f", "bob");
+        sync(&mut b, &mut a);
+        assert_eq!(a.peek("p/f"), "bob");
+        assert!(hub.conflicts().is_empty());
+        assert_eq!(a.status().notices.len(), usize::from(!user_reads), "{renames} {user_reads}");
+    }
+}
