@@ -24,7 +24,17 @@ keeps its memory, which had been touched, so there was probably little to save.
 
 **Still open.** A loader in `scrub` once waited 1.81 s for a MiB. The bystander's slowest seek took 146 ms in its one run.
 
-Only crowds and mornings were run. `single`, `everyday`, `play`, `handoff`, the other formats, second versions and outages keep older commits' figures.
+Only crowds and mornings were run there. `play`, `handoff`, the other formats, second versions and outages keep older commits' figures.
+
+## `10a7bcf` against `8cbe9d0`
+
+`single` and `everyday` ran on one fresh 8-core virtual machine, with seeds 11301 to 11303. In each round `8cbe9d0` ran `single` first. It ran only
+the `project` part of `everyday`, once, and the `memory` part ran once with the new build. `play` refused to start, for lack of room in memory.
+
+That order spoiled the large write: the bare disk wrote 0.31 to 0.35 GB/s in the first run of each pair, and 0.96 to 1.31 in the second. Swap the order from round to round.
+
+**Still open.** Idle memory is about 5 MiB over that of `8cbe9d0`, and over its goal in two runs. The cached read was 6 to 19% slower in each pair. Memory
+after writing 50,000 files is 268 MiB, where `7c10333` had 220 on another machine.
 
 ## Earlier commits against `8cbe9d0`
 
@@ -63,6 +73,14 @@ These figures have been superseded. § marks `4866091` in a row of `c6bfff3`.
 | `spread`: over the floor; wait over a fair share | `4866091` | 1.112, 1.114†; 4.7, 5.8† | |
 | `streams`, MiB | `4866091` | 143† | |
 | `mixed`: p99 of scrubs and of first frames, s; late frames of 726 | `4866091` | 0.64†, 0.74†; 2 | |
+| `single`: cold read; cached read; large write, GB/s | `4866091`† | 1.40, 1.26; 1.79, 1.89; 0.86, 0.89 | 1.38; 1.66; 0.91 |
+| 100 KB save, p50 / p99, ms; small files a second | `4866091`† | 2.0 / 4.3, 1.9 / 4.2; 805, 736 | 1.5 / 2.8; 975 |
+| Memory idle; streaming, MiB | `4866091`† | 28, 28; 127, 130 | 24; 111 |
+| Most MiB moved for a cold 4 KiB read | `4866091`† | 1.55, 1.05 | 1.08 |
+| `everyday`: rsync, s | `7c10333` | 61, 64, 66 | 57 |
+| Cold `find`; warm, s | `7c10333` | 2.4, 2.2, 2.0; 0.75, 0.89, 0.77 | 44; 0.42 |
+| 300 small files in order; shuffled; one in ten, s | `7c10333` | 0.31, 0.30, 0.32; 1.5, 1.2, 1.4; 6.7, 6.7, 6.4 | 7.0 in each |
+| Memory after listing 50,000 files; after writing them, MiB | `7c10333` | 98; 220 | 82; 171 |
 
 # Before `8cbe9d0`
 
