@@ -514,3 +514,27 @@ is a needless conflict. Both contents are kept. A fix would let more saves commi
 colleague's file away and back had a miss there, which became a base when the file returned. If it then removed the file and slowly saved
 another, the author was not told. That base is now marked unread when the name is emptied, unless a user has a base there. The first try marked it
 even over a user's outdated base, and a renderer's claim then hid that base: a test of C21 lost its conflict. A claim now turns it back into a miss.
+
+## Eight million seeds
+
+Each round ran fresh seeds, half `editing` and half `crowded`, on the newest commit, while the last round's were being traced.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| `54a7830` | 40,000,000 | 1,001,000 | 16 |
+| `f2da9e2` | 41,000,000 | 987,000 | 8 |
+| `885ac1d` | 42,000,000 | 966,000 | 11 |
+| `4b4beaa` | 43,000,000 | 987,000 | 9 |
+| `2f100ec` | 44,000,000 | 952,000 | 4 |
+| `9cbf074` | 45,000,000 | 672,000 | 4 |
+| `b4bd2a3` | 46,000,000 | 504,000 | 1 |
+| `0f37fdc` | 47,000,000 | 1,008,000 | 5 |
+| `9b04c28` | 49,000,000 | 1,001,000, and a batch that aborted | 7 |
+
+The rate fell from 28 in a million to about 5, and has stayed there for five rounds. More than half of the late failures were faults of the
+rules, and most of those have two programs in one draft. One rule for what a shared draft is based on would be worth more than further rounds:
+`opening.rs` now has a chain of cases for it.
+
+The aborted batch was noticed only because its count was missing. In `crowded` 49097320 a workstation's own move of `b` into `a` was shown
+while its mirror still had `a` inside `b`, so a program that removed the tree recursed until its stack ran out. The simulator now reports
+that. **The fault is not fixed,** and how long the view stays so was not traced.

@@ -30,3 +30,9 @@ after one changed byte.
   16 do. Each kind of request now has its own estimate.
 - Reads of 512 MiB took 1.12 to 1.16 times that from the bucket, probably in hedges. That costs the bucket, and not the uplink.
 - Chaos runs over a folder, so only the tests and the crowd's `throttle` case throttle a bucket.
+
+## The receipt did not wait
+
+An upload waits out an outage of 30 s, but the receipt after it failed at once. The last blocks can be answered some 60 ms before a
+workstation hears that the bucket is back, so a throttled save was now and then started again. The test of throttling showed it once in
+five whole runs of the suite. The receipt now waits as its blocks did (`4ce906f`), and that test then passed 24 runs of 24, six at a time.
