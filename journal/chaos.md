@@ -237,3 +237,18 @@ Each run below had a machine of eight cores, most often with a second run beside
 
 Seeds 5423 and 4500 met one more fault of **the product**: a player's next frame failed 1.2 s into a cut, because the hub had gone first
 ([riding-out.md](riding-out.md#a-cut-after-the-hub-has-gone)). `867c834` fixes it.
+
+## Three whole hours
+
+| Commit | Seed | Length | Episodes | Faults | Saves | Reads | Violations |
+|---|---|---|---|---|---|---|---|
+| `b4bd2a3` | 7104 | 1 h | 92 | 1,382 | 39,567 | 71,760 | none |
+| `b4bd2a3` | 7105 | 1 h | 95 | 1,468 | 43,213 | 78,500 | none |
+| `b4bd2a3` | 7106, `--uplink 100mbit` | 1 h | 54 | 817 | 20,090 | 37,376 | none |
+| `07b78a9` | 7107 | 28 min, stopped for a newer commit | 44 | | | | none |
+| `9b04c28` | 7109 | 26 min, stopped with its machine | 43 | | | | none |
+
+Each had eight cores to itself. The product has had eight small fixes since `b4bd2a3`, and the last three have met only CI's short run.
+
+That short run raised one false alarm at `b4bd2a3`. A save was killed after its rename, and the next created the name half a second later, which
+joins the file. Its backup was then committed first, and the check took the copy for a second landing. `07b78a9` allows just that.

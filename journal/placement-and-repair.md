@@ -123,3 +123,12 @@ Nothing here grows with the store, only with an office and its caches. These are
 | Repair traffic | churn × working set | 5% a minute of 100 TB is 670 Gbit/s | **first**: the switch. Real offices leave at 18:00 and return with their disks, but nothing yet delays repair to wait for them; `--background-limit` only caps it |
 | Slots | machines | 8 for each keeper, so shares vary by a third | about 2,000 machines in one office |
 | Connections | machines | up to 1,000 on each machine | descriptors, at about 10,000 |
+
+## Churn on a shared machine
+
+At `19cacd5`, 50% busy, the longest gaps were 260 ms in the office and 137 ms for a block being pulled. At `4ce906f` they were 274 and 564 ms.
+The slowest pulls waited 400 ms for a frozen keeper that had not yet begun its pull.
+
+Three runs gave no figures. One ran out of memory. In another, at a load of over 1,000, one block did not reach three copies within two minutes.
+The third, at `b4bd2a3`, shared the machine with simulators. Raising its priority did not help, probably because the kernel shares processors by
+login first. The load passed 2,500, and the hub was out of reach for 30 s. The same seed then ran to its end with little else running.

@@ -530,8 +530,9 @@ Each round ran fresh seeds, half `editing` and half `crowded`, on the newest com
 | `b4bd2a3` | 46,000,000 | 504,000 | 1 |
 | `0f37fdc` | 47,000,000 | 1,008,000 | 5 |
 | `9b04c28` | 49,000,000 | 1,001,000, and a batch that aborted | 7 |
+| `5c80da5` | 50,000,000 | 187,500 | 2, which fail at `b4bd2a3` too |
 
-The rate fell from 28 in a million to about 5, and has stayed there for five rounds. More than half of the late failures were faults of the
+The rate fell from 28 in a million to about 6, and has stayed there. More than half of the late failures were faults of the
 rules, and most of those have two programs in one draft. One rule for what a shared draft is based on would be worth more than further rounds:
 `opening.rs` now has a chain of cases for it.
 
