@@ -286,3 +286,15 @@ synced copies that share it. See [the journal](write-path.md#what-is-still-misse
 A crowd beside the render's upload (`--size 1GiB --crowd 1GiB`, one run on A at `6657c77`) took 1.145 times its floor with
 LAN-first and 1.032 with store-first. The colleague had the render after 2.7 and 17.5 s.
 
+
+## Outages at `4866091`
+
+`crowd --tmpfs --rtt 20ms --size 512MiB --case file+WORD` at `4866091`: 16 readers, and a floor of about 4.5 s. No reader got an error.
+
+| Word | Goal | Longest gap, s | Over the floor | Copies pulled | |
+|---|---|---|---|---|---|
+| `restart` of the store | A gap of 1 s | 0.24, 0.31† | 1.06, 1.06† | 1.01 | Met |
+| `uplink` cut for 2 s | 3 s | 2.27, 2.33† | 1.48, 1.47† | 1.01 | Met |
+| `throttle` by the bucket for 2 s | 3 s | 1.65 | 1.35 | 1.02 | Met |
+| `store-lost`; `store-frozen` | 1 s | 0.65; 0.53 | 1.12; 1.08 | 1.00 | Met |
+| `cables` of a quarter cut for 2 s | 1.1 copies | 2.33, 2.38† | 1.02, 1.04† | 1.02 | Met |
