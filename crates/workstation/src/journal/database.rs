@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// Kept in SQLite's `user_version`. The log of version 1 has no end marks. Up to version 2 the
 /// drive's rows go by file id, and the drive converts them; such a release would overlook the new ones.
-const FORMAT_VERSION: u32 = 3;
+/// Version 4 adds fields to those rows, which a release that reads 3 would drop.
+const FORMAT_VERSION: u32 = 4;
 
 const SCHEMA: &str = "
     CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER NOT NULL)
@@ -265,7 +266,7 @@ mod tests {
     #[test]
     fn a_newer_format_is_refused() {
         let (folder, database) = with_one_of_each();
-        database.0.execute_batch("PRAGMA user_version = 4").unwrap();
+        database.0.execute_batch("PRAGMA user_version = 5").unwrap();
         drop(database);
         let error = Database::open(&folder.path().join("queue.db")).err().unwrap();
         assert!(error.to_string().contains("upgrade Rushes"));
