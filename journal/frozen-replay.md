@@ -23,6 +23,13 @@ Borrowing has a risk: a later change to a live rule silently changes the past. S
 each edition, and a digest of every key and row was kept with each. 1,500 logs of 450 operations matched at the first
 attempt. Fifteen of them are in the tests.
 
+## The fifth edition
+
+The fifth mends enrolment, locks, reservations, moves and saves, which is nearly everything that had been borrowed. So the whole of the
+fourth is now frozen in `ledger/src/released/`, less its replies, and the earlier editions borrow from that. Only the model, the keys and
+the reading of rows are shared with the live rules. 87b3e4c applied twelve random logs of 600 operations, with enrolment and changes of
+access, and the tests keep every row that it made.
+
 ## Names that are not UTF-8
 
 Their key was their bytes with ASCII letters lowered, which made different Shift-JIS characters one name. The key is now the

@@ -11,15 +11,16 @@ mod keys;
 pub mod limits;
 mod model;
 mod query;
+mod released;
 mod rows;
 mod tables;
 mod tree;
 
 pub use access::{invitation_exists, member, members, rights};
-pub use apply::released::{is_upgraded, replay, upgrade};
 pub use apply::{apply, next_deadline, read_ahead};
 pub use keys::is_same_label;
 pub use model::*;
 pub use query::{outline, query};
+pub use released::{is_upgraded, replay, upgrade};
 pub use rows::{knows, position};
 pub use tables::{MemoryTables, Tables, TablesMut, Visitor};

@@ -18,7 +18,7 @@ pub struct Head {
     pub position: Position,
     pub totals: Totals,
     pub last_reservation: u64,
-    /// Set by the first entry of this release: see [`crate::upgrade`].
+    /// Set by the first entry of the fourth edition or a later one: see [`crate::upgrade`].
     #[serde(default)]
     pub is_upgraded: bool,
 }

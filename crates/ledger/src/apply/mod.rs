@@ -12,7 +12,6 @@ mod moves;
 mod orders;
 mod put;
 mod read_ahead;
-pub mod released;
 mod removals;
 mod replacing;
 mod reservations;

@@ -18,10 +18,11 @@ pub enum Rules {
     Second,
     Third,
     Fourth,
+    Fifth,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Fourth;
+    pub const LATEST: Self = Self::Fifth;
 }
 
 /// Every command is safe to repeat.

@@ -1,7 +1,8 @@
 //! Log entries of earlier editions must do exactly what they did in the release that wrote them.
 //!
 //! `released-logs.zst` holds random logs, as `random.rs` makes them, that 8cbe9d0 applied under each
-//! edition, with the [`digest`] of each result. Never regenerate it.
+//! edition, with the [`digest`] of each result. `fourth-logs.zst` holds such logs, with enrolment and
+//! access too, and every row that 87b3e4c made of them. Never regenerate either.
 
 use rushes_format::codec;
 
@@ -95,4 +96,35 @@ fn n1_after_the_upgrade_every_name_leads_to_its_file() {
         }
     }
     assert!(foreign > 0);
+}
+
+/// Whether `row` is `released`, but for fields that have since been added at the end.
+fn extends(row: &rmpv::Value, released: &rmpv::Value) -> bool {
+    use rmpv::Value::{Array, Map};
+    match (row, released) {
+        (Array(row), Array(released)) => {
+            row.len() >= released.len() && row.iter().zip(released).all(|(a, b)| extends(a, b))
+        }
+        (Map(row), Map(released)) => {
+            row.len() == released.len()
+                && row.iter().zip(released).all(|(a, b)| a.0 == b.0 && extends(&a.1, &b.1))
+        }
+        _ => row == released,
+    }
+}
+
+#[test]
+fn the_fourth_edition_leaves_the_rows_that_it_left_when_it_was_released() {
+    type Rows = Vec<(ByteBuf, ByteBuf)>;
+    let bytes = zstd::decode_all(&include_bytes!("fourth-logs.zst")[..]).unwrap();
+    let logs: Vec<(Vec<(Time, ByteBuf)>, Rows)> = codec::decode(&bytes).unwrap();
+    let value = |row: &[u8]| rmpv::decode::read_value(&mut &row[1..]).unwrap();
+    for (entries, rows) in logs {
+        let tables = replayed(&(Rules::Fourth, entries, String::new())).tables;
+        assert!(tables.keys().eq(rows.iter().map(|(key, _)| &**key)));
+        for (row, (key, released)) in tables.values().zip(&rows) {
+            let (row, released) = (value(row), value(released));
+            assert!(extends(&row, &released), "{key:?} is {row}, and was {released}");
+        }
+    }
 }

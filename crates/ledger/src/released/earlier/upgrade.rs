@@ -12,7 +12,7 @@ pub fn is_upgraded(tables: &impl Tables) -> bool {
     tables.head().is_upgraded
 }
 
-/// Call it before each entry that this release has proposed. It acts before the first.
+/// Call it before each entry of the fourth edition or a later one. It acts before the first.
 pub fn upgrade(tables: &mut impl TablesMut) {
     let mut head = tables.head();
     if std::mem::replace(&mut head.is_upgraded, true) {

@@ -1,8 +1,4 @@
-//! Frozen: what the editions before [`Rules::Fourth`] did with a log entry.
-//!
-//! A replica that restarts applies again the entries that it had not flushed, and each must do
-//! exactly what it did on the replicas that had. So nothing here is ever mended. What those editions
-//! did as the live rules do is borrowed from [`Step`], and `tests/rules/released.rs` pins the result.
+//! What the editions before [`Rules::Fourth`] did otherwise than it. The rest is borrowed from [`Step`].
 
 mod conflicts;
 mod folders;
@@ -30,7 +26,6 @@ use crate::access::Caller;
 use crate::rows::Rows;
 use crate::{Action, Applied, Command, FileId, Rules, TablesMut, Time, keys};
 
-/// As [`crate::apply`], for encoded commands. Nobody awaits them any more, so there are no replies.
 pub fn replay(
     rules: Rules,
     tables: &mut impl TablesMut,
@@ -51,7 +46,7 @@ pub fn replay(
             Err(_) => replay.run_other(codec::decode(command)?),
         }
     }
-    Ok(replay.step.finish(Vec::new()))
+    Ok(replay.step.finish())
 }
 
 /// Its methods stand in front of those of the same name on [`Step`].
@@ -80,7 +75,7 @@ impl<T: TablesMut> Replay<'_, T> {
             Command::Manage { action: Action::Warm { scope, .. }, .. } => *scope = self.led(*scope),
             _ => {}
         }
-        self.run(&command);
+        let _ = self.run(&command);
     }
 }
 

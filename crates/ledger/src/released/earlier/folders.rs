@@ -35,7 +35,6 @@ impl<T: TablesMut> Replay<'_, T> {
         let item = self.item(op, kind, Some(Content::Folder), &old.entry.attributes);
         self.add_version(&mut stored, item);
         self.settle(op, Some(old), &mut stored, above.copied().unwrap_or(FileId::ROOT));
-        self.revived.push(stored.entry.id);
         stored
     }
 
