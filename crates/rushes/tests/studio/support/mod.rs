@@ -6,6 +6,7 @@ mod pairs;
 mod power;
 mod steps;
 mod studio;
+mod thin_disk;
 
 use std::fmt::Debug;
 use std::path::Path;
@@ -27,6 +28,7 @@ pub use self::pairs::{assert_no_conflicts, sync};
 pub use self::power::{cut_power, give_own_disk};
 pub use self::steps::SlowSave;
 pub use self::studio::{Studio, Workstation};
+pub use self::thin_disk::ThinDisk;
 
 pub const RUSHES: &str = env!("CARGO_BIN_EXE_rushes");
 
