@@ -171,6 +171,13 @@ impl Inodes {
         self.update(number, |inode| inode.handles -= 1);
     }
 
+    /// The kernel marks the inode of a folder that it removes or replaces as dead, for as long as
+    /// anyone is in it. So if the folder comes back, it must be as another inode.
+    pub fn bury_folder(&mut self, node: NodeId) {
+        self.by_node.remove(&node);
+        self.cached_names.remove(&node);
+    }
+
     /// Whether a writer may turn the inode into its draft without anyone else noticing.
     pub fn is_free_for_writer(&self, number: INodeNo) -> bool {
         self.by_number.get(&number).is_some_and(|inode| inode.handles == 0 && inode.awaited == 0)

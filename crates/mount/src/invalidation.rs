@@ -3,6 +3,7 @@
 //! Dropping a name waits for every request in progress in its folder. So it is done on a thread
 //! that answers no request and holds no lock meanwhile.
 
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -10,35 +11,67 @@ use std::sync::Arc;
 use std::thread;
 
 use fuser::{INodeNo, Notifier};
+use parking_lot::Mutex;
 use rushes_drive::{Invalidation, NodeId};
 use rushes_ledger::Name;
 
+use crate::kernel_waits;
 use crate::volume::Volume;
 
 #[derive(Clone)]
-pub(crate) struct KernelCache(Notifier);
+pub(crate) struct KernelCache {
+    notifier: Notifier,
+    /// The names that wait to be expired, in each folder that a thread is seeing to. There are at
+    /// most as many as the kernel has cached.
+    expiring: Arc<Mutex<HashMap<INodeNo, BTreeSet<Name>>>>,
+}
 
 impl KernelCache {
     /// Never waits, so a request's handler may call it.
     pub fn drop_attributes(&self, inode: INodeNo) {
         const NO_DATA: i64 = -1;
-        report(self.0.inval_inode(inode, NO_DATA, 0));
+        report(self.notifier.inval_inode(inode, NO_DATA, 0));
     }
 
     /// With the attributes. It waits for the inode's reads and writes.
-    pub fn drop_pages(&self, inode: INodeNo) {
-        report(self.0.inval_inode(inode, 0, 0));
+    pub async fn drop_pages(&self, inode: INodeNo) {
+        let notifier = self.notifier.clone();
+        kernel_waits::PAGES.run(move || report(notifier.inval_inode(inode, 0, 0))).await.ok();
+    }
+
+    /// Not at once, as that would wait for the request that is being answered. A folder takes one
+    /// thread however many of its names wait, so one that is held delays no other.
+    pub fn expire_name_soon(&self, folder: INodeNo, name: Name) {
+        let mut expiring = self.expiring.lock();
+        if !expiring.contains_key(&folder) {
+            let kernel = self.clone();
+            drop(kernel_waits::NAMES.run(move || {
+                while let Some(name) = kernel.next_to_expire(folder) {
+                    kernel.expire_name(folder, &name);
+                }
+            }));
+        }
+        expiring.entry(folder).or_default().insert(name);
+    }
+
+    fn next_to_expire(&self, folder: INodeNo) -> Option<Name> {
+        let mut expiring = self.expiring.lock();
+        let next = expiring.get_mut(&folder)?.pop_first();
+        if next.is_none() {
+            expiring.remove(&folder);
+        }
+        next
     }
 
     /// Also outlasts a lookup that is in progress, which merely expiring the name does not.
     fn drop_name(&self, folder: INodeNo, name: &Name) {
-        report(self.0.inval_entry(folder, OsStr::from_bytes(name.as_bytes())));
+        report(self.notifier.inval_entry(folder, OsStr::from_bytes(name.as_bytes())));
     }
 
     /// Has the name looked up again. Unlike dropping it, this leaves the paths of open files and
     /// working folders intact. A kernel that cannot do this has cached no name that leads anywhere.
-    pub fn expire_name(&self, folder: INodeNo, name: &Name) {
-        match self.0.expire_entry(folder, OsStr::from_bytes(name.as_bytes())) {
+    fn expire_name(&self, folder: INodeNo, name: &Name) {
+        match self.notifier.expire_entry(folder, OsStr::from_bytes(name.as_bytes())) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
             result => report(result),
         }
@@ -46,7 +79,7 @@ impl KernelCache {
 }
 
 pub(crate) fn start(volume: Arc<Volume>, notifier: Notifier) -> io::Result<()> {
-    volume.kernel.get_or_init(|| KernelCache(notifier));
+    volume.kernel.get_or_init(|| KernelCache { notifier, expiring: Arc::default() });
     let batches = volume.workstation.invalidations();
     thread::Builder::new().name("invalidation".into()).spawn(move || {
         // Dropping a batch tells the workstation that programs now see its changes.

@@ -12,6 +12,7 @@ mod capabilities;
 mod failure;
 mod inodes;
 mod invalidation;
+mod kernel_waits;
 mod lock_table;
 mod mount_point;
 mod process;

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use rushes_drive::{Caller, ProcessId};
 
 use crate::failure::Result;
+use crate::kernel_waits;
 
 const MAX_REMEMBERED_THREADS: usize = 1024;
 /// Each takes a descriptor.
@@ -100,7 +101,7 @@ impl Callers {
             return caller.clone();
         }
         // An ancestor may be inside `execve`.
-        let caller = tokio::task::spawn_blocking(move || inspect(sender)).await;
+        let caller = kernel_waits::PROCESSES.run(move || inspect(sender)).await;
         let caller = Arc::new(caller.ok().flatten().unwrap_or_else(unknown));
         let mut by_thread = self.by_thread.lock();
         if by_thread.len() >= MAX_REMEMBERED_THREADS {

@@ -26,8 +26,7 @@ impl Volume {
             is_unread && locked.drive.move_to_newest(locked.now, handle.node, draft.id, start_over)
         });
         if has_moved {
-            let (kernel, inode) = (self.kernel().clone(), handle.inode);
-            tokio::task::spawn_blocking(move || kernel.drop_pages(inode)).await.ok();
+            self.kernel().drop_pages(handle.inode).await;
         }
         has_moved
     }

@@ -175,7 +175,9 @@ impl Volume {
         let caller = self.callers.identify(sender).await;
         self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
+            let removed = locked.drive.lookup(locked.now, folder, &name)?.node;
             locked.drive.remove_folder(locked.now, &caller, folder, &name)?;
+            locked.inodes.bury_folder(removed);
             locked.inodes.uncache_name(folder, &name);
             Ok(())
         })
@@ -196,13 +198,17 @@ impl Volume {
         self.change(|locked| {
             let (old_folder, old_name) = locked.place_to_change(sender, from.0, from.1)?;
             let (folder, name) = locked.place_to_change(sender, to.0, to.1)?;
-            let is_folder = locked.drive.lookup(locked.now, old_folder, &old_name)?.is_folder();
+            let moved = locked.drive.lookup(locked.now, old_folder, &old_name)?;
+            let replaced = found(locked.drive.lookup(locked.now, folder, &name))?;
             let (old, new) = ((old_folder, &old_name), (folder, &name));
             locked.drive.rename(locked.now, &caller, old, new, flags.is_empty())?;
+            if let Some(replaced) = replaced.filter(|it| it.is_folder() && it.node != moved.node) {
+                locked.inodes.bury_folder(replaced.node);
+            }
             // The kernel moves its cached entry to the new name.
             locked.inodes.uncache_name(old_folder, &old_name);
-            if !locked.inodes.cache_name(folder, &name, is_folder) {
-                self.expire_name_soon(to.0, name);
+            if !locked.inodes.cache_name(folder, &name, moved.is_folder()) {
+                self.kernel().expire_name_soon(to.0, name);
             }
             Ok(())
         })
@@ -212,14 +218,8 @@ impl Volume {
     /// Has the kernel look the file's name up again.
     pub(super) fn expire_soon(&self, locked: &Locked, stat: &Stat) {
         if let Some(&folder) = locked.inodes.of_node(stat.parent).first() {
-            self.expire_name_soon(folder, stat.name.clone());
+            self.kernel().expire_name_soon(folder, stat.name.clone());
         }
-    }
-
-    /// Not at once, as that would wait for the request that is being answered.
-    fn expire_name_soon(&self, folder: INodeNo, name: Name) {
-        let kernel = self.kernel().clone();
-        tokio::task::spawn_blocking(move || kernel.expire_name(folder, &name));
     }
 }
 

@@ -20,6 +20,7 @@ mod footage;
 mod full_machine;
 mod hub_faults;
 mod import;
+mod kernel_waits;
 mod lab;
 mod lan_first;
 mod locks;
