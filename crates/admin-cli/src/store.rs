@@ -4,19 +4,25 @@ use std::env;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::{Carried, Enrolment, HubClient, HubError, Report, UplinkTotals};
 use rushes_ledger::Action;
-use rushes_store::{Backend, Bucket, Meter, S3Settings, Siblings};
+use rushes_store::{Backend, Bucket, Meter, S3Settings, Siblings, StampFile};
 use rushes_terminal::{DataFolder, stop_signal};
 use rushes_wire::Server;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
 const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
+const STAMP_FILE: &str = "bucket-stamp";
 const CLAIM_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Each claim is an entry in the hub's log, so it is repeated seldom unless there is cause.
+const MIN_CLAIM_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CLAIM_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum StoreCommand {
@@ -40,8 +46,8 @@ pub struct Run {
     /// The bucket's region
     #[arg(long, value_name = "REGION", default_value = "us-east-1")]
     s3_region: String,
-    /// Make the bucket with this id the studio's although it had another; a start without this
-    /// shows the id. Files whose blocks are only in the old one become unreadable
+    /// Make the bucket with this id the studio's although it had another, or accept an older copy
+    /// of it; a start without this shows the id. Files whose blocks are only in the old one become unreadable
     #[arg(long, value_name = "ID")]
     new_bucket: Option<String>,
 }
@@ -62,7 +68,9 @@ impl Run {
         let identity = enrolment.identity()?;
         let receipts =
             enrolment.secrets.receipts.clone().context("the enrolment has no receipt key")?;
-        let bucket = Bucket::open(&self.backend(&enrolment)?).await?;
+        let waived = self.new_bucket.as_deref().map(str::to_ascii_lowercase);
+        let stamp_file = StampFile { path: enrolment.folder.join(STAMP_FILE), waived };
+        let bucket = Bucket::open_stamped(&self.backend(&enrolment)?, Some(stamp_file)).await?;
         let hub = HubClient::for_node(&enrolment, &identity);
 
         // A bucket that the hub has accepted before may be served while the hub is away.
@@ -79,17 +87,22 @@ impl Run {
 
         let server = Server::bind(enrolment.listen, &identity)?;
         let others = watch::Sender::default();
-        let siblings = Siblings { identity: identity.clone(), addresses: others.subscribe() };
+        let has_met_stranger = Arc::new(Notify::new());
+        let siblings = Siblings {
+            identity: identity.clone(),
+            addresses: others.subscribe(),
+            has_met_stranger: has_met_stranger.clone(),
+        };
         let (meter, trouble) = (Meter::default(), bucket.trouble());
         let _listener =
             rushes_store::serve(server, bucket, receipts, meter.clone(), Some(siblings)).start();
         tracing::info!(name = enrolment.member.name, listen = %enrolment.listen, "the store is running");
         let reporting = async {
-            hub.keep_reporting(|| report(&meter, trouble.borrow().clone())).await;
+            hub.keep_reporting(|| report(&meter, trouble())).await;
             Ok(())
         };
         tokio::try_join!(
-            claim_bucket(&hub, &id, replace),
+            keep_claiming(&hub, &id, replace, &has_met_stranger),
             list_others(&hub, identity.id(), others),
             reporting
         )
@@ -142,13 +155,23 @@ fn report(meter: &Meter, bucket_trouble: Option<String>) -> Report {
     Report { uplinks: uplinks.collect(), bucket_trouble, ..Report::default() }
 }
 
+/// Fails once the studio has moved to another bucket, so that this store gives no more receipts.
+async fn keep_claiming(hub: &HubClient, id: &str, replace: bool, doubt: &Notify) -> Result<()> {
+    claim_bucket(hub, id, replace).await?;
+    loop {
+        let _ = timeout(MAX_CLAIM_INTERVAL, doubt.notified()).await;
+        claim_bucket(hub, id, false).await?;
+        sleep(MIN_CLAIM_INTERVAL).await;
+    }
+}
+
 /// Stores over different buckets would each hold only some of the studio's blocks. Waits for the
 /// hub as long as it takes.
 async fn claim_bucket(hub: &HubClient, id: &str, replace: bool) -> Result<()> {
     loop {
         match hub.manage(Action::ClaimBucket { id: id.into(), replace }).await {
             Ok(_) => return Ok(()),
-            Err(error) if error.is_transient() => tokio::time::sleep(CLAIM_RETRY_DELAY).await,
+            Err(error) if error.is_transient() => sleep(CLAIM_RETRY_DELAY).await,
             Err(error @ HubError::Refused(_)) => bail!(
                 "cannot serve this bucket: {error}. Check --folder or --s3-bucket, and that its \
                  disk is mounted; or pass --new-bucket {id} to give up the old one"

@@ -9,12 +9,13 @@ use futures::FutureExt;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, Receipt, VerifiedBlock};
 use rushes_wire::{Due, Identity, Message, Priority};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connections::Connections;
-use crate::line::{Line, State};
-use crate::protocol::{MAX_IDS, Referral, Request, Response};
+use crate::line::Line;
+use crate::protocol::{MAX_IDS, Referral, Request, Response, Rigour};
 use crate::reach::{Choice, Reach, Stores};
 use crate::unfinished::{Prefix, Unfinished};
 
@@ -26,6 +27,9 @@ const MAX_UNOFFERED_AGAIN_BYTES: usize = 1400;
 const MAX_TRIES: usize = 3;
 /// An upload waits out an outage this long, because its failure would start a whole save again.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
+/// A request that a store's bucket has failed is repeated for this long: time to move to another.
+const AILING_PATIENCE: Duration = Duration::from_secs(2);
+const AILING_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -64,6 +68,8 @@ enum Failure {
     /// It gave up its place before any bytes had moved, for a better connection or an earlier turn.
     Moved,
     TryAgain(StoreError),
+    /// The store's bucket failed.
+    Ailing(String),
     Final(StoreError),
 }
 
@@ -96,6 +102,7 @@ impl Drop for OpenRequest<'_> {
 impl From<Response> for Failure {
     fn from(response: Response) -> Self {
         Self::Final(match response {
+            Response::Ailing(cause) => return Self::Ailing(cause),
             Response::NotFound => StoreError::NotFound,
             Response::Failed(cause) => StoreError::Failed(cause),
             _ => StoreError::Failed("it gave an answer of the wrong kind".into()),
@@ -155,16 +162,21 @@ impl StoreClient {
         referral: Referral,
         abandoned: &CancellationToken,
     ) -> Result<Pulled, StoreError> {
-        self.exchange(Duration::ZERO, |connections| {
-            pull(
-                connections,
-                id,
-                self.unfinished.resume(id),
-                urgency.clone(),
-                referral.clone(),
-                abandoned,
-            )
-        })
+        // To a reader, a bucket that fails is an outage, which it may wait out.
+        self.exchange(
+            Duration::ZERO,
+            |_| StoreError::Unreachable,
+            |connections| {
+                pull(
+                    connections,
+                    id,
+                    self.unfinished.resume(id),
+                    urgency.clone(),
+                    referral.clone(),
+                    abandoned,
+                )
+            },
+        )
         .await
     }
 
@@ -173,7 +185,7 @@ impl StoreClient {
     pub async fn put(&self, block: &VerifiedBlock, due: Due) -> Result<(), StoreError> {
         let urgency = watch::channel(due).1;
         let upload = |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_BYTES);
-        self.exchange(UPLOAD_PATIENCE, upload).await
+        self.exchange(UPLOAD_PATIENCE, StoreError::Failed, upload).await
     }
 
     /// As [`Self::put`], for a block that the store is likely to have, and that may become urgent.
@@ -184,7 +196,7 @@ impl StoreClient {
     ) -> Result<(), StoreError> {
         let upload =
             |connections| put(connections, block, urgency.clone(), MAX_UNOFFERED_AGAIN_BYTES);
-        self.exchange(UPLOAD_PATIENCE, upload).await
+        self.exchange(UPLOAD_PATIENCE, StoreError::Failed, upload).await
     }
 
     /// Which of `ids` the store lacks. It does not reread the others, so whoever is about to
@@ -199,20 +211,35 @@ impl StoreClient {
         Ok(missing)
     }
 
+    /// A receipt, if the store finds every block of the file in its bucket now.
     pub async fn receipt(&self, root: BlockId) -> Result<Walked, StoreError> {
-        self.ask(|| Request::Walk { root, thorough: false }, Bytes::new(), walked).await
+        self.walk(root, Rigour::Present, Duration::ZERO).await
     }
 
-    /// As [`Self::receipt`], but it waits out an outage as the uploads before it did. Their last
-    /// answers can arrive before the news that the outage is over.
+    /// As [`Self::receipt`], but large subtrees that the store has found whole, and has noticed no
+    /// loss since, are not looked at again. Whoever has blocks of the file must `put` them first.
+    pub async fn receipt_of_change(&self, root: BlockId) -> Result<Walked, StoreError> {
+        self.walk(root, Rigour::Unmarked, Duration::ZERO).await
+    }
+
+    /// As [`Self::receipt_of_change`], but it waits out an outage as the uploads before it did.
+    /// Their last answers can arrive before the news that the outage is over.
     pub async fn receipt_of_upload(&self, root: BlockId) -> Result<Walked, StoreError> {
-        let request = || Request::Walk { root, thorough: false };
-        self.ask_within(UPLOAD_PATIENCE, request, Bytes::new(), walked).await
+        self.walk(root, Rigour::Unmarked, UPLOAD_PATIENCE).await
     }
 
     /// Like [`Self::receipt`], but the store reads and hashes every block.
     pub async fn verify(&self, root: BlockId) -> Result<Walked, StoreError> {
-        self.ask(|| Request::Walk { root, thorough: true }, Bytes::new(), walked).await
+        self.walk(root, Rigour::Sound, Duration::ZERO).await
+    }
+
+    async fn walk(
+        &self,
+        root: BlockId,
+        rigour: Rigour,
+        patience: Duration,
+    ) -> Result<Walked, StoreError> {
+        self.ask_within(patience, || Request::Walk { root, rigour }, Bytes::new(), walked).await
     }
 
     /// Waits until readers want blocks that the store lacks, and lists them, most urgent first.
@@ -233,13 +260,13 @@ impl StoreClient {
         self.ask(|| Request::GetObject { name: name.into() }, Bytes::new(), object).await
     }
 
-    /// Every object's name, sorted.
-    pub async fn list_objects(&self) -> Result<Vec<String>, StoreError> {
+    /// The names that start with `prefix`, sorted.
+    pub async fn list_objects(&self, prefix: &str) -> Result<Vec<String>, StoreError> {
         let names = |reply: Message<Response>| match reply.head {
             Response::Objects(names) => Ok(names),
             other => Err(other),
         };
-        self.ask(|| Request::ListObjects, Bytes::new(), names).await
+        self.ask(|| Request::ListObjects { prefix: prefix.into() }, Bytes::new(), names).await
     }
 
     async fn ask<T>(
@@ -258,7 +285,7 @@ impl StoreClient {
         payload: Bytes,
         read: fn(Message<Response>) -> Result<T, Response>,
     ) -> Result<T, StoreError> {
-        self.exchange(patience, |connections| {
+        self.exchange(patience, StoreError::Failed, |connections| {
             let mut call =
                 connections.first().call(request(), payload.clone(), Priority::Streaming);
             async move { Ok(read(call.next().await?)?) }
@@ -266,16 +293,18 @@ impl StoreClient {
         .await
     }
 
-    /// Fails once no store has served for `patience`.
+    /// Fails once no store has served for `patience`, or with `ailment` if buckets keep failing it.
     async fn exchange<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         patience: Duration,
+        ailment: fn(String) -> StoreError,
         attempt: impl Fn(Arc<Connections>) -> F,
     ) -> Result<T, StoreError> {
         let _open = OpenRequest::new(&self.stores.board.open_requests);
         let tries = async {
-            let mut tries_left = MAX_TRIES;
+            let (mut tries_left, mut ailing_since) = (MAX_TRIES, None);
             loop {
+                let began = Instant::now();
                 let (line, connections) = self.line_in_use().await;
                 let result = tokio::select! {
                     biased;
@@ -284,6 +313,16 @@ impl StoreClient {
                 };
                 match result {
                     Err(Failure::Moved) => {}
+                    Err(Failure::Ailing(cause)) => {
+                        if !self.is_reachable() {
+                            // That is an outage, which has its own limit.
+                            let _ = self.reach().wait_for(|reach| !reach.is_out()).await;
+                            ailing_since = None;
+                        } else if ailing_since.get_or_insert(began).elapsed() > AILING_PATIENCE {
+                            return Err(ailment(cause));
+                        }
+                        sleep(AILING_RETRY_DELAY).await;
+                    }
                     Err(Failure::TryAgain(_)) if tries_left > 1 => tries_left -= 1,
                     Err(Failure::TryAgain(error) | Failure::Final(error)) => return Err(error),
                     Ok(answer) => return Ok(answer),
@@ -312,10 +351,9 @@ impl StoreClient {
     /// Returns once another store is used because this one ails. One that is left in good health
     /// finishes what it was asked.
     async fn abandonment_of(&self, line: &Arc<Line>) {
-        let is_ailing = |state: &State| state.reach != Reach::Reachable;
         let is_abandoned = |choice: &Choice| {
             let is_used = choice.used.as_ref().is_some_and(|used| Arc::ptr_eq(used, line));
-            !is_used && is_ailing(&line.state.borrow())
+            !is_used && !line.is_well()
         };
         let _ = self.stores.choice.subscribe().wait_for(is_abandoned).await;
     }
@@ -441,7 +479,10 @@ fn stored(reply: Message<Response>) -> Result<(), Response> {
 
 fn blocks(reply: Message<Response>) -> Result<Vec<BlockId>, Response> {
     match reply.head {
-        Response::Blocks(ids) => Ok(ids),
+        Response::Blocks(mut ids) => {
+            ids.truncate(MAX_IDS);
+            Ok(ids)
+        }
         other => Err(other),
     }
 }

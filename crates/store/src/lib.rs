@@ -1,9 +1,10 @@
 //! The block service: the studio's one complete copy, and the scheduler of every office's uplink.
 //!
-//! A store keeps no state of its own. What it has acknowledged is synced in the [`Bucket`], so a
+//! A store keeps nothing of its own but a stamp. What it has acknowledged is synced in the [`Bucket`], so a
 //! crash loses only transfers in flight, and any store over the same bucket can take its place.
 //! It has no key to any block, and knows nothing of names or versions.
 
+mod attendance;
 mod bucket;
 mod client;
 mod connections;
@@ -14,12 +15,13 @@ mod protocol;
 mod reach;
 mod server;
 mod siblings;
+mod transfer;
 mod unfinished;
 mod uplink;
 mod walk;
 mod wanted;
 
-pub use bucket::{Backend, Bucket, S3Settings};
+pub use bucket::{Backend, Bucket, S3Settings, StampFile};
 pub use client::{Pulled, StoreClient, StoreError, Walked};
 pub use meter::{Carried, Meter, Usage};
 pub use protocol::{MAX_IDS, MAX_OBJECT_BYTES, Referral};

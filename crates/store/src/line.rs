@@ -25,6 +25,9 @@ const UNREACHABLE_TICKS: u32 = 11;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Attempts overlap, so that the end of a cut is noticed without waiting for one to time out.
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// No bucket is so slow that blocks should be asked for sooner than this.
+const MAX_LEAD_TIME: Duration = Duration::from_secs(10);
+const MAX_DAMAGED_HEARD: usize = 256;
 /// Over a shorter path than this, TCP's slow start costs too little to be worth priming for.
 pub(crate) const MIN_PRIMED_ROUND_TRIP: Duration = Duration::from_millis(10);
 
@@ -34,6 +37,7 @@ pub(crate) struct State {
     since: Instant,
     pub connections: Option<Arc<Connections>>,
     pub lead_time: Duration,
+    pub is_impaired: bool,
 }
 
 pub(crate) struct Line {
@@ -55,6 +59,7 @@ impl Line {
             since: Instant::now(),
             connections: None,
             lead_time: Duration::ZERO,
+            is_impaired: false,
         });
         let line = Arc::new(Self { address, state, retry: Notify::new(), board });
         let maintained = line.clone();
@@ -66,6 +71,12 @@ impl Line {
     pub fn standing(&self) -> (Reach, Duration) {
         let state = self.state.borrow();
         (state.reach, state.since.elapsed())
+    }
+
+    /// Whether it serves every kind of request.
+    pub fn is_well(&self) -> bool {
+        let state = self.state.borrow();
+        state.reach == Reach::Reachable && !state.is_impaired
     }
 
     pub fn open_connections(&self) -> Option<Arc<Connections>> {
@@ -164,13 +175,18 @@ impl Line {
                     _ => {}
                 }
             };
-            if let Ok(Message { head: Response::Blocks(damaged), payload }) = pong {
-                let Condition { is_away, lead_time } = codec::decode(&payload).unwrap_or_default();
-                self.state.send_if_modified(|state| {
-                    state.lead_time = lead_time;
-                    false
+            if let Ok(Message { head: Response::Blocks(mut damaged), payload }) = pong {
+                let Condition { is_away, is_impaired, lead_time } =
+                    codec::decode(&payload).unwrap_or_default();
+                let is_news = self.state.send_if_modified(|state| {
+                    state.lead_time = lead_time.min(MAX_LEAD_TIME);
+                    std::mem::replace(&mut state.is_impaired, is_impaired) != is_impaired
                 });
+                if is_news {
+                    self.board.changes.notify_one();
+                }
                 self.set(if is_away { Reach::Away } else { Reach::Reachable });
+                damaged.truncate(MAX_DAMAGED_HEARD);
                 if !damaged.is_empty() {
                     self.board.damaged.send_replace(damaged);
                 }
@@ -217,5 +233,31 @@ pub(crate) async fn prime(connection: &Connection<Store>) -> rushes_wire::Result
             Bytes::new(),
             Priority::Waiting,
         )?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushes_wire::testing::TestStudio;
+    use rushes_wire::{Responder, Server};
+
+    use super::*;
+    use crate::StoreClient;
+
+    /// Every read on a workstation asks for this figure.
+    #[tokio::test]
+    async fn a_store_that_reports_an_absurd_lead_time_does_not_stop_its_clients() {
+        let studio = TestStudio::new();
+        let pong = |_, _, responder: Responder<Store>| async move {
+            let condition = Condition { lead_time: Duration::MAX, ..Condition::default() };
+            let payload = codec::encode(&condition).into();
+            responder.finish(Response::Blocks(Vec::new()), payload, Priority::Waiting);
+        };
+        let server = Server::bind("127.0.0.1:0".parse().unwrap(), &studio.store()).unwrap();
+        let store = server.serve(pong).start();
+        let addresses = watch::channel(vec![store.local_addr().to_string()]).1;
+        let client = StoreClient::start(studio.workstation("soho"), addresses);
+        client.reach().wait_for(|reach| *reach == Reach::Reachable).await.unwrap();
+        assert!(client.round_trip() < Duration::from_secs(60));
     }
 }

@@ -14,7 +14,7 @@ pub const MAX_OBJECT_BYTES: usize = MAX_BLOCK_BYTES;
 pub struct Store;
 
 impl Protocol for Store {
-    const NAME: &'static str = "rushes-store/2";
+    const NAME: &'static str = "rushes-store/3";
     const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_BYTES;
     const MAX_HEAD_BYTES: usize = 1 << 20;
     type Request = Request;
@@ -65,10 +65,10 @@ pub enum Request {
     Missing {
         ids: Vec<BlockId>,
     },
-    /// Answered by `Receipt` or `Blocks`. A thorough walk reads and hashes every block.
+    /// Answered by `Receipt` or `Blocks`.
     Walk {
         root: BlockId,
-        thorough: bool,
+        rigour: Rigour,
     },
     /// Answered by `Blocks` when readers are waiting for any, most urgent first.
     Wanted,
@@ -82,7 +82,9 @@ pub enum Request {
     GetObject {
         name: String,
     },
-    ListObjects,
+    ListObjects {
+        prefix: String,
+    },
     /// Answered like a `Pull` for warming, but with padding, which opens TCP's windows.
     Prime {
         transfer: TransferId,
@@ -91,6 +93,17 @@ pub enum Request {
     Follow {
         bucket: String,
     },
+}
+
+/// Which blocks of a file the store looks at before it gives a receipt.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rigour {
+    /// All but those under a mark. For a caller that has just offered every block that it could send.
+    Unmarked,
+    /// It finds every one in the bucket.
+    Present,
+    /// It reads and hashes every one.
+    Sound,
 }
 
 /// Whether a pull may be answered with the name of a neighbour that has just been sent the block.
@@ -109,7 +122,9 @@ pub enum Referral {
 
 #[derive(Serialize, Deserialize)]
 pub enum Response {
-    Piece { block_bytes: u64 },
+    Piece {
+        block_bytes: u64,
+    },
     SentTo(MachineId),
     Send,
     Stored,
@@ -120,12 +135,18 @@ pub enum Response {
     NotFound,
     Failed(String),
     News(News),
+    /// The bucket failed. Another store may do better, or this one later.
+    Ailing(String),
+    /// To `Follow`.
+    OtherBucket,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Condition {
     /// Its bucket does not answer.
     pub is_away: bool,
+    /// Its bucket answers, but reads or writes fail or stall. Any other store is to be preferred.
+    pub is_impaired: bool,
     /// How much earlier a block must be asked for, because of the bucket.
     pub lead_time: Duration,
 }
@@ -134,9 +155,11 @@ pub struct Condition {
 pub struct News {
     /// Now on stable storage.
     pub stored: Vec<BlockId>,
-    /// Some that were stored have not been told.
+    /// Some that were stored have not been told, or some have been lost.
     pub has_gap: bool,
     pub needs: Needs,
+    /// The bucket has an object of this name, and a copy of the bucket may not.
+    pub stamp: Option<[u8; 16]>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

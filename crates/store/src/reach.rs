@@ -97,7 +97,15 @@ impl Stores {
     pub fn choose(&self) -> bool {
         let mut is_held_back = false;
         self.choice.send_modify(|Choice { lines, used, out_since }| {
-            let states: Vec<_> = lines.iter().map(|line| line.standing()).collect();
+            // A store that can only read, say, is better than none, and worse than any other.
+            let is_any_well = lines.iter().any(|line| line.is_well());
+            let standing = |line: &Arc<Line>| match line.standing() {
+                (Reach::Reachable, time) if is_any_well && !line.is_well() => {
+                    (Reach::Doubtful, time)
+                }
+                standing => standing,
+            };
+            let states: Vec<_> = lines.iter().map(standing).collect();
             let is_used = |line: &Arc<Line>| used.as_ref().is_some_and(|it| Arc::ptr_eq(it, line));
             let current = lines.iter().position(is_used);
             let chosen = pick(&states, current);

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -10,34 +10,31 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, VerifiedBlock, codec};
-use rushes_wire::{Due, Message, Peer, Place, Priority, Responder, RoundTrip, Server};
-use tokio::sync::watch;
+use rushes_wire::{Due, Message, Pass, Peer, Priority, Responder, Server};
+use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::{sleep, sleep_until, timeout};
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::bucket::Arrival;
-use crate::crossings::{Claim, Crossing};
+use crate::attendance::{Attendance, Attendee};
+use crate::bucket::{Ailing, Arrival};
+use crate::crossings::Crossing;
 use crate::meter::Meter;
-use crate::protocol::{Condition, MAX_IDS, Referral, Request, Response, Store, TransferId};
-use crate::uplink::{Direction, Turn, Uplink};
-use crate::walk::Walk;
+use crate::protocol::{Condition, MAX_IDS, Referral, Request, Response, Rigour, Store, TransferId};
+use crate::transfer::{Fate, Progress, Transfer, prime};
+use crate::uplink::Uplink;
+use crate::walk::{self, Walk};
 use crate::wanted::Wanted;
 use crate::{Bucket, Siblings, siblings};
 
 /// Nothing is ever deleted, so no receipt has been voided.
 const RECEIPT_EPOCH: u64 = 0;
-/// With two round trips added, how long a silent machine may hold part of the window.
-const MAX_RECEIVER_SILENCE: Duration = Duration::from_millis(30);
+/// With two round trips added, how long a silent sender may hold part of the window.
 const MAX_SENDER_SILENCE: Duration = Duration::from_millis(500);
 /// How long a transfer that has begun holds back others of the same block. A program may be waiting
 /// for a pull, whose machine is replaced after 400 ms of silence.
 const MAX_PULL_CLAIM_TIME: Duration = Duration::from_millis(300);
 const MAX_UPLOAD_CLAIM_TIME: Duration = Duration::from_secs(5);
 const DAMAGED_PER_PING: usize = 16;
-/// Most of TCP's slow start. With more, BBR would take its share of the link while others were being
-/// primed for the link's rate, and the connection would stay that slow.
-static PADDING: [u8; 256 << 10] = [0; 256 << 10];
 
 /// Adds the store's protocol to `server`.
 pub fn serve(
@@ -48,12 +45,15 @@ pub fn serve(
     siblings: Option<Siblings>,
 ) -> Server {
     let (bucket, wanted) = (Arc::new(bucket), Arc::<Wanted>::default());
+    let has_met_stranger = siblings.as_ref().map(|it| it.has_met_stranger.clone());
     let following = siblings.map(|it| tokio::spawn(it.follow(bucket.clone(), wanted.clone())));
     let service = Arc::new(Service {
         bucket,
         receipt_key,
         meter,
         wanted,
+        has_met_stranger: has_met_stranger.unwrap_or_default(),
+        attendance: Attendance::default(),
         _following: following.map(AbortOnDropHandle::new),
         uplinks: Mutex::default(),
         transfers: Mutex::default(),
@@ -66,6 +66,8 @@ struct Service {
     receipt_key: ReceiptKey,
     meter: Meter,
     wanted: Arc<Wanted>,
+    has_met_stranger: Arc<Notify>,
+    attendance: Attendance,
     _following: Option<AbortOnDropHandle<()>>,
     uplinks: Mutex<HashMap<String, Arc<Uplink>>>,
     transfers: Mutex<HashMap<(MachineId, TransferId), Reports>>,
@@ -78,26 +80,6 @@ struct Reports {
     fate: Arc<Fate>,
 }
 
-struct Progress {
-    urgency: watch::Receiver<Due>,
-    delivered_bytes: watch::Receiver<u64>,
-    fate: Arc<Fate>,
-}
-
-#[derive(Default)]
-struct Fate {
-    abandoned: CancellationToken,
-    /// Every byte has been given its turn, so abandoning it would save nothing.
-    is_sent: AtomicBool,
-}
-
-/// One `Pull` or `Offer` in progress.
-struct Transfer<'a> {
-    progress: Progress,
-    responder: &'a Responder<Store>,
-    uplink: Arc<Uplink>,
-}
-
 impl Service {
     /// The first half runs in order of arrival, so that no word about a transfer overtakes it.
     fn handle(
@@ -106,11 +88,12 @@ impl Service {
         request: Message<Request>,
         responder: Responder<Store>,
     ) -> impl Future<Output = ()> {
+        let caller = self.attendance.handle_heard(peer.id);
         let started = self.track(peer.id, &request);
         async move {
             let key = started.as_ref().map(|(transfer, _)| (peer.id, *transfer));
             let progress = started.map(|(_, progress)| progress);
-            let answer = self.answer(&peer, request, progress, &responder).await;
+            let answer = self.answer((&peer, caller), request, progress, &responder).await;
             if let Some(key) = key {
                 self.transfers.lock().remove(&key);
             }
@@ -122,7 +105,9 @@ impl Service {
                 Err(_) if responder.is_cancelled() => {}
                 Err(error) => {
                     tracing::warn!(from = peer.name, "a request failed: {error:#}");
-                    let response = Response::Failed(format!("{error:#}"));
+                    let failure =
+                        if error.is::<Ailing>() { Response::Ailing } else { Response::Failed };
+                    let response = failure(format!("{error:#}"));
                     responder.finish(response, Bytes::new(), Priority::Waiting);
                 }
             }
@@ -171,14 +156,14 @@ impl Service {
 
     async fn answer(
         &self,
-        peer: &Peer,
+        (peer, caller): (&Peer, Attendee),
         Message { head, payload }: Message<Request>,
         progress: Option<Progress>,
         responder: &Responder<Store>,
     ) -> Result<Option<(Response, Bytes)>> {
         let transfer = || {
             let progress = progress.expect("every transfer is tracked");
-            Transfer { progress, responder, uplink: self.uplink(peer, responder) }
+            Transfer { progress, responder, uplink: self.uplink(peer, responder), caller }
         };
         let response = match head {
             Request::Received { .. } | Request::Hasten { .. } | Request::Abandon { .. } => None,
@@ -209,10 +194,12 @@ impl Service {
             }
             Request::Missing { ids } => {
                 ensure!(ids.len() <= MAX_IDS, "{} ids is over the limit of {MAX_IDS}", ids.len());
-                Some(Response::Blocks(Walk::new(&self.bucket, false).lacking(ids).await?))
+                let lacking = Walk::new(&self.bucket).lacking(ids).await?;
+                Box::pin(self.bucket.confirm()).await?;
+                Some(Response::Blocks(lacking))
             }
-            Request::Walk { root, thorough } => {
-                unless_cancelled(responder, Box::pin(self.walk(root, thorough))).await?
+            Request::Walk { root, rigour } => {
+                unless_cancelled(responder, Box::pin(self.walk(root, rigour))).await?
             }
             Request::Wanted => {
                 let listing = async { Ok(Some(Response::Blocks(self.wanted.list().await))) };
@@ -220,9 +207,12 @@ impl Service {
             }
             Request::Ping => return Ok(Some(self.pong())),
             Request::Follow { bucket } => {
-                let is_sibling = peer.role == Role::Store && bucket == self.bucket.id();
-                ensure!(is_sibling, "only a store over the same bucket may follow this one");
-                match siblings::tell(responder, &self.bucket, &self.wanted).await? {}
+                ensure!(peer.role == Role::Store, "only a store may follow this one");
+                if bucket == self.bucket.id() {
+                    match siblings::tell(responder, &self.bucket, &self.wanted).await? {}
+                }
+                self.has_met_stranger.notify_one();
+                Some(Response::OtherBucket)
             }
             _ if peer.role != Role::Hub => bail!("only the hub may use the store's named objects"),
             Request::PutObject { name } => {
@@ -233,19 +223,28 @@ impl Service {
                 Some(bytes) => return Ok(Some((Response::Object, bytes))),
                 None => Some(Response::NotFound),
             },
-            Request::ListObjects => {
-                Some(Response::Objects(Box::pin(self.bucket.list_objects()).await?))
+            Request::ListObjects { prefix } => {
+                Some(Response::Objects(Box::pin(self.bucket.list_objects(&prefix)).await?))
             }
         };
         Ok(response.map(|response| (response, Bytes::new())))
     }
 
     fn pong(&self) -> (Response, Bytes) {
-        let own = self.bucket.damaged(DAMAGED_PER_PING).into_iter();
-        let damaged = own.chain(self.wanted.damaged_elsewhere());
-        let damaged = damaged.choose_multiple(&mut rand::rng(), DAMAGED_PER_PING);
-        let is_away = self.bucket.trouble().borrow().is_some();
-        let condition = Condition { is_away, lead_time: self.bucket.lead_time() };
+        // However many are beyond mending, a block that a reader waits for is soon asked for.
+        let elsewhere = self.wanted.damaged_elsewhere();
+        let is_damaged = |id: &BlockId| self.bucket.is_damaged(*id) || elsewhere.contains(id);
+        let awaited = self.wanted.awaited().into_iter().filter(is_damaged);
+        let mut damaged = awaited.choose_multiple(&mut rand::rng(), DAMAGED_PER_PING / 2);
+        let others = self.bucket.damaged(DAMAGED_PER_PING).into_iter().chain(elsewhere);
+        let others = others.filter(|id| !damaged.contains(id));
+        let others = others.choose_multiple(&mut rand::rng(), DAMAGED_PER_PING - damaged.len());
+        damaged.extend(others);
+        let condition = Condition {
+            is_away: self.bucket.is_away(),
+            is_impaired: self.bucket.is_impaired(),
+            lead_time: self.bucket.lead_time(),
+        };
         (Response::Blocks(damaged), codec::encode(&condition).into())
     }
 
@@ -254,8 +253,8 @@ impl Service {
         self.uplinks.lock().entry(peer.office.clone()).or_insert_with(new).clone()
     }
 
-    async fn walk(&self, root: BlockId, thorough: bool) -> Result<Option<Response>> {
-        let missing = Walk::new(&self.bucket, thorough).missing(root).await?;
+    async fn walk(&self, root: BlockId, rigour: Rigour) -> Result<Option<Response>> {
+        let missing = walk::missing(&self.bucket, root, rigour).await?;
         if missing.is_empty() {
             return Ok(Some(Response::Receipt(self.receipt_key.issue(root, RECEIPT_EPOCH))));
         }
@@ -296,34 +295,68 @@ impl Service {
         (crossing, waits_for): (&Crossing, impl Fn(MachineId) -> bool),
         mut transfer: Transfer<'_>,
     ) -> Result<Option<Response>> {
-        let uplink = transfer.uplink.clone();
-        let (place, urgency) = (uplink.down.place(transfer.due()), &transfer.progress.urgency);
-        let _room = uplink.room_to_load(urgency.clone()).await;
-        let loading = uplink.read_in_turn(urgency.clone(), self.load(id, urgency.clone()));
-        let Some(block) = loading.await? else {
-            return Ok(Some(Response::NotFound));
+        let (uplink, caller) = (transfer.uplink.clone(), transfer.caller.clone());
+        let (place, urgency) =
+            (uplink.down.place(transfer.due()), transfer.progress.urgency.clone());
+        let (room, block, rest, turn, claim) = loop {
+            let preparing = async {
+                let Some((room, block)) = self.load(&uplink, id, urgency.clone()).await? else {
+                    return anyhow::Ok(None);
+                };
+                // Even a caller with too many bytes is sent one, and so finds that its own are wrong.
+                let last = block.bytes().len().saturating_sub(1);
+                let rest = block.bytes().slice(skipped_bytes.min(last)..);
+                let (bytes, claim) = (rest.len() as u64, || crossing.claim(peer.id, &waits_for));
+                let (turn, claim) =
+                    transfer.claim(&uplink.down, place, bytes, crossing, claim).await;
+                Ok(Some((room, block, rest, turn, claim)))
+            };
+            // The room is the whole office's, so a machine that has gone must not keep any.
+            tokio::select! {
+                biased;
+                () = caller.absent() => {}
+                prepared = preparing => match prepared? {
+                    Some(prepared) => break prepared,
+                    None => return Ok(Some(Response::NotFound)),
+                },
+            }
+            caller.present().await;
         };
-        // Even a caller with too many bytes is sent one, and so finds that its own are wrong.
-        let rest = block.bytes().slice(skipped_bytes.min(block.bytes().len().saturating_sub(1))..);
-        let (bytes, claim) = (rest.len() as u64, || crossing.claim(peer.id, &waits_for));
-        let (turn, claim) = transfer.claim(&uplink.down, place, bytes, crossing, claim).await;
+        let bytes = rest.len();
         let sending = transfer.send(turn, rest, block.bytes().len() as u64);
-        claim.lapsing(sleep(MAX_PULL_CLAIM_TIME), sending).await?;
+        let occupying = async {
+            caller.absent().await;
+            drop(room);
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            sent = claim.lapsing(sleep(MAX_PULL_CLAIM_TIME), sending) => sent?,
+            () = occupying => {}
+        }
         crossing.handle_carried(peer.id);
-        self.meter.count_sent(peer, &transfer.uplink, bytes as usize);
+        self.meter.count_sent(peer, &uplink, bytes);
         Ok(None)
     }
 
-    /// Reads the block, or waits a while for an office to send it.
-    async fn load(
+    /// Reads the block, or waits a while for an office to send it. It takes no room while it waits.
+    async fn load<'a>(
         &self,
+        uplink: &'a Uplink,
         id: BlockId,
-        mut urgency: watch::Receiver<Due>,
-    ) -> Result<Option<VerifiedBlock>> {
-        let mut arrivals = self.bucket.arrivals();
-        if let Some(block) = self.bucket.get(id).await? {
-            return Ok(Some(block));
-        }
+        urgency: watch::Receiver<Due>,
+    ) -> Result<Option<(Pass<'a>, VerifiedBlock)>> {
+        let read = || async {
+            let room = uplink.room_to_load(urgency.clone()).await;
+            let arrivals = self.bucket.arrivals();
+            let block = uplink.read_in_turn(urgency.clone(), self.bucket.get(id)).await?;
+            anyhow::Ok(block.map(|block| (room, block)).ok_or(arrivals))
+        };
+        let mut arrivals: broadcast::Receiver<_> = match Box::pin(read()).await? {
+            Ok(loaded) => return Ok(Some(loaded)),
+            Err(arrivals) => arrivals,
+        };
+        let mut urgency = urgency.clone();
         let want = self.wanted.add(id, *urgency.borrow());
         // It may have been lost and not merely be on its way, so every office is asked for it.
         self.bucket.ask_offices_for(id);
@@ -332,15 +365,21 @@ impl Service {
             tokio::select! {
                 arrival = arrivals.recv() => match arrival {
                     Ok(Arrival::Here(other) | Arrival::ThroughSibling(other)) if other != id => {}
-                    _ => if let Some(block) = self.bucket.get(id).await? {
-                        return Ok(Some(block));
+                    _ => if let Ok(loaded) = Box::pin(read()).await? {
+                        return Ok(Some(loaded));
                     },
                 },
                 Ok(()) = urgency.changed() => want.hasten(*urgency.borrow()),
-                // It may have come through a store that this one cannot hear.
-                () = &mut despair => return self.bucket.get(id).await,
+                () = &mut despair => break,
             }
         }
+        // It may have come through a store that this one cannot hear.
+        let loaded = Box::pin(read()).await?.ok();
+        if loaded.is_none() {
+            self.bucket.confirm().await?;
+            self.bucket.handle_lost(&[id]);
+        }
+        Ok(loaded)
     }
 
     async fn offer(
@@ -358,7 +397,9 @@ impl Service {
         if !is_needed && self.bucket.has_sound(id, bytes).await? {
             return Ok(Some(Response::Stored));
         }
-        self.wanted.handle_offered(transfer.due());
+        self.bucket.check_writable()?;
+        let due = transfer.due();
+        self.wanted.handle_offered(due);
         let receiving = async {
             let (place, claim) =
                 (uplink.up.place(transfer.due()), || crossing.claim(peer.id, |_| true));
@@ -371,114 +412,13 @@ impl Service {
         };
         tokio::select! {
             biased;
-            () = stored => Ok(Some(Response::Stored)),
+            () = stored => {
+                self.wanted.handle_offered(due);
+                Ok(Some(Response::Stored))
+            }
             failed = receiving => failed,
         }
     }
-}
-
-impl Transfer<'_> {
-    fn due(&self) -> Due {
-        *self.progress.urgency.borrow()
-    }
-
-    fn queue<'a>(&self, direction: &'a Direction, place: Place, bytes: u64) -> Turn<'a> {
-        direction.request(self.responder.remote_address(), self.path(), place, bytes)
-    }
-
-    fn path(&self) -> RoundTrip {
-        self.responder.round_trip().unwrap_or_default()
-    }
-
-    /// Waits for a turn that comes while the block can be claimed. Claiming it sooner would leave the
-    /// block waiting behind the backlog of a slow machine.
-    async fn claim<'a>(
-        &mut self,
-        direction: &'a Direction,
-        mut place: Place,
-        bytes: u64,
-        crossing: &Crossing,
-        claim: impl Fn() -> Option<Claim<'a>>,
-    ) -> (Turn<'a>, Claim<'a>) {
-        loop {
-            let mut turn = self.queue(direction, place, bytes);
-            loop {
-                tokio::select! {
-                    biased;
-                    () = turn.begun() => break,
-                    Ok(()) = self.progress.urgency.changed() => turn.hasten(self.due()),
-                }
-            }
-            if let Some(claim) = claim() {
-                return (turn, claim);
-            }
-            drop(turn);
-            crossing.unclaimed().await;
-            place = place.min(direction.place(self.due()));
-        }
-    }
-
-    /// Sends the bytes in pieces, as the office's uplink has room for them.
-    async fn send(&mut self, turn: Turn<'_>, mut unsent: Bytes, block_bytes: u64) -> Result<()> {
-        let total_bytes = unsent.len() as u64;
-        let fate = self.progress.fate.clone();
-        let piece = |bytes: u64| {
-            fate.is_sent.store(bytes as usize == unsent.len(), Relaxed);
-            (Response::Piece { block_bytes }, unsent.split_to(bytes as usize))
-        };
-        self.run(turn, total_bytes, MAX_RECEIVER_SILENCE, piece).await
-    }
-
-    /// Sends `reply` for each grant, and tells the schedule how the transfer fares, until it is done.
-    async fn run(
-        &mut self,
-        mut turn: Turn<'_>,
-        total_bytes: u64,
-        max_silence: Duration,
-        mut reply: impl FnMut(u64) -> (Response, Bytes),
-    ) -> Result<()> {
-        let mut delivered_bytes = 0;
-        let mut delay = self.path();
-        // Pieces stay in one lane of the connection, so that they arrive in order.
-        let lane = if matches!(self.due(), Due::Now { .. }) {
-            Priority::Waiting
-        } else {
-            Priority::Streaming
-        };
-        while delivered_bytes < total_bytes {
-            let patience = turn.patience(max_silence, delay);
-            tokio::select! {
-                biased;
-                bytes = turn.granted() => {
-                    let (response, payload) = reply(bytes);
-                    let mut sending = std::pin::pin!(self.responder.send(response, payload, lane));
-                    loop {
-                        match timeout(patience, &mut sending).await {
-                            Ok(sent) => break sent?,
-                            Err(_) => turn.silent(patience),
-                        }
-                    }
-                }
-                changed = self.progress.delivered_bytes.changed() => {
-                    changed?;
-                    let sum = *self.progress.delivered_bytes.borrow_and_update();
-                    delay = self.path();
-                    turn.delivered(sum - std::mem::replace(&mut delivered_bytes, sum), delay);
-                }
-                Ok(()) = self.progress.urgency.changed() => turn.hasten(self.due()),
-                () = sleep(patience) => turn.silent(patience),
-            }
-        }
-        Ok(())
-    }
-}
-
-async fn prime(mut transfer: Transfer<'_>) -> Result<Option<Response>> {
-    let uplink = transfer.uplink.clone();
-    let _room = uplink.room_to_prime.acquire().await?;
-    let place = uplink.down.place(transfer.due());
-    let turn = transfer.queue(&uplink.down, place, PADDING.len() as u64);
-    transfer.send(turn, Bytes::from_static(&PADDING), PADDING.len() as u64).await.map(|()| None)
 }
 
 /// Completes when a machine that has just been told to send has sent nothing for too long.

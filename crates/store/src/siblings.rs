@@ -1,5 +1,5 @@
 //! What stores over one bucket tell each other, so that it does not matter which an office uses:
-//! what each has stored, and what each needs. Lost news costs time, never a right answer.
+//! what each has stored, what each needs, and its stamp. Lost news costs time, never a right answer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,35 +8,38 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use rushes_wire::{Identity, Priority, Responder};
 use tokio::sync::broadcast::error::TryRecvError;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Bucket;
-use crate::bucket::Arrival;
+use crate::bucket::{Arrival, Stamp};
 use crate::connections::dial;
 use crate::protocol::{MAX_IDS, Needs, News, Request, Response, Store};
-use crate::wanted::Wanted;
+use crate::wanted::{MAX_LISTED, Wanted};
 
 const NEWS_INTERVAL: Duration = Duration::from_millis(25);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SILENCE: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
-const MAX_DAMAGED_TOLD: usize = 256;
 
 /// The studio's other stores.
 pub struct Siblings {
     pub identity: Identity,
     pub addresses: watch::Receiver<Vec<String>>,
+    /// Told when one turns out to serve another bucket, which may be the studio's by now.
+    pub has_met_stranger: Arc<Notify>,
 }
 
 impl Siblings {
     pub(crate) async fn follow(mut self, bucket: Arc<Bucket>, wanted: Arc<Wanted>) {
         let (identity, bucket, wanted) = (&self.identity, &*bucket, &*wanted);
+        let has_met_stranger = &*self.has_met_stranger;
         loop {
             let addresses = self.addresses.borrow_and_update().clone();
             let following = addresses.iter().map(|address| async move {
                 loop {
-                    let Err(error) = listen(identity, address, bucket, wanted).await;
+                    let Err(error) =
+                        listen(identity, address, bucket, wanted, has_met_stranger).await;
                     tracing::debug!(address, "cannot follow another store: {error:#}");
                     if wanted.forget_sibling(address) {
                         bucket.handle_arrival(Arrival::Unknown);
@@ -59,21 +62,26 @@ async fn listen(
     address: &str,
     bucket: &Bucket,
     wanted: &Wanted,
+    has_met_stranger: &Notify,
 ) -> Result<std::convert::Infallible> {
     let connection = timeout(MAX_SILENCE, dial(identity, address)).await??;
     let follow = Request::Follow { bucket: bucket.id().into() };
     let mut call = connection.call(follow, Bytes::new(), Priority::Waiting);
-    wanted.handle_sibling(address, Needs::default());
     loop {
         let news = match timeout(MAX_SILENCE, call.next()).await??.head {
             Response::News(news) => news,
             Response::Failed(cause) => bail!(cause),
+            Response::OtherBucket => {
+                has_met_stranger.notify_one();
+                bail!("it serves another bucket")
+            }
             _ => bail!("it gave an answer of the wrong kind"),
         };
+        bucket.handle_sibling_stamp(address, news.stamp.map(Stamp::from_be_bytes));
         if news.has_gap {
             bucket.handle_arrival(Arrival::Unknown);
         }
-        for id in news.stored {
+        for id in news.stored.into_iter().take(MAX_IDS) {
             wanted.handle_stored(id);
             bucket.handle_arrival(Arrival::ThroughSibling(id));
         }
@@ -88,11 +96,17 @@ pub(crate) async fn tell(
     wanted: &Wanted,
 ) -> Result<std::convert::Infallible> {
     let (mut arrivals, mut told, mut told_at) = (bucket.arrivals(), Needs::default(), None);
+    let (mut told_losses, mut told_stamp) = (None, None);
     loop {
-        let mut damaged = bucket.damaged(MAX_DAMAGED_TOLD);
-        damaged.sort();
-        let needs = Needs { damaged, ..wanted.own_needs() };
-        let mut news = News { stored: Vec::new(), has_gap: told_at.is_none(), needs };
+        let mut needs = wanted.own_needs();
+        let awaited = needs.wanted.iter().map(|(id, _)| *id).filter(|id| bucket.is_damaged(*id));
+        needs.damaged = awaited.take(MAX_LISTED / 2).collect();
+        needs.damaged.extend(bucket.damaged(MAX_LISTED - needs.damaged.len()));
+        needs.damaged.sort();
+        needs.damaged.dedup();
+        let (losses, stamp) = (bucket.recorded_losses(), bucket.stamp().map(Stamp::to_be_bytes));
+        let has_gap = told_losses.replace(losses) != Some(losses);
+        let mut news = News { stored: Vec::new(), has_gap, needs, stamp };
         while news.stored.len() < MAX_IDS / 2 {
             match arrivals.try_recv() {
                 Ok(Arrival::Here(id)) => news.stored.push(id),
@@ -101,7 +115,8 @@ pub(crate) async fn tell(
                 Err(_) => break,
             }
         }
-        let is_due = told_at.is_none_or(|at: Instant| at.elapsed() >= HEARTBEAT_INTERVAL);
+        let is_due = told_at.is_none_or(|at: Instant| at.elapsed() >= HEARTBEAT_INTERVAL)
+            || std::mem::replace(&mut told_stamp, stamp) != stamp;
         if is_due || news.has_gap || !news.stored.is_empty() || news.needs != told {
             (told, told_at) = (news.needs.clone(), Some(Instant::now()));
             responder.send(Response::News(news), Bytes::new(), Priority::Waiting).await?;

@@ -4,14 +4,16 @@
 //! wide the file is.
 
 use std::collections::HashSet;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rushes_format::{BlockId, BlockKind, MAX_HEIGHT};
 use tokio::sync::Semaphore;
 
 use crate::Bucket;
-use crate::protocol::MAX_IDS;
+use crate::protocol::{MAX_IDS, Rigour};
 
 /// For one walk, so that a huge file's never holds up a small one's.
 const REQUESTS_AT_ONCE: usize = 128;
@@ -24,6 +26,11 @@ pub struct Walk<'a> {
     bucket: &'a Bucket,
     /// Reads and hashes every block, and believes nothing that is marked or remembered.
     is_thorough: bool,
+    /// A block that was last seen before then is looked for again.
+    since: Option<Instant>,
+    /// What marks must hold. Without it, none is believed or made.
+    loss: Option<Bytes>,
+    believes_marks: bool,
     room: Semaphore,
 }
 
@@ -35,13 +42,38 @@ struct Opened {
     is_worth_marking: bool,
 }
 
+/// Up to [`MAX_IDS`] missing blocks. If there are none, the bucket itself has just said so.
+pub async fn missing(bucket: &Bucket, root: BlockId, rigour: Rigour) -> Result<Vec<BlockId>> {
+    let mut walk = Walk::new(bucket);
+    if rigour == Rigour::Sound {
+        walk.is_thorough = true;
+    } else {
+        // A file that is being archived is asked about often, and memory can say that it is not in.
+        let since = walk.since.take();
+        walk.loss = bucket.last_loss().await;
+        let missing = walk.missing(root).await?;
+        if !missing.is_empty() {
+            return Ok(missing);
+        }
+        walk.since = since;
+        walk.believes_marks = rigour == Rigour::Unmarked;
+    }
+    let missing = walk.missing(root).await?;
+    bucket.confirm().await?;
+    if !missing.is_empty() {
+        bucket.handle_lost(&missing);
+    }
+    Ok(missing)
+}
+
 impl<'a> Walk<'a> {
-    pub fn new(bucket: &'a Bucket, is_thorough: bool) -> Self {
-        Self { bucket, is_thorough, room: Semaphore::new(REQUESTS_AT_ONCE) }
+    pub fn new(bucket: &'a Bucket) -> Self {
+        let (since, room) = (Some(Instant::now()), Semaphore::new(REQUESTS_AT_ONCE));
+        Self { bucket, is_thorough: false, since, loss: None, believes_marks: true, room }
     }
 
-    /// Up to [`MAX_IDS`] missing blocks. What lies under a missing index block cannot be seen.
-    pub async fn missing(&self, root: BlockId) -> Result<Vec<BlockId>> {
+    /// What lies under a missing index block cannot be seen.
+    async fn missing(&self, root: BlockId) -> Result<Vec<BlockId>> {
         // A file may repeat one subtree any number of times.
         let (mut reached, mut next) = (HashSet::from([root]), vec![root]);
         let (mut levels, mut missing) = (Vec::new(), Vec::new());
@@ -61,19 +93,22 @@ impl<'a> Walk<'a> {
             }
             levels.push(level);
         }
-        self.mark_whole_subtrees(levels).await?;
+        if let Some(loss) = self.loss.as_ref().filter(|_| self.since.is_some()) {
+            self.mark_whole_subtrees(levels, loss).await;
+        }
         missing.truncate(MAX_IDS);
         Ok(missing)
     }
 
     /// Which of `ids` the bucket lacks, in the order given.
     pub async fn lacking(&self, ids: Vec<BlockId>) -> Result<Vec<BlockId>> {
-        let is_unsure = |id: &BlockId| self.is_thorough || self.bucket.recall(*id) != Some(true);
+        let is_unsure =
+            |id: &BlockId| self.is_thorough || self.bucket.recall(*id, self.since) != Some(true);
         let check = |id| async move {
             let _room = self.room.acquire().await?;
             let has = match self.is_thorough {
                 true => Box::pin(self.bucket.get_settled(id)).await?.is_some(),
-                false => Box::pin(self.bucket.has(id)).await?,
+                false => Box::pin(self.bucket.has(id, self.since)).await?,
             };
             Ok((!has).then_some(id))
         };
@@ -83,13 +118,14 @@ impl<'a> Walk<'a> {
     }
 
     async fn open(&self, id: BlockId, is_root: bool) -> Result<Opened> {
-        let may_be_marked = !is_root && !self.is_thorough;
         let room = self.room.acquire().await?;
-        if may_be_marked && self.bucket.is_whole(id).await? {
+        if let Some(loss) = self.loss.as_ref().filter(|_| self.believes_marks && !is_root)
+            && self.bucket.is_whole(id, loss).await
+        {
             return Ok(Opened::default());
         }
         let is_unsound = self.is_thorough && self.bucket.get_settled(id).await?.is_none();
-        let children = if is_unsound { None } else { self.bucket.children(id).await? };
+        let children = if is_unsound { None } else { self.bucket.children(id, self.since).await? };
         drop(room);
         let Some(children) = children else {
             return Ok(Opened { missing: vec![id], ..Opened::default() });
@@ -102,12 +138,12 @@ impl<'a> Walk<'a> {
         Ok(Opened {
             missing: self.lacking(of_kind(BlockKind::Data)).await?,
             indexes: of_kind(BlockKind::Index),
-            is_worth_marking: may_be_marked && children.len() >= MIN_MARKED_CHILDREN,
+            is_worth_marking: !is_root && children.len() >= MIN_MARKED_CHILDREN,
         })
     }
 
     /// `levels` holds, from the root down, the index blocks that lack no data of their own.
-    async fn mark_whole_subtrees(&self, levels: Vec<Vec<(BlockId, Opened)>>) -> Result<()> {
+    async fn mark_whole_subtrees(&self, levels: Vec<Vec<(BlockId, Opened)>>, loss: &Bytes) {
         let (mut whole, mut marked) = (HashSet::new(), Vec::new());
         for (id, opened) in levels.into_iter().rev().flatten() {
             if opened.indexes.iter().all(|index| whole.contains(index)) {
@@ -115,7 +151,7 @@ impl<'a> Walk<'a> {
                 marked.extend(opened.is_worth_marking.then_some(id));
             }
         }
-        let marks = stream::iter(marked).map(|id| self.bucket.mark_whole(id));
-        marks.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+        let marks = stream::iter(marked).map(|id| self.bucket.mark_whole(id, loss));
+        marks.buffer_unordered(REQUESTS_AT_ONCE).collect().await
     }
 }

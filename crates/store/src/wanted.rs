@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::protocol::Needs;
 
-const MAX_LISTED: usize = 256;
+pub const MAX_LISTED: usize = 256;
 /// Holders ask again as soon as they are answered. This is what paces them.
 const LISTING_DELAY: Duration = Duration::from_millis(25);
 /// A pull gives up once no wanted block at all has been offered or stored for this long.
@@ -49,8 +49,8 @@ impl Wanted {
         Want { wanted: self, place }
     }
 
-    /// An urgent offer shows a holder working through the list, even if nobody waits for that block
-    /// any more: a reader that is kept waiting drops its read-ahead.
+    /// An urgent offer, when it is made and when it is met, shows a holder working through the list,
+    /// even if nobody waits for that block any more: a reader that seeks drops its read-ahead.
     pub fn handle_offered(&self, due: Due) {
         if due.is_pressing() {
             self.urgent_offers.fetch_add(1, Relaxed);
@@ -64,7 +64,9 @@ impl Wanted {
         }
     }
 
-    pub fn handle_sibling(&self, address: &str, needs: Needs) {
+    pub fn handle_sibling(&self, address: &str, mut needs: Needs) {
+        needs.wanted.truncate(MAX_LISTED);
+        needs.damaged.truncate(MAX_LISTED);
         let urgent_offers = needs.urgent_offers;
         let before = self.siblings.lock().insert(address.into(), needs);
         if before.is_some_and(|before| before.urgent_offers < urgent_offers) {
@@ -96,15 +98,22 @@ impl Wanted {
         let _ = timeout(MAX_WAIT, flowing).await;
     }
 
+    /// What readers are waiting for, at any store, most urgent first.
+    pub fn awaited(&self) -> Vec<BlockId> {
+        let mut list: Vec<_> = self.waiters.borrow().values().copied().collect();
+        list.extend(self.siblings.lock().values().flat_map(|needs| &needs.wanted));
+        most_urgent(list).into_iter().map(|(id, _)| id).collect()
+    }
+
     /// Waits until any block is wanted.
     pub async fn list(&self) -> Vec<BlockId> {
         tokio::time::sleep(LISTING_DELAY).await;
         let mut changes = self.waiters.subscribe();
         loop {
-            let mut list: Vec<_> = changes.borrow_and_update().values().copied().collect();
-            list.extend(self.siblings.lock().values().flat_map(|needs| &needs.wanted));
+            changes.mark_unchanged();
+            let list = self.awaited();
             if !list.is_empty() {
-                return most_urgent(list).into_iter().map(|(id, _)| id).collect();
+                return list;
             }
             changes.changed().await.expect("the sender is here");
         }

@@ -6,6 +6,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::flow::Flow;
+
 /// A request that has waited this long has the bucket probed, unless others are being answered.
 const SUSPICIOUS_WAIT: Duration = Duration::from_millis(150);
 /// With the wait above and a ping, short enough for an office to move within a second.
@@ -15,6 +17,10 @@ const PROBE_SPACING: Duration = Duration::from_millis(100);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Keeps a very steady bucket's jitter from being hedged.
 const MIN_LATE_MARGIN: Duration = Duration::from_millis(30);
+
+/// With no request of a kind ending for this long, offices do better at another store.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
+const WRITE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The time that one kind of request takes, estimated as TCP estimates a round trip.
 #[derive(Default)]
@@ -53,6 +59,8 @@ impl Latency {
 pub struct Health {
     /// Why the bucket is away, while it is.
     pub trouble: watch::Sender<Option<String>>,
+    pub reading: Flow,
+    pub writing: Flow,
     answered_at: Mutex<Option<Instant>>,
     last_failure: Mutex<Option<String>>,
     suspicion: Notify,
@@ -68,6 +76,23 @@ impl Health {
         *self.last_failure.lock() = Some(cause);
     }
 
+    /// Has the bucket probed now.
+    pub fn suspect(&self) {
+        self.suspicion.notify_one();
+    }
+
+    /// What is wrong with real requests, even if the bucket answers its probes.
+    pub fn impairment(&self) -> Option<String> {
+        let reading = self.reading.complaint(READ_PATIENCE).map(|it| format!("reading: {it}"));
+        reading
+            .or_else(|| self.writing.complaint(WRITE_PATIENCE).map(|it| format!("writing: {it}")))
+    }
+
+    /// Whether an answer from a page cache would prove nothing.
+    pub fn doubts_disk(&self) -> bool {
+        self.trouble.borrow().is_some() || self.reading.is_stalled_for(READ_PATIENCE)
+    }
+
     pub fn cause(&self) -> String {
         self.last_failure.lock().clone().unwrap_or_else(|| "it does not answer".into())
     }
@@ -77,7 +102,7 @@ impl Health {
         loop {
             sleep(SUSPICIOUS_WAIT).await;
             if !self.has_answered_within(SUSPICIOUS_WAIT) {
-                self.suspicion.notify_one();
+                self.suspect();
             }
         }
     }
@@ -116,10 +141,14 @@ impl Health {
             if is_news {
                 match &trouble {
                     Some(cause) => tracing::warn!("the bucket is away: {cause}"),
-                    None => tracing::info!("the bucket is back"),
+                    None => {
+                        tracing::info!("the bucket is back");
+                        self.reading.forget_failure();
+                        self.writing.forget_failure();
+                    }
                 }
-                *old = trouble;
             }
+            *old = trouble;
             is_news
         });
     }

@@ -3,37 +3,56 @@
 //! ```text
 //! v1/id                 a random name for this bucket
 //! v1/blocks/ab/abcd…    one sealed block, under its id
-//! v1/whole/ab/abcd…     empty: every block under this index block is present
+//! v1/whole/ab/abcd…     a mark: every block under this index block is present
+//! v1/loss               a random name for the last loss, which voided the marks before it
+//! v1/stamps/ab/abcd…    empty: tells the bucket from an older copy of it
 //! v1/objects/NAME       the hub's backups
 //! ```
+//!
+//! A bucket can lose what it held. So memory may say that a block is lacking, or spare a request
+//! while a file is incomplete, but whoever is told that a block is here is told by the bucket.
 
+mod flow;
+mod folder;
 mod health;
+mod marks;
 mod objects;
+mod stamps;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use folder::Unreadable;
+use marks::Marks;
 use object_store::path::Path;
+pub(crate) use objects::Ailing;
 use objects::Objects;
 pub use objects::{Backend, S3Settings};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rushes_format::{BlockId, BlockKind, Child, VerifiedBlock};
-use tokio::sync::{broadcast, watch};
+pub(crate) use stamps::Stamp;
+pub use stamps::StampFile;
+use tokio::sync::{Notify, broadcast};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 /// A terabyte of blocks.
 const BLOCKS_REMEMBERED: usize = 1 << 20;
-const INDEXES_REMEMBERED: usize = 1 << 16;
 const MAX_DAMAGED_REMEMBERED: usize = 100_000;
 /// Stores tell each other what they store. This covers one that cannot, and a restore by hand.
 const ABSENCE_BELIEVED: Duration = Duration::from_secs(60);
 const MAX_UNHEARD_ARRIVALS: usize = 8192;
 const MAX_OBJECT_NAME_BYTES: usize = 200;
+/// A copy of the bucket that is behind by less than this can pass for it.
+const STAMP_INTERVAL: Duration = Duration::from_secs(1);
+/// After a write has failed, offers are refused for this long, so that no uplink is filled in vain.
+const WRITE_REST: Duration = Duration::from_secs(1);
 
 /// A block has reached the bucket.
 #[derive(Clone, Copy)]
@@ -46,16 +65,58 @@ pub(crate) enum Arrival {
 
 pub struct Bucket {
     objects: Arc<Objects>,
-    id: String,
-    /// Known to be on stable storage.
-    present: Cache<BlockId, ()>,
+    /// When each was last seen to be on stable storage.
+    present: Cache<BlockId, Instant>,
     absent_since: Cache<BlockId, Instant>,
     /// Those of which a reader found no sound copy.
     damaged: Mutex<BTreeSet<BlockId>>,
     children: Cache<BlockId, Arc<[Child]>, ByChildren>,
-    whole: Cache<BlockId, ()>,
+    records: Arc<Records>,
     arrivals: broadcast::Sender<Arrival>,
     _watching: AbortOnDropHandle<()>,
+}
+
+/// What is written in the background.
+struct Records {
+    marks: Marks,
+    has_stored: Notify,
+    has_lost: Notify,
+    is_loss_unrecorded: AtomicBool,
+    recorded_losses: AtomicU64,
+}
+
+impl Records {
+    async fn keep(&self, objects: &Arc<Objects>) {
+        let stamping = repeat(&self.has_stored, || objects.stamp());
+        let recording = repeat(&self.has_lost, || async {
+            if self.is_loss_unrecorded.swap(false, Relaxed) {
+                self.marks.void();
+                let recorded = self.marks.record_loss(objects).await;
+                recorded.inspect_err(|_| self.is_loss_unrecorded.store(true, Relaxed))?;
+                self.recorded_losses.fetch_add(1, Relaxed);
+            }
+            Ok(())
+        });
+        let forgetting = async {
+            let mut trouble = objects.health.trouble.subscribe();
+            while trouble.changed().await.is_ok() {
+                self.marks.forget();
+            }
+        };
+        tokio::join!(objects.watch_health(), stamping, recording, forgetting);
+    }
+}
+
+/// Does `write` whenever it is `due`, until it has worked.
+async fn repeat<F: Future<Output = Result<()>>>(due: &Notify, write: impl Fn() -> F) {
+    loop {
+        due.notified().await;
+        if let Err(error) = write().await {
+            tracing::debug!("cannot keep the bucket's records: {error:#}");
+            due.notify_one();
+        }
+        sleep(STAMP_INTERVAL).await;
+    }
 }
 
 #[derive(Clone)]
@@ -71,31 +132,75 @@ impl Weighter<BlockId, Arc<[Child]>> for ByChildren {
 impl Bucket {
     /// Fails unless the bucket can be read, and written if it is new.
     pub async fn open(backend: &Backend) -> Result<Self> {
-        let (objects, id) = Objects::open(backend).await?;
+        Self::open_stamped(backend, None).await
+    }
+
+    /// Also fails if it is a copy that lacks the stamp in `stamp_file`.
+    pub async fn open_stamped(backend: &Backend, stamp_file: Option<StampFile>) -> Result<Self> {
+        Ok(Self::over(Objects::open(backend, stamp_file, true).await?))
+    }
+
+    /// For reading: it makes nothing, and fails if there is no bucket there.
+    pub async fn open_existing(backend: &Backend) -> Result<Self> {
+        Ok(Self::over(Objects::open(backend, None, false).await?))
+    }
+
+    fn over(objects: Objects) -> Self {
         let objects = Arc::new(objects);
-        let (watched, expected) = (objects.clone(), id.clone());
-        let watching = tokio::spawn(async move { watched.watch_health(&expected).await });
-        Ok(Self {
+        let (has_stored, has_lost, is_loss_unrecorded, recorded_losses) = Default::default();
+        let marks = Marks::new();
+        let records =
+            Arc::new(Records { marks, has_stored, has_lost, is_loss_unrecorded, recorded_losses });
+        let (watched, kept) = (objects.clone(), records.clone());
+        let watching = tokio::spawn(async move { kept.keep(&watched).await });
+        Self {
             objects,
-            id,
             present: Cache::new(BLOCKS_REMEMBERED),
             absent_since: Cache::new(BLOCKS_REMEMBERED),
             damaged: Mutex::default(),
             children: Cache::with_weighter(4096, BLOCKS_REMEMBERED as u64, ByChildren),
-            whole: Cache::new(INDEXES_REMEMBERED),
+            records,
             arrivals: broadcast::Sender::new(MAX_UNHEARD_ARRIVALS),
             _watching: AbortOnDropHandle::new(watching),
-        })
+        }
     }
 
     /// The same for every store over this bucket, and different for any other bucket.
     pub fn id(&self) -> &str {
-        &self.id
+        self.objects.id()
     }
 
-    /// Why the bucket cannot be used, while it cannot.
-    pub fn trouble(&self) -> watch::Receiver<Option<String>> {
-        self.objects.health.trouble.subscribe()
+    /// Says what is wrong with the bucket, whenever it is asked.
+    pub fn trouble(&self) -> impl Fn() -> Option<String> + use<> {
+        let objects = self.objects.clone();
+        move || objects.health.trouble.borrow().clone().or_else(|| objects.health.impairment())
+    }
+
+    pub(crate) fn is_away(&self) -> bool {
+        self.objects.health.trouble.borrow().is_some()
+    }
+
+    pub(crate) fn is_impaired(&self) -> bool {
+        self.objects.health.impairment().is_some()
+    }
+
+    /// Fails unless what has been found so far was found in the studio's bucket.
+    pub(crate) async fn confirm(&self) -> Result<()> {
+        self.objects.confirm().await
+    }
+
+    /// Fails if a write has only just done so.
+    pub(crate) fn check_writable(&self) -> Result<()> {
+        let failure = self.objects.health.writing.failure_within(WRITE_REST);
+        failure.map_or(Ok(()), |cause| Err(anyhow::Error::msg(cause).context(Ailing)))
+    }
+
+    pub(crate) fn stamp(&self) -> Option<Stamp> {
+        self.objects.stamps.own()
+    }
+
+    pub(crate) fn handle_sibling_stamp(&self, address: &str, stamp: Option<Stamp>) {
+        self.objects.stamps.handle_sibling(address, stamp);
     }
 
     pub(crate) fn lead_time(&self) -> Duration {
@@ -111,6 +216,7 @@ impl Bucket {
             self.children.insert(id, children.into());
         }
         self.handle_arrival(Arrival::Here(id));
+        self.records.has_stored.notify_one();
         Ok(())
     }
 
@@ -118,9 +224,12 @@ impl Bucket {
         match arrival {
             Arrival::Here(id) | Arrival::ThroughSibling(id) => {
                 self.record_found(id);
-                self.present.insert(id, ());
+                self.present.insert(id, Instant::now());
             }
-            Arrival::Unknown => self.absent_since.clear(),
+            Arrival::Unknown => {
+                self.absent_since.clear();
+                self.records.marks.forget();
+            }
         }
         let _ = self.arrivals.send(arrival);
     }
@@ -131,59 +240,61 @@ impl Bucket {
 
     /// `None` if there is no sound copy.
     pub(crate) async fn get(&self, id: BlockId) -> Result<Option<VerifiedBlock>> {
-        // A write that ends during the read is newer news than the read's.
-        let was_present = self.present.contains_key(&id);
-        let Some(bytes) = self.objects.read(&path("blocks", id)).await? else {
-            if was_present {
-                self.present.remove(&id);
+        let began = Instant::now();
+        let block = match self.objects.read(&path("blocks", id)).await {
+            Ok(None) => {
+                self.record_missing(id, began);
+                return Ok(None);
             }
-            return Ok(None);
+            Ok(Some(bytes)) => VerifiedBlock::verify(id, bytes).ok(),
+            Err(error) if error.is::<Unreadable>() => None,
+            Err(error) => return Err(error),
         };
-        let block = VerifiedBlock::verify(id, bytes).ok();
         if block.is_some() {
             self.record_found(id);
         } else {
             tracing::error!(%id, "a stored block is damaged; asking the offices for a copy");
             metrics::counter!("rushes_store_damaged_blocks_total").increment(1);
-            self.present.remove(&id);
-            self.ask_offices_for(id);
+            self.handle_lost(&[id]);
         }
         Ok(block)
     }
 
     /// What [`Self::has`] would say, if that takes no request.
-    pub(crate) fn recall(&self, id: BlockId) -> Option<bool> {
-        if self.present.get(&id).is_some() {
-            return Some(true);
+    pub(crate) fn recall(&self, id: BlockId, since: Option<Instant>) -> Option<bool> {
+        match self.present.get(&id) {
+            Some(seen_at) => (Some(seen_at) >= since).then_some(true),
+            None => self
+                .absent_since
+                .get(&id)
+                .filter(|at| at.elapsed() < ABSENCE_BELIEVED)
+                .map(|_| false),
         }
-        self.absent_since.get(&id).filter(|since| since.elapsed() < ABSENCE_BELIEVED).map(|_| false)
     }
 
-    /// Whether the block is on stable storage and not known to be damaged.
-    pub(crate) async fn has(&self, id: BlockId) -> Result<bool> {
-        match self.recall(id) {
+    /// Whether the block is on stable storage and not known to be damaged. If it was last seen
+    /// before `since`, it is looked for again.
+    pub(crate) async fn has(&self, id: BlockId, since: Option<Instant>) -> Result<bool> {
+        match self.recall(id, since) {
             Some(known) => Ok(known),
             None if self.is_damaged(id) => Ok(self.get_settled(id).await?.is_some()),
-            None => {
-                let size = self.objects.size(&path("blocks", id)).await?;
-                self.record_lookup(id, size.is_some()).await
-            }
+            None => self.look_up(id, |bytes| bytes > 0).await,
         }
     }
 
     /// Whether a machine that offers this block, perhaps its last other copy, need not send it.
     /// A folder's copy is read, since a disk may rot unnoticed. S3 checks its own, and charges for reads.
     pub(crate) async fn has_sound(&self, id: BlockId, bytes: u64) -> Result<bool> {
-        match self.recall(id) {
-            _ if self.is_damaged(id) => Ok(false),
-            Some(false) => Ok(false),
-            _ if self.objects.is_folder() => Ok(self.get_settled(id).await?.is_some()),
-            Some(true) => Ok(true),
-            None => {
-                let size = self.objects.size(&path("blocks", id)).await?;
-                self.record_lookup(id, size == Some(bytes)).await
-            }
+        let is_sound = match self.recall(id, None) {
+            _ if self.is_damaged(id) => false,
+            Some(false) => false,
+            _ if self.objects.is_folder() => self.get_settled(id).await?.is_some(),
+            _ => self.look_up(id, |found| found == bytes).await?,
+        };
+        if is_sound {
+            self.confirm().await?;
         }
+        Ok(is_sound)
     }
 
     /// Like [`Self::get`], and the block is on stable storage.
@@ -194,10 +305,14 @@ impl Bucket {
     }
 
     /// What an index block names, or `None` unless the bucket [`Self::has`] it.
-    pub(crate) async fn children(&self, id: BlockId) -> Result<Option<Arc<[Child]>>> {
-        match (self.recall(id), self.children.get(&id)) {
+    pub(crate) async fn children(
+        &self,
+        id: BlockId,
+        since: Option<Instant>,
+    ) -> Result<Option<Arc<[Child]>>> {
+        match (self.recall(id, since), self.children.get(&id)) {
             (Some(false), _) => Ok(None),
-            (Some(true), Some(children)) => Ok(Some(children)),
+            (_, Some(children)) => Ok(self.has(id, since).await?.then_some(children)),
             _ => {
                 let Some(block) = self.get_settled(id).await? else { return Ok(None) };
                 let children: Arc<[Child]> = block.children()?.into();
@@ -207,14 +322,52 @@ impl Bucket {
         }
     }
 
+    async fn look_up(&self, id: BlockId, is_right: impl Fn(u64) -> bool) -> Result<bool> {
+        let began = Instant::now();
+        let size = match self.objects.size(&path("blocks", id)).await {
+            Err(error) if error.is::<Unreadable>() => None,
+            size => size?,
+        };
+        let is_found = size.is_some_and(is_right);
+        if !is_found {
+            self.record_missing(id, began);
+        }
+        self.record_lookup(id, is_found).await
+    }
+
     async fn record_lookup(&self, id: BlockId, is_found: bool) -> Result<bool> {
         if !is_found {
             self.absent_since.insert(id, Instant::now());
+            return Ok(false);
         } else if !self.present.contains_key(&id) {
             self.objects.settle(&path("blocks", id)).await?;
-            self.present.insert(id, ());
         }
-        Ok(is_found)
+        self.present.insert(id, Instant::now());
+        Ok(true)
+    }
+
+    /// A write that ended after the search `began` is newer news than the search's.
+    fn record_missing(&self, id: BlockId, began: Instant) {
+        if self.present.get(&id).is_some_and(|seen_at| seen_at < began) {
+            tracing::error!(%id, "a stored block is gone; asking the offices for a copy");
+            self.handle_lost(&[id]);
+        }
+    }
+
+    /// The bucket lacks blocks that it had, or may have had. Offices are asked for them.
+    pub(crate) fn handle_lost(&self, ids: &[BlockId]) {
+        for &id in ids {
+            self.present.remove(&id);
+            self.ask_offices_for(id);
+        }
+        self.records.is_loss_unrecorded.store(true, Relaxed);
+        self.records.marks.void();
+        self.records.has_lost.notify_one();
+    }
+
+    /// Rises when this store has voided the bucket's marks.
+    pub(crate) fn recorded_losses(&self) -> u64 {
+        self.records.recorded_losses.load(Relaxed)
     }
 
     fn record_found(&self, id: BlockId) {
@@ -229,7 +382,7 @@ impl Bucket {
         }
     }
 
-    fn is_damaged(&self, id: BlockId) -> bool {
+    pub(crate) fn is_damaged(&self, id: BlockId) -> bool {
         self.damaged.lock().contains(&id)
     }
 
@@ -239,38 +392,43 @@ impl Bucket {
         damaged.range(from..).chain(damaged.range(..from)).take(limit).copied().collect()
     }
 
-    pub(crate) async fn is_whole(&self, index: BlockId) -> Result<bool> {
-        if self.whole.get(&index).is_some() {
-            return Ok(true);
-        }
-        // With its children at hand, the walk will seldom need a request at all.
-        if self.recall(index) == Some(false) || self.children.contains_key(&index) {
-            return Ok(false);
-        }
-        let is_marked = self.objects.size(&path("whole", index)).await?.is_some();
-        if is_marked {
-            self.whole.insert(index, ());
-        }
-        Ok(is_marked)
+    /// What marks must hold in order to count. `None` while none does.
+    pub(crate) async fn last_loss(&self) -> Option<Bytes> {
+        let loss = self.records.marks.last_loss(&self.objects).await.ok();
+        loss.filter(|_| !self.records.is_loss_unrecorded.load(Relaxed))
     }
 
-    pub(crate) async fn mark_whole(&self, index: BlockId) -> Result<()> {
-        self.objects.write(&path("whole", index), &Bytes::new()).await?;
-        self.whole.insert(index, ());
-        Ok(())
+    pub(crate) async fn is_whole(&self, index: BlockId, loss: &Bytes) -> bool {
+        // With its children at hand, it is most likely new.
+        let is_new =
+            || self.recall(index, None) == Some(false) || self.children.contains_key(&index);
+        let marks = &self.records.marks;
+        marks.remembers(index, loss) || !is_new() && marks.has(&self.objects, index, loss).await
+    }
+
+    pub(crate) async fn mark_whole(&self, index: BlockId, loss: &Bytes) {
+        if !self.records.marks.remembers(index, loss) {
+            self.records.marks.set(&self.objects, index, loss).await;
+        }
     }
 
     pub(crate) async fn put_object(&self, name: &str, bytes: Bytes) -> Result<()> {
         self.objects.write(&object_path(name)?, &bytes).await
     }
 
-    pub(crate) async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
-        self.objects.read(&object_path(name)?).await
+    pub async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
+        let bytes = self.objects.read(&object_path(name)?).await?;
+        self.confirm().await.map(|()| bytes)
     }
 
-    pub(crate) async fn list_objects(&self) -> Result<Vec<String>> {
-        let objects = self.objects.list(&"v1/objects".into()).await?;
+    /// The names that start with `prefix`, sorted.
+    pub async fn list_objects(&self, prefix: &str) -> Result<Vec<String>> {
+        // A listing starts after its offset, and the prefix may be a name itself.
+        let offset = prefix.char_indices().last().map_or("", |(last, _)| &prefix[..last]);
+        let offset = format!("v1/objects/{offset}").into();
+        let objects = self.objects.list(&"v1/objects".into(), &offset).await?;
         let names = objects.iter().filter_map(|object| object.location.filename());
+        let names = names.filter(|name| name.starts_with(prefix));
         Ok(names.map(str::to_owned).collect::<BTreeSet<_>>().into_iter().collect())
     }
 }

@@ -6,12 +6,13 @@
 
 use std::fs::File;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -19,12 +20,19 @@ use object_store::{
     ClientOptions, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
 };
 use rushes_format::MAX_BLOCK_BYTES;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::flow::Flow;
+use super::folder::Folder;
 use super::health::{Health, Latency};
+use super::stamps::{self, StampFile, Stamps};
 
-const ID_PATH: &str = "v1/id";
+pub const ID_PATH: &str = "v1/id";
+pub const WRONG_ID: &str = "its v1/id is gone or changed; check that its disk is mounted";
+/// A longer object is timed as a block.
+const MAX_MARK_BYTES: usize = 32;
 /// A wrong address or key is reported this soon.
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 /// Longer than two stores that both find a bucket unnamed take to name it.
@@ -55,10 +63,19 @@ pub struct S3Settings {
     pub secret_key: String,
 }
 
+/// A request failed for the bucket's sake, and may work at another store, or later.
+#[derive(Debug, thiserror::Error)]
+#[error("the bucket failed")]
+pub struct Ailing;
+
 pub struct Objects {
     store: Arc<dyn ObjectStore>,
     /// `None` for S3.
     folder: Option<PathBuf>,
+    id: OnceLock<String>,
+    pub stamps: Stamps,
+    /// When the last check began that found this to be the bucket.
+    confirmed_at: Mutex<Instant>,
     pub health: Health,
     hedges: Semaphore,
     reads: Latency,
@@ -69,39 +86,58 @@ pub struct Objects {
 }
 
 impl Objects {
-    /// Also returns the bucket's id, and gives it one if it has none.
-    pub async fn open(backend: &Backend) -> Result<(Self, String)> {
+    /// With `may_create`, it gives the bucket an id if it has none.
+    pub async fn open(
+        backend: &Backend,
+        stamp_file: Option<StampFile>,
+        may_create: bool,
+    ) -> Result<Self> {
         let (store, folder, place) = match backend {
-            Backend::Folder(folder) => {
-                (open_folder(folder), Some(folder.clone()), format!("folder {}", folder.display()))
-            }
+            Backend::Folder(folder) => (
+                open_folder(folder, may_create),
+                Some(folder.clone()),
+                format!("folder {}", folder.display()),
+            ),
             Backend::S3(s3) => {
                 (open_s3(s3), None, format!("bucket {} at {}", s3.bucket, s3.endpoint))
             }
         };
         let opening = async {
-            let (health, reads, writes, marks, lookups) = Default::default();
-            let hedges = Semaphore::new(MAX_HEDGES);
-            let objects =
-                Self { store: store?, folder, health, hedges, reads, writes, marks, lookups };
-            let named = timeout(OPENING_PATIENCE, objects.name()).await;
+            let (id, stamps, health, reads, writes, marks, lookups) = Default::default();
+            let mut objects = Self {
+                store: store?,
+                folder,
+                id,
+                stamps,
+                confirmed_at: Instant::now().into(),
+                health,
+                hedges: Semaphore::new(MAX_HEDGES),
+                reads,
+                writes,
+                marks,
+                lookups,
+            };
+            let named = timeout(OPENING_PATIENCE, objects.name(may_create)).await;
             let id = named.map_err(|_| anyhow!(objects.health.cause()))??;
-            anyhow::Ok((objects, id))
+            objects.stamps = Stamps::load(stamp_file, objects.id.get_or_init(|| id));
+            objects.check_identity().await?;
+            anyhow::Ok(objects)
         };
         opening.await.with_context(|| format!("cannot use the {place}"))
     }
 
     /// Some services ignore the condition on a write, so an id that exists is never written over,
     /// and a new one counts only once any rival's has landed.
-    async fn name(&self) -> Result<String> {
+    async fn name(&self, may_create: bool) -> Result<String> {
         if let Some(id) = self.read_id().await? {
             return Ok(id);
         }
+        ensure!(may_create, "it has no {ID_PATH}, so it is no studio's bucket");
         let (path, fresh) = (Path::from(ID_PATH), format!("{:032x}", rand::random::<u128>()));
         let create = || async {
             match self.store.put_opts(&path, fresh.clone().into(), PutMode::Create.into()).await {
                 Ok(_) | Err(Error::AlreadyExists { .. }) => Ok(()),
-                Err(error) => Err(error),
+                Err(error) => Err(error.into()),
             }
         };
         self.request(&self.lookups, create).await?;
@@ -117,13 +153,56 @@ impl Objects {
         Ok(id.map(|id| String::from_utf8_lossy(&id).into()))
     }
 
-    pub async fn watch_health(&self, id: &str) -> ! {
+    pub fn id(&self) -> &str {
+        self.id.get().expect("it is named as it is opened")
+    }
+
+    pub async fn watch_health(&self) -> ! {
         let probe = || async {
-            let is_same = self.read_id().await?.is_some_and(|found| found == id);
-            ensure!(is_same, "its {ID_PATH} is gone or changed; check that its disk is mounted");
-            Ok(())
+            if self.is_folder() && self.health.doubts_disk() {
+                self.request(&self.lookups, || self.in_folder(Folder::reach_disk)).await?;
+            }
+            self.check_identity().await
         };
         self.health.watch(&self.lookups, probe).await
+    }
+
+    /// Fails unless this is still the studio's bucket, by a check that begins after the call. Whatever
+    /// was written or found before that is therefore in it. Callers share checks.
+    pub async fn confirm(&self) -> Result<()> {
+        let asked_at = Instant::now();
+        let checking = async {
+            let mut confirmed_at = self.confirmed_at.lock().await;
+            if *confirmed_at <= asked_at {
+                let began = Instant::now();
+                self.check_identity().await?;
+                *confirmed_at = began;
+            }
+            Ok(())
+        };
+        let checked = timeout(REQUEST_PATIENCE, checking).await;
+        self.blame(checked.unwrap_or_else(|_| Err(anyhow!(self.health.cause()))))
+    }
+
+    async fn check_identity(&self) -> Result<()> {
+        let check = async |stamp| {
+            let path = stamps::path(stamp);
+            match self.request(&self.lookups, || self.size_once(&path)).await? {
+                Some(_) => Ok(()),
+                None => bail!(self.stamps.refusal(stamp)),
+            }
+        };
+        let stamped = try_join_all(self.stamps.expected().into_iter().map(check));
+        let (id, stamped) = tokio::join!(self.read_id(), stamped);
+        ensure!(id?.is_some_and(|found| found == self.id()), WRONG_ID);
+        stamped.map(drop)
+    }
+
+    /// Leaves a new stamp, which no copy made so far has.
+    pub async fn stamp(self: &Arc<Self>) -> Result<()> {
+        let (stamp, objects) = (rand::random(), self.clone());
+        self.write(&stamps::path(stamp), &Bytes::new()).await?;
+        Ok(spawn_blocking(move || objects.stamps.record(objects.id(), stamp)).await??)
     }
 
     pub fn is_folder(&self) -> bool {
@@ -137,10 +216,17 @@ impl Objects {
     }
 
     pub async fn read(&self, path: &Path) -> Result<Option<Bytes>> {
-        self.request(&self.reads, || self.read_once(path)).await
+        let read = || async {
+            let name = name_of(path);
+            match self.is_folder() {
+                true => self.in_folder(move |folder| folder.read(&name)).await,
+                false => self.read_once(path).await,
+            }
+        };
+        self.counted(&self.health.reading, self.request(&self.reads, read)).await
     }
 
-    async fn read_once(&self, path: &Path) -> object_store::Result<Option<Bytes>> {
+    async fn read_once(&self, path: &Path) -> Result<Option<Bytes>> {
         match found(self.store.get(path).await)? {
             // Nothing so large was ever written, so any bytes that fail verification will do.
             Some(object) if object.meta.size > MAX_BLOCK_BYTES as u64 => Ok(Some(Bytes::new())),
@@ -151,29 +237,73 @@ impl Objects {
 
     /// `None` if there is no such object.
     pub async fn size(&self, path: &Path) -> Result<Option<u64>> {
-        let head = || async { found(self.store.head(path).await) };
-        Ok(self.request(&self.lookups, head).await?.map(|object| object.size))
+        self.counted(&self.health.reading, self.request(&self.lookups, || self.size_once(path)))
+            .await
     }
 
-    /// Returns once the object is on stable storage.
+    async fn size_once(&self, path: &Path) -> Result<Option<u64>> {
+        let name = name_of(path);
+        match self.is_folder() {
+            true => self.in_folder(move |folder| folder.size(&name)).await,
+            false => Ok(found(self.store.head(path).await)?.map(|object| object.size)),
+        }
+    }
+
+    /// Returns once the object is on stable storage, in the studio's bucket.
     pub async fn write(&self, path: &Path, bytes: &Bytes) -> Result<()> {
-        let latency = if bytes.is_empty() { &self.marks } else { &self.writes };
-        self.request(latency, || self.store.put(path, bytes.clone().into())).await.map(drop)
+        let latency = if bytes.len() <= MAX_MARK_BYTES { &self.marks } else { &self.writes };
+        let write = || async {
+            let (name, bytes) = (name_of(path), bytes.clone());
+            match self.is_folder() {
+                true => self.in_folder(move |folder| folder.write(&name, &bytes)).await,
+                false => Ok(self.store.put(path, bytes.into()).await.map(drop)?),
+            }
+        };
+        self.counted(&self.health.writing, self.request(latency, write)).await?;
+        self.confirm().await
     }
 
     /// Makes an object that was found as safe as one that was written. A file shows in its folder
     /// just before the folder is synced, and its writer may be another store.
     pub async fn settle(&self, path: &Path) -> Result<()> {
-        let Some(root) = &self.folder else { return Ok(()) };
-        let folder = root.join(path.as_ref()).with_file_name("");
-        Ok(tokio::task::spawn_blocking(|| File::open(folder)?.sync_all()).await??)
+        if !self.is_folder() {
+            return Ok(());
+        }
+        let settle = || {
+            let name = name_of(path);
+            self.in_folder(move |folder| Ok(folder.settle(&name)?))
+        };
+        self.counted(&self.health.writing, self.request(&self.marks, settle)).await
     }
 
-    pub async fn list(&self, prefix: &Path) -> Result<Vec<ObjectMeta>> {
-        self.request(&Latency::default(), || self.store.list(Some(prefix)).try_collect()).await
+    pub async fn list(&self, prefix: &Path, offset: &Path) -> Result<Vec<ObjectMeta>> {
+        let list =
+            || async { Ok(self.store.list_with_offset(Some(prefix), offset).try_collect().await?) };
+        let objects = self.blame(self.request(&Latency::default(), list).await)?;
+        self.confirm().await.map(|()| objects)
     }
 
-    async fn request<T, F: Future<Output = object_store::Result<T>>>(
+    async fn in_folder<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Folder) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (path, id) = (self.folder.clone().expect("it is a folder"), self.id().to_owned());
+        spawn_blocking(move || call(&Folder::open(&path, &id)?)).await?
+    }
+
+    /// Runs a request that somebody is waiting for. These, and not only probes, decide the health.
+    async fn counted<T>(&self, flow: &Flow, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let open = flow.open();
+        let result = Box::pin(request).await;
+        open.end(&result);
+        self.blame(result)
+    }
+
+    fn blame<T>(&self, result: Result<T>) -> Result<T> {
+        result.inspect_err(|_| self.health.suspect()).context(Ailing)
+    }
+
+    async fn request<T, F: Future<Output = Result<T>>>(
         &self,
         latency: &Latency,
         send: impl Fn() -> F,
@@ -196,7 +326,7 @@ impl Objects {
             let mut delay = FIRST_RETRY_DELAY;
             loop {
                 match attempt().await {
-                    Err(Error::Generic { .. }) if is_remote => count_repeat("retry"),
+                    Err(error) if is_remote && may_pass(&error) => count_repeat("retry"),
                     result => break result,
                 }
                 sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -218,22 +348,32 @@ impl Objects {
         };
         tokio::select! {
             biased;
-            result = retrying => Ok(result?),
+            result = retrying => result,
             answer = hedging, if is_remote => Ok(answer),
-            () = sleep(REQUEST_PATIENCE), if is_remote => Err(anyhow!(self.health.cause())),
+            () = sleep(REQUEST_PATIENCE) => Err(anyhow!(self.health.cause())),
             never = self.health.worry() => never,
         }
     }
+}
+
+fn name_of(path: &Path) -> PathBuf {
+    path.as_ref().into()
+}
+
+fn may_pass(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Generic { .. }))
 }
 
 fn count_repeat(kind: &'static str) {
     metrics::counter!("rushes_store_repeated_requests_total", "kind" => kind).increment(1);
 }
 
-fn open_folder(folder: &std::path::Path) -> Result<Arc<dyn ObjectStore>> {
-    std::fs::create_dir_all(folder)?;
+fn open_folder(folder: &std::path::Path, may_create: bool) -> Result<Arc<dyn ObjectStore>> {
+    if may_create {
+        std::fs::create_dir_all(folder)?;
+    }
     // A store that was killed may have left folders that it had made but not yet synced.
-    nix::unistd::syncfs(File::open(folder)?)?;
+    rustix::fs::syncfs(File::open(folder)?)?;
     Ok(Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true)))
 }
 

@@ -168,7 +168,7 @@ impl Publication {
         let delivered = self.progress.lock().delivered.clone();
         if delivered.values().all(Vec::is_empty) {
             let walked = match delivered.is_empty() || self.swarm.can_stand_in_for_store() {
-                true => self.swarm.store().receipt(root).await,
+                true => self.swarm.store().receipt_of_change(root).await,
                 false => self.swarm.store().receipt_of_upload(root).await,
             };
             match walked {

@@ -1,5 +1,7 @@
 //! The store over a local folder, through its client.
 
+mod faults;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -198,7 +200,7 @@ async fn a_block_that_three_machines_offer_together_is_sent_by_one() {
 #[tokio::test]
 async fn a_workstation_may_not_touch_the_backups() {
     let rig = Rig::start().await;
-    let refusal = rig.client.list_objects().await.unwrap_err();
+    let refusal = rig.client.list_objects("").await.unwrap_err();
     assert!(refusal.to_string().contains("only the hub"), "{refusal}");
 }
 

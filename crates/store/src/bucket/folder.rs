@@ -1,0 +1,110 @@
+//! A bucket in a folder. Calls block.
+//!
+//! A path means whatever is mounted there at the moment. So each call opens the folder, checks the
+//! id in it, and works from that descriptor: nothing is read from, or written to, a bare mount point.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use rushes_format::MAX_BLOCK_BYTES;
+use rustix::fs::{Advice, AtFlags, Mode, OFlags};
+use rustix::io::Errno;
+
+use super::objects::{ID_PATH, WRONG_ID};
+
+/// The bucket is there, but its disk cannot give this one object. That is how btrfs and ZFS report
+/// rot, and any disk a bad sector.
+#[derive(Debug, thiserror::Error)]
+#[error("an object is unreadable: {0}")]
+pub struct Unreadable(io::Error);
+
+pub struct Folder(File);
+
+impl Folder {
+    pub fn open(path: &Path, id: &str) -> Result<Self> {
+        let folder = Self(File::open(path)?);
+        let found = absent_as_none(folder.read_file(ID_PATH.as_ref()))?;
+        ensure!(found.is_some_and(|found| found == id.as_bytes()), WRONG_ID);
+        Ok(folder)
+    }
+
+    /// Returns once the disk itself has answered, and not only the page cache.
+    pub fn reach_disk(&self) -> Result<()> {
+        let id = self.file(ID_PATH.as_ref(), OFlags::RDONLY)?;
+        rustix::fs::fadvise(&id, 0, None, Advice::DontNeed)?;
+        Ok(self.read_file(ID_PATH.as_ref()).map(drop)?)
+    }
+
+    pub fn read(&self, name: &Path) -> Result<Option<Bytes>> {
+        self.judge(self.read_file(name))
+    }
+
+    pub fn size(&self, name: &Path) -> Result<Option<u64>> {
+        let stat = rustix::fs::statat(&self.0, name, AtFlags::empty());
+        self.judge(stat.map(|stat| stat.st_size as u64).map_err(Into::into))
+    }
+
+    /// Returns once the object is on stable storage.
+    pub fn write(&self, name: &Path, bytes: &[u8]) -> Result<()> {
+        // Listings leave out names that end in this way.
+        let draft = format!("{}#{}", name.display(), rand::random::<u64>());
+        let create = || self.file(draft.as_ref(), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL);
+        let mut file = match absent_as_none(create())? {
+            Some(file) => file,
+            None => self.make_folders_above(name).and_then(|()| create())?,
+        };
+        let written = file.write_all(bytes).and_then(|()| file.sync_all());
+        let named =
+            written.and_then(|()| Ok(rustix::fs::renameat(&self.0, &draft, &self.0, name)?));
+        named.inspect_err(|_| _ = rustix::fs::unlinkat(&self.0, &draft, AtFlags::empty()))?;
+        Ok(self.settle(name)?)
+    }
+
+    /// Makes a name that shows in its folder as safe as one that was written here.
+    pub fn settle(&self, name: &Path) -> io::Result<()> {
+        self.file(&name.with_file_name("."), OFlags::RDONLY)?.sync_all()
+    }
+
+    fn make_folders_above(&self, name: &Path) -> io::Result<()> {
+        let folders = name.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty());
+        for folder in Vec::from_iter(folders).into_iter().rev() {
+            match rustix::fs::mkdirat(&self.0, folder, Mode::from_raw_mode(0o777)) {
+                Ok(()) | Err(Errno::EXIST) => self.settle(folder)?,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn file(&self, name: &Path, flags: OFlags) -> io::Result<File> {
+        let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666));
+        Ok(rustix::fs::openat(&self.0, name, flags, mode)?.into())
+    }
+
+    /// Nothing longer than a block was ever written, so one byte more is enough to fail its hash.
+    fn read_file(&self, name: &Path) -> io::Result<Bytes> {
+        let file = self.file(name, OFlags::RDONLY)?;
+        let length = file.metadata()?.len().min(MAX_BLOCK_BYTES as u64 + 1);
+        let mut bytes = vec![0; length as usize];
+        (&file).read_exact(&mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    /// Tells a fault of one object from a fault of the disk, or of this process.
+    fn judge<T>(&self, result: io::Result<T>) -> Result<Option<T>> {
+        absent_as_none(result).or_else(|error| match Errno::from_io_error(&error) {
+            Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(error.into()),
+            _ => self.reach_disk().and(Err(Unreadable(error).into())),
+        })
+    }
+}
+
+fn absent_as_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
