@@ -14,7 +14,7 @@ use crate::support::*;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/studio/released");
 /// One for each edition of the hub's rules. The first has version 1 of the queue and the log.
-const ARCHIVES: [&str; 3] = ["0.1.0.tar.xz", "55cb1c2.tar.xz", "8cbe9d0.tar.xz"];
+const ARCHIVES: [&str; 4] = ["0.1.0.tar.xz", "55cb1c2.tar.xz", "8cbe9d0.tar.xz", "87b3e4c.tar.xz"];
 const HUB_AND_STORE: [&str; 4] = ["hub-1", "hub-2", "hub-3", "store-1"];
 const SOHO: [&str; 4] = ["soho-1", "soho-2", "soho-3", "soho-4"];
 const PLATE: &str = "film/plates/plate";
@@ -150,9 +150,8 @@ fn a_released_office_archives_the_render_of_an_author_who_never_returns() {
     }
 }
 
-#[test]
-fn an_author_archives_its_released_render_from_staged_bytes_when_every_block_is_lost() {
-    let studio = released_studio("8cbe9d0.tar.xz");
+fn assert_an_author_archives_its_render_when_every_block_is_lost(archive: &str) {
+    let studio = released_studio(archive);
     let author = studio.workstation("soho-1");
     fs::remove_dir_all(author.data.join("cache/blocks")).unwrap();
     studio.start(&[&HUB_AND_STORE[..], &SOHO[..1]].concat()).unwrap();
@@ -160,6 +159,16 @@ fn an_author_archives_its_released_render_from_staged_bytes_when_every_block_is_
     author.rushes(&["sync", "--archived", "--timeout", "100s"]);
     studio.wipe(&SOHO).unwrap();
     assert!(newcomer(&studio, "leith-2").read("film/render") == lines("render", 12_000_000));
+}
+
+#[test]
+fn an_author_archives_its_released_render_from_staged_bytes_when_every_block_is_lost() {
+    assert_an_author_archives_its_render_when_every_block_is_lost("8cbe9d0.tar.xz");
+}
+
+#[test]
+fn an_author_archives_its_render_in_the_cuts_of_87b3e4c_when_every_block_is_lost() {
+    assert_an_author_archives_its_render_when_every_block_is_lost("87b3e4c.tar.xz");
 }
 
 #[test]

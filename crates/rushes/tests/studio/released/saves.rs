@@ -27,8 +27,11 @@ const STYLES: [&str; 12] = [
     "marked",
 ];
 
-fn studio() -> Studio {
-    studio_from("8cbe9d0-saves.tar.xz", &Spec { hubs: 1, ..Studio::spec(&[("soho", 5)]) })
+fn studios() -> impl Iterator<Item = Studio> {
+    let spec = Spec { hubs: 1, ..Studio::spec(&[("soho", 5)]) };
+    ["8cbe9d0-saves.tar.xz", "87b3e4c-saves.tar.xz"]
+        .into_iter()
+        .map(move |it| studio_from(it, &spec))
 }
 
 fn in_shift_jis(folder: &Path, ending: &str) -> PathBuf {
@@ -122,50 +125,56 @@ fn drain(studio: &Studio, (author, folder): (&str, &str)) -> Workstation {
 
 #[test]
 fn released_queues_show_every_save_with_no_network() {
-    let studio = studio();
-    studio.start(&AUTHORS.map(|(author, _)| author)).unwrap();
-    for (author, folder) in AUTHORS {
-        let author = studio.workstation(author);
-        assert_has_the_undisputed_work(&author, folder);
-        let texts =
-            ["held/f", ".DS_Store", "Thumbs.db"].map(|it| author.text(format!("{folder}/{it}")));
-        assert_eq!(texts, ["mine", "mine", "v1"]);
-    }
-    for style in STYLES {
-        assert_eq!(studio.workstation("soho-2").text(format!("unsent/stale/{style}/f")), "mine");
+    for studio in studios() {
+        studio.start(&AUTHORS.map(|(author, _)| author)).unwrap();
+        for (author, folder) in AUTHORS {
+            let author = studio.workstation(author);
+            assert_has_the_undisputed_work(&author, folder);
+            let texts = ["held/f", ".DS_Store", "Thumbs.db"]
+                .map(|it| author.text(format!("{folder}/{it}")));
+            assert_eq!(texts, ["mine", "mine", "v1"]);
+        }
+        for style in STYLES {
+            assert_eq!(
+                studio.workstation("soho-2").text(format!("unsent/stale/{style}/f")),
+                "mine"
+            );
+        }
     }
 }
 
 #[test]
 fn released_saves_are_judged_once_and_on_their_bases_however_far_they_had_got() {
-    let studio = studio();
-    studio.start(&["hub-1", "store-1"]).unwrap();
-    studio.start(&["soho-1", "soho-2", "soho-3", "soho-4"]).unwrap();
-    let reader = newcomer(&studio, "soho-5");
-    for (author, folder) in AUTHORS {
-        let author = drain(&studio, (author, folder));
-        author.sync();
-        // What its user read before the upgrade is still the base.
-        let later = ["clean", "stale"].map(|it| format!("{folder}/{it}/later/f"));
-        later.iter().for_each(|file| author.write(file, "mine"));
-        fs::write(in_shift_jis(&author.path(folder), "-later"), "mine").unwrap();
-        sync(&author, &reader);
-        for on in [&author, &reader] {
-            assert_eq!(story(on, &later[0]), ["v1", "mine"]);
-            assert_eq!(disputed(on, &later[1]), ["mine", "theirs"]);
-            assert_eq!(text(in_shift_jis(&on.path(folder), "-later")), "theirs");
-            assert_has_the_undisputed_work(on, folder);
+    for studio in studios() {
+        studio.start(&["hub-1", "store-1"]).unwrap();
+        studio.start(&["soho-1", "soho-2", "soho-3", "soho-4"]).unwrap();
+        let reader = newcomer(&studio, "soho-5");
+        for (author, folder) in AUTHORS {
+            let author = drain(&studio, (author, folder));
+            author.sync();
+            // What its user read before the upgrade is still the base.
+            let later = ["clean", "stale"].map(|it| format!("{folder}/{it}/later/f"));
+            later.iter().for_each(|file| author.write(file, "mine"));
+            fs::write(in_shift_jis(&author.path(folder), "-later"), "mine").unwrap();
+            sync(&author, &reader);
+            for on in [&author, &reader] {
+                assert_eq!(story(on, &later[0]), ["v1", "mine"]);
+                assert_eq!(disputed(on, &later[1]), ["mine", "theirs"]);
+                assert_eq!(text(in_shift_jis(&on.path(folder), "-later")), "theirs");
+                assert_has_the_undisputed_work(on, folder);
+            }
+            assert_has_decided_everything(&reader, folder);
         }
-        assert_has_decided_everything(&reader, folder);
     }
 }
 
 #[test]
 fn released_recent_changes_reach_a_hub_that_is_restored_without_them() {
-    let studio = studio();
-    restore_hub(&studio, &["hub-1"]);
-    studio.start(&["soho-1", "soho-4"]).unwrap();
-    let reader = newcomer(&studio, "soho-5");
-    sync(&drain(&studio, AUTHORS[2]), &reader);
-    assert_has_decided_everything(&reader, "answered");
+    for studio in studios() {
+        restore_hub(&studio, &["hub-1"]);
+        studio.start(&["soho-1", "soho-4"]).unwrap();
+        let reader = newcomer(&studio, "soho-5");
+        sync(&drain(&studio, AUTHORS[2]), &reader);
+        assert_has_decided_everything(&reader, "answered");
+    }
 }
