@@ -140,6 +140,21 @@ pub fn invitation(id: InvitationId) -> Key {
     [INVITATIONS, &id.0].concat()
 }
 
+/// Who made an invitation, and on which machine.
+pub fn invitation_origin(id: InvitationId) -> Key {
+    [b"i", &id.0[..]].concat()
+}
+
+/// The invitation that a machine joined with.
+pub fn joined_with(machine: MachineId) -> Key {
+    [b"j", &machine.0.to_be_bytes()[..]].concat()
+}
+
+/// Marks a user whose name a machine chose, until an admin confirms it.
+pub fn self_named(user: &str) -> Key {
+    [b"u", &label(user)[..]].concat()
+}
+
 pub fn notices(user: &str) -> Key {
     [b"n", &label(user)[..], b"\0"].concat()
 }

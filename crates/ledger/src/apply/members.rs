@@ -1,17 +1,13 @@
-//! Enrolment, revocation and people's rights.
+//! Enrolling and revoking machines.
 
 use rushes_format::{MachineId, Role};
 
 use super::{Step, invalid};
 use crate::access::{Caller, member};
-use crate::limits::{
-    MAX_ADDRESS_BYTES, MAX_LABEL_BYTES, MAX_PROJECTS_PER_USER, MAX_PUBLIC_KEY_BYTES,
-};
+use crate::limits::{MAX_ADDRESS_BYTES, MAX_LABEL_BYTES, MAX_PUBLIC_KEY_BYTES};
 use crate::rows::{Rows, RowsMut};
-use crate::tree::Tree;
 use crate::{
-    Access, Applicant, Audience, Author, FileId, Invitation, InvitationId, Member, News, Refusal,
-    TablesMut, User, keys,
+    Applicant, Audience, Author, Invitation, InvitationId, Member, News, Refusal, TablesMut, keys,
 };
 
 /// The name of a user, an office or a machine, without the spaces that were typed around it.
@@ -34,6 +30,11 @@ fn check_address(address: &str) -> Result<(), Refusal> {
     Ok(())
 }
 
+fn author_of(member: &Member) -> Author {
+    let user = member.user.clone().unwrap_or_else(|| format!("{}/{}", member.role, member.name));
+    Author { user, workstation: member.name.clone(), machine: member.id }
+}
+
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn found(&mut self, applicant: &Applicant) -> Result<Member, Refusal> {
         match self.tables.first::<Member>(keys::MEMBERS) {
@@ -51,28 +52,15 @@ impl<T: TablesMut> Step<'_, T> {
         id: InvitationId,
         applicant: &Applicant,
     ) -> Result<Member, Refusal> {
-        let invitation: Invitation =
+        let mut invitation: Invitation =
             self.tables.row(&keys::invitation(id)).ok_or(Refusal::BadInvitation)?;
-        let replaced = self.replaced_by(&invitation).filter(|old| old.role == invitation.role);
-        self.admit(invitation, replaced, applicant)
-    }
-
-    pub(super) fn replaced_by(&self, invitation: &Invitation) -> Option<Member> {
-        self.named(invitation.replace.as_deref()?.trim())
-    }
-
-    pub(super) fn admit(
-        &mut self,
-        mut invitation: Invitation,
-        replaced: Option<Member>,
-        applicant: &Applicant,
-    ) -> Result<Member, Refusal> {
         if let Some(member) = self.repeat(applicant).filter(|it| it.role == invitation.role) {
             return Ok(member);
         }
         if invitation.uses_left == 0 || invitation.expires <= self.now() {
             return Err(Refusal::BadInvitation);
         }
+        let replaced = self.replaced_by(&invitation);
         let mut member = self.new_member(applicant, invitation.role)?;
         member.replaces = replaced.as_ref().map(|old| old.id);
         member.office =
@@ -84,40 +72,21 @@ impl<T: TablesMut> Step<'_, T> {
             )));
         }
         if member.role == Role::Workstation {
-            let mut user = self.user_for(&invitation, replaced.as_ref(), &member.name)?;
-            user.admin |= invitation.admin;
-            user.all_projects |= invitation.all_projects;
-            member.user = Some(user.name.clone());
-            self.put_user(user);
+            member.user = Some(self.admit_user(&invitation, replaced.as_ref(), &member.name)?);
         }
 
         invitation.uses_left -= 1;
         self.tables.put_row(&keys::invitation(invitation.id), &invitation);
+        self.tables.put_row(&keys::joined_with(member.id), &id);
         match replaced {
             Some(old) if old.role == Role::Hub => {
                 self.tables.delete(&keys::member_named(&old.name))
             }
-            Some(old) => self.strike_off(old),
+            Some(old) => self.strike_off(&author_of(&member), old),
             None => {}
         }
         self.enrol(&member);
         Ok(member)
-    }
-
-    /// An applicant picks its own name, so that name must never lead to someone else's rights.
-    fn user_for(
-        &self,
-        invitation: &Invitation,
-        replaced: Option<&Member>,
-        machine_name: &str,
-    ) -> Result<User, Refusal> {
-        match invitation.user.as_ref().or(replaced.and_then(|old| old.user.as_ref())) {
-            Some(name) => Ok(self.user_or_new(name)),
-            None if self.tables.get(&keys::user(machine_name)).is_some() => Err(invalid(format!(
-                "a user called {machine_name} exists; choose another --name, or invite with --user"
-            ))),
-            None => Ok(self.user_or_new(machine_name)),
-        }
     }
 
     fn repeat(&self, applicant: &Applicant) -> Option<Member> {
@@ -125,7 +94,7 @@ impl<T: TablesMut> Step<'_, T> {
         member(self.tables, id).filter(|member| member.revoked.is_none())
     }
 
-    fn named(&self, name: &str) -> Option<Member> {
+    pub(super) fn named(&self, name: &str) -> Option<Member> {
         member(self.tables, self.tables.row(&keys::member_named(name))?)
     }
 
@@ -155,10 +124,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.tables.put_row(&keys::member_named(&member.name), &member.id);
         self.tables.put_row(&keys::member_with_key(&member.public_key), &member.id);
         self.hasher.update(&member.id.0.to_le_bytes());
-        let user =
-            member.user.clone().unwrap_or_else(|| format!("{}/{}", member.role, member.name));
-        let author = Author { user, workstation: member.name.clone(), machine: member.id };
-        self.audit(&author, "join", format!("{} {}", member.role, member.name));
+        self.audit(&author_of(member), "join", format!("{} {}", member.role, member.name));
         self.put_member(member.clone());
     }
 
@@ -167,75 +133,18 @@ impl<T: TablesMut> Step<'_, T> {
         self.announce(Audience::Everyone, News::Member(Box::new(member)));
     }
 
-    pub(super) fn invite(&mut self, caller: &Caller, asked: &Invitation) -> Result<(), Refusal> {
-        // The old machine may be revoked before the new one joins, as a stolen one is.
-        let (office, user) =
-            self.replaced_by(asked).map(|old| (old.office, old.user)).unwrap_or_default();
-        let (office, user) = (asked.office.clone().or(office), asked.user.clone().or(user));
-        self.record_invitation(caller, &Invitation { office, user, ..asked.clone() })
-    }
-
-    pub(super) fn record_invitation(
-        &mut self,
-        caller: &Caller,
-        asked: &Invitation,
-    ) -> Result<(), Refusal> {
-        caller.require_admin()?;
-        if self.tables.get(&keys::invitation(asked.id)).is_some() {
-            return Ok(());
-        }
-        let checked =
-            |kind, text: &Option<String>| text.as_ref().map(|it| label(kind, it)).transpose();
-        let invitation = Invitation {
-            office: checked("office", &asked.office)?.map(|it| it.to_ascii_lowercase()),
-            user: checked("user", &asked.user)?,
-            replace: checked("machine", &asked.replace)?,
-            ..asked.clone()
-        };
-        let Invitation { role, uses_left, expires, .. } = invitation;
-        if let Some(name) = &invitation.replace {
-            self.named(name).filter(|old| old.role == role).ok_or_else(|| {
-                invalid(format!("no {role} called {name} is enrolled, so none can be replaced"))
-            })?;
-        }
-        self.tables.put_row(&keys::invitation(invitation.id), &invitation);
-        let mut detail = format!("{uses_left} {role} until {expires}");
-        detail.extend(invitation.user.iter().map(|user| format!(", for {user}")));
-        detail.extend(invitation.office.iter().map(|office| format!(", in {office}")));
-        detail.extend(invitation.admin.then_some(", as an admin"));
-        detail.extend(invitation.all_projects.then_some(", with all projects"));
-        self.audit(&caller.author, "invite", detail);
-        Ok(())
-    }
-
-    pub(super) fn cancel_invitation(
-        &mut self,
-        caller: &Caller,
-        id: InvitationId,
-    ) -> Result<(), Refusal> {
-        caller.require_admin()?;
-        let key = keys::invitation(id);
-        let invitation: Invitation = self.tables.row(&key).ok_or(Refusal::NotFound)?;
-        self.audit(
-            &caller.author,
-            "uninvite",
-            format!("{} {}", invitation.uses_left, invitation.role),
-        );
-        self.tables.put_row(&key, &Invitation { uses_left: 0, ..invitation });
-        Ok(())
-    }
-
     pub(super) fn revoke(&mut self, caller: &Caller, machine: MachineId) -> Result<(), Refusal> {
         caller.require_admin()?;
         let member = member(self.tables, machine).ok_or(Refusal::NotFound)?;
         if member.revoked.is_none() {
-            self.audit(&caller.author, "revoke", format!("{} {}", member.role, member.name));
-            self.strike_off(member);
+            self.strike_off(&caller.author, member);
         }
         Ok(())
     }
 
-    fn strike_off(&mut self, member: Member) {
+    fn strike_off(&mut self, by: &Author, member: Member) {
+        self.audit(by, "revoke", format!("{} {}", member.role, member.name));
+        self.withdraw_invitations_of_machine(by, member.id);
         if self.named(&member.name).is_some_and(|named| named.id == member.id) {
             self.tables.delete(&keys::member_named(&member.name));
         }
@@ -250,67 +159,5 @@ impl<T: TablesMut> Step<'_, T> {
             self.put_member(Member { address: Some(address.to_owned()), ..member });
         }
         Ok(())
-    }
-
-    pub(super) fn set_user(
-        &mut self,
-        caller: &Caller,
-        name: &str,
-        admin: Option<bool>,
-        all_projects: Option<bool>,
-    ) -> Result<(), Refusal> {
-        caller.require_admin()?;
-        let mut user = self.user_or_new(&label("user", name)?);
-        user.admin = admin.unwrap_or(user.admin);
-        user.all_projects = all_projects.unwrap_or(user.all_projects);
-        let detail =
-            format!("{}: admin {}, all projects {}", user.name, user.admin, user.all_projects);
-        self.audit(&caller.author, "rights", detail);
-        self.put_user(user);
-        Ok(())
-    }
-
-    pub(super) fn grant(
-        &mut self,
-        caller: &Caller,
-        name: &str,
-        project: FileId,
-        access: Option<Access>,
-    ) -> Result<(), Refusal> {
-        caller.require(Access::Admin, project)?;
-        let lineage = self.tables.lineage(project);
-        let is_project = self.tables.stored(project).is_some_and(|it| it.entry.is_folder())
-            && lineage.ids == [project];
-        if access.is_some() && !is_project && project != FileId::ROOT {
-            return Err(invalid("access is given to a project: a folder at the top of the drive"));
-        }
-        let mut user = self.user_or_new(&label("user", name)?);
-        match access {
-            Some(access) => user.projects.insert(project, access),
-            None => user.projects.remove(&project),
-        };
-        if user.projects.len() > MAX_PROJECTS_PER_USER {
-            return Err(invalid(format!(
-                "a user may be in {MAX_PROJECTS_PER_USER} projects at most"
-            )));
-        }
-        let level = access.map_or("none".into(), |it| format!("{it:?}").to_lowercase());
-        let path = crate::DrivePath(lineage.names);
-        self.audit(&caller.author, "grant", format!("{} in {path}: {level}", user.name));
-        self.put_user(user);
-        Ok(())
-    }
-
-    fn user_or_new(&self, name: &str) -> User {
-        let new = || User { name: name.to_owned(), ..User::default() };
-        self.tables.row(&keys::user(name)).unwrap_or_else(new)
-    }
-
-    fn put_user(&mut self, user: User) {
-        let key = keys::user(&user.name);
-        if self.tables.row(&key).as_ref() != Some(&user) {
-            self.tables.put_row(&key, &user);
-            self.announce(Audience::User(user.name.clone()), News::Rights(user));
-        }
     }
 }

@@ -6,10 +6,12 @@ mod attributes;
 mod clear;
 mod conflicts;
 mod folders;
+mod invitations;
 mod locks;
 mod members;
 mod moves;
 mod orders;
+mod people;
 mod put;
 mod read_ahead;
 mod removals;
@@ -145,13 +147,17 @@ impl<'a, T: TablesMut> Step<'a, T> {
 
     fn manage(&mut self, caller: &Caller, action: &Action) -> Result<(), Refusal> {
         match action {
-            Action::Invite(invitation) => self.invite(caller, invitation),
+            Action::Invite(invitation) => self.invite(caller, invitation, None),
+            Action::InviteFrom { invitation, signed_in_from } => {
+                self.invite(caller, invitation, Some(*signed_in_from))
+            }
             Action::CancelInvitation(id) => self.cancel_invitation(caller, *id),
             Action::Revoke(machine) => self.revoke(caller, *machine),
             Action::SetAddress(address) => self.set_address(caller, address),
             Action::SetUser { user, admin, all_projects } => {
                 self.set_user(caller, user, *admin, *all_projects)
             }
+            Action::ConfirmUser(user) => self.confirm_user(caller, user),
             Action::Grant { user, project, access } => self.grant(caller, user, *project, *access),
             Action::BreakReservation(id) => self.break_reservation(caller, *id),
             Action::ClaimBucket { id, replace } => self.claim_bucket(caller, id, *replace),

@@ -44,8 +44,13 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
     Invite(Invitation),
+    /// For a hub: an invitation made in a browser that was signed in from that machine.
+    InviteFrom {
+        invitation: Invitation,
+        signed_in_from: MachineId,
+    },
     CancelInvitation(InvitationId),
-    /// For good. It also ends the machine's reservations.
+    /// For good. It also ends the machine's reservations, and the invitations that it knows.
     Revoke(MachineId),
     /// Any machine, for itself.
     SetAddress(String),
@@ -55,6 +60,8 @@ pub enum Action {
         admin: Option<bool>,
         all_projects: Option<bool>,
     },
+    /// Says that a user whose name a machine chose is who the name says.
+    ConfirmUser(String),
     /// Also for the project's admins. `None` takes the access away.
     Grant {
         user: String,

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::{
-    AuditRecord, Change, Deletion, DrivePath, Entry, FileId, Invitation, Member, Notice, Position,
-    Reservation, Time, Unarchived, User, Version, WarmOrder,
+    Access, AuditRecord, Change, Deletion, DrivePath, Entry, FileId, Invitation, Member, Notice,
+    Position, Reservation, Time, Unarchived, User, Version, WarmOrder,
 };
 
 /// Where a paged answer goes on. Start with the default; its bytes mean nothing to the asker.
@@ -71,6 +71,11 @@ pub enum Query {
     Knows(Position),
     /// [`Answer::Rights`]: the asker's own.
     Rights,
+    /// For the project's admins: what that user may do there, by a grant or by a wider right.
+    Access {
+        user: String,
+        project: FileId,
+    },
     /// Revoked ones too.
     Members {
         from: Cursor,
@@ -109,6 +114,7 @@ pub enum Answer {
     Notices(Vec<Notice>),
     Knows(bool),
     Rights(User),
+    Access(Option<Access>),
     Members(Page<Member>),
     Users(Page<User>),
     Invitations(Page<Invitation>),

@@ -6,13 +6,13 @@ mod walk;
 pub use self::outline::outline;
 use self::walk::{Reach, walk};
 use crate::access::Caller;
-use crate::limits::MAX_LISTED_IDS;
+use crate::limits::{MAX_LISTED_IDS, MAX_PAGE_BYTES};
 use crate::rows::{Rows, knows};
 use crate::tree::{Stored, Tree};
 use crate::{
     Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
     Invitation, Located, Name, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables, Time,
-    Unarchived, Version, WarmOrder, keys,
+    Unarchived, User, Version, WarmOrder, keys,
 };
 
 /// Answers with only what `asker` may see. The answer holds at [`crate::position`].
@@ -47,6 +47,11 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         }
         Query::Knows(position) => Answer::Knows(knows(tables, *position)),
         Query::Rights => Answer::Rights(caller.user.clone()),
+        Query::Access { user, project } => {
+            caller.require(Access::Admin, *project)?;
+            let user: Option<User> = tables.row(&keys::user(user.trim()));
+            Answer::Access(user.and_then(|user| user.access(*project)))
+        }
         Query::Members { from } => Answer::Members(tables.page(keys::MEMBERS, from)),
         Query::Users { from } => {
             caller.require_admin()?;
@@ -60,12 +65,18 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         }
         Query::Audit { after } => {
             caller.require_admin()?;
-            let mut records: Vec<AuditRecord> = tables.page(keys::AUDIT, &past(*after)).items;
-            for record in &mut records {
+            // The paths count towards the page.
+            let (mut records, mut bytes) = (Vec::new(), 0);
+            for mut record in tables.page::<AuditRecord>(keys::AUDIT, &past(*after)).items {
+                if bytes > MAX_PAGE_BYTES {
+                    break;
+                }
                 if let Some(file) = record.file {
                     let path = DrivePath(tables.lineage(file).names);
                     record.detail.insert_str(0, &path.to_string());
                 }
+                bytes += record.detail.len();
+                records.push(record);
             }
             Answer::Audit(records)
         }

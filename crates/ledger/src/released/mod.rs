@@ -147,6 +147,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Action::ClaimBucket { id, replace } => self.claim_bucket(caller, id, *replace),
             Action::Warm { office, scope, at } => self.warm(caller, office.as_deref(), *scope, *at),
             Action::Unwarm { office, scope } => self.unwarm(caller, office.as_deref(), *scope),
+            _ => Err(invalid("the action is of a later edition")),
         }
     }
 
