@@ -3,7 +3,13 @@
 //! redb checks its own only when it repairs a file. A replica that read a damaged row and carried
 //! on would drift from the others without anyone noticing.
 
+use std::path::Path;
+
 pub const REMEDY: &str = "replace this replica with `rushes invite --role hub --replace NAME`";
+
+pub fn damaged(file: &Path) -> String {
+    format!("{} is damaged; {REMEDY}", file.display())
+}
 
 pub fn append(key: &[u8], value: &mut Vec<u8>) {
     value.extend_from_slice(&of(key, value));

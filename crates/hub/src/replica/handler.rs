@@ -107,7 +107,7 @@ fn checked(shared: &Shared, request: VoteRequest<Types>) -> Result<VoteRequest<T
     Ok(request)
 }
 
-async fn take_chunk(shared: &Shared, transfer: u64, chunk: Bytes) -> Result<()> {
+async fn take_chunk(shared: &Arc<Shared>, transfer: u64, chunk: Bytes) -> Result<()> {
     let mut incoming = shared.incoming.lock().await;
     if let Some(abandoned) = incoming.take_if(|incoming| incoming.transfer != transfer) {
         drop(abandoned.chunks);
@@ -115,9 +115,17 @@ async fn take_chunk(shared: &Shared, transfer: u64, chunk: Bytes) -> Result<()> 
     }
     let snapshot = incoming.get_or_insert_with(|| {
         let (chunks, mut received) = mpsc::channel(2);
-        let path = files::incoming(&shared.dir);
+        let shared = shared.clone();
         let imported = tokio::task::spawn_blocking(move || {
-            state::import(&path, std::iter::from_fn(|| received.blocking_recv().map(Ok)))
+            let chunks = std::iter::from_fn(|| received.blocking_recv().map(Ok));
+            let path = files::incoming(&shared.dir);
+            let imported = state::import(&path, chunks);
+            let imported = imported.with_context(|| format!("cannot write {}", path.display()));
+            // The leader would send it all again, for ever, to a disk that cannot take it.
+            if let Some(error) = imported.as_ref().err().filter(|it| !it.is::<state::Unsound>()) {
+                shared.fail(error);
+            }
+            imported
         });
         IncomingSnapshot { transfer, chunks, imported }
     });

@@ -22,6 +22,7 @@ use rushes_format::codec;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::{self, REMEDY};
+use super::disk_file::DiskFile;
 use super::types::{LogEntry, LogId, ReplicaId, Types, Vote, entry_bytes, io_error, on_disk};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -92,10 +93,7 @@ impl Drop for Writer {
 
 impl LogStore {
     pub fn open(path: &Path, owner: ReplicaId) -> Result<Self> {
-        let database = Database::builder()
-            .set_cache_size(PAGE_CACHE_BYTES)
-            .set_check_integrity_on_open(true)
-            .create(path)?;
+        let database = DiskFile::open(path, false)?.into_database(PAGE_CACHE_BYTES, true)?;
         let tail = Mutex::new(load(&database, owner)?);
         let shared = Arc::new(Shared { database, tail });
         let (queue, writes) = mpsc::channel();
@@ -175,10 +173,13 @@ impl LogStore {
         let shared = self.shared.clone();
         on_disk(move || {
             let table = shared.database.begin_read()?.open_table(ENTRIES)?;
-            let older = table.range(older)?.map(|row| {
-                let (index, stored) = row?;
-                decode_row(index.value(), stored.value())
+            let unread = |index| format!("entry {index} of the hub's log is damaged or unreadable");
+            let older = older.map(|index| {
+                let stored = table.get(index).with_context(|| unread(index))?;
+                stored.map(|stored| decode_row(index, stored.value())).transpose()
             });
+            // Some may have been purged or cut back since.
+            let older = older.filter_map(Result::transpose);
             take_bytes(older.chain(recent.into_iter().map(Ok)), max_bytes)
         })
         .await

@@ -8,12 +8,14 @@ mod admission;
 mod checksum;
 mod clock;
 mod config;
+mod disk_file;
 mod files;
 mod handler;
 mod links;
 mod log_store;
 mod membership;
 mod network;
+mod paced;
 mod proposer;
 mod protocol;
 mod read_ahead;
@@ -269,14 +271,17 @@ async fn supervise(shared: Arc<Shared>, tasks: Vec<BoxFuture<'static, Result<()>
     let mut tasks: JoinSet<_> = tasks.into_iter().collect();
     while let Some(ended) = tasks.join_next().await {
         if let Err(error) = ended.map_err(anyhow::Error::from).flatten() {
-            shared.set_starting(Some(format!("this replica to be repaired: {error:#}")));
-            drop(shared.failure.set(format!("{error:#}")));
-            return;
+            return shared.fail(&error);
         }
     }
 }
 
 impl Shared {
+    fn fail(&self, error: &anyhow::Error) {
+        self.set_starting(Some(format!("this replica to be repaired: {error:#}")));
+        drop(self.failure.set(format!("{error:#}")));
+    }
+
     async fn catch_up(&self) -> Result<View, Unavailable> {
         let caught_up = async {
             self.state.wait_until_applied(self.committed_index().await?).await;

@@ -120,6 +120,9 @@ fn cannot_open(path: &Path, error: anyhow::Error) -> anyhow::Error {
         Some(redb::DatabaseError::DatabaseAlreadyOpen) => {
             anyhow!("cannot open {path}: a hub is already running from it")
         }
+        Some(redb::DatabaseError::Storage(redb::StorageError::Corrupted(_))) => {
+            anyhow!("{error:#}")
+        }
         _ => anyhow!("cannot open {path}: {error:#}. If it is damaged, {REMEDY}"),
     }
 }

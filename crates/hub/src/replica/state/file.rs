@@ -9,8 +9,8 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use redb::{Cursor, Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 
-use super::paced::PacedFile;
-use crate::replica::checksum::{self, REMEDY};
+use crate::replica::checksum;
+use crate::replica::disk_file::DiskFile;
 
 const ROWS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("rows");
 
@@ -37,10 +37,18 @@ pub struct StateFile {
 }
 
 impl StateFile {
+    /// For a new file. Nothing that it holds is checked until it is read.
     pub fn open(path: &Path) -> Result<Self> {
-        let database = Database::builder()
-            .set_cache_size(PAGE_CACHE_BYTES)
-            .create_with_backend(PacedFile::open(path)?)?;
+        Self::open_with(path, PAGE_CACHE_BYTES, false)
+    }
+
+    /// Checks every page first.
+    pub fn recover(path: &Path) -> Result<Self> {
+        Self::open_with(path, PAGE_CACHE_BYTES, true)
+    }
+
+    pub fn open_with(path: &Path, cache_bytes: usize, checks: bool) -> Result<Self> {
+        let database = DiskFile::open(path, true)?.into_database(cache_bytes, checks)?;
         let (database, path) = (Arc::new(database), Arc::new(path.to_owned()));
         Self::commit(database, path, |_| Ok(()))
     }
@@ -81,7 +89,7 @@ impl StateFile {
         change: impl FnOnce(&mut redb::Table<&[u8], &[u8]>) -> Result<()>,
     ) -> Result<Self> {
         let mut transaction = database.begin_write()?;
-        // Otherwise a restart after a crash reads the whole file.
+        // This commits in two phases, so a damaged version is never taken for an unfinished one.
         transaction.set_quick_repair(true);
         change(&mut transaction.open_table(ROWS)?)?;
         transaction.commit()?;
@@ -142,7 +150,7 @@ impl StateFile {
     }
 
     fn damaged(&self) -> String {
-        format!("{} is damaged; {REMEDY}", self.path.display())
+        checksum::damaged(&self.path)
     }
 }
 

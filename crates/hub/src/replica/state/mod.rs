@@ -8,7 +8,6 @@
 mod changes;
 mod file;
 mod machine;
-mod paced;
 mod snapshot;
 mod throttle;
 mod view;
@@ -27,7 +26,7 @@ use tokio::sync::{Notify, broadcast, watch};
 use changes::Changes;
 pub use file::{StateFile, sync_folder_of};
 pub use machine::{Snapshot, StateMachine};
-pub use snapshot::{MAX_CHUNK_BYTES, export, import, remove_if_present};
+pub use snapshot::{MAX_CHUNK_BYTES, Unsound, export, import, remove_if_present};
 use throttle::Throttle;
 #[cfg(test)]
 pub use view::Progress;
@@ -72,7 +71,7 @@ pub struct State {
 
 impl State {
     pub fn open(path: &Path) -> Result<Self> {
-        let view = View::of(StateFile::open(path)?)?;
+        let view = View::of(StateFile::recover(path)?)?;
         Ok(Self {
             path: path.to_owned(),
             applied_index: watch::Sender::new(view.position.index),

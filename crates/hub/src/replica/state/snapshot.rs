@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use itertools::Itertools;
 use rushes_format::codec;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tokio::sync::mpsc;
 
+use super::file::Row;
 use super::{StateFile, View};
 
 /// A chunk ends with the row that takes it past this. With that row it fits one of the store's objects.
@@ -26,6 +27,42 @@ struct Chunk {
     sequence: u64,
     rows: Vec<(ByteBuf, ByteBuf)>,
     is_last: bool,
+}
+
+/// The fault is in the stream, and not in the disk that it is written to.
+#[derive(Debug, thiserror::Error)]
+#[error("the copy of the hub's state {0}")]
+pub struct Unsound(String);
+
+/// Checks a stream's chunks as they come.
+#[derive(Default)]
+pub struct Assembly {
+    sequence: u64,
+    last_key: Option<Vec<u8>>,
+    is_complete: bool,
+}
+
+impl Assembly {
+    pub fn take(&mut self, compressed: &[u8]) -> Result<Vec<Row>, Unsound> {
+        let sequence = self.sequence;
+        let unsound = |what: &str| Unsound(format!("{what} at part {sequence}"));
+        let bytes = zstd::bulk::decompress(compressed, MAX_CHUNK_BYTES).ok();
+        let chunk = bytes.and_then(|bytes| codec::decode::<Chunk>(&bytes).ok());
+        let chunk = chunk.ok_or_else(|| unsound("cannot be read"))?;
+        let rows = chunk.rows.into_iter().map(|(key, value)| (key.into_vec(), value.into_vec()));
+        let rows = rows.collect_vec();
+        let keys = self.last_key.iter().chain(rows.iter().map(|(key, _)| key));
+        if chunk.sequence != sequence || self.is_complete || !keys.is_sorted_by(|a, b| a < b) {
+            return Err(unsound("is out of order"));
+        }
+        self.last_key = rows.last().map(|(key, _)| key.clone());
+        (self.sequence, self.is_complete) = (sequence + 1, chunk.is_last);
+        Ok(rows)
+    }
+
+    pub fn finish(self) -> Result<(), Unsound> {
+        self.is_complete.then_some(()).ok_or_else(|| Unsound("was cut short".into()))
+    }
 }
 
 /// Chunks that are compressed while the one before is on its way.
@@ -82,18 +119,10 @@ fn build(path: &Path, chunks: impl Iterator<Item = Result<Bytes>>) -> Result<Vie
     const CHUNKS_PER_SYNC: usize = 32;
 
     let mut file = StateFile::open(path)?;
-    let mut is_complete = false;
-    for group in &chunks.zip(0..).chunks(CHUNKS_PER_SYNC) {
-        let rows = group.map(|(compressed, sequence)| {
-            let bytes = zstd::bulk::decompress(&compressed?, MAX_CHUNK_BYTES)?;
-            let chunk: Chunk =
-                codec::decode(&bytes).context("cannot read a part of the snapshot")?;
-            ensure!(chunk.sequence == sequence, "part {sequence} of the snapshot is missing");
-            is_complete = chunk.is_last;
-            Ok(chunk.rows.into_iter().map(|(key, value)| (key.into_vec(), value.into_vec())))
-        });
-        file = file.append(rows.flatten_ok())?;
+    let mut assembly = Assembly::default();
+    for group in &chunks.chunks(CHUNKS_PER_SYNC) {
+        file = file.append(group.map(|chunk| Ok(assembly.take(&chunk?)?)).flatten_ok())?;
     }
-    ensure!(is_complete, "the snapshot was cut short");
+    assembly.finish()?;
     View::of(file)
 }

@@ -1,5 +1,6 @@
 //! Replicas that die, return, join and leave.
 
+mod damage;
 mod fixture;
 mod storage;
 
