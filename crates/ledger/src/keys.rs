@@ -74,6 +74,16 @@ pub fn removals(folder: FileId, name: &Name) -> Key {
     [b"g", &folder.0[..], &name.key().0].concat()
 }
 
+/// The last backup that a program made at a name.
+pub fn backup(folder: FileId, name: &Name) -> Key {
+    [b"y", &folder.0[..], &name.key().0].concat()
+}
+
+/// What a machine last failed to move from a name.
+pub fn unmoved(folder: FileId, name: &Name, mover: MachineId) -> Key {
+    [b"z", &folder.0[..], &mover.0.to_be_bytes(), &name.key().0].concat()
+}
+
 /// When a user was last told that their frames in a folder are being rendered again.
 pub fn rerendered(folder: FileId, user: &str) -> Key {
     [b"r", &folder.0[..], &label(user)].concat()

@@ -17,22 +17,26 @@ use crate::{Drive, Now};
 const MAX_WAIT_FOR_SAVE: Duration = Duration::from_secs(30);
 
 impl Drive {
-    /// Has the rename at `turn` leave its source, `original`, where it is.
-    pub(super) fn leave_copy(&mut self, now: Now, turn: Turn, original: &Place) {
+    /// Has the rename at `turn` leave its source where it is.
+    pub(super) fn leave_copy(&mut self, now: Now, turn: Turn) {
+        let original = self.queue.ops[&turn].taken().cloned();
         self.turn_move_into_put(now, turn);
-        let Some(at) = self.queue.ops[&turn].put().map(|put| put.at.clone()) else { return };
-        let is_backup = self.is_backup_name(&at.name, &original.name)
-            && self.queue.last_at(&at.spot()) == Some(turn);
-        let is_temporary = self.settings.is_temporary(&at.name);
+        let (Some(original), Some(put)) = (original, self.queue.ops[&turn].put()) else { return };
+        let is_temporary = self.settings.is_temporary(&put.at.name);
+        // A name that merely looks temporary is anyone's.
+        let is_backup = is_backup_place(&put.at, &original.at)
+            || (is_temporary && put.at.folder == original.at.folder && put.base == Base::Nothing);
+        let is_last = self.queue.last_at(&put.at.spot()) == Some(turn);
         self.queue.rewrite(turn, |op| {
             (op.awaits_refill, op.drains) = (false, None);
             let Action::Put(put) = &mut op.action else { return };
-            put.from = None;
-            let Some(base) = op.progress.base_as_backup.filter(|_| is_backup) else { return };
-            (put.kind, put.base) = (Some(SaveKind::Backup), base);
-            if !is_temporary {
-                op.backup_of = Some(original.spot());
-                op.progress.not_before = Some(now.steady + MAX_WAIT_FOR_SAVE);
+            (put.from, put.backup_of) = (None, is_backup.then(|| original.clone()));
+            if is_backup && is_last {
+                put.kind = Some(SaveKind::Backup);
+                if !is_temporary {
+                    op.backup_of = Some(original.at.spot());
+                    op.progress.not_before = Some(now.steady + MAX_WAIT_FOR_SAVE);
+                }
             }
         });
     }
@@ -60,7 +64,6 @@ impl Drive {
         let put = Put { base, ..Put::creation(to.clone(), filling, Some(SaveKind::Ordinary)) };
         let mut op = self.new_op(now, file, Action::Put(put));
         delay(&mut op, now);
-        op.progress.base_as_backup = Some(Base::Nothing);
         for turn in later {
             self.queue.rewrite(turn, |later| {
                 later.file = if later.file == moved { file } else { later.file };
@@ -92,36 +95,17 @@ impl Drive {
         }
     }
 
-    /// A backup may be dropped if it collides, so a name that a person chose must not pass for one.
-    pub(super) fn is_backup_name(&self, name: &Name, of: &Name) -> bool {
-        self.settings.is_temporary(name) || (is_alike(name, of) && !is_same_sort(name, of))
-    }
-
     /// Whether renaming `from` onto `to` finishes a save, as opposed to moving a file of its own.
     pub(super) fn is_scratch_for(&self, from: &Name, to: &Name) -> bool {
         extends(from, to) || (self.settings.is_temporary(from) && !extends(to, from))
     }
 }
 
-pub(super) fn is_alike(name: &Name, of: &Name) -> bool {
-    let stem = |name: &Name| name.as_bytes().split(|&byte| byte == b'.').next().map(Vec::from);
-    extends(name, of) || stem(name) == stem(of)
+pub(super) fn is_backup_place(place: &Place, of: &Place) -> bool {
+    place.folder == of.folder && place.name.is_backup_of(&of.name)
 }
 
 pub(super) fn extends(long: &Name, short: &Name) -> bool {
     let (long, short) = (long.as_bytes(), short.as_bytes());
     long.len() > short.len() && long.windows(short.len()).any(|part| part == short)
-}
-
-/// A backup gets a new ending, as in `shot.blend1` or `plan.bak`. A renumbered frame keeps its
-/// extension, or has only a number for one.
-fn is_same_sort(one: &Name, other: &Name) -> bool {
-    fn ending(name: &Name) -> &[u8] {
-        name.as_bytes().rsplit(|&byte| byte == b'.').next().unwrap_or_default()
-    }
-    let is_numbered = |name: &Name| match name.as_bytes().contains(&b'.') {
-        true => ending(name).iter().all(u8::is_ascii_digit),
-        false => name.as_bytes().last().is_some_and(u8::is_ascii_digit),
-    };
-    ending(one).eq_ignore_ascii_case(ending(other)) || (is_numbered(one) && is_numbered(other))
 }

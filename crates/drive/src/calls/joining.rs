@@ -87,7 +87,7 @@ impl Drive {
         let version = self.queue.ops[&turn].taken()?.version;
         match self.queue.ops[&turn].action {
             Action::Clear(_) => drop(self.queue.take_back(turn)),
-            _ => self.leave_copy(now, turn, place),
+            _ => self.leave_copy(now, turn),
         }
         // A colleague may have changed the name meanwhile, which is for the hub to judge.
         let beneath = self.shown_at(&spot).filter(|it| !it.is_folder());

@@ -172,16 +172,19 @@ impl Drive {
             // What is written to a backup was meant for the file that it used to be.
             return turns.len() == 1 && self.drafts.of(shown.node).next().is_none();
         }
-        let is_worthless = |turn| {
-            let op = &self.queue.ops[turn];
-            // A name can merely look temporary, and only the program that saved there knows.
-            let is_own = op.progress.saved_by.contains(&caller.process);
-            op.content() == Some(&Content::Empty)
-                || self.settings.is_lock(name)
-                || (self.settings.is_temporary(name) && is_delayed(op, now) && is_own)
-        };
+        let is_worthless =
+            |turn: &Turn| self.settings.is_lock(name) || self.is_passing(now, caller, *turn);
         shown.is_local
             || (self.is_only_writer(caller, shown.node) && turns.iter().all(is_worthless))
+    }
+
+    /// Whether a queued save is empty, or one that `caller` has just made on its way to another.
+    pub(super) fn is_passing(&self, now: Now, caller: &Caller, turn: Turn) -> bool {
+        let op = &self.queue.ops[&turn];
+        let is_temporary = op.put().is_some_and(|put| self.settings.is_temporary(&put.at.name));
+        // A name can merely look temporary, and only the program that saved there knows.
+        let is_own = op.progress.saved_by.contains(&caller.process);
+        op.content() == Some(&Content::Empty) || (is_temporary && is_delayed(op, now) && is_own)
     }
 
     /// An existing file or folder.

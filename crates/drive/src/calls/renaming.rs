@@ -2,7 +2,7 @@
 
 use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, SaveKind, Seen};
 
-use super::backups::{extends, is_alike};
+use super::backups::{extends, is_backup_place};
 use super::bases::Target;
 use super::names::exists;
 use crate::state::drafts::Basis;
@@ -128,20 +128,22 @@ impl Drive {
         let purpose = filling.purpose;
 
         let is_scratch = self.is_scratch_for(&left.at.name, &to.name);
-        // A backup may replace the last one unread. A name that merely looks temporary is anyone's.
-        let is_unclaimed = target.is_none() && basis.base == Base::Nothing;
-        let is_backup = !is_scratch
-            && self.is_backup_name(&to.name, &left.at.name)
-            && (is_unclaimed || is_alike(&to.name, &left.at.name));
+        let is_backup = is_backup_place(&to, &left.at);
         // The last one may have been removed here long ago, and others have come and gone since.
         if is_backup && target.is_none() && basis.base.is_unread() {
             basis.base = Base::Nothing;
         }
         let is_local = target.is_none() && self.settings.is_local(&to.name);
-        let unsent = self.unsent_scratch(&left.at, &to).filter(|_| !is_respelt || source.is_local);
+        let unsent = self.unsent_scratch(now, caller, &left.at, &to);
+        let unsent = unsent.filter(|_| !is_respelt || source.is_local);
         // A file that comes back to its name as it left is no new version of anything.
         let is_free = target.is_none() && basis.base.version().is_none_or(|it| it == left.version);
-        let is_move = is_free && unsent.is_none() && !is_local;
+        // Others may have written a scratch file too, and a move would bring theirs or be refused.
+        let is_shared_scratch = is_scratch
+            && !is_respelt
+            && self.mirror.at(&left.at.spot()).is_some()
+            && self.queue.turn_of(left.version).is_some();
+        let is_move = is_free && unsent.is_none() && !is_local && !is_shared_scratch;
 
         let (file, action) = if is_move {
             let is_back = self.last_taken_from(&to.spot()) == Some(left.version);
@@ -160,8 +162,6 @@ impl Drive {
         } else if let (Action::Put(put), true) = (&mut op.action, is_backup) {
             // The name may lead to the file that this is a backup of, if a move there was refused.
             put.stay_at_name();
-            let replaced = target.map(|it| Base::Refilled(it.version));
-            op.progress.base_as_backup = Some(replaced.unwrap_or(Base::Nothing));
         }
         let version = if is_move { left.version } else { op.id };
         let arrived = Seen { at: to.clone(), version };
@@ -170,13 +170,12 @@ impl Drive {
             // Whoever found the name missing has not seen a colleague's file that moves there.
             let placed =
                 if self.is_colleagues(source.file, version) { OpId::NONE } else { version };
-            match is_move || is_backup {
+            match is_move {
                 true => self.note_placed(caller, &to.spot(), Some(placed)),
                 false => self.note_save(now, caller, &arrived, purpose),
             }
             if source.purpose != Purpose::Placeholder {
-                let is_named_as_backup = is_backup && is_alike(&to.name, &left.at.name);
-                self.carry_bases(now, caller, &left, &arrived, is_named_as_backup);
+                self.carry_bases(now, caller, &left, &arrived, is_backup);
             }
         }
         let is_finished = extends(&left.at.name, &to.name);
@@ -199,17 +198,19 @@ impl Drive {
         self.move_drafts(source.node, file, &to, Some((left.version, version)));
     }
 
-    /// The saves of a scratch file, if none has left. A file that a person saved under its own name
-    /// keeps them, since this rename may be the start of its next save.
-    fn unsent_scratch(&self, from: &Place, to: &Place) -> Option<Vec<Turn>> {
+    /// The saves of a scratch file, if none has left and only the last matters. A file that a person
+    /// saved under its own name keeps them, since this rename may be the start of its next save.
+    fn unsent_scratch(&self, now: Now, by: &Caller, from: &Place, to: &Place) -> Option<Vec<Turn>> {
         self.unsent_creation(&from.spot()).filter(|turns| {
-            let first = &self.queue.ops[&turns[0]];
+            let (first, earlier) = (&self.queue.ops[&turns[0]], &turns[..turns.len() - 1]);
             let is_scratch = self.is_scratch_for(&from.name, &to.name);
             let is_backup =
                 first.is_kind(SaveKind::Backup) && !self.is_scratch_for(&to.name, &from.name);
             first.is_local()
-                || (is_scratch && self.settings.is_temporary(&from.name))
-                || (turns.len() == 1 && (is_scratch || is_backup))
+                || (earlier.is_empty() && (is_scratch || is_backup))
+                || (is_scratch
+                    && self.settings.is_temporary(&from.name)
+                    && earlier.iter().all(|turn| self.is_passing(now, by, *turn)))
         })
     }
 

@@ -218,8 +218,18 @@ impl Drive {
     fn refused(&mut self, now: Now, op: Op, refusal: &Refusal) {
         let path = op.places().last().map_or_else(|| self.path_of(op.file), |it| self.path_to(it));
         match &op.action {
-            // Losing is what these are for.
-            _ if op.is_kind(SaveKind::Backup) || op.is_kind(SaveKind::Exclusive) => {}
+            // Losing is what a claim is for.
+            _ if op.is_kind(SaveKind::Exclusive) => {}
+            Action::Put(Put { backup_of: Some(of), at, .. }) if *refusal == Refusal::Stale => {
+                let text = format!(
+                    "is not the new backup, which was left out as that name was not free for it; \
+                     its content is in the history of {}",
+                    of.at.name
+                );
+                if !self.settings.is_temporary(&at.name) {
+                    self.tell(now, path, text);
+                }
+            }
             // An old copy of this disk can hold either as the ordinary save that it began as, and
             // gets the first verdict. No ordinary save is refused for these reasons.
             Action::Put(_) if matches!(refusal, Refusal::Stale | Refusal::Moved) => {}

@@ -182,7 +182,7 @@ impl<'a> Walk<'a> {
                 (Some(filling.content.clone()), filling.attributes.clone());
         }
         let (kind, is_creation) = (save.kind, save.base.is_none());
-        Put { at, base, filling, kind, is_creation, from: None, replaced, is_cut_short: false }
+        Put { base, is_creation, replaced, ..Put::creation(at, filling, kind) }
     }
 
     fn basis(&self, at: &Place, base: Option<OpId>, before: Option<old::Predecessor>) -> Basis {

@@ -153,8 +153,9 @@ fn s4_half_a_new_file_does_not_replace_content_whose_removal_came_to_nothing() {
         a.disconnect();
         b.mkdir("p/old").unwrap();
         b.sync();
-        a.rename(&editor, "p/d", "p/old").unwrap();
-        a.mkdir("p/d").unwrap();
+        a.rename(&editor, "p/d/f", "p/old").unwrap();
+        a.sync();
+        a.sync();
         let opened = a.open_empty(&editor, "p/d/f").unwrap();
         a.put(&opened, "half");
         if crashes {

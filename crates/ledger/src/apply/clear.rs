@@ -2,9 +2,11 @@
 
 use super::conflicts::{is_last_content, objection};
 use super::{Op, Step, Stop};
+use crate::rows::Rows;
 use crate::tree::Stored;
 use crate::{
-    Access, Attributes, ConflictReason, NoticeKind, Seen, TablesMut, Verdict, VersionKind,
+    Access, Attributes, ConflictReason, NoticeKind, OpId, Seen, TablesMut, Verdict, VersionKind,
+    keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -37,7 +39,12 @@ impl<T: TablesMut> Step<'_, T> {
             return Verdict::Committed { file };
         }
         let is_outdated = seen.version != stored.entry.made_by;
-        if is_outdated && self.is_placeholder(&stored, seen.version) {
+        // A claim, a backup, or a save that never reached the name: nothing of it is left to delete.
+        if is_outdated
+            && (self.is_placeholder(&stored, seen.version)
+                || (self.is_backup(&stored.entry) && !stored.entry.is_conflicted())
+                || self.was_refused(op, seen.version))
+        {
             return Verdict::Done;
         }
         let outdated = is_outdated.then_some(ConflictReason::EditedAndDeleted);
@@ -48,6 +55,11 @@ impl<T: TablesMut> Step<'_, T> {
         self.vacate(op, &stored);
         self.trash(op, &stored, None);
         Verdict::Committed { file }
+    }
+
+    fn was_refused(&self, op: &Op, earlier: OpId) -> bool {
+        let verdict = self.tables.row(&keys::verdict(op.caller.author.machine, earlier));
+        matches!(verdict, Some(Verdict::Refused(_)))
     }
 
     fn tell_if_moved_away(&mut self, op: &Op, seen: &Seen) {

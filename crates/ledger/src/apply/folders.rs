@@ -140,7 +140,9 @@ impl<T: TablesMut> Step<'_, T> {
         self.require_unreserved_name(op.caller, &site.ancestors, id, &place.name)
             .map_err(Hold::Reserved)?;
 
-        if let Some(twin) = self.occupant(&site, &place.name).filter(|it| it.entry.is_folder()) {
+        if let Some(twin) = self.occupant(&site, &place.name).filter(|it| it.entry.is_folder())
+            && !self.succeeds_unmoved(op, &twin.entry, id)
+        {
             self.alias(id, twin.entry.id);
             return Ok(Verdict::Committed { file: twin.entry.id });
         }

@@ -3,6 +3,7 @@
 //! Each rule checks everything first and writes afterwards, so one that stops has changed no file.
 
 mod attributes;
+mod backups;
 mod clear;
 mod conflicts;
 mod folders;
@@ -20,6 +21,7 @@ mod reservations;
 mod spots;
 mod storing;
 mod submit;
+mod unmoved;
 mod updates;
 mod waiting;
 

@@ -1,10 +1,11 @@
 //! Moving files and folders. A move's base is the name that it starts from.
 
+use super::backups::backed_up;
 use super::folders::Site;
 use super::{Op, Step, Stop};
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
-    Access, Base, FileId, Hold, Name, NoticeKind, Place, Purpose, Refusal, Seen, TablesMut,
+    Access, Base, FileId, Hold, Name, NoticeKind, OpId, Place, Purpose, Refusal, Seen, TablesMut,
     Verdict, Version, VersionKind,
 };
 
@@ -27,7 +28,9 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let result = match self.file_at(&site, &to.name) {
             Some(other) if other.entry.id != stored.entry.id => {
-                self.collide(op, from, &other, &seen)
+                let over_backup =
+                    backed_up(from, to).and_then(|of| self.base_over_backup(&site, &other, &of.at));
+                self.collide(op, from, &other, &seen, over_backup.unwrap_or(Base::Nothing))
             }
             // Someone else has made the same move.
             Some(_) if !self.is_at(&stored, &start, &from.at.name) => {
@@ -50,7 +53,10 @@ impl<T: TablesMut> Step<'_, T> {
             let to = Place { folder: site.folder(), name: to.name.clone() };
             self.lead(&to, Departed { version: seen.number, ..Departed::of(&stored.entry) });
         }
-        self.tell_if_refused(op, &stored, result)
+        if let (Ok(Verdict::Committed { .. }), Some(of)) = (&result, backed_up(from, to)) {
+            self.note_backup(&site, &to.name, &of.at);
+        }
+        self.tell_if_refused(op, &stored, Some(from.version), result)
     }
 
     pub(super) fn move_folder(
@@ -66,18 +72,20 @@ impl<T: TablesMut> Step<'_, T> {
             self.require_project_control(op, &stored)?;
             self.move_stored(op, stored.clone(), from, &site, &to.name)
         });
-        self.tell_if_refused(op, &stored, result)
+        self.tell_if_refused(op, &stored, None, result)
     }
 
     fn tell_if_refused(
         &mut self,
         op: &Op,
         stored: &Stored,
+        seen: Option<OpId>,
         result: Result<Verdict, Stop>,
     ) -> Result<Verdict, Stop> {
         if let Err(Stop::Refused(refusal)) = &result {
             let (author, kind) = (&op.caller.author, NoticeKind::NotMoved(refusal.clone()));
             self.notify(author, &[&author.user], &stored.entry, kind);
+            self.note_unmoved(op, &stored.entry, seen);
         }
         result
     }
@@ -101,6 +109,9 @@ impl<T: TablesMut> Step<'_, T> {
         op.caller.require(Access::Editor, site.project(entry.id, entry.is_folder()))?;
         if !self.site(from.folder).is_ok_and(|start| self.is_at(&old, &start, &from.name)) {
             return Err(Refusal::Moved.into());
+        }
+        if op.is_late {
+            return Err(Refusal::ReservationEnded.into());
         }
         if entry.is_conflicted() {
             return Err(Refusal::Conflicted.into());
@@ -129,6 +140,7 @@ impl<T: TablesMut> Step<'_, T> {
         from: &Seen,
         other: &Stored,
         seen: &Version,
+        base: Base,
     ) -> Result<Verdict, Stop> {
         op.caller.require(Access::Editor, self.project(&other.entry))?;
         self.require_changeable(op, other, None)?;
@@ -139,7 +151,7 @@ impl<T: TablesMut> Step<'_, T> {
         let is_taken = other.entry.sides.iter().any(|it| it.op == seen.op && it.content.is_none());
         let item =
             Version { op: if is_taken { op.id } else { seen.op }, purpose: seen.purpose, ..item };
-        let verdict = self.put_over(op, other, Base::Nothing, item);
+        let verdict = self.put_over(op, other, base, item);
         self.clear_unchecked(op, from);
         Ok(verdict)
     }

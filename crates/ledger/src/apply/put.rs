@@ -3,6 +3,7 @@
 
 use rushes_format::{MachineId, Receipt};
 
+use super::backups::original;
 use super::conflicts::{objection, shown_again};
 use super::folders::Site;
 use super::replacing::is_news;
@@ -41,6 +42,9 @@ impl<T: TablesMut> Step<'_, T> {
         let path = submission.folder_path.as_ref();
         let refilled = path.and_then(|it| self.refilled_site(op, &own, it, put));
         let site = refilled.as_ref().unwrap_or(&own);
+        let amended = self.as_refill_of_unmoved(op, site, put);
+        let amended = amended.or_else(|| self.as_backup(site, put));
+        let put = amended.as_ref().unwrap_or(put);
         if put.kind == SaveKind::Exclusive && self.occupant(site, &put.at.name).is_some() {
             return Err(Refusal::NameTaken.into());
         }
@@ -80,6 +84,9 @@ impl<T: TablesMut> Step<'_, T> {
             self.leave_trail(&own, put, &verdict, emptied_by);
         }
         self.note_receipt_of(op, put, receipt, &verdict);
+        if let (Verdict::Committed { .. }, Some(original)) = (&verdict, original(put)) {
+            self.note_backup(site, &put.at.name, &original.at);
+        }
         // A save that has followed its file to the name it came from must not delete itself.
         if let Some(from) = &put.from
             && self.source(from).is_none_or(|source| source.entry.made_by != op.id)
@@ -171,6 +178,9 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn land(&mut self, op: &Op, site: &Site, put: &Put, target: Target, item: Version) -> Verdict {
         let (verdict, emptied_by) = match target {
+            Target::Present(stored) if self.has_arrived(op, put, &stored) => {
+                return self.give_way(&stored, item);
+            }
             Target::Present(stored) => return self.put_over(op, &stored, put.base, item),
             Target::Followed(last) => {
                 let verdict = self.put_over(op, &last.file, put.base, item);
@@ -206,6 +216,25 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    /// Whether `put` renames a file that is at its new name already, and has been saved since.
+    fn has_arrived(&mut self, op: &Op, put: &Put, stored: &Stored) -> bool {
+        let Some(from) = put.from.as_ref().filter(|_| !op.is_late) else { return false };
+        let seen = self.site(from.at.folder).ok().and_then(|start| {
+            let (file, seen) = self.find_seen(&start, &from.at, from.version)?;
+            (file.entry.id == stored.entry.id && seen.kind.took_effect()).then_some(seen)
+        });
+        seen.is_some_and(|seen| {
+            seen.content.as_ref() == Some(&put.content) && put.content != stored.entry.content
+        })
+    }
+
+    fn give_way(&mut self, old: &Stored, item: Version) -> Verdict {
+        let mut stored = old.clone();
+        let item = self.record(&mut stored, Version { kind: VersionKind::Yielded, ..item });
+        self.store(Some(old), &stored);
+        Verdict::Kept { file: old.entry.id, version: item.number }
+    }
+
     pub(super) fn put_over(&mut self, op: &Op, old: &Stored, base: Base, item: Version) -> Verdict {
         let (entry, mut stored) = (&old.entry, old.clone());
         let is_outdated = base.version() != Some(entry.made_by);
@@ -217,9 +246,7 @@ impl<T: TablesMut> Step<'_, T> {
             && entry.has_version()
             && !op.is_late
         {
-            let item = self.record(&mut stored, Version { kind: VersionKind::Yielded, ..item });
-            self.store(Some(old), &stored);
-            return Verdict::Kept { file: entry.id, version: item.number };
+            return self.give_way(old, item);
         }
         // Programs that name read-only files after their content, as git does, may create the same
         // one on two machines at once. There is nothing for anyone to choose between.
@@ -416,11 +443,14 @@ impl Target {
         entry.content != Content::Empty && put.base.version() == Some(entry.made_by)
     }
 
-    /// Whether the save would commit without a conflict, and without bringing anything back.
+    /// Whether the save would commit without a conflict, bury nothing unread, and bring nothing back.
     fn is_plain(&self, op: &Op, site: &Site, put: &Put) -> bool {
         let is_current = match self {
             Self::Present(Stored { entry, .. }) => {
-                put.base.version() == Some(entry.made_by) && !entry.is_conflicted()
+                let is_own = entry.author.machine == op.caller.author.machine;
+                put.base.version() == Some(entry.made_by)
+                    && (is_own || !put.base.is_unread())
+                    && !entry.is_conflicted()
             }
             Self::Free(_) => true,
             Self::Followed(_) | Self::Contested(..) => false,

@@ -39,7 +39,10 @@ impl<T: TablesMut> Step<'_, T> {
         {
             return None;
         }
-        let child = |folder, name| Some(self.tables.child(folder, name)?.entry.id);
+        let child = |folder, name| {
+            let own = self.successor_at(op, folder, name).filter(|it| own.ancestors.contains(it));
+            own.or_else(|| Some(self.tables.child(folder, name)?.entry.id))
+        };
         let folder = path.0.iter().try_fold(FileId::ROOT, child)?;
         let site = self.site(folder).ok()?;
         let is_filled = self.file_at(&site, &put.at.name)?.entry.purpose != Purpose::Placeholder;
@@ -67,8 +70,19 @@ impl<T: TablesMut> Step<'_, T> {
             },
             None => self.last_in(folder.id, name)?,
         };
-        let is_missed = last.is_missed_by(base, content);
+        let is_missed = last.is_missed_by(base, content) && !self.is_own_since(op, &last, base);
         is_missed.then_some(Last { emptied_by: Some(op.caller.author.machine), ..last })
+    }
+
+    /// Whether the sender alone has saved the file since `base`. It has two
+    /// paths for the two folders, and may work in both.
+    fn is_own_since(&self, op: &Op, last: &Last, base: OpId) -> bool {
+        let mut history = self.tables.history_backwards(&last.file);
+        let first_other = history.find(|it| {
+            it.op == base
+                || (it.kind.took_effect() && it.author.machine != op.caller.author.machine)
+        });
+        first_other.is_some_and(|it| it.op == base)
     }
 
     /// The folder moves after its files are judged, so nobody sees an outdated one at the path.

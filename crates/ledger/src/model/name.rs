@@ -56,6 +56,33 @@ impl Name {
         })
     }
 
+    /// Whether programs give this name to the old content of `original`, as in `f~`, `plan.bak` or
+    /// `shot.blend1`. The hub's rules depend on it, so it is no setting.
+    pub fn is_backup_of(&self, original: &Self) -> bool {
+        const ENDINGS: [&[u8]; 5] = [b".bak", b".backup", b".old", b".orig", b".prev"];
+        /// Shorter extensions, such as `mp3` and `jp2`, end in digits of their own.
+        const MIN_SHIFTED_EXTENSION: usize = 4;
+
+        let (name, original) = (self.key().0, original.key().0);
+        let is_ending = |text: &[u8]| ENDINGS.contains(&text);
+        let is_count = |text: &[u8]| matches!(text, [b'1'..=b'9'] | [b'1'..=b'9', b'0'..=b'9']);
+        let dot = original.iter().rposition(|&byte| byte == b'.').filter(|&at| at > 0);
+        let (stem, extension) = original.split_at(dot.unwrap_or(original.len()));
+        let digits = original.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+        let (uncounted, count) = original.split_at(original.len() - digits);
+        match name.strip_prefix(&original[..]) {
+            Some([]) => false,
+            Some([.., b'~']) => true,
+            Some(rest) if is_ending(rest) => true,
+            Some(rest) if digits == 0 => is_count(rest.strip_prefix(b".").unwrap_or(rest)),
+            // Programs that keep several backups shift each along.
+            _ if is_count(count) && extension.len() > MIN_SHIFTED_EXTENSION + digits => {
+                name.strip_prefix(uncounted).is_some_and(is_count)
+            }
+            _ => !is_ending(extension) && name.strip_prefix(stem).is_some_and(is_ending),
+        }
+    }
+
     /// `shot.exr` becomes `shot (note).exr`, its stem shortened if the name would be too long.
     pub fn with_note(&self, note: &str) -> Self {
         const MAX_NOTE_BYTES: usize = 160;

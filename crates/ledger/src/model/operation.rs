@@ -179,6 +179,9 @@ pub struct Put {
     /// is only kept, as [`SaveKind::Unfinished`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cut_short: bool,
+    /// The version beside it that a program renamed here, before it refilled that name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backup_of: Option<Seen>,
 }
 
 /// What a save is built on. A version is named by the operation that made it, queued or committed.
@@ -248,6 +251,7 @@ impl Put {
             from,
             replaced,
             is_cut_short,
+            backup_of: None,
         }
     }
 }
@@ -265,8 +269,8 @@ pub enum SaveKind {
     Exclusive,
     /// Kept in history and reported to its author; the file stays as it is.
     Unfinished,
-    /// The old content that a program renamed away before it refilled the name. That content is in
-    /// another file's history already, so where this would make a conflict it is refused as stale.
+    /// The old content that a program renamed away before it refilled the name. If that content is
+    /// in the history of [`Put::backup_of`], then where this would make a conflict it is refused as stale.
     Backup,
 }
 

@@ -101,6 +101,8 @@ pub enum Refusal {
     BadInvitation,
     #[error("{0}")]
     Invalid(String),
+    #[error("it arrived after its reservation had ended")]
+    ReservationEnded,
 }
 
 /// The sole right of one workstation to commit in a file or a folder tree.

@@ -51,10 +51,20 @@ fn what_depends_on_a_save_without_a_receipt_waits_and_the_rest_does_not() {
 #[test]
 fn a_backup_never_makes_a_conflict() {
     let (mut studio, v1) = with_file();
-    let backup = |tag| Put { kind: SaveKind::Backup, ..save_of(&v1, tag) };
-    studio.commit(A, backup(2));
-    assert_eq!(studio.refusal(B, backup(3)), Refusal::Stale);
+    let backup = Put::new(
+        studio.new_id(),
+        Base::Nothing,
+        place(v1.parent, "f.bak"),
+        v1.content.clone(),
+        Attributes::default(),
+    );
+    let backup = Put { kind: SaveKind::Backup, backup_of: Some(seen(&v1)), ..backup };
+    studio.create(A, v1.parent, "f.bak", 2);
+    assert_eq!(studio.refusal(B, backup.clone()), Refusal::Stale);
     assert_eq!(studio.totals().conflicts, 0);
+
+    // Content that no history has is no backup, whatever its sender says.
+    studio.conflict(B, Put { content: bytes(3), ..backup });
 }
 
 #[test]

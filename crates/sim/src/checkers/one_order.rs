@@ -175,7 +175,12 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
             (contents, missed) => contents.iter().any(has) || missed.is_some_and(is_own_doing),
         }
     };
+    let is_earlier_backup = || {
+        let earlier = record.writings(old.author, &old.bytes, &writing.name);
+        earlier.iter().any(|it| it.is_backup && it.name == writing.name)
+    };
     old.bytes.is_empty()
+        || (writing.is_backup && is_earlier_backup())
         || writing.extends.contains(&old.bytes)
         || writing.grounds.iter().any(is_base)
 }

@@ -107,6 +107,8 @@ pub struct Writing {
     pub is_over_empty: bool,
     /// It renamed to a free name just what it had known there, and so edited nothing.
     pub is_coming_back: bool,
+    /// It renamed the old content of the file that it was saving to that file's backup.
+    pub is_backup: bool,
     /// The version that it may replace with no conflict, where that is certain.
     pub entitled: Option<OpId>,
     /// The version that it began to replace, if nobody here had read or written that.

@@ -118,6 +118,8 @@ pub(crate) struct Put {
     pub replaced: Option<FileId>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cut_short: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backup_of: Option<Seen>,
 }
 
 impl Put {
@@ -132,6 +134,7 @@ impl Put {
             from: None,
             replaced: None,
             is_cut_short,
+            backup_of: None,
         }
     }
 
@@ -155,8 +158,6 @@ pub(crate) struct Progress {
     pub saved_by: Vec<ProcessId>,
     /// Why the hub last put it off.
     pub hold: Option<Hold>,
-    /// What its base will be if it turns out to make a backup.
-    pub base_as_backup: Option<Base>,
     /// When a save that is ready stops waiting for its backups' receipts.
     pub backups_due: Option<Duration>,
 }
@@ -266,7 +267,9 @@ impl Op {
         ids.extend(self.ancestors.iter_mut().chain(&mut self.one_above).chain(&mut self.drains));
         ids.extend(self.backup_of.as_mut().map(|spot| &mut spot.folder));
         let places = match &mut self.action {
-            Action::Put(put) => [put.from.as_mut().map(|from| &mut from.at), Some(&mut put.at)],
+            Action::Put(Put { at, from, backup_of, .. }) => {
+                [from.as_mut().or(backup_of.as_mut()).map(|from| &mut from.at), Some(at)]
+            }
             Action::Move { from: Seen { at: from, .. }, to, .. }
             | Action::MoveFolder { from, to, .. } => [Some(from), Some(to)],
             Action::Clear(Seen { at, .. })
@@ -293,6 +296,7 @@ impl Op {
                 from,
                 replaced,
                 is_cut_short,
+                backup_of,
             }) => {
                 let Filling { content, attributes, purpose, .. } = filling;
                 let content = match content {
@@ -304,7 +308,8 @@ impl Op {
                 let spare_id = FileId::new(self.id.incarnation, self.id.sequence);
                 let new_file = if is_creation { self.file } else { spare_id };
                 let put = ledger::Put::new(new_file, base, at, content, attributes);
-                ledger::Put { kind: kind?, purpose, from, replaced, is_cut_short, ..put }.into()
+                ledger::Put { kind: kind?, purpose, from, replaced, is_cut_short, backup_of, ..put }
+                    .into()
             }
             Action::Clear(seen) => Change::Clear(seen),
             Action::Move { from, to, filling, .. } => {

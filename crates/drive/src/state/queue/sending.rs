@@ -97,7 +97,8 @@ impl Queue {
         if op.placement().is_some() || op.places().next().is_none() {
             earlier.extend(index.files.before(&op.file, turn).next_back());
         }
-        let others = op.backup_of.clone().into_iter().chain(op.replaced_spot());
+        let original = op.put().and_then(|put| Some(put.backup_of.as_ref()?.at.spot()));
+        let others = original.or(op.backup_of.clone()).into_iter().chain(op.replaced_spot());
         for spot in op.places().map(Place::spot).chain(others) {
             earlier.extend(index.names.before(&spot, turn).next_back());
             earlier.extend(self.making(spot.folder).filter(|making| *making < turn));

@@ -156,6 +156,7 @@ impl Process {
             is_partial: false,
             is_half_new: false,
             is_coming_back: false,
+            is_backup: false,
             is_over_empty: present.is_some_and(|it| it.bytes.is_empty()),
             entitled,
             reservation: None,

@@ -1,0 +1,178 @@
+//! A name's pattern may decide when a change is sent, and never whether it is checked or kept.
+
+use crate::support::*;
+
+fn resolve(hub: &Hub, station: &mut Station, file: &str) {
+    let entry = hub.entry(file);
+    let seen = entry.sides.iter().map(|side| side.op).collect();
+    let (file, current) = (entry.id, entry.made_by);
+    station.request(Change::Resolve { file, current, seen, keep: Keep::Current });
+}
+
+#[test]
+fn o1_an_outdated_save_by_renaming_from_any_name_conflicts() {
+    for scratch in ["cut.new", "cut.lock", "cut", "cut.edl.new", "cut.ed", "q/cut.out"] {
+        for is_offline in [false, true] {
+            let (hub, mut a, mut b) = pair();
+            let (editor, scratch) = (process(), format!("p/{scratch}"));
+            a.mkdir("p/q").unwrap();
+            b.write(&process(), "p/cut.edl", "v1");
+            sync(&mut b, &mut a);
+            a.read(&editor, "p/cut.edl");
+            if is_offline {
+                a.disconnect();
+            }
+            b.write(&process(), "p/cut.edl", "bob");
+            a.run();
+            a.write(&editor, &scratch, "ann");
+            a.rename(&editor, &scratch, "p/cut.edl").unwrap();
+            a.write(&editor, &scratch, "");
+            a.unlink_as(&editor, &scratch).unwrap();
+            a.connect();
+            sync(&mut a, &mut b);
+            assert_eq!(hub.history("p/cut.edl"), ["v1", "bob", "side:ann"], "{scratch}");
+        }
+    }
+}
+
+#[test]
+fn o1_a_save_by_renaming_is_its_programs_base() {
+    let (hub, mut a, mut b) = pair();
+    let editor = process();
+    a.write(&editor, "p/scene.json", "v1");
+    for content in ["v2", "stale"] {
+        a.write(&editor, "p/scene.new", content);
+        a.rename(&editor, "p/scene.new", "p/scene.json").unwrap();
+        sync(&mut a, &mut b);
+        if content == "v2" {
+            b.write(&process(), "p/scene.json", "bob");
+            sync(&mut b, &mut a);
+        }
+    }
+    assert_eq!(hub.history("p/scene.json"), ["v1", "v2", "bob", "side:stale"]);
+}
+
+#[test]
+fn o1_a_backup_replaces_only_an_earlier_backup_of_its_file() {
+    for is_other_backup in [false, true] {
+        let (hub, mut a, mut b) = pair();
+        a.write(&process(), "p/cut.edl", "v1");
+        let written = if is_other_backup { "p/cut.xml" } else { "p/cut.bak" };
+        b.write(&process(), written, "bob");
+        if is_other_backup {
+            b.rename(&process(), written, "p/cut.bak").unwrap();
+            b.write(&process(), written, "newer");
+        }
+        sync(&mut b, &mut a);
+        let editor = process();
+        a.rename(&editor, "p/cut.edl", "p/cut.bak").unwrap();
+        a.write(&editor, "p/cut.edl", "v2");
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/cut.bak"), ["bob"]);
+        assert_eq!(hub.history("p/cut.edl"), ["v1", "v2"]);
+        assert!(a.was_told("left out") && hub.conflicts().is_empty());
+    }
+}
+
+#[test]
+fn o1_a_backup_whose_content_is_in_no_history_is_an_ordinary_save() {
+    for name in ["p/Cargo.lock", "p/mix.temp.wav"] {
+        let (hub, mut a, mut b) = pair();
+        let (editor, backup) = (process(), format!("{name}.bak"));
+        a.disconnect();
+        b.write(&process(), &backup, "bob");
+        b.sync();
+        a.write(&editor, name, "ann");
+        a.rename(&editor, name, &backup).unwrap();
+        a.write(&editor, name, "");
+        a.unlink_as(&editor, name).unwrap();
+        a.connect();
+        sync(&mut a, &mut b);
+        let is_in_own = hub.find(name).is_some() && hub.history(name).contains(&"ann".into());
+        assert!(is_in_own || hub.history(&backup) == ["bob", "side:ann"], "{name}");
+    }
+}
+
+#[test]
+fn o1_files_that_are_finished_through_a_leftover_scratch_file_all_arrive() {
+    let (_hub, mut a, mut b) = pair();
+    b.write(&process(), "p/out.tmp", "leftover");
+    sync(&mut b, &mut a);
+    a.disconnect();
+    b.write(&process(), "p/out.tmp", "bob");
+    b.sync();
+    let takes = ["take1", "take2", "take3"];
+    for take in takes {
+        a.write(&shell(), "p/out.tmp", take);
+        a.rename(&process(), "p/out.tmp", &format!("p/{take}.mov")).unwrap();
+    }
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!(takes.map(|take| b.peek(&format!("p/{take}.mov"))), takes);
+}
+
+#[test]
+fn o14_saves_under_a_name_that_looks_temporary_survive_its_rename() {
+    for is_slow in [true, false] {
+        let (hub, mut a, _b) = pair();
+        let mixer = process();
+        a.disconnect();
+        for mix in ["one", "two", "three"] {
+            a.write(&mixer, "p/reel.temp.wav", mix);
+            if is_slow {
+                a.sync();
+            }
+        }
+        let renamer = if is_slow { mixer } else { process() };
+        a.rename(&renamer, "p/reel.temp.wav", "p/reel.wav").unwrap();
+        a.connect();
+        a.sync();
+        assert_eq!(hub.history("p/reel.wav"), ["one", "two", "three"]);
+    }
+}
+
+#[test]
+fn o28_a_temporary_backup_that_was_left_out_or_replaced_is_removed_without_a_conflict() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (ann, bob) = (process(), process());
+    b.read(&bob, "p/f");
+    b.disconnect();
+    b.rename(&bob, "p/f", "p/f~").unwrap();
+    b.write(&bob, "p/f", "first");
+    b.save(&bob, "p/f", "second", Style::Vim).unwrap();
+    a.rename(&ann, "p/f", "p/f~").unwrap();
+    a.write(&ann, "p/f", "ann");
+    a.sync();
+    b.connect();
+    sync(&mut b, &mut a);
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+}
+
+#[test]
+fn o28_slow_saves_leave_no_conflict_at_the_backups_name() {
+    for has_backup in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        if has_backup {
+            a.save(&process(), "p/f", "v2", Style::Blender).unwrap();
+            sync(&mut a, &mut b);
+        }
+        for (station, content) in [(&mut a, "ann"), (&mut b, "bob")] {
+            let editor = process();
+            station.disconnect();
+            station.read(&editor, "p/f");
+            station.write(&editor, "p/f@", content);
+            station.rename(&editor, "p/f", "p/f1").unwrap();
+            station.sync();
+            station.rename(&editor, "p/f@", "p/f").unwrap();
+        }
+        for station in [&mut a, &mut b] {
+            station.connect();
+            station.sync();
+        }
+        assert_eq!(hub.conflicts(), ["/p/f"], "{has_backup}");
+        resolve(&hub, &mut a, "p/f");
+        a.save(&process(), "p/f", "next", Style::Blender).unwrap();
+        a.sync();
+        assert_eq!(hub.conflicts(), [""; 0]);
+    }
+}

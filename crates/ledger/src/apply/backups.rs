@@ -1,0 +1,92 @@
+//! The old content that a program renames away as it saves.
+//!
+//! Names only suggest what is a backup. One may replace nothing but an earlier backup of its file,
+//! and is left out only if its content is in that file's history. Otherwise it is an ordinary save.
+
+use serde::{Deserialize, Serialize};
+
+use super::Step;
+use super::folders::Site;
+use crate::rows::{Rows, RowsMut};
+use crate::tree::{Stored, Tree};
+use crate::{Base, Entry, Name, NameKey, OpId, Place, Put, SaveKind, Seen, TablesMut, keys};
+
+/// The last backup that was made at a name.
+#[derive(Serialize, Deserialize)]
+struct Backup {
+    of: NameKey,
+    version: OpId,
+}
+
+/// `from`, if renaming it to `to` makes a backup of it.
+pub(super) fn backed_up<'a>(from: &'a Seen, to: &Place) -> Option<&'a Seen> {
+    (from.at.folder == to.folder && to.name.is_backup_of(&from.at.name)).then_some(from)
+}
+
+/// The version that `put` claims to be a backup of.
+pub(super) fn original(put: &Put) -> Option<&Seen> {
+    put.backup_of.as_ref().or_else(|| backed_up(put.from.as_ref()?, &put.at))
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    /// `put` as it is to be judged, if it claims to be a backup.
+    pub(super) fn as_backup(&self, site: &Site, put: &Put) -> Option<Put> {
+        let original = original(put);
+        (original.is_some() || put.kind == SaveKind::Backup).then_some(())?;
+        let is_kept = original
+            .and_then(|it| self.find_seen(site, &it.at, it.version))
+            .is_some_and(|(_, version)| version.content.as_ref() == Some(&put.content));
+        let kind = match put.kind {
+            SaveKind::Backup if !is_kept => SaveKind::Ordinary,
+            kind => kind,
+        };
+        let over_earlier = original.and_then(|of| match self.file_at(site, &put.at.name) {
+            Some(stored) => self.base_over_backup(site, &stored, &of.at),
+            None => {
+                let last = self.last_at(site, &put.at)?.version.op;
+                self.backup_at(site, &put.at.name, last).map(|_| Base::Nothing)
+            }
+        });
+        Some(Put { kind, base: over_earlier.unwrap_or(put.base), ..put.clone() })
+    }
+
+    /// A base that replaces `stored`, if that is a backup of the file at `of`.
+    pub(super) fn base_over_backup(
+        &self,
+        site: &Site,
+        stored: &Stored,
+        of: &Place,
+    ) -> Option<Base> {
+        let entry = &stored.entry;
+        // A copy, or one that an earlier release recorded, is known only by its content.
+        let is_copy = || {
+            let file = self.file_at(site, &of.name).or_else(|| Some(self.last_at(site, of)?.file));
+            file.filter(|it| it.entry.id != entry.id).is_some_and(|file| {
+                let mut history = self.tables.history_backwards(&file);
+                history.any(|it| it.content.as_ref() == Some(&entry.content))
+            })
+        };
+        let backup = self.backup_at(site, &entry.name, entry.made_by);
+        let is_backup = backup.is_some_and(|it| it.of == of.name.key()) || is_copy();
+        is_backup.then_some(Base::Refilled(entry.made_by))
+    }
+
+    /// Whether the file's present version was made as a backup.
+    pub(super) fn is_backup(&self, entry: &Entry) -> bool {
+        let row = self.tables.row::<Backup>(&keys::backup(entry.parent, &entry.name));
+        row.is_some_and(|it| it.version == entry.made_by)
+    }
+
+    fn backup_at(&self, site: &Site, name: &Name, version: OpId) -> Option<Backup> {
+        let row = self.tables.row::<Backup>(&keys::backup(site.folder(), name));
+        row.filter(|it| it.version == version)
+    }
+
+    /// The file that has just come to `name`, if any, is a backup of the one at `of`.
+    pub(super) fn note_backup(&mut self, site: &Site, name: &Name, of: &Place) {
+        if let Some(stored) = self.file_at(site, name) {
+            let row = Backup { of: of.name.key(), version: stored.entry.made_by };
+            self.tables.put_row(&keys::backup(site.folder(), name), &row);
+        }
+    }
+}
