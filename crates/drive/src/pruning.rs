@@ -38,7 +38,9 @@ impl Drive {
         let spilled = self.bases.spilled.page(pruning.last_spilled.as_ref(), ROWS_PER_STEP);
         let records = names.iter().flat_map(|(_, memory)| &memory.records);
         let records = records.chain(spilled.iter().map(|(_, record)| record));
-        let processes = BTreeSet::from_iter(records.filter_map(|record| match record.owner {
+        let behind = names.iter().flat_map(|(_, memory)| &memory.behind).map(|it| it.owner);
+        let owners = records.map(|record| record.owner).chain(behind);
+        let processes = BTreeSet::from_iter(owners.filter_map(|owner| match owner {
             Owner::Process(process) => Some(process),
             Owner::User(_) => None,
         }));
@@ -53,6 +55,8 @@ impl Drive {
         let has_ended = |owner| matches!(owner, Owner::Process(it) if pruning.has_ended[&it]);
         for (key, mut memory) in names {
             memory.records.retain(|it| it.holds_at(now.wall_ns) && !has_ended(it.owner));
+            memory.behind.retain(|it| !has_ended(it.owner));
+            memory.informed.retain(|_| !memory.behind.is_empty());
             memory.forget_expired(now);
             match memory == Memory::default() {
                 true => drop(self.bases.names.remove(&key)),
@@ -72,7 +76,7 @@ impl Drive {
 impl Memory {
     fn forget_expired(&mut self, now: Now) {
         self.misses.retain(|&(_, until_ns)| now.wall_ns < until_ns);
-        let is_unused = self.records.is_empty() && !self.has_spilled;
+        let is_unused = self.records.is_empty() && self.behind.is_empty() && !self.has_spilled;
         self.departure.take_if(|it: &mut Departure| is_unused && it.has_expired(now));
     }
 }

@@ -17,6 +17,7 @@ mod lock_table;
 mod mount_point;
 mod process;
 mod pruning;
+mod ranges;
 mod read_mode;
 mod requests;
 mod solo;

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rushes_drive::Watch;
 
 /// Scripts, libraries and project files are read again and again, and cost little to cache.
 const MAX_ALWAYS_CACHED_BYTES: u64 = 1 << 20;
@@ -63,6 +64,12 @@ impl ReadModes {
             || (file_bytes > MAX_ALWAYS_CACHED_BYTES
                 && self.can_bypass_cache.get().is_some()
                 && !self.has_small_reads(program, file_bytes));
+        is_direct.then(|| DirectReads::by(program))
+    }
+
+    /// For an open whose every read must be seen, however the program reads.
+    pub fn to_watch(&self, program: &str, watch: Option<Watch>) -> Option<DirectReads> {
+        let is_direct = watch == Some(Watch::Exact) && self.can_bypass_cache.get().is_some();
         is_direct.then(|| DirectReads::by(program))
     }
 

@@ -299,12 +299,14 @@ impl Filesystem for Requests {
         offset: u64,
         len: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        // The kernel names an owner only for a read that bypasses its cache.
+        let is_call = owner.is_some();
         let (thread, _turn) = (request.pid(), self.solo.begin(request.pid(), len as usize));
         self.start(async move |volume| {
-            answer!(reply, unless_doomed(thread, volume.read(handle, offset, len)).await, parts => {
+            answer!(reply, unless_doomed(thread, volume.read(handle, offset, len, is_call)).await, parts => {
                 reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
             });
         });

@@ -2,6 +2,7 @@
 
 mod caller;
 mod node;
+mod reading;
 mod runtime;
 mod stop;
 mod stored;
@@ -11,6 +12,7 @@ pub use node::{
     Content, DraftId, Flush, HandleId, Listed, Locker, NodeId, OpenFlags, Opened, Saved,
     SnapshotId, SnapshotTicket, Stat,
 };
+pub use reading::{BytesRead, Reach, Reading, Watch};
 pub use runtime::{
     Invalidation, Notice, QueuedChange, QueuedState, Row, Source, Status, Task, Writes,
 };

@@ -8,7 +8,7 @@ use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, Seen, Spot};
 use crate::state::bases::{Departure, Memory, Origin, Owner, Record, has_loaded};
 use crate::state::drafts::Basis;
 use crate::view::Shown;
-use crate::{Caller, Drive, NodeId, Now, ProcessId};
+use crate::{Caller, Drive, NodeId, Now, ProcessId, Reach};
 
 /// How long a miss binds its user's other programs.
 const USERS_MISS_LIFE: Duration = Duration::from_secs(10 * 60);
@@ -33,6 +33,28 @@ impl Target {
 impl Drive {
     /// For a save that `caller` begins now, over `target` or at an empty name.
     pub(super) fn basis(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        target: Option<Target>,
+    ) -> Basis {
+        self.basis_for(now, caller, place, target, Reach::Whole)
+    }
+
+    pub(super) fn basis_for(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        target: Option<Target>,
+        reach: Reach,
+    ) -> Basis {
+        let basis = self.recalled_basis(now, caller, place, target);
+        self.guarded(now, caller, place, target, reach, basis)
+    }
+
+    fn recalled_basis(
         &self,
         now: Now,
         caller: &Caller,
@@ -40,7 +62,7 @@ impl Drive {
         target: Option<Target>,
     ) -> Basis {
         let target = target.filter(|it| it.purpose != Purpose::Placeholder);
-        let mut memory = self.bases.get(&place.spot(), &[caller.process]);
+        let mut memory = self.bases.get(&place.spot(), &family(caller));
         // A miss says nothing about what this workstation has put there since.
         memory.records.retain(|it| {
             it.origin != Origin::Missing
@@ -92,10 +114,10 @@ impl Drive {
         is_empty: bool,
     ) -> Option<(Base, Option<FileId>)> {
         let formers = self.former_folders(place.folder);
-        self.owners(caller).find_map(|owner| match memory.base(owner, now, is_empty) {
-            Some(base) => Some((base, None)),
-            None => {
-                let base = self.former_base(now, owner, &formers, &place.name, is_empty)?;
+        self.deciders(caller).find_map(|owner| match memory.base(owner, now, is_empty) {
+            Some(base) if self.speaks_for(owner, caller, memory) => Some((base, None)),
+            _ => {
+                let base = self.former_base(now, caller, owner, &formers, &place.name, is_empty)?;
                 Some((base, formers.first().map(|it| it.folder)))
             }
         })
@@ -133,7 +155,29 @@ impl Drive {
         known.base.version().filter(|it| *it != OpId::NONE)
     }
 
-    /// Whose bases count for a caller, in order.
+    /// Whose bases may count for a caller, in order.
+    pub(super) fn deciders(&self, caller: &Caller) -> impl Iterator<Item = Owner> + use<> {
+        let mut owners = Vec::from_iter(self.owners(caller));
+        let user = owners.pop();
+        owners.extend(caller.ancestors.iter().map(|it| Owner::Process(*it)).chain(user));
+        owners.into_iter()
+    }
+
+    /// Whether the base of one of those does. A child saves for an ancestor that has had the file.
+    /// A shell is more likely a person's, so it does only if that one is behind.
+    pub(super) fn speaks_for(&self, owner: Owner, caller: &Caller, memory: &Memory) -> bool {
+        if !matches!(owner, Owner::Process(it) if it != caller.process) {
+            return true;
+        }
+        let record = memory.records.iter().find(|it| it.owner == owner);
+        let has_had_file = record.is_none_or(|it| it.origin != Origin::Missing && !it.is_preview);
+        has_had_file
+            && (!self.settings.is_shell(&caller.program)
+                || (memory.behind_of(owner).is_some()
+                    && !memory.informed.contains(&caller.process)))
+    }
+
+    /// Whose bases a caller's reads and saves set.
     pub(super) fn owners(&self, caller: &Caller) -> impl Iterator<Item = Owner> + use<> {
         let is_shell = self.settings.is_shell(&caller.program);
         let own = (!is_shell).then_some(Owner::Process(caller.process));
@@ -150,7 +194,7 @@ impl Drive {
     }
 
     /// A miss never replaces a base, as every creation begins with one.
-    fn note_miss(&mut self, now: Now, caller: &Caller, place: &Place) {
+    pub(super) fn note_miss(&mut self, now: Now, caller: &Caller, place: &Place) {
         if self.settings.is_lock(&place.name) || self.settings.is_local(&place.name) {
             return;
         }
@@ -161,43 +205,9 @@ impl Drive {
                 match owner {
                     Owner::User(uid) if !is_previewer => memory.note_users_miss(uid, now),
                     Owner::Process(_) if memory.of(owner, now).is_none() => {
-                        memory.set(Record::new(owner, Base::Nothing, Origin::Missing))
+                        memory.set(Record::by(caller, owner, Base::Nothing, Origin::Missing))
                     }
                     _ => {}
-                }
-            }
-        });
-    }
-
-    /// `version` may be older than the one that is shown.
-    pub(super) fn note_read(&mut self, now: Now, caller: &Caller, shown: &Shown, version: OpId) {
-        if shown.is_local {
-            return;
-        } else if shown.purpose == Purpose::Placeholder && shown.version() == Some(version) {
-            return self.note_miss(now, caller, &shown.place);
-        }
-        let (owners, base) = (self.owners(caller), Base::Edited(version));
-        let is_previewer = self.settings.is_previewer(&caller.program);
-        let copied = self.settings.is_copier(&caller.program).then(|| {
-            // rsync looks from two processes, a parent and its child.
-            let parents = self.bases.get(&shown.place.spot(), &[]).records.into_iter().find(|it| {
-                let is_parent = caller.ancestors.iter().any(|id| it.owner == Owner::Process(*id));
-                is_parent && it.origin == Origin::Copying
-            });
-            let target = Target { file: shown.file, version, purpose: Purpose::Edit };
-            parents.map_or_else(
-                || self.basis(now, caller, &shown.place, Some(target)).base,
-                |it| it.base,
-            )
-        });
-        self.bases.update(&shown.place.spot(), &[caller.process], |memory| {
-            for owner in owners {
-                match (owner, copied) {
-                    (Owner::User(_), _) if is_previewer => {}
-                    (Owner::Process(_), Some(earlier)) => {
-                        memory.learn(owner, earlier, Origin::Copying)
-                    }
-                    _ => memory.learn(owner, base, Origin::Reading),
                 }
             }
         });
@@ -222,14 +232,21 @@ impl Drive {
             memory.note_filled(Some(saved.version));
             let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
             let ancestors: Vec<_> = ancestors.filter(|it| memory.of(*it, now).is_some()).collect();
-            owners.chain(ancestors).for_each(|owner| memory.learn(owner, base, Origin::Saving));
+            owners.chain(ancestors).for_each(|it| memory.learn(author, it, base, Origin::Saving));
         });
     }
 
     /// The caller has put something there that it has not written, so what it knew no longer applies.
     pub(super) fn note_placed(&mut self, caller: &Caller, spot: &Spot, version: Option<OpId>) {
         let family = family(caller);
+        let replaces_nothing = self
+            .mirror
+            .at(spot)
+            .and_then(|it| self.mirror.entry(it))
+            .is_none_or(|it| it.content.size() == 0);
         self.bases.update(spot, &family, |memory| {
+            // A name that a colleague has emptied is a fresh start.
+            memory.behind.retain(|it| it.is_removed_here || !replaces_nothing);
             memory.note_filled(version);
             memory.records.retain(|record| match record.owner {
                 Owner::Process(process) => !family.contains(&process),
@@ -248,22 +265,24 @@ impl Drive {
         arrived: &Seen,
         is_backup: bool,
     ) {
-        let mut source = self.bases.get(&left.at.spot(), &[caller.process]);
+        let family = family(caller);
+        let mut source = self.bases.get(&left.at.spot(), &family);
         source.bind_misses(now.wall_ns);
         let is_current = |record: &Record| record.base.version() == Some(left.version);
         let callers: Vec<_> = self.owners(caller).collect();
         let outdated =
             callers.iter().find_map(|it| source.of(*it, now)).filter(|it| !is_current(it));
-        self.bases.update(&arrived.at.spot(), &[caller.process], |memory| {
+        self.bases.update(&arrived.at.spot(), &family, |memory| {
             for record in source.records.iter().filter(|it| !(is_backup && is_current(it))) {
                 if callers.contains(&record.owner) || memory.of(record.owner, now).is_none() {
                     let current = Base::Edited(arrived.version);
                     let base = if is_current(record) { current } else { record.base };
-                    memory.learn(record.owner, base, record.origin);
+                    memory.learn(caller, record.owner, base, record.origin);
                 }
             }
+            source.behind.iter().for_each(|it| memory.put_behind(*it));
             // It may be its user's, which its own save by renaming must not hide.
-            outdated.inspect(|it| memory.learn(callers[0], it.base, it.origin));
+            outdated.inspect(|it| memory.learn(caller, callers[0], it.base, it.origin));
         });
     }
 
@@ -326,6 +345,7 @@ impl Drive {
         let family = family(caller);
         self.bases.update(spot, &family, |memory| {
             (memory.departure, memory.misses) = (None, Vec::new());
+            memory.behind.iter_mut().for_each(|it| it.is_removed_here = false);
             for record in &mut memory.records {
                 if record.base == Base::Nothing {
                     record.base = Base::Edited(version);
@@ -341,6 +361,7 @@ impl Drive {
         self.bases.update(spot, &[], |memory| {
             let records = memory.records.iter_mut().filter(|it| it.base.version() == Some(old));
             records.for_each(|record| record.base = Base::Edited(new));
+            memory.behind.iter_mut().filter(|it| it.knew == old).for_each(|it| it.knew = new);
             if let Some(Departure::File { version: Some(version), .. }) = &mut memory.departure
                 && *version == old
             {
@@ -383,13 +404,14 @@ impl Drive {
     pub(crate) fn forget_users_bases(&mut self, spot: &Spot) {
         self.bases.update(spot, &[], |memory| {
             memory.records.retain(|record| matches!(record.owner, Owner::Process(_)));
+            memory.behind.retain(|behind| matches!(behind.owner, Owner::Process(_)));
             memory.misses.clear();
         });
     }
 }
 
 impl Memory {
-    fn of(&self, owner: Owner, now: Now) -> Option<Record> {
+    pub(super) fn of(&self, owner: Owner, now: Now) -> Option<Record> {
         let record = self.records.iter().find(|record| record.owner == owner);
         record.copied().filter(|record| record.holds_at(now.wall_ns))
     }
@@ -404,10 +426,12 @@ impl Memory {
     }
 
     /// A process that has once read the file stays a reader.
-    fn learn(&mut self, owner: Owner, base: Base, origin: Origin) {
-        let is_reader =
-            self.records.iter().any(|it| it.owner == owner && it.origin == Origin::Reading);
-        self.set(Record::new(owner, base, if is_reader { Origin::Reading } else { origin }));
+    pub(super) fn learn(&mut self, caller: &Caller, owner: Owner, base: Base, origin: Origin) {
+        let old = self.records.iter().find(|it| it.owner == owner);
+        let is_reader = old.is_some_and(|it| it.origin == Origin::Reading);
+        let is_preview = old.is_some_and(|it| it.is_preview);
+        let origin = if is_reader { Origin::Reading } else { origin };
+        self.set(Record { is_preview, ..Record::by(caller, owner, base, origin) });
     }
 
     fn note_users_miss(&mut self, uid: u32, now: Now) {
@@ -443,6 +467,7 @@ impl Memory {
     /// This workstation has taken the file from its path, which may be the first half of a save.
     pub(crate) fn outlast_file(&mut self, wall_ns: i64) {
         self.bind_misses(wall_ns);
+        self.behind.iter_mut().for_each(|it| it.is_removed_here = true);
         for record in &mut self.records {
             record.outlasts_file = true;
             if let Owner::User(_) = record.owner {

@@ -68,6 +68,10 @@ impl Locks {
         self.files.get(&file).is_some_and(|lock| lock.held.is_some())
     }
 
+    pub fn is_exclusive(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|lock| lock.held == Some(LockMode::Exclusive))
+    }
+
     pub fn next_timer(&self) -> Option<Duration> {
         self.lingering.values().copied().chain(self.next_renewal).min()
     }
@@ -127,9 +131,8 @@ impl Drive {
         if self.online && !shown.is_local {
             self.lock_on_hub(now, &shown, mode)?;
         }
-        if let Locker::Draft(draft) = seen {
-            let handles = self.drafts.all.get(&draft).map(|draft| draft.live.handles.clone());
-            handles.into_iter().flatten().for_each(|handle| self.read_through(now, handle));
+        if mode == LockMode::Exclusive {
+            self.note_locked(now, &shown);
         }
         Ok(())
     }

@@ -8,14 +8,14 @@ use super::bases::Target;
 use super::locks::Claim;
 use super::names::{exists, new_attributes};
 use super::reading::not_found;
-use super::renaming::unread_basis;
 use crate::state::bases::Departure;
+use crate::state::behind::Guarded;
 use crate::state::drafts::{Attachment, Basis, Draft, Handle, Live, Unread};
 use crate::state::queue::{Action, Filling, Put};
 use crate::view::Shown;
 use crate::{
     Caller, Content, DraftId, Drive, Errno, HandleId, Need, NodeId, Now, OpenFlags, Opened,
-    ProcessId, Stop,
+    ProcessId, Reach, Stop,
 };
 
 /// Enough for the children of a script that share one redirection.
@@ -91,6 +91,9 @@ impl Drive {
             (basis.base.version() != base.version()).then_some(Unread { basis, current: None })
         });
         let handle = self.add_handle(caller, draft, unread);
+        let guarded =
+            Guarded { opened: shown.version(), appends: is_appending, reach: Reach::Nothing };
+        self.drafts.handles.entry(handle).and_modify(|it| it.guarded = guarded);
         if flags.truncate {
             self.truncate_at_open(now, handle);
         }
@@ -126,13 +129,14 @@ impl Drive {
         let (node, file) = (new.into(), target.map_or(new, |it| it.file));
         let attributes = new_attributes(now, mode);
         let is_contested = self.online && self.reservation_at(file, &place).is_none();
-        if target.is_none() && self.settings.is_lock(name) && is_contested {
-            return Err(self.claim(now, caller, file, place, attributes));
-        }
         let basis = match self.settings.is_lock(name) {
-            true => unread_basis(target),
+            true => self.lock_file_basis(now, caller, &place, target),
             false => self.basis(now, caller, &place, target),
         };
+        let is_claim = self.settings.is_lock(name) && basis.base == Base::Nothing;
+        if target.is_none() && is_claim && is_contested {
+            return Err(self.claim(now, caller, file, place, attributes));
+        }
         let is_emptied_here =
             matches!(self.bases.get(&place.spot(), &[]).departure, Some(Departure::File { .. }));
         let has_lost_file =
@@ -164,19 +168,6 @@ impl Drive {
         Ok(Opened { node, handle, draft, starts_as: Some(Content::Empty) })
     }
 
-    /// The program has read through a read-write handle, so it knows the version that it opened.
-    /// The open alone does not count, nor does the kernel filling a page in order to write to it.
-    pub fn read_through(&mut self, now: Now, handle: HandleId) {
-        let Some(handle) = self.drafts.handles.get_mut(&handle) else { return };
-        handle.unread.take_if(|_| !self.settings.is_copier(&handle.opener.program));
-        let (opener, draft) = (handle.opener.clone(), &self.drafts.all[&handle.draft]);
-        if let Some(version) =
-            draft.live.grown_from.filter(|_| !draft.dirty && !draft.is_detached())
-        {
-            self.open_read(now, &opener, draft.node, version);
-        }
-    }
-
     /// Call it after the bytes are in the draft. `by` is `None` for writeback and mapped pages.
     pub fn wrote(&mut self, now: Now, handle: HandleId, by: Option<ProcessId>) {
         if let Some(handle) = self.drafts.handles.get_mut(&handle)
@@ -184,6 +175,7 @@ impl Drive {
         {
             handle.writers.insert(by);
         }
+        self.guard_write(now, handle, None);
         if self.note_change(now, handle).is_some() {
             self.note_written(handle);
         }
@@ -209,6 +201,7 @@ impl Drive {
         if size == 0 && self.only_touch_if_empty(now, id) {
             return None;
         }
+        self.guard_write(now, handle, Some(size));
         // If a colleague has taken the file from its name, its content is not known.
         let had_content =
             self.shown_as(self.drafts.all[&id].node).is_none_or(|it| it.has_content());
@@ -323,7 +316,8 @@ impl Drive {
             draft.live.handles.insert(id);
         }
         let (opener, writers) = (caller.clone(), BTreeSet::new());
-        let handle = Handle { draft, opener, unread, flushed: false, writers };
+        let handle =
+            Handle { draft, opener, unread, guarded: Guarded::CREATED, flushed: false, writers };
         self.drafts.handles.insert(id, handle);
         id
     }

@@ -1,11 +1,11 @@
 //! Looking, listing and opening to read.
 
-use rushes_ledger::{Attributes, FileId, Name, NameKey, OpId, Spot};
+use rushes_ledger::{Attributes, FileId, Name, NameKey, Spot};
 
 use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
 use crate::state::{spot_of, start_of};
 use crate::view::{Shown, same_spelling};
-use crate::{Caller, DraftId, Drive, Errno, Listed, Need, NodeId, Now, ProcessId, Stat, Stop};
+use crate::{DraftId, Drive, Errno, Listed, Need, NodeId, Now, ProcessId, Stat, Stop};
 
 pub(super) fn not_found() -> Stop {
     Errno::NotFound.because("it does not exist")
@@ -77,13 +77,6 @@ impl Drive {
     /// The ctime of a draft that has unsaved changes. Its file's is still that of the last save.
     pub fn draft_changed_ns(&self, draft: DraftId) -> Option<i64> {
         self.drafts.all.get(&draft).filter(|draft| draft.dirty).map(|draft| draft.live.changed_ns)
-    }
-
-    /// Notes the version that a read-only open really got: it is the base of the caller's next save.
-    pub fn open_read(&mut self, now: Now, caller: &Caller, node: NodeId, version: OpId) {
-        if let Some(shown) = self.shown_as(node) {
-            self.note_read(now, caller, &shown, version);
-        }
     }
 
     /// The id of a folder whose names are known well enough to use.

@@ -79,6 +79,7 @@ impl Drive {
     pub(super) fn former_base(
         &self,
         now: Now,
+        caller: &Caller,
         owner: Owner,
         formers: &[Former],
         name: &Name,
@@ -91,11 +92,20 @@ impl Drive {
                 Owner::User(_) => self.bases.get(&spot, &[]),
             };
             // A file that went with a folder that was moved here has left its path like any other.
-            if let Some(wall_ns) = former.wall_ns.filter(|_| self.shown_at(&spot).is_some()) {
+            if let Some(wall_ns) = former.wall_ns.filter(|_| self.took_along(*former, name)) {
                 memory.outlast_file(wall_ns);
             }
-            memory.base(owner, now, is_empty)
+            let behind = memory
+                .behind_of(owner)
+                .filter(|it| is_empty && it.is_removed_here && !it.missed_render);
+            let base = behind.map(|it| Base::Edited(it.knew)).or(memory.base(owner, now, is_empty));
+            base.filter(|_| self.speaks_for(owner, caller, &memory))
         })
+    }
+
+    /// Whether a file of that name went with a folder that was moved here.
+    pub(super) fn took_along(&self, former: Former, name: &Name) -> bool {
+        former.wall_ns.is_some() && self.shown_at(&spot_of(former.folder, name)).is_some()
     }
 
     /// Has the hub judge each file in `folder`, which is about to move to `to`, against the one
@@ -121,8 +131,9 @@ impl Drive {
                     pairs.push((shown.file, others.collect()));
                     continue;
                 }
-                let mut owners = self.owners(caller);
-                let base = owners.find_map(|it| self.former_base(now, it, &formers, name, true));
+                let mut owners = self.deciders(caller);
+                let base =
+                    owners.find_map(|it| self.former_base(now, caller, it, &formers, name, true));
                 let base = base.and_then(Base::version).filter(|_| !self.settings.is_lock(name));
                 let Some(base) = base else { continue };
                 if shown.saved.is_some() {

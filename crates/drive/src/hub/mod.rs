@@ -88,7 +88,13 @@ impl Drive {
     fn learn_entry(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) {
         self.nodes.unmerge(entry.id);
         let node = self.nodes.node(entry.id);
+        let file = entry.id;
+        let standing = |it: &Entry| (it.place(), it.made_by, it.sides.last().map(|side| side.op));
+        let before = self.mirror.entry(file).map(standing);
         self.mirror.present(entry, index, now_ns);
+        if self.mirror.entry(file).map(standing) != before {
+            self.fall_behind(file);
+        }
         self.keep_apart(node);
     }
 

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use rushes_ledger::{Base, FileId, NameKey, OpId, Spot};
 use serde::{Deserialize, Serialize};
 
+use super::behind::Behind;
 use super::disk_table::DiskTable;
-use crate::{ProcessId, Row, StoredRows};
+use crate::{Caller, ProcessId, Row, StoredRows};
 
 /// Past this, the records changed longest ago get rows of their own, so that a read stays cheap.
 const MAX_RECORDS_IN_ROW: usize = 64;
@@ -33,6 +34,37 @@ pub(crate) struct Record {
     /// Its owner has made a placeholder there, and has yet to fill it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_claimed: bool,
+    #[serde(default, skip_serializing_if = "Extent::is_most")]
+    pub extent: Extent,
+    /// A user was behind, and one of its programs has loaded this version. The others may not have.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_caught_up: bool,
+    /// A previewer read it, which says nothing of the programs that it starts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_preview: bool,
+    /// The user that a process was acting for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uid: Option<u32>,
+    /// Only in a row of its own. Otherwise it is in [`Memory::behind`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spilled_behind: Option<Behind>,
+}
+
+/// How much of its base an owner has read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Extent {
+    Bytes(u64),
+    /// Less than half was seen to be read.
+    Unknown,
+    /// Or it wrote that version.
+    #[default]
+    Most,
+}
+
+impl Extent {
+    fn is_most(&self) -> bool {
+        *self == Self::Most
+    }
 }
 
 /// How an owner came by its base.
@@ -49,7 +81,25 @@ pub(crate) enum Origin {
 impl Record {
     pub fn new(owner: Owner, base: Base, origin: Origin) -> Self {
         let outlasts_file = has_loaded(owner, origin);
-        Self { owner, base, origin, outlasts_file, until_ns: None, has_claimed: false }
+        Self {
+            owner,
+            base,
+            origin,
+            outlasts_file,
+            until_ns: None,
+            has_claimed: false,
+            extent: Extent::Most,
+            has_caught_up: false,
+            is_preview: false,
+            uid: None,
+            spilled_behind: None,
+        }
+    }
+
+    /// `owner` is the caller, its user or one of its ancestors.
+    pub fn by(caller: &Caller, owner: Owner, base: Base, origin: Origin) -> Self {
+        let uid = (owner == Owner::Process(caller.process)).then_some(caller.uid);
+        Self { uid, ..Self::new(owner, base, origin) }
     }
 
     pub fn holds_at(&self, wall_ns: i64) -> bool {
@@ -78,6 +128,12 @@ pub(crate) struct Memory {
     /// The folders that left the name before that, latest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier: Vec<Departure>,
+    /// It is apart from the records, so that no rule about those can clear it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub behind: Vec<Behind>,
+    /// Processes below one that is behind, whose children have loaded what that one missed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub informed: Vec<ProcessId>,
 }
 
 /// What last left a name.
@@ -137,7 +193,10 @@ impl Bases {
             if memory.records.iter().all(|record| record.owner != Owner::Process(process)) {
                 let spilled = self.spilled.get(&(spot.folder, (spot.key.clone(), process)));
                 // It has missed whatever has happened to the name since, so it errs on the safe side.
-                memory.records.extend(spilled.map(|it| Record { outlasts_file: true, ..it }));
+                let Some(mut record) = spilled else { continue };
+                let behind = record.spilled_behind.take();
+                memory.behind.extend(behind.map(|it| Behind { is_removed_here: true, ..it }));
+                memory.records.push(Record { outlasts_file: true, ..record });
             }
         }
         memory
@@ -158,7 +217,10 @@ impl Bases {
         memory.has_spilled |= excess > 0;
         memory.records.retain(|record| match record.owner {
             Owner::Process(process) if excess > 0 => {
-                self.spilled.insert((spot.folder, (spot.key.clone(), process)), *record);
+                let spilled_behind =
+                    memory.behind.extract_if(.., |it| it.owner == record.owner).next();
+                let record = Record { spilled_behind, ..*record };
+                self.spilled.insert((spot.folder, (spot.key.clone(), process)), record);
                 excess -= 1;
                 false
             }
@@ -170,6 +232,14 @@ impl Bases {
         } else {
             self.names.insert(key, memory);
         }
+    }
+
+    /// As [`Self::update`], with every record there is.
+    pub fn update_all(&mut self, spot: &Spot, change: impl FnOnce(&mut Memory)) {
+        let has_spilled = self.get(spot, &[]).has_spilled;
+        let spilled = if has_spilled { self.spilled.group(&spot.folder) } else { Vec::new() };
+        let here = spilled.into_iter().filter(|((key, _), _)| *key == spot.key);
+        self.update(spot, &Vec::from_iter(here.map(|((_, process), _)| process)), change);
     }
 
     /// They stay at `from` too, as a hub that is restored may not merge the two again.
@@ -189,6 +259,7 @@ impl Bases {
                         memory.set(record);
                     }
                 }
+                copied.behind.into_iter().for_each(|it| memory.put_behind(it));
                 memory.misses.extend(copied.misses);
                 memory.has_spilled |= copied.has_spilled;
                 memory.earlier.extend(copied.earlier);

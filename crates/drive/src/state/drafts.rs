@@ -9,6 +9,7 @@ use std::time::Duration;
 use rushes_ledger::{Attributes, Base, FileId, OpId, Place, Purpose, ReservationId, Spot};
 use serde::{Deserialize, Serialize};
 
+use super::behind::Guarded;
 use super::table::Table;
 use crate::{Caller, DraftId, HandleId, NodeId, ProcessId, Saved, Settings};
 
@@ -203,6 +204,7 @@ pub(crate) struct Handle {
     pub opener: Caller,
     /// Until it reads or first changes the draft.
     pub unread: Option<Unread>,
+    pub guarded: Guarded,
     /// The opener has closed a descriptor.
     pub flushed: bool,
     /// Other processes that have written through it; `None` stands for the kernel's writeback.

@@ -2,6 +2,7 @@
 //! rules that join them are in `calls` and `hub`.
 
 pub(crate) mod bases;
+pub(crate) mod behind;
 pub(crate) mod disk_table;
 pub(crate) mod drafts;
 pub(crate) mod mirror;

@@ -92,10 +92,9 @@ fn c13_a_slow_save_by_renaming_conflicts_with_an_edit_that_it_had_not_heard_of()
 }
 
 #[test]
-fn c5_a_users_base_outlives_a_removed_file_by_a_minute() {
-    for (seconds, expected) in
-        [(50, &["v1", "bob", "deleted", "bob", "side:ann"][..]), (70, &["ann"])]
-    {
+fn c5_a_users_base_outlives_a_version_that_was_removed_unread() {
+    let expected = ["v1", "bob", "deleted", "bob", "side:ann"];
+    for seconds in [50, 70, 700_000] {
         let (hub, mut a, mut b) = pair_with_file();
         b.write(&process(), "p/f", "bob");
         a.run();

@@ -9,16 +9,23 @@ use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, INodeNo};
 use rushes_drive::{ProcessId, Stat};
 
-use super::{Handle, Volume, Writer};
+use super::loading::Overwrite;
+use super::{Volume, Writer};
 use crate::failure::{Result, disk_errno};
 use crate::process::{self, Sender};
 
 const MAX_THREADS_PER_HANDLE: usize = 64;
 
 impl Volume {
-    pub async fn read(&self, handle: FileHandle, offset: u64, len: u32) -> Result<Vec<Bytes>> {
+    pub async fn read(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        len: u32,
+        is_call: bool,
+    ) -> Result<Vec<Bytes>> {
         let handle = self.handle(handle)?;
-        self.note_read(&handle);
+        self.note_read(&handle, offset, len.into(), is_call);
         let end = offset.saturating_add(len.into());
         let ends = |stat: &mut Stat| stat.content().is_some_and(|it| it.size() <= end);
         if let Some(stat) = handle.unfinished_read.lock().take_if(ends) {
@@ -41,12 +48,18 @@ impl Volume {
     ) -> Result<impl FnOnce()> {
         let handle = self.handle(handle)?;
         let writer = handle.writer()?;
+        let len = data.len() as u64;
+        let overwrite = offset.map(|offset| match sender {
+            Some(_) => Overwrite::Written { offset, len },
+            None => Overwrite::Stored { offset, len },
+        });
         let appending = offset.is_none().then(|| writer.draft.appending.lock());
         // The kernel's idea of the end may date from before the draft.
         let offset = offset.unwrap_or_else(|| writer.draft.bytes.len());
         let finish =
             self.workstation.write(&writer.draft.bytes, offset, data).map_err(disk_errno)?;
         drop(appending);
+        overwrite.into_iter().for_each(|it| self.note_overwrite(writer, it));
         self.note_write(sender, writer);
         Ok(finish)
     }
@@ -55,6 +68,10 @@ impl Volume {
         let handle = self.handle(handle)?;
         let writer = handle.writer()?;
         writer.draft.bytes.set_len(size).map_err(disk_errno)?;
+        // The drive itself asks about emptying, which is no change to an empty file.
+        if size > 0 {
+            self.note_overwrite(writer, Overwrite::CutTo(size));
+        }
         self.workstation.with_drive(|drive, now| drive.truncated(now, writer.id, size));
         Ok(())
     }
@@ -87,6 +104,7 @@ impl Volume {
             .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE)
         {
             writer.draft.bytes.punch_hole(offset, len).map_err(disk_errno)?;
+            self.note_overwrite(writer, Overwrite::Written { offset, len });
             self.note_write(Some(sender), writer);
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > writer.draft.bytes.len() {
@@ -105,28 +123,15 @@ impl Volume {
     ) -> Result<u64> {
         let (source, target) = (self.handle(from.0)?, self.handle(to.0)?);
         let writer = target.writer()?;
-        self.note_read(&source);
+        self.note_read(&source, from.1, len, true);
         let (excerpt, offset) = source.reader.body.excerpt(from.1, len);
         let copied =
             writer.draft.bytes.copy_from(&excerpt, offset, to.1, len).map_err(disk_errno)?;
         if copied > 0 {
+            self.note_overwrite(writer, Overwrite::Written { offset: to.1, len: copied });
             self.note_write(Some(sender), writer);
         }
         Ok(copied)
-    }
-
-    /// Tells the drive, once, what the handle's program has read: it is the base of its next save.
-    pub(super) fn note_read(&self, handle: &Handle) {
-        let unnoted = handle.unnoted_read.lock().take();
-        if let Some((caller, version)) = unnoted {
-            self.workstation
-                .with_drive(|drive, now| drive.open_read(now, &caller, handle.node, version));
-        }
-        let writer = handle.writer.as_ref();
-        if let Some(writer) = writer.filter(|writer| !writer.has_read.swap(true, Ordering::Relaxed))
-        {
-            self.workstation.with_drive(|drive, now| drive.read_through(now, writer.id));
-        }
     }
 
     fn note_write(&self, sender: Option<Sender>, writer: &Writer) {

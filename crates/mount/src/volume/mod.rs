@@ -7,6 +7,7 @@ mod attributes;
 mod data;
 mod holes;
 mod listing;
+mod loading;
 mod locks;
 mod names;
 mod opening;
@@ -20,13 +21,13 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::{Mutex, RwLock};
-use rushes_drive::{Caller, DraftId, Drive, HandleId, NodeId, Now, ProcessId, Stat};
-use rushes_ledger::OpId;
+use rushes_drive::{DraftId, Drive, HandleId, NodeId, Now, ProcessId, Stat};
 use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 
 pub(crate) use self::attributes::Owner;
 use self::listing::Cursor;
+use self::loading::{Load, Remains};
 pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
 pub(crate) use self::names::KernelName;
@@ -67,8 +68,7 @@ struct Handle {
     writer: Option<Writer>,
     /// Set if the handle bypasses the page cache.
     direct_reads: OnceLock<DirectReads>,
-    /// Who opened which version to read, until the drive has been told.
-    unnoted_read: Mutex<Option<(Arc<Caller>, OpId)>>,
+    load: Mutex<Option<Load>>,
     /// The version that was opened to read, until a read has reached its end.
     unfinished_read: Mutex<Option<Stat>>,
     has_been_closed: AtomicBool,
@@ -80,7 +80,7 @@ struct Writer {
     /// The threads that have opened or written through the handle, latest last.
     threads: Mutex<Vec<(u32, ProcessId)>>,
     only_appends: bool,
-    has_read: AtomicBool,
+    remains: Mutex<Remains>,
     has_written: AtomicBool,
 }
 

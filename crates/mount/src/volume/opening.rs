@@ -4,12 +4,13 @@ use std::ffi::OsStr;
 use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
-use rushes_drive::{Caller, Content, NodeId, OpenFlags, Opened, Stat};
+use rushes_drive::{Caller, Content, NodeId, OpenFlags, Opened, Stat, Watch};
 use rushes_ledger::{Name, OpId};
 use rushes_reader::Place;
 
 use super::appending::only_appends;
 use super::attributes::check_permission;
+use super::loading::{Load, Remains};
 use super::{Handle, KernelName, Locked, Volume, Writer};
 use crate::body::{Body, BodyReader, OpenDraft};
 use crate::failure::{Failure, Result, disk_errno, found};
@@ -46,7 +47,7 @@ impl Volume {
         number: INodeNo,
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
-        let (handle_number, stat) = self
+        let (handle_number, stat, reading) = self
             .ask(|locked| {
                 let inode = locked.inodes.get(number)?;
                 let (node, shows, kept) = (inode.node, inode.shows, inode.body.clone());
@@ -72,7 +73,14 @@ impl Volume {
                             .into());
                     }
                 };
-                Ok((self.add_handle(locked, number, node, body, None), stat.zip(Some(shows))))
+                let reading = match shows {
+                    Shows::Version(version) => locked.drive.reading(node, version),
+                    Shows::Draft(draft) => locked.drive.reading_of_draft(draft),
+                    _ => None,
+                };
+                let reading = reading.map(|it| (locked.drive.watch(locked.now, caller, &it), it));
+                let handle = self.add_handle(locked, number, node, body, None);
+                Ok((handle, stat.zip(Some(shows)), reading))
             })
             .await?;
 
@@ -97,25 +105,34 @@ impl Volume {
                 return Err(errno);
             }
         }
-        let is_direct = match &handle.reader.body {
+        let watch = reading.as_ref().map(|(watch, _)| *watch);
+        let (is_direct, file_bytes) = match &handle.reader.body {
             Body::Version(snapshot) => {
                 let reads = self.read_modes.choose(&caller.program, snapshot.len());
-                reads.is_some_and(|reads| handle.direct_reads.set(reads).is_ok())
+                let reads = reads.or_else(|| self.read_modes.to_watch(&caller.program, watch));
+                (reads.is_some_and(|reads| handle.direct_reads.set(reads).is_ok()), snapshot.len())
             }
             // Otherwise a page read just before a write that bypasses the cache could stay there.
-            Body::Draft(_) => self.read_modes.can_bypass_cache.get().is_some(),
-        };
-        if let Some((stat, Shows::Version(version))) = stat {
-            self.workstation.note_read(stat.parent);
-            *handle.unnoted_read.lock() = Some((caller.clone(), version));
-            // Finder and Explorer open whatever they list, so over SMB only a read counts.
-            let is_samba = handle.direct_reads.get().is_some_and(DirectReads::is_samba);
-            if !is_samba || stat.content() == Some(&Content::Empty) {
-                self.note_read(&handle);
+            Body::Draft(draft) => {
+                (self.read_modes.can_bypass_cache.get().is_some(), draft.bytes.len())
             }
+        };
+        if let Some((watch, reading)) = reading {
+            let is_trusted = watch == Watch::Trusting && !is_direct;
+            let file_bytes = if is_trusted { 0 } else { file_bytes };
+            *handle.load.lock() =
+                Some(Load::new(Some((caller.clone(), reading)), file_bytes, is_direct));
+            if file_bytes == 0 || (!is_direct && watch != Watch::Exact) {
+                self.note_open(&handle);
+            }
+        }
+        if let Some((stat, Shows::Version(_))) = stat {
+            self.workstation.note_read(stat.parent);
             *handle.unfinished_read.lock() = Some(stat);
         }
-        let mut flags = FopenFlags::FOPEN_KEEP_CACHE;
+        let mut flags = FopenFlags::empty();
+        let keeps_cache = is_direct || !matches!(watch, Some(Watch::Exact | Watch::Uncached));
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_cache);
         flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         Ok((handle_number, flags))
     }
@@ -230,11 +247,7 @@ impl Volume {
                 let number = locked.inodes.look_up(stat.node, shows, attributes);
                 let body = Body::Draft(writer.draft.clone());
                 let handle = self.add_handle(locked, number, stat.node, body, Some(writer));
-                Ok((
-                    KernelName::new(number, attributes, false),
-                    handle,
-                    self.writer_flags(handle, &caller, flags),
-                ))
+                Ok((KernelName::new(number, attributes, false), handle))
             })
             .await;
         // The unlink or rename that this took back is on the disk, and a crash would send it.
@@ -242,7 +255,7 @@ impl Volume {
             // The handle is open, and its `close` will report a lack of room.
             self.durable().await.ok();
         }
-        created
+        created.map(|(name, handle)| (name, handle, self.writer_flags(handle, &caller, flags)))
     }
 
     /// The bytes that `shows` names. Call it under the lock that gave `stat`.
@@ -314,9 +327,9 @@ impl Volume {
         };
         let draft = self.drafts.lock().entry(id).or_insert_with(new).clone();
         let threads = vec![(sender.thread, caller.process)].into();
-        let (only_appends, has_read, has_written) =
-            (only_appends(flags), false.into(), false.into());
-        Ok(Writer { id: opened.handle, draft, threads, only_appends, has_read, has_written })
+        let remains = Remains::new(draft.bytes.len(), flags & libc::O_APPEND != 0).into();
+        let (only_appends, has_written) = (only_appends(flags), false.into());
+        Ok(Writer { id: opened.handle, draft, threads, only_appends, remains, has_written })
     }
 
     /// Whether no open handle would be harmed if a writer took the inode over.
@@ -347,9 +360,17 @@ impl Volume {
     /// from the page cache. It bypasses the cache, or else starts with the cache empty.
     fn writer_flags(&self, number: FileHandle, caller: &Caller, flags: i32) -> FopenFlags {
         let can_read = flags & libc::O_ACCMODE != libc::O_WRONLY;
-        let reads = self.read_modes.choose_for_writer(&caller.program, can_read);
-        match reads.zip(self.handle(number).ok()) {
-            Some((reads, handle)) => {
+        let Ok(handle) = self.handle(number) else { return FopenFlags::empty() };
+        let Some(Writer { draft, .. }) = &handle.writer else { return FopenFlags::empty() };
+        let reads = self.read_modes.choose_for_writer(&caller.program, can_read).or_else(|| {
+            let watch = self.workstation.with_drive(|drive, now| {
+                Some(drive.watch(now, caller, &drive.reading_of_draft(draft.id)?))
+            });
+            self.read_modes.to_watch(&caller.program, watch)
+        });
+        *handle.load.lock() = Some(Load::new(None, draft.bytes.len(), reads.is_some()));
+        match reads {
+            Some(reads) => {
                 handle.direct_reads.get_or_init(|| reads);
                 FopenFlags::FOPEN_DIRECT_IO
             }
@@ -373,7 +394,7 @@ impl Volume {
             reader,
             writer,
             direct_reads: OnceLock::new(),
-            unnoted_read: Default::default(),
+            load: Default::default(),
             unfinished_read: Default::default(),
             has_been_closed: false.into(),
         };

@@ -26,6 +26,7 @@ impl Volume {
     ) -> Result<()> {
         let handle = self.handle(number)?;
         handle.has_been_closed.store(true, Ordering::Relaxed);
+        self.note_close(&handle);
         let mut saved = Ok(());
         let mut killed = false;
         if let Some(writer) = &handle.writer {

@@ -28,6 +28,7 @@ impl Process {
         let locked = self.lock(&file).await;
         if locked.is_ok() {
             self.world.count("locks taken");
+            self.read_through(&file);
             let mark = self.world.next_number();
             self.write(&file, mark, false);
             self.write(&file, mark, true);

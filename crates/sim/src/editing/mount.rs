@@ -372,6 +372,10 @@ impl Process {
         result
     }
 
+    pub fn read_through(&self, file: &File) {
+        self.run.with_drive(|drive, now| drive.read_through(now, file.opened.handle));
+    }
+
     pub fn unlock(&self, file: &File) {
         trace!(self.world, "{} unlocks", self.label());
         self.run.with_drive(|drive, now| drive.unlock(now, file.opened.node));

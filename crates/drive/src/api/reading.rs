@@ -1,0 +1,56 @@
+//! How much of a file a program has read, and how much of it a change takes away.
+
+use rushes_ledger::{OpId, Place};
+
+use crate::NodeId;
+
+/// A version that a program has opened to read.
+#[derive(Clone, Debug)]
+pub struct Reading {
+    pub(crate) node: NodeId,
+    /// Where it was opened, in case it has no name by the time it is read.
+    pub(crate) place: Place,
+    pub(crate) version: OpId,
+    /// Unsaved writes have replaced some of it, so no read is a load.
+    pub(crate) is_rewritten: bool,
+}
+
+/// How closely the reads of an open must be followed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Watch {
+    /// They decide whether a base moves. Each must be seen, and the open counts for nothing.
+    Exact,
+    /// They decide only whether an author is told, so it is enough that the page cache starts empty.
+    Uncached,
+    /// Count those that come.
+    Casual,
+    /// Its user has loaded the version, so the page cache may answer them all.
+    Trusting,
+}
+
+/// What has been read through one open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BytesRead {
+    /// Different ones, however often each was read.
+    pub bytes: u64,
+    pub file_bytes: u64,
+    /// None can have come from the page cache.
+    pub is_exact: bool,
+}
+
+impl BytesRead {
+    pub const ALL: Self = Self { bytes: 1, file_bytes: 1, is_exact: true };
+
+    pub fn is_most(self) -> bool {
+        self.bytes >= self.file_bytes.div_ceil(2)
+    }
+}
+
+/// How much of the version that it opened a writer has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// At most, it has appended.
+    Nothing,
+    Part,
+    Whole,
+}

@@ -1,0 +1,278 @@
+//! The guard: nobody replaces a colleague's version of a file that they knew, without having loaded it.
+//!
+//! An owner falls behind in [`Drive::fall_behind`], and catches up by a load (see `loading`). The
+//! bases may say what they like meanwhile: [`Drive::guarded`] has the last word on every save, and
+//! can turn a commit into a conflict or a notice, never the reverse.
+
+use rushes_ledger::{Base, Entry, FileId, OpId, Place, Purpose, Spot};
+
+use super::bases::{Target, family};
+use super::renaming::unread_basis;
+use crate::state::bases::{Extent, Origin, Owner, Record};
+use crate::state::behind::Behind;
+use crate::state::drafts::{Basis, Unread};
+use crate::state::spot_of;
+use crate::view::Shown;
+use crate::{Caller, Drive, HandleId, Now, Reach};
+
+/// What is known at a path by the first of a caller's owners that knows anything there.
+pub(super) struct Knowledge {
+    pub owner: Owner,
+    pub record: Option<Record>,
+    pub behind: Option<Behind>,
+    /// The folder that it was learnt in, if another has taken its path.
+    replaced: Option<FileId>,
+}
+
+impl Drive {
+    /// The mirror has just learnt what `file` holds, or who contests that.
+    pub(crate) fn fall_behind(&mut self, file: FileId) {
+        let Some(entry) = self.mirror.entry(file).filter(|it| !it.is_folder()) else { return };
+        let (spot, version) = (entry.place().spot(), entry.made_by);
+        let memory = self.bases.get(&spot, &[]);
+        if memory.records.is_empty() && memory.behind.is_empty() && !memory.has_spilled {
+            return;
+        }
+        let is_missed = entry.author.machine != self.machine
+            && entry.content.size() > 0
+            && !self.is_built_on_here(entry);
+        let missed_render = entry.purpose == Purpose::Render;
+        let sides = Vec::from_iter(entry.sides.iter().map(|side| side.op));
+        self.bases.update_all(&spot, |memory| {
+            for record in memory.records.clone() {
+                let Some(known) = Some(Behind::of(&record)).filter(|it| it.knew != version) else {
+                    continue;
+                };
+                // If its own side is chosen, it has missed nothing that still counts.
+                let is_side = sides.contains(&known.knew);
+                let was_behind = is_side && memory.catch_up(record.owner);
+                if is_missed || was_behind {
+                    memory.put_behind(known);
+                    let own = memory.behind.iter_mut().filter(|it| it.owner == record.owner);
+                    own.for_each(|it| it.has_peeked = false);
+                }
+            }
+            for behind in memory.behind.iter_mut().filter(|_| is_missed) {
+                (behind.missed_render, behind.is_removed_here) = (missed_render, false);
+            }
+            memory.behind.retain(|it| it.knew != version);
+            memory.informed.retain(|_| !is_missed);
+        });
+    }
+
+    /// Whether work that has yet to be decided goes on from the hub's version.
+    fn is_built_on_here(&self, entry: &Entry) -> bool {
+        let (spot, version) = (entry.place().spot(), Some(entry.made_by));
+        let mut ops = self.queue.index.names.all(&spot).map(|turn| &self.queue.ops[&turn]);
+        let mut marked = self.drafts.at(&spot).filter(|(_, draft)| draft.mark.is_some());
+        marked.any(|(_, draft)| draft.basis.base.version() == version)
+            || ops.any(|op| {
+                op.taken().is_some_and(|it| it.at.spot() == spot && Some(it.version) == version)
+                    || (op.is_shown() && op.put().is_some_and(|it| it.base.version() == version))
+            })
+    }
+
+    /// Whether `version` is a save made here that can only become a side, as will any built on it.
+    fn is_outdated_save(&self, spot: &Spot, version: OpId) -> bool {
+        let entry = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
+        entry.is_some_and(|it| it.made_by != version && !self.is_built_on_here(it))
+    }
+
+    pub(super) fn knowledge(&self, now: Now, caller: &Caller, place: &Place) -> Option<Knowledge> {
+        let (formers, family) = (self.former_folders(place.folder), family(caller));
+        let folders = [place.folder].into_iter().chain(formers.iter().map(|it| it.folder));
+        let memories =
+            Vec::from_iter(folders.map(|it| self.bases.get(&spot_of(it, &place.name), &family)));
+        self.deciders(caller).find_map(|owner| {
+            memories.iter().enumerate().find_map(|(at, memory)| {
+                let record = memory.of(owner, now);
+                let mut behind = memory.behind_of(owner);
+                let is_known = record.is_some() || behind.is_some();
+                if let (Some(behind), Some(former)) = (&mut behind, at.checked_sub(1)) {
+                    behind.is_removed_here |= self.took_along(formers[former], &place.name);
+                }
+                let replaced = formers.first().map(|it| it.folder).filter(|_| at > 0);
+                (is_known && self.speaks_for(owner, caller, memory)).then_some(Knowledge {
+                    owner,
+                    record,
+                    behind,
+                    replaced,
+                })
+            })
+        })
+    }
+
+    /// What `basis` must become for a change of that `reach` to `target`, or at an empty name.
+    pub(super) fn guarded(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        target: Option<Target>,
+        reach: Reach,
+        basis: Basis,
+    ) -> Basis {
+        let Some(known) = self.knowledge(now, caller, place) else { return basis };
+        let target = target.filter(|it| it.purpose != Purpose::Placeholder);
+        if let Some(target) = target
+            && self.is_turn_under_lock(&known, target)
+        {
+            self.start_afresh(caller, &place.spot());
+            let is_known = basis.base.version() == Some(target.version);
+            let base = if is_known { basis.base } else { Base::Unread(target.version) };
+            return Basis { base, replaced: None, ..basis };
+        }
+        let Some(behind) = known.behind else { return known.told(target, reach, basis) };
+        let is_render = basis.purpose == Purpose::Render;
+        let is_exempt = match target {
+            Some(it) => it.version == behind.knew || (is_render && it.purpose == Purpose::Render),
+            None => {
+                // Anyone may break a lock, and take it.
+                let is_lock = self.settings.is_lock(&place.name)
+                    && !(behind.is_reader && matches!(known.owner, Owner::Process(_)));
+                !behind.is_removed_here || is_lock || (is_render && behind.missed_render)
+            }
+        };
+        if is_exempt {
+            self.start_afresh(caller, &place.spot());
+            return basis;
+        }
+        let Some(Target { version, .. }) = target else {
+            let replaced = known.replaced.or(basis.replaced);
+            return Basis { base: Base::Refilled(behind.knew), replaced, ..basis };
+        };
+        if basis.base.version() != Some(version) || self.is_outdated_save(&place.spot(), version) {
+            basis
+        } else if reach == Reach::Part && behind.has_peeked {
+            known.told(target, reach, basis)
+        } else {
+            Basis { base: Base::Edited(behind.knew), replaced: known.replaced, ..basis }
+        }
+    }
+
+    /// Nobody reads a lock in order to replace it. But `Cargo.lock` is no lock, and whoever has read a
+    /// file at such a name is held to that.
+    pub(super) fn lock_file_basis(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        target: Option<Target>,
+    ) -> Basis {
+        let known = self.knowledge(now, caller, place).filter(Knowledge::is_reader);
+        match known.and_then(|it| it.behind) {
+            Some(_) => self.guarded(now, caller, place, target, Reach::Whole, unread_basis(target)),
+            None => {
+                self.start_afresh(caller, &place.spot());
+                unread_basis(target)
+            }
+        }
+    }
+
+    /// Writers that take turns under an exclusive lock, and never read the file, build on nothing.
+    fn is_turn_under_lock(&self, known: &Knowledge, target: Target) -> bool {
+        self.locks.is_exclusive(target.file) && !known.is_reader()
+    }
+
+    /// The caller has just been granted an exclusive lock, perhaps on a file that it emptied first.
+    pub(super) fn note_locked(&mut self, now: Now, locked: &Shown) {
+        let Some(target) = Target::of(locked) else { return };
+        for id in self.drafts.ids_of(locked.node) {
+            let draft = &self.drafts.all[&id];
+            let handles = draft.live.handles.iter().map(|it| &self.drafts.handles[it].opener);
+            let writers = Vec::from_iter(handles.chain(&draft.live.authors).cloned());
+            let is_blind = |it: &Caller| {
+                let known = self.knowledge(now, it, &locked.place);
+                known.is_none_or(|known| self.is_turn_under_lock(&known, target))
+            };
+            if draft.live.grown_from == Some(target.version)
+                && draft.basis.base.version() != Some(target.version)
+                && draft.mark.is_none()
+                && writers.iter().all(is_blind)
+            {
+                self.drafts.relink(id, |it| it.basis = Base::Unread(target.version).into());
+                writers.iter().for_each(|it| self.start_afresh(it, &locked.place.spot()));
+            }
+        }
+    }
+
+    /// What the caller had missed at that name is not what it is about to replace.
+    pub(super) fn start_afresh(&mut self, caller: &Caller, spot: &Spot) {
+        let owners = self.deciders(caller);
+        self.bases.update(spot, &family(caller), |memory| {
+            owners.for_each(|owner| _ = memory.catch_up(owner));
+        });
+    }
+
+    /// Call it before telling of a change that reaches further than the handle's flags imply: a
+    /// write at an offset by an appender, or the last of the writes that leave nothing of the file.
+    pub fn guard_change(&mut self, now: Now, id: HandleId, reach: Reach) {
+        let Some(handle) = self.drafts.handles.get_mut(&id).filter(|it| it.guarded.reach < reach)
+        else {
+            return;
+        };
+        handle.guarded.reach = reach;
+        let (opener, opened, unread) =
+            (handle.opener.clone(), handle.guarded.opened, handle.unread);
+        let draft = &self.drafts.all[&handle.draft];
+        let Some(version) = draft.live.grown_from.filter(|_| !draft.is_local) else { return };
+        let (place, file, node) = (draft.place.clone(), draft.file, draft.node);
+        let shown = self.shown_as(node).filter(|it| it.version() == Some(version));
+        let purpose = shown.as_ref().map_or(Purpose::Edit, |it| it.purpose);
+        let target = Some(Target { file, version, purpose });
+        let basis = if opened == Some(version) && shown.is_some() {
+            self.basis_for(now, &opener, &place, target, reach)
+        } else {
+            // Another save has come since the open, so what was known then is all that can be asked.
+            let present = Basis::from(Base::Edited(version));
+            let purpose = unread.map_or(Purpose::Edit, |it| it.basis.purpose);
+            let basis = Basis { purpose, ..present };
+            let guarded = self.guarded(now, &opener, &place, target, reach, basis);
+            if guarded.base.version() == Some(version) {
+                return;
+            }
+            guarded
+        };
+        let is_current = basis.base.version() == Some(version)
+            || (purpose == Purpose::Placeholder && basis.knows_no_file());
+        let unread = Unread { basis, current: is_current.then_some(version) };
+        self.drafts.handles.entry(id).and_modify(|it| it.unread = Some(unread));
+    }
+
+    /// For a write, or a change of size that leaves `size` bytes.
+    pub(super) fn guard_write(&mut self, now: Now, id: HandleId, size: Option<u64>) {
+        let Some(handle) = self.drafts.handles.get(&id) else { return };
+        let cuts = |size| {
+            let shown = self.shown_as(self.drafts.all[&handle.draft].node);
+            shown.and_then(|it| it.saved).is_none_or(|it| size < it.content.size())
+        };
+        if size == Some(0) {
+            self.guard_change(now, id, Reach::Whole);
+        } else if !handle.guarded.appends || size.is_some_and(cuts) {
+            self.guard_change(now, id, Reach::Part);
+        }
+    }
+}
+
+impl Knowledge {
+    fn is_reader(&self) -> bool {
+        self.behind.is_some_and(|it| it.is_reader)
+            || self.record.is_some_and(|it| it.origin == Origin::Reading)
+    }
+
+    /// Where the calls cannot show that the saver knew what it replaces, its author is told.
+    fn told(&self, target: Option<Target>, reach: Reach, basis: Basis) -> Basis {
+        let is_users = matches!(self.owner, Owner::User(_));
+        let is_doubtful = self.record.is_some_and(|it| {
+            it.has_caught_up || (it.extent != Extent::Most && (is_users || reach == Reach::Whole))
+        });
+        match basis.base {
+            Base::Edited(it)
+                if is_doubtful && target.is_some_and(|target| target.version == it) =>
+            {
+                Basis { base: Base::Unread(it), ..basis }
+            }
+            _ => basis,
+        }
+    }
+}

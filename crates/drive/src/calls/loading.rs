@@ -1,0 +1,195 @@
+//! What a read does to a base. A first one, however short, sets it. After that only a *load* moves
+//! it: reading half of the new version, or as much as was read of the old.
+
+use rushes_ledger::{Base, Name, OpId, Purpose};
+
+use super::bases::{Target, family};
+use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
+use crate::state::behind::Behind;
+use crate::{BytesRead, Caller, DraftId, Drive, HandleId, NodeId, Now, Reach, Reading, Watch};
+
+/// Enough for the shells between an editor and a command that it runs.
+const MAX_INFORMED: usize = 16;
+
+impl Drive {
+    /// For a read-only open of a version.
+    pub fn reading(&self, node: NodeId, version: OpId) -> Option<Reading> {
+        let place = self.shown_as(node).filter(|it| !it.is_local)?.place;
+        Some(Reading { node, place, version, is_rewritten: false })
+    }
+
+    /// Reading a draft is reading the version that it grew from.
+    pub fn reading_of_draft(&self, id: DraftId) -> Option<Reading> {
+        let draft = self.drafts.all.get(&id).filter(|it| !it.is_local)?;
+        let mut handles = draft.live.handles.iter().map(|it| &self.drafts.handles[it]);
+        let is_rewritten = draft.dirty && handles.any(|it| it.guarded.reach > Reach::Nothing);
+        let (node, place, version) = (draft.node, draft.place.clone(), draft.live.grown_from?);
+        Some(Reading { node, place, version, is_rewritten })
+    }
+
+    pub fn watch(&self, now: Now, caller: &Caller, reading: &Reading) -> Watch {
+        let memory = self.bases.get(&reading.place.spot(), &family(caller));
+        let own = memory.of(Owner::Process(caller.process), now);
+        let users = memory.of(Owner::User(caller.uid), now);
+        match users {
+            _ if self.would_move_a_base(now, caller, &memory, reading.version) => Watch::Exact,
+            _ if own.is_some_and(|it| it.extent == Extent::Most) => Watch::Trusting,
+            Some(users) if users.extent != Extent::Most => Watch::Casual,
+            Some(users) if !users.has_caught_up => Watch::Trusting,
+            _ => Watch::Uncached,
+        }
+    }
+
+    fn would_move_a_base(&self, now: Now, caller: &Caller, memory: &Memory, to: OpId) -> bool {
+        let differs = |owner| {
+            memory.behind_of(owner).is_some()
+                || memory.of(owner, now).is_some_and(|it| it.base.version() != Some(to))
+        };
+        let knows = |it: &Owner| memory.of(*it, now).is_some() || memory.behind_of(*it).is_some();
+        let mut deciders = self.deciders(caller).filter(|it| self.speaks_for(*it, caller, memory));
+        let is_previewer = self.settings.is_previewer(&caller.program);
+        deciders.find(knows).is_some_and(differs)
+            || (!is_previewer && differs(Owner::User(caller.uid)))
+    }
+
+    /// The caller has read all of a version.
+    pub fn open_read(&mut self, now: Now, caller: &Caller, node: NodeId, version: OpId) {
+        if let Some(reading) = self.reading(node, version) {
+            self.note_read(now, caller, &reading, BytesRead::ALL);
+        }
+    }
+
+    /// The program has read all of its file through a read-write handle.
+    pub fn read_through(&mut self, now: Now, handle: HandleId) {
+        self.note_read_through(now, handle, BytesRead::ALL);
+    }
+
+    /// As [`Self::note_read`], for a read-write handle.
+    pub fn note_read_through(&mut self, now: Now, id: HandleId, read: BytesRead) {
+        let Some(handle) = self.drafts.handles.get_mut(&id) else { return };
+        handle.unread.take_if(|_| !self.settings.is_copier(&handle.opener.program));
+        handle.guarded.opened = self.drafts.all[&handle.draft].live.grown_from;
+        // Nothing is left to read but what it wrote itself.
+        let is_own = handle.guarded.reach == Reach::Whole && self.drafts.all[&handle.draft].dirty;
+        let (opener, draft) = (handle.opener.clone(), handle.draft);
+        if let Some(reading) = self.reading_of_draft(draft).filter(|_| !is_own) {
+            self.note_read(now, &opener, &reading, read);
+        }
+    }
+
+    /// `read` is all that has been read through one open so far.
+    pub fn note_read(&mut self, now: Now, caller: &Caller, reading: &Reading, read: BytesRead) {
+        let Reading { version, is_rewritten, .. } = *reading;
+        let shown = self.shown_as(reading.node);
+        let place = shown.as_ref().map_or(&reading.place, |it| &it.place).clone();
+        let shown = shown.filter(|it| it.version() == Some(version));
+        if shown.as_ref().is_some_and(|it| it.purpose == Purpose::Placeholder) {
+            return self.note_miss(now, caller, &place);
+        }
+        let memory = self.bases.get(&place.spot(), &family(caller));
+        if self.is_making_backup(caller, &place.name)
+            && self.would_move_a_base(now, caller, &memory, version)
+        {
+            return;
+        }
+        let file = shown.as_ref().map(|it| it.file);
+        let copied = file.filter(|_| self.settings.is_copier(&caller.program)).map(|file| {
+            // rsync looks from two processes, a parent and its child.
+            let parents = memory.records.iter().find(|it| {
+                let is_parent = caller.ancestors.iter().any(|id| it.owner == Owner::Process(*id));
+                is_parent && it.origin == Origin::Copying
+            });
+            let target = Target { file, version, purpose: Purpose::Edit };
+            parents.map_or_else(|| self.basis(now, caller, &place, Some(target)).base, |it| it.base)
+        });
+        let extent = match read {
+            _ if is_rewritten => Extent::Unknown,
+            _ if read.is_most() => Extent::Most,
+            BytesRead { bytes, is_exact: true, .. } => Extent::Bytes(bytes),
+            _ => Extent::Unknown,
+        };
+        let seen = Seen { version, extent, bytes: if is_rewritten { 0 } else { read.bytes } };
+        let (owners, is_previewer) =
+            (self.owners(caller), self.settings.is_previewer(&caller.program));
+        self.bases.update(&place.spot(), &family(caller), |memory| {
+            for owner in owners {
+                match (owner, copied) {
+                    (Owner::User(_), _) if is_previewer => {}
+                    (Owner::Process(_), Some(earlier)) => {
+                        memory.learn(caller, owner, earlier, Origin::Copying)
+                    }
+                    // An old handle's read must not take back what its program has seen since.
+                    _ if shown.is_none() && memory.has_other_version(owner, version, now) => {}
+                    _ => memory.note_read(now, caller, owner, seen, shown.is_some()),
+                }
+            }
+            let own = memory.records.iter_mut().filter(|_| is_previewer);
+            own.filter(|it| it.owner == Owner::Process(caller.process))
+                .for_each(|it| it.is_preview = true);
+            if shown.is_some() && extent == Extent::Most {
+                memory.inform_shells(caller);
+            }
+        });
+        if let Some(file) = self.mirror.at(&place.spot()).filter(|_| shown.is_none()) {
+            self.fall_behind(file);
+        }
+    }
+
+    /// Whether the caller has a file with a backup's name open, for what it reads to be copied to.
+    fn is_making_backup(&self, caller: &Caller, of: &Name) -> bool {
+        let own = self.drafts.handles.values().filter(|it| it.opener.process == caller.process);
+        // vim names it after the link that it was given.
+        let is_backup = |name: &Name| name.is_backup_of(of) || name.as_bytes().ends_with(b"~");
+        own.map(|it| &self.drafts.all[&it.draft].place.name).any(is_backup)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    version: OpId,
+    extent: Extent,
+    bytes: u64,
+}
+
+impl Memory {
+    fn has_other_version(&self, owner: Owner, version: OpId, now: Now) -> bool {
+        self.of(owner, now).and_then(|it| it.base.version()).is_some_and(|it| it != version)
+    }
+
+    fn note_read(&mut self, now: Now, caller: &Caller, owner: Owner, seen: Seen, is_shown: bool) {
+        let old = self.of(owner, now);
+        let is_behind = self.behind_of(owner).is_some();
+        let is_same = old.is_some_and(|it| it.base.version() == Some(seen.version));
+        let needed = self.behind_of(owner).map(|it| it.had_read).or(old.map(|it| it.extent));
+        let is_load = seen.extent == Extent::Most
+            || matches!(needed, Some(Extent::Bytes(bytes)) if seen.bytes >= bytes.max(1));
+        let mut has_caught_up = old.is_some_and(|it| is_same && it.has_caught_up);
+        if is_load && is_shown {
+            has_caught_up |= self.catch_up(owner) && matches!(owner, Owner::User(_));
+        } else if is_behind || (old.is_some() && !is_same) {
+            // A peek moves the base, which is enough for a change to a part, and leaves the guard to
+            // refuse any other. A user is not held back by a version that was saved here.
+            if let Some(old) = old.filter(|_| matches!(owner, Owner::Process(_))) {
+                self.put_behind(Behind::of(&old));
+            }
+            self.behind.iter_mut().filter(|it| it.owner == owner).for_each(|it| {
+                it.has_peeked = is_shown;
+            });
+            if self.behind_of(owner).is_none() {
+                return;
+            }
+        }
+        let extent = old.filter(|_| is_same).map_or(seen.extent, |it| it.extent.max(seen.extent));
+        let record = Record::by(caller, owner, Base::Edited(seen.version), Origin::Reading);
+        self.set(Record { extent, has_caught_up, ..record });
+    }
+
+    /// A shell that has run a command to load the file does not save for the program that started it.
+    fn inform_shells(&mut self, reader: &Caller) {
+        let is_behind = |it: &_| self.behind_of(Owner::Process(*it)).is_some();
+        let Some(end) = reader.ancestors.iter().position(is_behind) else { return };
+        self.informed.retain(|it| !reader.ancestors[..end].contains(it));
+        self.informed.splice(..0, reader.ancestors[..end].iter().copied());
+        self.informed.truncate(MAX_INFORMED);
+    }
+}

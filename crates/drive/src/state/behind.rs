@@ -1,0 +1,70 @@
+//! Who has yet to load a colleague's version of a file that they knew. `calls::guard` has the rule.
+
+use rushes_ledger::OpId;
+use serde::{Deserialize, Serialize};
+
+use super::bases::{Extent, Memory, Origin, Owner, Record};
+use crate::Reach;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Behind {
+    pub owner: Owner,
+    /// The version that it had, or [`OpId::NONE`] for a miss.
+    pub knew: OpId,
+    pub had_read: Extent,
+    /// It had read the file, and not only written it.
+    pub is_reader: bool,
+    /// It has read a little of the last version that it missed.
+    pub has_peeked: bool,
+    /// That version is a render.
+    pub missed_render: bool,
+    /// This workstation has taken the file from its name, so the empty name is no fresh start.
+    pub is_removed_here: bool,
+}
+
+impl Behind {
+    pub fn of(record: &Record) -> Self {
+        Self {
+            owner: record.owner,
+            knew: record.base.version().unwrap_or(OpId::NONE),
+            had_read: record.extent,
+            is_reader: record.origin == Origin::Reading,
+            has_peeked: false,
+            missed_render: false,
+            is_removed_here: false,
+        }
+    }
+}
+
+impl Memory {
+    pub fn behind_of(&self, owner: Owner) -> Option<Behind> {
+        self.behind.iter().copied().find(|it| it.owner == owner)
+    }
+
+    /// One that is behind already stays as far behind as it was.
+    pub fn put_behind(&mut self, behind: Behind) {
+        if self.behind_of(behind.owner).is_none() {
+            self.behind.push(behind);
+        }
+    }
+
+    /// Returns whether it was behind.
+    pub fn catch_up(&mut self, owner: Owner) -> bool {
+        self.behind.extract_if(.., |it| it.owner == owner).count() > 0
+    }
+}
+
+/// What the guard keeps of one open to write.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Guarded {
+    /// The version that it opened, or last read.
+    pub opened: Option<OpId>,
+    pub appends: bool,
+    /// The furthest for which the guard has been asked.
+    pub reach: Reach,
+}
+
+impl Guarded {
+    /// The guard was asked when the file was created.
+    pub const CREATED: Self = Self { opened: None, appends: false, reach: Reach::Whole };
+}

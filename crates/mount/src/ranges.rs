@@ -1,0 +1,55 @@
+//! Which bytes of a file have been read, or written over.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Past this, a range that touches no other is not counted.
+const MAX_RANGES: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Ranges {
+    /// The end of each, by its start. No two touch.
+    ends: BTreeMap<u64, u64>,
+    bytes: u64,
+}
+
+impl Ranges {
+    pub fn add(&mut self, Range { mut start, mut end }: Range<u64>) {
+        if start >= end {
+            return;
+        }
+        while let Some((&from, &to)) =
+            self.ends.range(..=end).next_back().filter(|it| *it.1 >= start)
+        {
+            self.ends.remove(&from);
+            self.bytes -= to - from;
+            (start, end) = (start.min(from), end.max(to));
+        }
+        if self.ends.len() < MAX_RANGES {
+            self.ends.insert(start, end);
+            self.bytes += end - start;
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn covers_first(&self, bytes: u64) -> bool {
+        self.ends.get(&0).copied().unwrap_or(0) >= bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Ranges;
+
+    #[test]
+    fn each_byte_counts_once() {
+        let mut ranges = Ranges::default();
+        [0..10, 5..10, 20..30, 7..7, 40..50].into_iter().for_each(|it| ranges.add(it));
+        assert_eq!((ranges.bytes(), ranges.covers_first(11)), (30, false));
+        ranges.add(10..45);
+        assert_eq!((ranges.bytes(), ranges.covers_first(50)), (50, true));
+    }
+}

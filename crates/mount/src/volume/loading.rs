@@ -1,0 +1,136 @@
+//! Tells the drive how much each open has read and written over, which decides what a save is
+//! based on.
+
+use std::sync::Arc;
+
+use rushes_drive::{BytesRead, Caller, Reach, Reading};
+
+use super::{Handle, Volume, Writer};
+use crate::ranges::Ranges;
+
+/// The reads of one open, until they amount to most of its file.
+pub(super) struct Load {
+    /// `None` for a handle that can write, whose reads are those of its draft.
+    reader: Option<(Arc<Caller>, Reading)>,
+    file_bytes: u64,
+    is_exact: bool,
+    read: Ranges,
+    /// How many bytes the drive last heard of.
+    told: Option<u64>,
+}
+
+impl Load {
+    pub fn new(reader: Option<(Arc<Caller>, Reading)>, file_bytes: u64, is_exact: bool) -> Self {
+        Self { reader, file_bytes, is_exact, read: Ranges::default(), told: None }
+    }
+}
+
+/// What a writer has left of the bytes that it opened.
+pub(super) struct Remains {
+    /// How many of them no truncation has cut off.
+    bytes: u64,
+    written: Ranges,
+    is_appender: bool,
+    /// It has called `read`, as opposed to touching a mapped page.
+    has_read: bool,
+    /// The drive has heard that nothing remains.
+    is_over: bool,
+}
+
+impl Remains {
+    pub fn new(bytes: u64, is_appender: bool) -> Self {
+        Self { bytes, written: Ranges::default(), is_appender, has_read: false, is_over: false }
+    }
+}
+
+/// What is about to be done to a writer's bytes.
+pub(super) enum Overwrite {
+    Written {
+        offset: u64,
+        len: u64,
+    },
+    /// Through a mapping, by whole pages.
+    Stored {
+        offset: u64,
+        len: u64,
+    },
+    CutTo(u64),
+}
+
+impl Volume {
+    /// `is_call` is false where the kernel is filling its cache.
+    pub(super) fn note_read(&self, handle: &Handle, offset: u64, len: u64, is_call: bool) {
+        // A store into a mapped page fetches the page too, so that is at most a peek.
+        let is_fault = !is_call && handle.writer.is_some() && handle.direct_reads.get().is_some();
+        if let Some(writer) = handle.writer.as_ref().filter(|_| !is_fault) {
+            writer.remains.lock().has_read = true;
+        }
+        let mut load = handle.load.lock();
+        let Some(it) = load.as_mut() else { return };
+        if !is_fault {
+            it.read.add(offset..offset.saturating_add(len).min(it.file_bytes));
+        }
+        // Each telling writes a row.
+        let bytes = it.read.bytes();
+        if it.told.is_none_or(|told| bytes > told.saturating_mul(2)) || it.bytes_read().is_most() {
+            self.tell_of_load(handle, &mut load);
+        }
+    }
+
+    /// For an open whose reads may all come from the page cache.
+    pub(super) fn note_open(&self, handle: &Handle) {
+        self.tell_of_load(handle, &mut handle.load.lock());
+    }
+
+    pub(super) fn note_close(&self, handle: &Handle) {
+        let mut load = handle.load.lock();
+        if load.as_ref().is_some_and(|it| it.told.is_some_and(|told| told < it.read.bytes())) {
+            self.tell_of_load(handle, &mut load);
+        }
+    }
+
+    fn tell_of_load(&self, handle: &Handle, load: &mut Option<Load>) {
+        let Some(it) = load else { return };
+        let read = it.bytes_read();
+        self.workstation.with_drive(|drive, now| match (&it.reader, &handle.writer) {
+            (Some((caller, reading)), _) => drive.note_read(now, caller, reading, read),
+            (None, Some(writer)) => drive.note_read_through(now, writer.id, read),
+            (None, None) => {}
+        });
+        it.told = Some(read.bytes);
+        load.take_if(|_| read.is_most());
+    }
+
+    /// Call it before the drive hears of the change.
+    pub(super) fn note_overwrite(&self, writer: &Writer, overwrite: Overwrite) {
+        let mut remains = writer.remains.lock();
+        if remains.is_over {
+            return;
+        }
+        let mut is_whole = false;
+        match overwrite {
+            Overwrite::Written { offset, len } | Overwrite::Stored { offset, len } => {
+                is_whole = matches!(overwrite, Overwrite::Stored { .. }) && !remains.has_read;
+                remains.written.add(offset..offset.saturating_add(len));
+            }
+            Overwrite::CutTo(bytes) if bytes < remains.bytes => remains.bytes = bytes,
+            Overwrite::CutTo(_) => return,
+        }
+        let reach = if is_whole || remains.written.covers_first(remains.bytes) {
+            remains.is_over = true;
+            Reach::Whole
+        } else if std::mem::take(&mut remains.is_appender) {
+            Reach::Part
+        } else {
+            return;
+        };
+        drop(remains);
+        self.workstation.with_drive(|drive, now| drive.guard_change(now, writer.id, reach));
+    }
+}
+
+impl Load {
+    fn bytes_read(&self) -> BytesRead {
+        BytesRead { bytes: self.read.bytes(), file_bytes: self.file_bytes, is_exact: self.is_exact }
+    }
+}
