@@ -10,7 +10,7 @@ use rushes_format::Role;
 use rushes_hub_api::join::{Settings, join};
 use rushes_hub_api::{Enrolment, InvitationSecret, Token, default_port};
 use rushes_ledger::{Action, Invitation, Member, Time};
-use rushes_terminal::DataFolder;
+use rushes_terminal::{DataFolder, say};
 
 use crate::session::Session;
 
@@ -93,11 +93,11 @@ impl FirstReplica {
         let (listen, address) = self.addresses.of_hub()?;
         rushes_hub::service::found_studio(&folder, &self.name, listen, &address)
             .context("cannot start a new studio")?;
-        println!("Started a new studio in {}.", folder.display());
-        println!("Every machine must be able to reach {} at {address}.", self.name);
+        say!("Started a new studio in {}.", folder.display())?;
+        say!("Every machine must be able to reach {} at {address}.", self.name)?;
         let recovery = with_data("rushes hub recovery-key", &self.data);
-        println!("Keep a copy of the recovery key off this machine: {recovery}");
-        println!("Next: {}", with_data("rushes hub run", &self.data));
+        say!("Keep a copy of the recovery key off this machine: {recovery}")?;
+        say!("Next: {}", with_data("rushes hub run", &self.data))?;
         Ok(())
     }
 }
@@ -175,7 +175,7 @@ impl Invite {
         session.hub.manage(Action::Invite(invitation)).await.context("cannot invite")?;
 
         let roster = session.hub.roster();
-        println!("{}", Token::new(&session.enrolment, &roster.borrow(), role, secret));
+        say!("{}", Token::new(&session.enrolment, &roster.borrow(), role, secret))?;
         Ok(())
     }
 }
@@ -212,13 +212,13 @@ impl Join {
         let whose = member.user.zip(member.office);
         let whose =
             whose.map(|(user, office)| format!(" of {user} in {office}")).unwrap_or_default();
-        println!("Joined as {}, a {}{whose}.", member.name, member.role);
+        say!("Joined as {}, a {}{whose}.", member.name, member.role)?;
         let next = match member.role {
             Role::Hub => "rushes hub run",
             Role::Store => "rushes store run",
             Role::Workstation => "rushes mount DIR",
         };
-        println!("Next: {}", with_data(next, &self.data));
+        say!("Next: {}", with_data(next, &self.data))?;
         Ok(())
     }
 }
@@ -237,7 +237,7 @@ pub async fn readdress(mut enrolment: Enrolment, addresses: &Addresses) -> Resul
         Addresses { listen, advertise: addresses.advertise.clone() }.resolve(*role)?;
     enrolment.save()?;
     let (listen, address) = (enrolment.listen, enrolment.advertised_address().await?);
-    println!("Restart {name}. It will listen on {listen}, and be dialled at {address}.");
+    say!("Restart {name}. It will listen on {listen}, and be dialled at {address}.")?;
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use rushes_format::Role;
 use rushes_hub::backup::{self, Manifest, Recovery, RecoveryKey};
 use rushes_hub::replica::Replica;
 use rushes_hub::service::{replica_folder, seat_of};
-use rushes_terminal::{DataFolder, print};
+use rushes_terminal::{DataFolder, print, say};
 
 use crate::enrol::FirstReplica;
 
@@ -73,14 +73,14 @@ pub struct Override {
 impl RecoveryCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::RecoveryKey(data) => println!("{}", RecoveryKey(data.load(Role::Hub)?.secrets)),
+            Self::RecoveryKey(data) => say!("{}", RecoveryKey(data.load(Role::Hub)?.secrets))?,
             Self::Backup(data) => {
                 let enrolment = data.load(Role::Hub)?;
                 let spinner = ProgressBar::new_spinner().with_message("backing up");
                 spinner.enable_steady_tick(std::time::Duration::from_millis(200));
                 let manifest = backup::back_up_now(&enrolment).await?;
                 spinner.finish_and_clear();
-                println!("Wrote {}.", describe(&manifest));
+                say!("Wrote {}.", describe(&manifest))?;
             }
             Self::Restore(restore) => restore.run().await?,
             Self::Override(decision) => decision.run().await?,
@@ -115,14 +115,14 @@ impl Restore {
         let folder = data.path(Role::Hub)?;
         let fetched = move |bytes| progress.inc(bytes);
         recovery.restore(chosen.clone(), &folder, listen, address.clone(), fetched).await?;
-        println!("Restored {} into {}.", describe(&chosen), folder.display());
+        say!("Restored {} into {}.", describe(&chosen), folder.display())?;
         if !chosen.hub_addresses.contains(&address) {
             let known = chosen.hub_addresses.join(", ");
-            println!(
+            say!(
                 "The other machines look for the hub at {known}. One of those must lead to {address}."
-            );
+            )?;
         }
-        println!("Next: run `rushes hub run` on that folder, and join further replicas.");
+        say!("Next: run `rushes hub run` on that folder, and join further replicas.")?;
         Ok(())
     }
 }
@@ -133,10 +133,8 @@ impl Override {
         let seat = seat_of(&enrolment)?;
         if !self.alone {
             Replica::declare_lost(&enrolment.identity()?, &seat.address, self.lost.clone()).await?;
-            println!("The hub no longer waits for {}.", self.lost.join(" and "));
-            println!(
-                "Next: replace what was lost, with `rushes invite --role hub --replace NAME`."
-            );
+            say!("The hub no longer waits for {}.", self.lost.join(" and "))?;
+            say!("Next: replace what was lost, with `rushes invite --role hub --replace NAME`.")?;
             return Ok(());
         }
         ensure!(
@@ -147,11 +145,12 @@ impl Override {
         let (dir, id) = (replica_folder(&enrolment.folder), enrolment.member.id);
         let position =
             tokio::task::spawn_blocking(move || Replica::continue_alone(&dir, id, seat)).await??;
-        println!(
+        say!(
             "{} is now the hub's only replica, at position {}.",
-            enrolment.member.name, position.index
-        );
-        println!("Next: run `rushes hub run` on it, and join further replicas from empty folders.");
+            enrolment.member.name,
+            position.index
+        )?;
+        say!("Next: run `rushes hub run` on it, and join further replicas from empty folders.")?;
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum_extra::extract::CookieJar;
 use axum_extra::extract::cookie::{Cookie, SameSite};
 use parking_lot::Mutex;
+use rushes_format::MachineId;
 use rushes_hub_api::{HubClient, HubError, Pass};
 use rushes_ledger::{Answer, Position, Query, Refusal, Totals, User};
 use tokio::time::timeout;
@@ -24,6 +25,8 @@ const COOKIE: &str = "rushes-session";
 /// Marks a live page's own requests. It must not go on showing old news while one waits.
 const POLL_HEADER: &str = "rushes-poll";
 const POLL_PATIENCE: Duration = Duration::from_millis(2500);
+/// How long a sign-in form may be sent again.
+const REPEAT_TIME: Duration = Duration::from_secs(30);
 /// One person's further sign-ins end their oldest session.
 const MAX_SESSIONS_PER_USER: usize = 32;
 
@@ -31,12 +34,16 @@ pub struct Sessions {
     life: Duration,
     is_https: bool,
     open: Mutex<HashMap<String, Arc<Session>>>,
+    /// Held while a code is redeemed, so that a repeat finds the session.
+    pub signing_in: tokio::sync::Mutex<()>,
 }
 
 pub struct Session {
     id: String,
     pass: Pass,
     started: Instant,
+    /// The code and the drawing of the form that opened it.
+    opened_by: Option<(String, String)>,
     /// Every form carries this, which another site cannot know.
     pub form_token: String,
     /// For the frame round a page, which must show while the hub is away. It grants nothing.
@@ -49,10 +56,10 @@ pub fn random_word() -> String {
 
 impl Sessions {
     pub fn new(life: Duration, is_https: bool) -> Self {
-        Self { life, is_https, open: Mutex::default() }
+        Self { life, is_https, open: Mutex::default(), signing_in: Default::default() }
     }
 
-    pub fn open(&self, pass: Pass) -> Cookie<'static> {
+    pub fn open(&self, pass: Pass, opened_by: Option<(String, String)>) -> Cookie<'static> {
         let mut open = self.open.lock();
         open.retain(|_, session| session.started.elapsed() < self.life);
         let own = || open.values().filter(|session| session.pass.user == pass.user);
@@ -63,10 +70,31 @@ impl Sessions {
         }
 
         let (id, form_token, started) = (random_word(), random_word(), Instant::now());
-        let cookie = Cookie::build((COOKIE, id.clone())).path("/").http_only(true);
-        let session = Session { id, pass, started, form_token, last_rights: Mutex::default() };
-        open.insert(session.id.clone(), Arc::new(session));
+        let last_rights = Mutex::default();
+        let session = Session { id: id.clone(), pass, started, opened_by, form_token, last_rights };
+        open.insert(id.clone(), Arc::new(session));
+        self.cookie(id)
+    }
+
+    /// For the second of a double click, whose browser has thrown the first answer away.
+    pub fn just_opened_by(&self, form: &(String, String)) -> Option<Cookie<'static>> {
+        let open = self.open.lock();
+        let is_its = |it: &&Arc<Session>| {
+            it.opened_by.as_ref() == Some(form) && it.started.elapsed() < REPEAT_TIME
+        };
+        open.values().find(is_its).map(|session| self.cookie(session.id.clone()))
+    }
+
+    fn cookie(&self, id: String) -> Cookie<'static> {
+        let cookie = Cookie::build((COOKIE, id)).path("/").http_only(true);
         cookie.same_site(SameSite::Lax).secure(self.is_https).build()
+    }
+
+    /// A browser keeps one cookie, so nobody could sign out of the session that `new` displaces.
+    pub fn close_displaced(&self, held: &CookieJar, new: &Cookie) {
+        if let Some(old) = held.get(COOKIE).filter(|old| old.value() != new.value()) {
+            self.open.lock().remove(old.value());
+        }
     }
 
     pub fn close(&self, session: &Session) {
@@ -80,6 +108,11 @@ impl Sessions {
 }
 
 impl Session {
+    /// Where its sign-in code was made.
+    pub fn machine(&self) -> MachineId {
+        self.pass.machine
+    }
+
     /// Refuses a form that no page of this session made.
     pub fn check_form(&self, token: &str) -> PageResult<()> {
         let refusal = || {

@@ -97,6 +97,8 @@ impl Coverage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OfficeActivity {
     pub office: String,
+    /// If none of its machines answers, what follows says nothing of it.
+    pub is_heard: bool,
     /// Unknown while no store answers.
     pub uplink: Option<Uplink>,
     /// Between the office's machines.

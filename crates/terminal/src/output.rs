@@ -14,6 +14,12 @@ pub fn print(text: &str) -> Result<()> {
     }
 }
 
+/// As `println!`, which would panic on a full disk, but it returns what [`print`] does.
+#[macro_export]
+macro_rules! say {
+    ($($arguments:tt)*) => { $crate::print(&(format!($($arguments)*) + "\n")) };
+}
+
 pub fn print_json(report: &impl Serialize) -> Result<()> {
     // JSON escapes only the control characters below a space, and terminals obey others too.
     let escape = |c: char| match is_active(c) && c > ' ' {

@@ -31,11 +31,20 @@ pub fn bits_per_second(text: &str) -> Result<u64, String> {
     if bits >= 8.0 { Ok(bits as u64) } else { Err(invalid()) }
 }
 
+const MAX_DURATION_BYTES: usize = 100;
+const MAX_DURATION_DIGITS: usize = 10;
+
 /// `8h`, `90 minutes`, `1.5h` or `1h 30m`.
 pub fn duration(text: &str) -> Result<Duration, String> {
+    // The library panics on a sum that only just overflows, and these bounds keep well short of it.
+    let mut numbers = text.split(|c: char| !c.is_ascii_digit() && !c.is_whitespace());
+    let is_bounded = text.len() <= MAX_DURATION_BYTES
+        && numbers.all(|it| it.matches(char::is_numeric).count() <= MAX_DURATION_DIGITS);
     // In lower case, because `30M` would otherwise be thirty months.
-    let parsed = humantime::parse_duration(&text.trim().to_lowercase());
-    parsed.map_err(|_| format!("{text:?} is not a length of time, such as 90s, 45m or 8h"))
+    let parsed = is_bounded.then(|| humantime::parse_duration(&text.trim().to_lowercase()).ok());
+    parsed
+        .flatten()
+        .ok_or_else(|| format!("{text:?} is not a length of time, such as 90s, 45m or 8h"))
 }
 
 /// `03:00` is the next such time, and `2h` is two hours from now.
@@ -116,6 +125,7 @@ mod tests {
             assert_eq!(duration(text), Ok(Duration::from_secs(5400)), "{text}");
         }
         assert!(duration("90").is_err());
+        assert!(duration("18446744073709551615s 1000ms").is_err());
     }
 
     #[test]

@@ -1,11 +1,14 @@
 //! People, and their access to projects.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
-use rushes_ledger::{Access, Action, DrivePath, Entry, FileId, Query, User, is_same_label};
+use rushes_hub_api::{Answered, HubError};
+use rushes_ledger::{Access, Action, Answer, DrivePath, FileId, Name, Query, User, is_same_label};
+use rushes_terminal::{inert, say};
 use serde_json::json;
 
 use super::output::Output;
@@ -38,38 +41,84 @@ pub struct Grant {
 impl Grant {
     pub async fn run(self, session: &Session) -> Result<()> {
         let Self { user, project: path, access } = self;
-        let mut project = FileId::ROOT;
-        if !path.0.is_empty() {
-            let entry = session.locate(&path).await?.entry;
-            ensure!(
-                entry.parent == FileId::ROOT && entry.is_folder(),
-                "{path} is not a project; access is given to a folder at the top of the drive"
-            );
-            project = entry.id;
-        }
         let access = match access {
             Level::None => None,
             Level::Viewer => Some(Access::Viewer),
             Level::Editor => Some(Access::Editor),
             Level::Admin => Some(Access::Admin),
         };
-        let granted =
-            session.hub.manage(Action::Grant { user: user.clone(), project, access }).await;
-        granted.with_context(|| format!("cannot set the access of {user:?} to {path}"))?;
-        println!("Access of {user} to {path}: {}.", access.map_or("none", word));
-        note_if_unknown(session, &user).await?;
-
-        // Only a studio admin may list the users, so for a project's admin there is no note.
-        let wider = (users(session).await.unwrap_or_default().iter())
-            .find(|known| is_same_label(&user, &known.name))
-            .and_then(|known| known.access(project))
-            .filter(|effective| Some(*effective) > access);
-        if let Some(effective) = wider {
-            let effective = word(effective);
-            println!("They are still an {effective} of every project; see `rushes admin user`.");
+        let projects = match access {
+            Some(_) => vec![project_at(session, &path).await?],
+            None => granted_at(session, &user, &path).await?,
+        };
+        let mut kept = None;
+        for project in projects {
+            let action = Action::Grant { user: user.clone(), project, access };
+            let granted = session.hub.manage(action).await;
+            let position =
+                granted.with_context(|| format!("cannot set the access of {user:?} to {path}"))?;
+            kept = kept.max(
+                match session
+                    .hub
+                    .query(Query::Access { user: user.clone(), project }, position)
+                    .await
+                {
+                    Ok(Answered { value: Answer::Access(now), .. }) => now,
+                    // The asker has given up their own.
+                    Err(HubError::Refused(_)) => None,
+                    Ok(_) => return Err(HubError::wrong_reply().into()),
+                    Err(error) => {
+                        return Err(error).context("cannot check the access that is left");
+                    }
+                },
+            );
         }
-        Ok(())
+        match kept.filter(|_| kept > access).map(word) {
+            Some(kept) => say!(
+                "{user} is still an {kept} of every project, {path} included; see `rushes admin user`."
+            )?,
+            None => say!("Access of {user} to {path}: {}.", access.map_or("none", word))?,
+        }
+        name_machines(session, &user).await
     }
+}
+
+async fn project_at(session: &Session, path: &DrivePath) -> Result<FileId> {
+    if path.0.is_empty() {
+        return Ok(FileId::ROOT);
+    }
+    let entry = session.locate(path).await?.entry;
+    ensure!(
+        entry.parent == FileId::ROOT && entry.is_folder(),
+        "{path} is not a project; access is given to a folder at the top of the drive"
+    );
+    Ok(entry.id)
+}
+
+/// Every project that a withdrawal at `path` is for. A deleted one still opens through the trash,
+/// and one that was moved into another may be moved back.
+async fn granted_at(session: &Session, typed: &str, path: &DrivePath) -> Result<Vec<FileId>> {
+    let keys = |path: &DrivePath| Vec::from_iter(path.0.iter().map(Name::key));
+    let mut projects = Vec::new();
+    // Only a studio admin may list the users.
+    if matches!(session.query(Query::Rights).await?, Answer::Rights(own) if own.admin) {
+        let user = users(session).await?.into_iter().find(|it| is_same_label(typed, &it.name));
+        for project in user.into_iter().flat_map(|user| user.projects.into_keys()) {
+            if project != FileId::ROOT
+                && keys(&session.hub.locate(project).await?.path) == keys(path)
+            {
+                projects.push(project);
+            }
+        }
+    }
+    match session.query(Query::Lookup(path.clone())).await {
+        Ok(Answer::File(found)) if found.is_project() => projects.push(found.entry.id),
+        _ if projects.is_empty() => projects.push(project_at(session, path).await?),
+        _ => {}
+    }
+    projects.sort();
+    projects.dedup();
+    Ok(projects)
 }
 
 #[derive(clap::Args)]
@@ -83,26 +132,35 @@ pub struct SetUser {
     /// Whether they create projects, and write in all of them
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), group = "rights")]
     all_projects: Option<bool>,
+    /// Say that the machine which chose this name is that person's, so that they can be invited by it
+    #[arg(long, group = "rights")]
+    confirm: bool,
 }
 
 impl SetUser {
     pub async fn run(self, session: &Session) -> Result<()> {
-        let Self { user, admin, all_projects } = self;
-        let set =
-            session.hub.manage(Action::SetUser { user: user.clone(), admin, all_projects }).await;
-        set.with_context(|| format!("cannot change the rights of {user:?}"))?;
-        println!("Changed the rights of {user}.");
-        note_if_unknown(session, &user).await
+        let Self { user, admin, all_projects, confirm } = self;
+        let setting = Action::SetUser { user: user.clone(), admin, all_projects };
+        let confirming = confirm.then(|| Action::ConfirmUser(user.clone()));
+        for action in confirming.into_iter().chain(admin.or(all_projects).map(|_| setting)) {
+            let set = session.hub.manage(action).await;
+            set.with_context(|| format!("cannot change the rights of {user:?}"))?;
+        }
+        say!("Changed the rights of {user}.")?;
+        name_machines(session, &user).await
     }
 }
 
-/// Rights may be set before their user joins, so a mistyped name is no error to the hub.
-async fn note_if_unknown(session: &Session, typed: &str) -> Result<()> {
-    let mut users = session.members().await?.into_iter().filter_map(|member| member.user);
-    if !users.any(|user| is_same_label(typed, &user)) {
-        println!("No workstation belongs to {typed} yet; if one should, check the spelling.");
+/// Shows who has got a right. It may be set before its user joins, so a mistyped name is no error.
+async fn name_machines(session: &Session, typed: &str) -> Result<()> {
+    let mut members = session.members().await?;
+    members.retain(|member| member.user.as_ref().is_some_and(|user| is_same_label(typed, user)));
+    match Vec::from_iter(members.iter().map(|member| inert(&member.name))).join(", ") {
+        none if none.is_empty() => {
+            say!("No workstation belongs to {typed} yet; if one should, check the spelling.")
+        }
+        names => say!("It applies on {names}."),
     }
-    Ok(())
 }
 
 #[derive(clap::Args)]
@@ -125,8 +183,8 @@ impl SignIn {
             self.user.map_or_else(|| session.hub.clone(), |user| session.hub.acting_as(&user));
         let code = hub.sign_in_code(self.term).await.context("cannot make a sign-in code")?;
         match self.url {
-            Some(url) => println!("{}/sign-in?code={code}", url.trim().trim_end_matches('/')),
-            None => println!("{code}"),
+            Some(url) => say!("{}/sign-in?code={code}", url.trim().trim_end_matches('/'))?,
+            None => say!("{code}")?,
         }
         Ok(())
     }
@@ -139,15 +197,19 @@ async fn users(session: &Session) -> Result<Vec<User>> {
 
 pub async fn list(session: &Session, output: Output) -> Result<()> {
     let users = users(session).await?;
-    let top = |from| Query::List { folder: FileId::ROOT, from };
-    let top = session.hub.query_pages::<Entry>(usize::MAX, top).await?;
-    let mut names: BTreeMap<_, _> =
-        top.iter().map(|entry| (entry.id, entry.name.to_string())).collect();
-    names.insert(FileId::ROOT, "/".into());
+    let mut names = BTreeMap::from([(FileId::ROOT, "/".to_owned())]);
+    for &project in users.iter().flat_map(|user| user.projects.keys()) {
+        if let Entry::Vacant(unnamed) = names.entry(project) {
+            unnamed.insert(session.hub.locate(project).await?.project_label());
+        }
+    }
 
     let rows = users.into_iter().map(|user| {
-        let projects =
-            user.projects.iter().filter_map(|(id, access)| Some((names.get(id)?, word(*access))));
+        // Deleted projects can share a name, and the greater access is the one to know of.
+        let mut projects =
+            Vec::from_iter(user.projects.iter().map(|(id, access)| (*access, &names[id])));
+        projects.sort();
+        let projects = projects.into_iter().map(|(access, name)| (name, word(access)));
         json!({
             "user": user.name,
             "admin": user.admin,

@@ -1,8 +1,10 @@
 //! Listing and revoking machines and invitations.
 
 use anyhow::{Context, Result, bail};
+use rushes_format::Role;
 use rushes_hub_api::Token;
 use rushes_ledger::{Action, Invitation, InvitationId, Query, is_same_label};
+use rushes_terminal::say;
 use serde_json::json;
 
 use super::output::Output;
@@ -38,9 +40,23 @@ pub async fn revoke(session: &Session, name: &str) -> Result<()> {
     let member = named.min_by_key(|member| member.joined);
     let member = member
         .with_context(|| format!("no machine is named {name:?}; see `rushes admin machines`"))?;
-    let revoked = session.hub.manage(Action::Revoke(member.id)).await;
+    let open =
+        invitations(session).await.with_context(|| format!("cannot revoke {}", member.name))?;
+    let revoked = session.hub.revoke(member.id).await;
     revoked.with_context(|| format!("cannot revoke {}", member.name))?;
-    println!("Revoked {}. It can join again only with a new invitation.", member.name);
+    say!("Revoked {}. It can join again only with a new invitation.", member.name)?;
+    if member.role == Role::Store && members.iter().filter(|it| it.role == Role::Store).count() == 1
+    {
+        say!("That was the only store. Until another joins, nothing is archived or backed up.")?;
+    }
+    // A machine that has revoked itself can ask no more.
+    if !open.is_empty() && member.id != session.enrolment.member.id {
+        let left = invitations(session).await?.len();
+        let withdrawn = open.len().saturating_sub(left);
+        say!(
+            "Invitations withdrawn with it: {withdrawn}. Still open: {left}; see `rushes admin invitations`."
+        )?;
+    }
     Ok(())
 }
 
@@ -79,6 +95,6 @@ pub async fn uninvite(session: &Session, typed: &str) -> Result<()> {
         bail!("that invitation is not open; see `rushes admin invitations`");
     };
     session.hub.manage(Action::CancelInvitation(id)).await?;
-    println!("Withdrew invitation {wanted}.");
+    say!("Withdrew invitation {wanted}.")?;
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use rushes_ledger::{Action, DrivePath, Name, Query, Reservation};
+use rushes_terminal::say;
 use serde_json::json;
 
 use super::output::Output;
@@ -33,6 +34,6 @@ pub async fn end(session: &Session, path: &DrivePath) -> Result<()> {
     })?;
     let broken = session.hub.manage(Action::BreakReservation(reservation.id)).await;
     broken.with_context(|| format!("cannot break the reservation of {path}"))?;
-    println!("Ended the reservation of {path} by {}.", reservation.holder.user);
+    say!("Ended the reservation of {path} by {}.", reservation.holder.user)?;
     Ok(())
 }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use rushes_format::Role;
 use rushes_hub_api::protocol::{HubProtocol, Request, Response, unpack};
 use rushes_hub_api::{BackupStatus, HubError, HubStatus};
-use rushes_terminal::{inert, print_json};
+use rushes_terminal::{inert, print_json, say};
 use rushes_wire::{Connection, Expect, Identity, Priority};
 use serde_json::json;
 
@@ -55,9 +55,9 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
             "replicas": rows,
         }));
     }
-    println!("Leader: {}", status.leader.as_deref().unwrap_or("none"));
-    println!("Voters: {}", status.voters.join(", "));
-    println!("Backup: {}\n", backup.map_or("only a leader knows".into(), describe_backup));
+    say!("Leader: {}", status.leader.as_deref().unwrap_or("none"))?;
+    say!("Voters: {}", status.voters.join(", "))?;
+    say!("Backup: {}\n", backup.map_or("only a leader knows".into(), describe_backup))?;
     output.table(&["replica", "address", "position", "state"], rows)
 }
 

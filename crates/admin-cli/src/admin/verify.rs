@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use rushes_format::FileRef;
 use rushes_ledger::{Answer, Cursor, DrivePath, FileId, Located, Query, Version};
 use rushes_store::{StoreClient, Walked};
-use rushes_terminal::print_json;
+use rushes_terminal::{print_json, say};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -138,9 +138,9 @@ impl Findings {
             print_json(self)?;
         } else {
             for Fault { path, version, .. } in &self.faults {
-                println!("{path}, version {version}: blocks are missing or damaged");
+                say!("{path}, version {version}: blocks are missing or damaged")?;
             }
-            println!("Checked {}.", self.summary());
+            say!("Checked {}.", self.summary())?;
         }
         ensure!(
             self.damaged == 0,

@@ -5,11 +5,14 @@
 pub mod files;
 pub mod people;
 
+use axum::response::{IntoResponse, Response};
+use maud::html;
 use rushes_hub_api::HubError;
 use rushes_ledger::{Action, Refusal};
 
 use crate::error::PageResult;
 use crate::sessions::Visitor;
+use crate::view::layout::{Refresh, frame};
 
 /// Random, yet the same each time that one drawing of a form is sent with the same `choices`.
 fn drawn_once<const N: usize>(visitor: &Visitor, nonce: &str, choices: &str) -> [u8; N] {
@@ -18,6 +21,12 @@ fn drawn_once<const N: usize>(visitor: &Visitor, nonce: &str, choices: &str) -> 
     hasher.update(format!("{:?}", (&visitor.session.form_token, nonce, choices)).as_bytes());
     hasher.finalize_xof().fill(&mut bytes);
     bytes
+}
+
+/// Confirms a change after which the visitor may be unable to open any page that would show it.
+fn done(visitor: &Visitor, what: &str) -> Response {
+    let content = html! { p.card.notice.good role="status" { bdi { (what) } } };
+    frame(&visitor.session, None, Refresh::Still, content).into_response()
 }
 
 /// For an action that ends something, which has succeeded too if that is gone already.

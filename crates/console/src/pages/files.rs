@@ -3,8 +3,7 @@
 use axum::extract::{Path, Query as Parameters};
 use maud::html;
 use rushes_ledger::{
-    Access, Answer, Entry, FileId, Located, Query, Refusal, Reservation, Version, VersionKind,
-    WarmOrder,
+    Access, Entry, FileId, Located, Query, Refusal, Reservation, Version, VersionKind, WarmOrder,
 };
 use serde::Deserialize;
 
@@ -32,10 +31,7 @@ pub fn parse_id(text: &str) -> PageResult<FileId> {
 }
 
 pub async fn locate(visitor: &Visitor, file: FileId) -> PageResult<Located> {
-    match visitor.query(Query::File(file)).await? {
-        Answer::File(located) => Ok(*located),
-        _ => Err(Refusal::NotFound.into()),
-    }
+    Ok(visitor.hub.locate(file).await?)
 }
 
 pub async fn show_root(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
@@ -63,9 +59,10 @@ pub async fn show(
             div.card.notice.off {
                 p { "Deleted by " (author(&deletion.author)) ", " (moment(deletion.committed)) }
             }
+            (warming(&visitor, entry.id, false).await?)
         } @else {
             @if entry.is_conflicted() { (conflict::form(&visitor, &entry)) }
-            (warming(&visitor, entry.id).await?)
+            (warming(&visitor, entry.id, true).await?)
             @if entry.parent == FileId::ROOT && entry.is_folder() && visitor.rights.access(entry.id) == Some(Access::Admin) {
                 @if done.granted { p.card.notice.good role="status" { "Their access has been set." } }
                 (people::grant_form(&visitor, entry.id))
@@ -155,18 +152,23 @@ async fn reservation(visitor: &Visitor, file: FileId) -> PageResult {
     })
 }
 
-async fn warming(visitor: &Visitor, file: FileId) -> PageResult {
+async fn warming(visitor: &Visitor, file: FileId, is_live: bool) -> PageResult {
     let query = |from| Query::WarmOrders { from };
     let orders: Vec<WarmOrder> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
+    // An order outlasts its office's last machine.
+    let mut offices = machines::offices(visitor).await?;
+    offices.extend(
+        orders.iter().filter(|order| order.scope == file).map(|order| order.office.clone()),
+    );
     Ok(html! {
         form.row method="post" action={ (file_url(file)) "/warm" } {
             (form_token(&visitor.session))
-            @for office in &machines::offices(visitor).await? {
+            @for office in &offices {
                 @if orders.iter().any(|order| order.scope == file && order.office == *office) {
                     button name="office" value=(office) formaction={ (file_url(file)) "/unwarm" } {
                         span.key.good { "Stop warming in " bdi { (office) } }
                     }
-                } @else {
+                } @else if is_live {
                     button name="office" value=(office) { "Warm in " bdi { (office) } }
                 }
             }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use axum::extract::{Path, Query as Parameters, State};
 use maud::{Markup, html};
+use rushes_format::Role;
 use rushes_hub_api::{MachineStatus, Report};
-use rushes_ledger::{Member, Query, Refusal};
+use rushes_ledger::{Member, Query, Refusal, Time};
 use serde::{Deserialize, Serialize};
 
 use super::people::person_url;
@@ -86,6 +87,10 @@ pub async fn show(
     Ok(page(&visitor, Section::Machines, Refresh::Live, content))
 }
 
+pub fn revoked_on(time: Time) -> String {
+    format!("Revoked on {}. It can join again only with a new invitation.", moment_in_words(time))
+}
+
 pub async fn confirm_revoking(
     State(site): State<Shared>,
     visitor: Visitor,
@@ -95,20 +100,28 @@ pub async fn confirm_revoking(
     let member = member(&visitor, &id).await?;
     let machines = site.watch.machines(&visitor.hub).await?;
     let machine = machines.iter().find(|machine| machine.member.id == member.id);
+    let stores = machines.iter().filter(|machine| machine.member.role == Role::Store);
+    let is_only_store = stores.map(|store| store.member.id).eq([member.id]);
     let content = html! {
         h1.name { bdi { (member.name) } }
         @if let Some(time) = member.revoked {
-            p.card.notice.off { "Revoked on " (moment_in_words(time)) ". It can join again only with a new invitation." }
+            p.card.notice.off { (revoked_on(time)) }
         } @else {
             @match machine.and_then(|it| Some((it.online, it.report.as_ref()?.queued_saves))) {
                 Some((_, queued @ 1..)) => p.card.notice.warn { "It has " (count(queued, "change")) " that no other machine has." },
                 Some((true, 0)) => {},
                 _ => p.card.notice.warn { "It is offline, and may have changes that no other machine has." },
             }
+            @if is_only_store {
+                p.card.notice.warn {
+                    "It is the only store. Until another joins, saves wait, nothing is archived or \
+                     backed up, and only what an office holds can be read."
+                }
+            }
             form.card.notice.bad method="post" action=(revoking_url(&member)) {
                 p {
                     "Revoking shuts this " (member.role.to_string()) " out for good. Its reservations \
-                     end, and browsers that were signed in from it are signed out."
+                     and the invitations that it knows end, and browsers that were signed in from it are signed out."
                 }
                 (form_token(&visitor.session))
                 button.primary { "Revoke " bdi { (member.name) } }

@@ -100,6 +100,8 @@ pub async fn show(visitor: Visitor, Parameters(Person { name }): Parameters<Pers
         form.card.row method="post" action="/person" {
             (form_token(&visitor.session))
             input type="hidden" name="user" value=(user.name);
+            input type="hidden" name="was_admin" value=(user.admin);
+            input type="hidden" name="had_all_projects" value=(user.all_projects);
             (rights_boxes(user))
             button { "Save rights" }
         }
@@ -119,7 +121,11 @@ async fn projects(visitor: &Visitor, user: &User) -> PageResult {
         Vec::from_iter(folders.chain([(FileId::ROOT, "Files outside any project".into())]));
     let whose =
         html! { (form_token(&visitor.session)) input type="hidden" name="user" value=(user.name); };
-    let rows = projects.iter().filter_map(|(id, name)| {
+    let mut former = Vec::new();
+    for &id in user.projects.keys().filter(|id| projects.iter().all(|(live, _)| live != *id)) {
+        former.push((id, visitor.hub.locate(id).await?.project_label()));
+    }
+    let rows = projects.iter().chain(&former).filter_map(|(id, name)| {
         let access = user.projects.get(id)?;
         Some(row(
             id,

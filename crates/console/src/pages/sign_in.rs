@@ -14,24 +14,42 @@ use serde::Deserialize;
 use crate::Shared;
 use crate::error::PageResult;
 use crate::sessions::Session;
-use crate::view::layout::lone_card;
+use crate::view::layout::{form_nonce, lone_card};
 
 #[derive(Deserialize)]
 pub struct SignInForm {
     code: Option<String>,
+    nonce: Option<String>,
 }
 
 /// A link may carry the code. It works once, so it is worthless in a browser's history.
-pub async fn show(site: State<Shared>, Query(form): Query<SignInForm>) -> Response {
-    submit(site, Form(form)).await
+pub async fn show(
+    site: State<Shared>,
+    held: CookieJar,
+    Query(form): Query<SignInForm>,
+) -> Response {
+    submit(site, held, Form(SignInForm { nonce: None, ..form })).await
 }
 
-pub async fn submit(State(site): State<Shared>, Form(form): Form<SignInForm>) -> Response {
+pub async fn submit(
+    State(site): State<Shared>,
+    held: CookieJar,
+    Form(form): Form<SignInForm>,
+) -> Response {
     let Some(code) = form.code else { return refusal(None) };
-    match redeem(&site, &code).await {
-        Ok(pass) => {
-            (CookieJar::new().add(site.sessions.open(pass)), Redirect::to("/")).into_response()
-        }
+    // In a task, as a second click hangs up on the first, perhaps with its code spent.
+    let signing_in = tokio::spawn(async move {
+        let _one_at_a_time = site.sessions.signing_in.lock().await;
+        let form = form.nonce.map(|nonce| (code.clone(), nonce));
+        let cookie = match form.as_ref().and_then(|form| site.sessions.just_opened_by(form)) {
+            Some(cookie) => cookie,
+            None => site.sessions.open(redeem(&site, &code).await?, form),
+        };
+        site.sessions.close_displaced(&held, &cookie);
+        Ok(cookie)
+    });
+    match signing_in.await.unwrap_or_else(|error| Err(error.to_string())) {
+        Ok(cookie) => (CookieJar::new().add(cookie), Redirect::to("/")).into_response(),
         Err(problem) => refusal(Some(problem)),
     }
 }
@@ -51,6 +69,7 @@ pub fn refusal(problem: Option<String>) -> Response {
         p { "Run " code { "rushes admin sign-in" } " on your workstation, and paste its code here." }
         @if let Some(problem) = problem { p.problem role="alert" { (problem) } }
         form method="post" action="/sign-in" {
+            (form_nonce())
             input type="password" name="code" aria-label="Sign-in code" autocomplete="off"
                 required autofocus;
             button.primary { "Sign in" }

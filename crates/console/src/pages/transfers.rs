@@ -22,7 +22,9 @@ pub async fn show(State(site): State<Shared>, visitor: Visitor) -> PageResult {
                     h2 { bdi { (office.office) } }
                     (traffic(&office, &site.watch.rates(&office.office)))
                     (pulls(&office.pulls))
-                    @if office.pulls.is_empty() {
+                    @if !office.is_heard {
+                        p.dim { "No machine there answers, so what it is waiting for is not known." }
+                    } @else if office.pulls.is_empty() {
                         p.dim { "Nothing in your projects is waiting for this uplink." }
                     }
                 }
@@ -33,25 +35,30 @@ pub async fn show(State(site): State<Shared>, visitor: Visitor) -> PageResult {
 }
 
 pub fn traffic(office: &OfficeActivity, history: &[Rates]) -> Markup {
+    let uplink = office.uplink.ok_or("no store answers");
+    let uplink = if office.is_heard { uplink } else { Err("no machine answers") };
     html! {
         div.rates {
-            (flow("down", "Uplink in", office.uplink.map(|uplink| uplink.down)))
-            (flow("up", "Uplink out", office.uplink.map(|uplink| uplink.up)))
-            div { span.key.peers { "From peers" } strong { (rate(office.served_bytes_per_s)) } }
+            (flow("down", "Uplink in", uplink.map(|uplink| uplink.down)))
+            (flow("up", "Uplink out", uplink.map(|uplink| uplink.up)))
+            div {
+                span.key.peers { "From peers" }
+                strong { @if office.is_heard { (rate(office.served_bytes_per_s)) } @else { "Unknown" } }
+            }
         }
         (plot::traffic(history))
     }
 }
 
-fn flow(class: &str, label: &str, flow: Option<Flow>) -> Markup {
+fn flow(class: &str, label: &str, flow: Result<Flow, &str>) -> Markup {
     html! {
         div {
             span class={ "key " (class) } { (label) }
             strong { (flow.map_or("Unknown".into(), |flow| rate(flow.bytes_per_s))) }
             @match flow.map(|flow| flow.percent_full().zip(flow.capacity_bytes_per_s)) {
-                None => span.dim { "no store answers" },
-                Some(None) => span.dim { "not seen full yet" },
-                Some(Some((percent, capacity))) => {
+                Err(why) => span.dim { (why) },
+                Ok(None) => span.dim { "not seen full yet" },
+                Ok(Some((percent, capacity))) => {
                     span.dim { (percent) "% of " (rate(capacity)) }
                     (plot::bar(&[(class, percent)], 100))
                 }

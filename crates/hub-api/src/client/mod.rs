@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rushes_format::{BlockId, Receipt};
+use rushes_format::{BlockId, MachineId, Receipt};
 use rushes_ledger::{
-    Action, Answer, Cursor, Outcome, Position, Query, Refusal, Submission, Totals,
+    Action, Answer, Cursor, FileId, Located, Outcome, Position, Query, Refusal, Submission, Totals,
 };
 use rushes_wire::{Identity, Priority};
 use tokio::sync::watch;
@@ -40,6 +40,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct HubClient {
     link: watch::Receiver<Link>,
     roster: watch::Receiver<Arc<Roster>>,
+    machine: MachineId,
     user: Option<String>,
     /// Ends the background tasks with the last clone.
     _running: Arc<DropGuard>,
@@ -74,7 +75,13 @@ impl HubClient {
     fn start(enrolment: &Enrolment, identity: &Identity, stop: &CancellationToken) -> Self {
         let (keeper, link, roster) = LinkKeeper::new(enrolment, identity);
         tokio::spawn(stop.clone().run_until_cancelled_owned(keeper.run()));
-        Self { link, roster, user: None, _running: Arc::new(stop.clone().drop_guard()) }
+        Self {
+            machine: enrolment.member.id,
+            link,
+            roster,
+            user: None,
+            _running: Arc::new(stop.clone().drop_guard()),
+        }
     }
 
     /// A client with `user`'s rights and name. The hub allows this only to hubs.
@@ -178,6 +185,14 @@ impl HubClient {
         Ok(items)
     }
 
+    /// In the trash or not.
+    pub async fn locate(&self, file: FileId) -> Result<Located, HubError> {
+        match self.query(Query::File(file), Position::default()).await?.value {
+            Answer::File(located) => Ok(*located),
+            _ => Err(HubError::wrong_reply()),
+        }
+    }
+
     pub async fn totals(&self) -> Result<Totals, HubError> {
         match self.query(Query::Totals, Position::default()).await?.value {
             Answer::Totals(totals) => Ok(totals),
@@ -187,6 +202,18 @@ impl HubClient {
 
     pub async fn manage(&self, action: Action) -> Result<Position, HubError> {
         self.request_position(Request::Manage { action, user: self.user.clone() }).await
+    }
+
+    /// A machine that revokes itself is shut out before the answer comes, which is answer enough.
+    pub async fn revoke(&self, machine: MachineId) -> Result<(), HubError> {
+        match self.manage(Action::Revoke(machine)).await {
+            Err(HubError::ShutOut(_) | HubError::Refused(Refusal::NotEnrolled))
+                if machine == self.machine =>
+            {
+                Ok(())
+            }
+            other => other.map(drop),
+        }
     }
 
     /// A position that includes every commit made before this call.

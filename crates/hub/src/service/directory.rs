@@ -132,13 +132,18 @@ impl Directory {
 
     /// Each office with no pulls, and beside it all its pulls, whoever may see them.
     pub fn activity(&self) -> Vec<(OfficeActivity, Vec<Standing>)> {
-        let State { activity, members, .. } = &*self.state.lock();
+        let State { activity, members, reports, .. } = &*self.state.lock();
         let now = Instant::now();
         let current = members.values().filter(|member| member.revoked.is_none());
         let offices: BTreeSet<_> = current.filter_map(|member| member.office.as_ref()).collect();
+        let answering =
+            reports.iter().filter(|(_, (received, _))| received.elapsed() <= MAX_SILENCE);
+        let heard: BTreeSet<_> =
+            answering.filter_map(|(id, _)| members.get(id)?.office.as_ref()).collect();
         let describe = |office: &String| {
             let rates = OfficeActivity {
                 office: office.clone(),
+                is_heard: heard.contains(office),
                 uplink: activity.uplink(now, office),
                 served_bytes_per_s: activity.served_bytes_per_s(now, office),
                 pulls: Vec::new(),

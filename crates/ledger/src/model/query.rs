@@ -133,6 +133,23 @@ pub struct Located {
     pub deleted: Option<Deletion>,
 }
 
+impl Located {
+    /// Deleted or not.
+    pub fn is_project(&self) -> bool {
+        self.entry.parent == FileId::ROOT && self.entry.is_folder()
+    }
+
+    /// What to call it in a list of someone's grants, which outlast its being a project.
+    pub fn project_label(&self) -> String {
+        let note = match self.deleted {
+            Some(_) => " (deleted)",
+            None if self.is_project() => "",
+            None => " (moved)",
+        };
+        format!("{}{note}", &self.path.to_string()[1..])
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreStep {
     pub path: DrivePath,

@@ -156,7 +156,44 @@ fn taking_access_away_says_what_is_left_however_the_name_is_typed() {
     let said = studio.administer(&["admin", "grant", &a.user.to_uppercase(), "film", "none"]);
     assert!(said.unwrap().contains("still an editor of every project"));
     let said = studio.administer(&["admin", "grant", "nobody", "film", "none"]);
-    assert!(said.unwrap().contains("No workstation belongs to nobody"));
+    assert!(format!("{:#}", said.unwrap_err()).contains("nobody is called nobody"));
+}
+
+#[test]
+fn a5_a_grant_is_listed_and_can_be_withdrawn_whatever_became_of_its_project() {
+    let (studio, a, b) = studio_with_an_outsider();
+    ["film", "advert"].into_iter().for_each(|project| grant(&studio, &b, project, "editor"));
+    a.shell("rm -r film && mkdir archive && mv advert archive/");
+    a.sync();
+    a.write("film/sequel.txt", "new");
+    a.sync();
+    let listed = || {
+        let users = studio.administer(&["admin", "users", "--json"]).unwrap();
+        let users: Vec<Value> = serde_json::from_str(&users).unwrap();
+        users.into_iter().find(|it| it["user"] == b.user).unwrap()["projects"].take()
+    };
+    assert_eq!(listed(), json!({"film (deleted)": "editor", "archive/advert (moved)": "editor"}));
+    ["film", "archive/advert"].into_iter().for_each(|project| grant(&studio, &b, project, "none"));
+    assert_eq!((listed(), b.json(&["trash"])), (json!({}), json!([])));
+}
+
+#[test]
+fn t23_a_command_whose_output_is_full_says_so() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let commands = [
+        "admin status",
+        "admin verify",
+        "admin sign-in",
+        "invite --office soho",
+        "hub recovery-key",
+    ];
+    for words in commands {
+        let mut command = rushes(&Vec::from_iter(words.split(' ')));
+        command.arg("--data").arg(studio.node("hub-1").unwrap().data);
+        let done = command.stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+        let said = String::from_utf8_lossy(&done.stderr);
+        assert!(done.status.code() == Some(1) && said.contains("No space"), "{words}: {said}");
+    }
 }
 
 #[test]

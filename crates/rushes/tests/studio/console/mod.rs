@@ -1,6 +1,7 @@
 //! The web console, in headless Chromium. Set `RUSHES_SCREENSHOTS` to a folder to keep pictures.
 
 mod health;
+mod honest;
 mod pages;
 mod people;
 mod transfers;

@@ -1,0 +1,157 @@
+//! A form changes only what its user changed, and a page says what has really happened.
+
+use super::Visit;
+use crate::support::*;
+
+impl Visit {
+    /// With the project `film`, and signed in with every right.
+    fn with_film() -> Self {
+        let visit = Self::start();
+        visit.a.write("film/shots/cut", "x");
+        visit.a.sync();
+        visit.sign_in_from("hub-1");
+        visit
+    }
+
+    fn admin(&self, arguments: &[&str]) -> String {
+        self.studio.administer(&[&["admin"], arguments].concat()).unwrap()
+    }
+
+    fn rights_of(&self, user: &str) -> Value {
+        let users: Vec<Value> = serde_json::from_str(&self.admin(&["users", "--json"])).unwrap();
+        users.into_iter().find(|it| it["user"] == user).unwrap_or_default()
+    }
+
+    fn open_film(&self, expected: &str) {
+        self.open("/files", "film");
+        self.click("film");
+        self.wait_for_text(expected);
+    }
+
+    fn take_access_from(&self, user: &str) {
+        self.open_film("Take access away");
+        self.fill("user", user);
+        self.click("Take access away");
+    }
+
+    fn open_revoking(&self, machine: &str) {
+        self.open("/machines", machine);
+        self.with_control("tr", machine, "control.querySelector('a').click()");
+        self.wait_for_text("for good");
+    }
+}
+
+#[test]
+fn a7_t21_taking_access_away_says_whether_it_has_gone() {
+    let visit = Visit::with_film();
+    let Visit { a, b, .. } = &visit;
+    visit.admin(&["user", &b.user, "--all-projects", "off"]);
+    visit.admin(&["grant", &b.user, "film", "admin"]);
+    visit.sign_in_from("leith-1");
+
+    visit.take_access_from("mistyped");
+    visit.wait_for_text("is called mistyped");
+    assert_eq!(visit.rights_of("mistyped"), Value::Null);
+    visit.take_access_from(&a.user);
+    visit.wait_for_text("is still an editor");
+    visit.take_access_from(&b.user);
+    visit.wait_for_text("Your own access has been changed");
+    assert_eq!(visit.rights_of(&b.user)["projects"], json!({}));
+}
+
+#[test]
+fn a8_an_outdated_form_changes_only_the_box_that_was_changed() {
+    let visit = Visit::with_film();
+    visit.admin(&["user", "maya", "--admin", "on"]);
+    visit.open("/person?name=maya", "Save rights");
+    visit.admin(&["user", "maya", "--admin", "off"]);
+    visit.evaluate("document.querySelector('[name=all_projects]').checked = true").unwrap();
+    visit.click("Save rights");
+    wait_until("the box is saved", || visit.rights_of("maya")["all_projects"] == true);
+    assert_eq!(visit.rights_of("maya")["admin"], false);
+}
+
+#[test]
+fn a5_t25_a_deleted_projects_grants_and_warm_orders_can_be_ended() {
+    let visit = Visit::with_film();
+    visit.admin(&["grant", "maya", "film", "editor"]);
+    visit.a.rushes(&["warm", "film"]);
+    std::fs::remove_dir_all(visit.a.path("film")).unwrap();
+    visit.a.sync();
+
+    visit.open("/person?name=maya", "film (deleted)");
+    visit.click("Remove");
+    visit.wait_for_text("No access has been given");
+    visit.open("/warming", "/film");
+    visit.click("/film");
+    visit.wait_for_text("Deleted by");
+    visit.click("Stop warming");
+    wait_until("the order has ended", || !visit.wait_for_text("Deleted by").contains("Stop"));
+}
+
+#[test]
+fn a2_an_invitation_ends_with_the_machine_that_its_browser_was_signed_in_from() {
+    let visit = Visit::with_film();
+    visit.admin(&["user", &visit.b.user, "--admin", "on"]);
+    visit.sign_in_from("leith-1");
+    visit.open("/invitations", "Invite a workstation");
+    visit.fill("office", "glasgow");
+    visit.click("Invite a workstation");
+    visit.wait_for_text("rushes join");
+    assert!(visit.admin(&["invitations"]).contains("glasgow"));
+    visit.admin(&["revoke", "leith-1"]);
+    assert!(!visit.admin(&["invitations"]).contains("glasgow"));
+}
+
+#[test]
+fn a15_signing_in_again_ends_the_browsers_earlier_session() {
+    let visit = Visit::with_film();
+    let earlier = visit.tab.get_cookies().unwrap().remove(0);
+    visit.sign_in_from("hub-1");
+    visit.click("Sign out");
+    visit.wait_for_text("paste its code");
+    let cookie = json!({"name": earlier.name, "value": earlier.value, "url": visit.url});
+    visit.tab.set_cookies(vec![serde_json::from_value(cookie).unwrap()]).unwrap();
+    assert_eq!(visit.status_of("/files", None, true), 401);
+}
+
+#[test]
+fn t24_a_double_click_signs_in_and_the_code_works_on_no_other_page() {
+    let visit = Visit::start();
+    let code = visit.code_from("hub-1");
+    visit.open("/sign-in", "paste its code");
+    visit.fill("code", &code);
+    // The browser throws the first answer away, cookie and all.
+    let script = "const body = new URLSearchParams(new FormData(control.form)); \
+                  fetch('/sign-in', { method: 'POST', body, credentials: 'omit' }).then(() => control.click())";
+    visit.with_control("button", "Sign in", script);
+    visit.wait_for_text("Sign out");
+    visit.open("/sign-in", "paste its code");
+    visit.fill("code", &code);
+    visit.click("Sign in");
+    visit.wait_for_text("has been used");
+}
+
+#[test]
+fn t20_a_cut_off_office_is_unknown_and_not_idle() {
+    let visit = Visit::with_film();
+    visit.open("/transfers", "leith");
+    visit.studio.cut(&["leith"]).unwrap();
+    let text = visit.wait_for_text("No machine there answers");
+    let (leith, _) = text.split_once("leith").unwrap().1.split_once("soho").unwrap();
+    assert!(leith.contains("Unknown") && !leith.contains("Nothing in your"), "{leith}");
+}
+
+#[test]
+fn t21_t22_revoking_warns_of_the_last_store_and_confirms_the_consoles_own_replica() {
+    let mut visit = Visit::up(Spec { hubs: 3, ..Visit::spec() });
+    let leader = visit.studio.leader().unwrap();
+    let follower = ["hub-1", "hub-2", "hub-3"].into_iter().find(|hub| *hub != leader).unwrap();
+    visit.find_console_of(follower);
+    visit.sign_in_from(&leader);
+    visit.open_revoking("store-1");
+    visit.wait_for_text("the only store");
+    visit.open_revoking(follower);
+    visit.click(&format!("Revoke {follower}"));
+    visit.wait_for_text("It can join again only");
+}
