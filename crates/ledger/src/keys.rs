@@ -84,6 +84,11 @@ pub fn unmoved(folder: FileId, name: &Name, mover: MachineId) -> Key {
     [b"z", &folder.0[..], &mover.0.to_be_bytes(), &name.key().0].concat()
 }
 
+/// Where a folder was in the projects that it has left.
+pub fn former_places(folder: FileId) -> Key {
+    [b"x", &folder.0[..]].concat()
+}
+
 /// When a user was last told that their frames in a folder are being rendered again.
 pub fn rerendered(folder: FileId, user: &str) -> Key {
     [b"r", &folder.0[..], &label(user)].concat()

@@ -9,6 +9,8 @@ pub const MAX_XATTR_NAME_BYTES: usize = 255;
 pub const MAX_XATTR_BYTES: usize = 128 * 1024;
 /// As deep as a path that Linux accepts can go.
 pub const MAX_FOLDER_DEPTH: usize = 2048;
+/// The folders above a moved folder and both of its names, with room for the root.
+pub const MAX_ANCESTORS: usize = 4 * MAX_FOLDER_DEPTH;
 
 /// Names of users, offices and machines.
 pub const MAX_LABEL_BYTES: usize = 64;

@@ -35,6 +35,8 @@ impl Drive {
         let at = Place { name: at.name.with_note(&note), ..at };
         let text = format!("{why}. It is on this workstation only, as {}", at.name);
         (op.file, op.backup_of, op.progress) = (self.new_file_id(), None, Progress::default());
+        // The hub would answer a save under the old id with the old verdict.
+        (op.id, op.reservation) = (self.new_op_id(), None);
         op.action =
             Action::Put(Put::creation(at, Filling { node: op.file.into(), ..filling }, None));
         self.observing(now.wall_ns, op.places().cloned().collect(), |drive| drive.queue.push(op));

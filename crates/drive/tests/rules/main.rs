@@ -6,6 +6,7 @@ mod bystanders;
 mod conflicts;
 mod late_saves;
 mod locks;
+mod lost_access;
 mod names;
 mod offline;
 mod paths;

@@ -143,6 +143,9 @@ pub fn requests() -> Vec<Request> {
         after: vec![op(1)],
         taken_back: vec![op(0)],
         outdated_base: Some(op(1)),
+        path_from: Some(FileId::ROOT),
+        ancestors: vec![FileId::ROOT],
+        attributes_seen: Some(Default::default()),
         folder_path: Some(Default::default()),
     };
     let submits = batches.map(|batch| {

@@ -3,7 +3,10 @@
 use super::{Op, Step, Stop, invalid};
 use crate::rows::RowsMut;
 use crate::tree::{Stored, Tree};
-use crate::{Access, AttributePatch, FileId, Hold, OpId, Refusal, Seen, TablesMut, Verdict, keys};
+use crate::{
+    Access, AttributePatch, Attributes, FileId, Hold, OpId, Refusal, Seen, TablesMut, Verdict,
+    Version, keys,
+};
 
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn set_attributes(
@@ -60,4 +63,11 @@ impl<T: TablesMut> Step<'_, T> {
         self.store(Some(old), &stored);
         Ok(Verdict::Committed { file: stored.entry.id })
     }
+}
+
+/// A save of a file that its author saw with the attributes `seen`, and that has `now`.
+pub(super) fn with_changes_since(item: Version, seen: &Attributes, now: &Attributes) -> Version {
+    let mut attributes = item.attributes.clone();
+    attributes.take_changes(seen, now);
+    if attributes.is_within_limits() { Version { attributes, ..item } } else { item }
 }

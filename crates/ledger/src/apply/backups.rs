@@ -9,7 +9,9 @@ use super::Step;
 use super::folders::Site;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
-use crate::{Base, Entry, Name, NameKey, OpId, Place, Put, SaveKind, Seen, TablesMut, keys};
+use crate::{
+    Base, Entry, Name, NameKey, OpId, Place, Purpose, Put, SaveKind, Seen, TablesMut, keys,
+};
 
 /// The last backup that was made at a name.
 #[derive(Serialize, Deserialize)]
@@ -41,7 +43,8 @@ impl<T: TablesMut> Step<'_, T> {
             kind => kind,
         };
         let over_earlier = original.and_then(|of| match self.file_at(site, &put.at.name) {
-            Some(stored) => self.base_over_backup(site, &stored, &of.at),
+            _ if put.purpose == Purpose::Placeholder => None,
+            Some(stored) => self.base_over_backup(site, &stored, &of.at, put.base),
             None => {
                 let last = self.last_at(site, &put.at)?.version.op;
                 self.backup_at(site, &put.at.name, last).map(|_| Base::Nothing)
@@ -56,6 +59,7 @@ impl<T: TablesMut> Step<'_, T> {
         site: &Site,
         stored: &Stored,
         of: &Place,
+        base: Base,
     ) -> Option<Base> {
         let entry = &stored.entry;
         // A copy, or one that an earlier release recorded, is known only by its content.
@@ -66,8 +70,10 @@ impl<T: TablesMut> Step<'_, T> {
                 history.any(|it| it.content.as_ref() == Some(&entry.content))
             })
         };
-        let backup = self.backup_at(site, &entry.name, entry.made_by);
-        let is_backup = backup.is_some_and(|it| it.of == of.name.key()) || is_copy();
+        let is_backup = match self.tables.row::<Backup>(&keys::backup(site.folder(), &entry.name)) {
+            Some(row) if row.version == entry.made_by => row.of == of.name.key() || is_copy(),
+            row => (row.is_none() || base.version() == Some(entry.made_by)) && is_copy(),
+        };
         is_backup.then_some(Base::Refilled(entry.made_by))
     }
 
@@ -82,11 +88,10 @@ impl<T: TablesMut> Step<'_, T> {
         row.filter(|it| it.version == version)
     }
 
-    /// The file that has just come to `name`, if any, is a backup of the one at `of`.
-    pub(super) fn note_backup(&mut self, site: &Site, name: &Name, of: &Place) {
-        if let Some(stored) = self.file_at(site, name) {
-            let row = Backup { of: of.name.key(), version: stored.entry.made_by };
-            self.tables.put_row(&keys::backup(site.folder(), name), &row);
-        }
+    /// `version` is the backup of the file at `of`. If a move has brought a newer one, which its
+    /// program never saw, that one is still someone's work.
+    pub(super) fn note_backup(&mut self, site: &Site, name: &Name, of: &Place, version: OpId) {
+        let row = Backup { of: of.name.key(), version };
+        self.tables.put_row(&keys::backup(site.folder(), name), &row);
     }
 }

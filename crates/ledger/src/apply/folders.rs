@@ -146,12 +146,24 @@ impl<T: TablesMut> Step<'_, T> {
             self.alias(id, twin.entry.id);
             return Ok(Verdict::Committed { file: twin.entry.id });
         }
-        let folder = self.revive(op, &site);
-        let mut stored = self.blank(op, id, place.clone());
+        self.add_folder(op, &site, id, place.clone(), attributes);
+        Ok(Verdict::Committed { file: id })
+    }
+
+    pub(super) fn add_folder(
+        &mut self,
+        op: &Op,
+        site: &Site,
+        id: FileId,
+        place: Place,
+        attributes: &Attributes,
+    ) -> Stored {
+        let folder = self.revive(op, site);
+        let mut stored = self.blank(op, id, place);
         let item = self.item(op, VersionKind::Saved, Some(Content::Folder), attributes);
         self.add_version(&mut stored, item);
         self.settle(op, None, &mut stored, folder);
-        Ok(Verdict::Committed { file: id })
+        stored
     }
 
     /// A recursive delete arrives as one delete for each thing that its author saw, so anything

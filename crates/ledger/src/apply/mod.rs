@@ -18,6 +18,7 @@ mod read_ahead;
 mod removals;
 mod replacing;
 mod reservations;
+mod rights;
 mod spots;
 mod storing;
 mod submit;

@@ -1,12 +1,15 @@
 //! Moving files and folders. A move's base is the name that it starts from.
 
 use super::backups::backed_up;
+use super::conflicts::shown_again;
 use super::folders::Site;
 use super::{Op, Step, Stop};
+use crate::limits::MAX_PAGE_ITEMS;
+use crate::rows::Rows;
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
-    Access, Base, FileId, Hold, Name, NoticeKind, OpId, Place, Purpose, Refusal, Seen, TablesMut,
-    Verdict, Version, VersionKind,
+    Access, Base, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Purpose, Refusal, Seen,
+    TablesMut, Verdict, Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -28,8 +31,8 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let result = match self.file_at(&site, &to.name) {
             Some(other) if other.entry.id != stored.entry.id => {
-                let over_backup =
-                    backed_up(from, to).and_then(|of| self.base_over_backup(&site, &other, &of.at));
+                let over_backup = backed_up(from, to)
+                    .and_then(|of| self.base_over_backup(&site, &other, &of.at, Base::Nothing));
                 self.collide(op, from, &other, &seen, over_backup.unwrap_or(Base::Nothing))
             }
             // Someone else has made the same move.
@@ -54,7 +57,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.lead(&to, Departed { version: seen.number, ..Departed::of(&stored.entry) });
         }
         if let (Ok(Verdict::Committed { .. }), Some(of)) = (&result, backed_up(from, to)) {
-            self.note_backup(&site, &to.name, &of.at);
+            self.note_backup(&site, &to.name, &of.at, from.version);
         }
         self.tell_if_refused(op, &stored, Some(from.version), result)
     }
@@ -65,14 +68,30 @@ impl<T: TablesMut> Step<'_, T> {
         folder: FileId,
         from: &Place,
         to: &Place,
+        known: &[FileId],
     ) -> Result<Verdict, Stop> {
         let stored = self.tables.stored(folder).filter(|stored| stored.entry.is_folder());
         let stored = stored.ok_or(Refusal::NotFound)?;
         let result = self.site(to.folder).and_then(|site| {
             self.require_project_control(op, &stored)?;
+            let is_alias = |id: &FileId| {
+                *id != stored.entry.id
+                    && self.tables.stored(*id).is_some_and(|it| it.entry.id == stored.entry.id)
+            };
+            if known.iter().chain([&folder]).any(is_alias) && self.has_others_work(op, &stored) {
+                return Err(Refusal::NotEmpty.into());
+            }
             self.move_stored(op, stored.clone(), from, &site, &to.name)
         });
         self.tell_if_refused(op, &stored, None, result)
+    }
+
+    /// Whoever made a folder that then merged with a colleague's has not seen what that one holds.
+    fn has_others_work(&self, op: &Op, folder: &Stored) -> bool {
+        let children = keys::children(folder.entry.id);
+        let page = self.tables.rows::<Stored>(&children, &Cursor::default(), MAX_PAGE_ITEMS);
+        let is_others = |it: &Stored| it.entry.author.machine != op.caller.author.machine;
+        page.next.is_some() || page.items.iter().any(is_others)
     }
 
     fn tell_if_refused(
@@ -83,8 +102,7 @@ impl<T: TablesMut> Step<'_, T> {
         result: Result<Verdict, Stop>,
     ) -> Result<Verdict, Stop> {
         if let Err(Stop::Refused(refusal)) = &result {
-            let (author, kind) = (&op.caller.author, NoticeKind::NotMoved(refusal.clone()));
-            self.notify(author, &[&author.user], &stored.entry, kind);
+            self.tell_sender(op, stored, NoticeKind::NotMoved(refusal.clone()));
             self.note_unmoved(op, &stored.entry, seen);
         }
         result
@@ -128,6 +146,8 @@ impl<T: TablesMut> Step<'_, T> {
         (stored.entry.parent, stored.entry.name) = (self.revive(op, site), name.clone());
         if !entry.is_folder() {
             self.vacate(op, &old);
+        } else if self.project(entry) != site.project(entry.id, true) {
+            self.note_former_place(entry.id, entry.place());
         }
         self.store(Some(&old), &stored);
         Ok(Verdict::Committed { file: entry.id })
@@ -151,6 +171,8 @@ impl<T: TablesMut> Step<'_, T> {
         let is_taken = other.entry.sides.iter().any(|it| it.op == seen.op && it.content.is_none());
         let item =
             Version { op: if is_taken { op.id } else { seen.op }, purpose: seen.purpose, ..item };
+        let earlier = self.tables.version_made_by(other, item.op);
+        let item = Version { kind: earlier.map_or(item.kind, |it| shown_again(it).kind), ..item };
         let verdict = self.put_over(op, other, base, item);
         self.clear_unchecked(op, from);
         Ok(verdict)

@@ -3,6 +3,7 @@
 
 use rushes_format::{MachineId, Receipt};
 
+use super::attributes::with_changes_since;
 use super::backups::original;
 use super::conflicts::{objection, shown_again};
 use super::folders::Site;
@@ -39,8 +40,8 @@ impl<T: TablesMut> Step<'_, T> {
         validate(put)?;
         let (own, receipt) = (self.site(put.at.folder)?, submission.receipt.as_ref());
         self.require_editor(op, put, own.file_project())?;
-        let path = submission.folder_path.as_ref();
-        let refilled = path.and_then(|it| self.refilled_site(op, &own, it, put));
+        let (path, anchor) = (submission.folder_path.as_ref(), submission.path_from);
+        let refilled = path.and_then(|it| self.refilled_site(op, &own, (anchor, it), put));
         let site = refilled.as_ref().unwrap_or(&own);
         let amended = self.as_refill_of_unmoved(op, site, put);
         let amended = amended.or_else(|| self.as_backup(site, put));
@@ -76,7 +77,21 @@ impl<T: TablesMut> Step<'_, T> {
         let receipt = self.check_receipt(op.caller, site, put, receipt)?;
 
         let removed = self.removed_unread(op, site, put);
+        let item = match (&target, &submission.attributes_seen) {
+            (Target::Present(file) | Target::Followed(Last { file, .. }), Some(seen))
+                if put.base.version() == Some(file.entry.made_by) =>
+            {
+                with_changes_since(item, seen, &file.entry.attributes)
+            }
+            _ => item,
+        };
+        let is_left_behind = matches!(&target, Target::Free(Some(last)) if put.base.may_follow() && self.is_out_of_reach(op, last));
         let verdict = self.land(op, site, put, target, item.clone());
+        if let Some(file) =
+            verdict.file().filter(|_| is_left_behind).and_then(|it| self.tables.stored(it))
+        {
+            self.tell_sender(op, &file, NoticeKind::NotFollowed);
+        }
         if let Verdict::Conflict { file, .. } = verdict {
             self.show_removed(op, file, removed, put.base, &item);
         } else if refilled.is_some() {
@@ -85,7 +100,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         self.note_receipt_of(op, put, receipt, &verdict);
         if let (Verdict::Committed { .. }, Some(original)) = (&verdict, original(put)) {
-            self.note_backup(site, &put.at.name, &original.at);
+            self.note_backup(site, &put.at.name, &original.at, op.id);
         }
         // A save that has followed its file to the name it came from must not delete itself.
         if let Some(from) = &put.from
@@ -161,7 +176,8 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let follows = put.base.may_follow()
             && put.kind != SaveKind::Backup
-            && put.purpose != Purpose::Placeholder;
+            && put.purpose != Purpose::Placeholder
+            && !self.is_out_of_reach(op, &last);
         let is_deleted_unseen = self.deletion_unseen(op, &last, put).is_some();
         if follows && last.file.is_live() && !last.is_emptied_by(op) {
             Target::Followed(last)
@@ -174,6 +190,11 @@ impl<T: TablesMut> Step<'_, T> {
         } else {
             Target::Contested(last, None)
         }
+    }
+
+    /// Whether the name's file has been moved to a project where the sender may not write.
+    fn is_out_of_reach(&mut self, op: &Op, last: &Last) -> bool {
+        last.file.is_live() && !op.caller.may(Access::Editor, self.project(&last.file.entry))
     }
 
     fn land(&mut self, op: &Op, site: &Site, put: &Put, target: Target, item: Version) -> Verdict {
@@ -393,7 +414,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    fn unused_id(&self, wanted: FileId) -> FileId {
+    pub(super) fn unused_id(&self, wanted: FileId) -> FileId {
         let next = |id: &FileId| {
             let hash = blake3::hash(&[&id.0[..], &self.head.position.index.to_le_bytes()].concat());
             hash.as_bytes().first_chunk().copied().map(FileId)

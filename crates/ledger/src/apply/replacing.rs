@@ -30,12 +30,14 @@ impl<T: TablesMut> Step<'_, T> {
         &mut self,
         op: &Op,
         own: &Site,
-        path: &DrivePath,
+        (anchor, path): (Option<FileId>, &DrivePath),
         put: &Put,
     ) -> Option<Site> {
+        let anchor = anchor.unwrap_or(FileId::ROOT);
+        let above = self.lineage(anchor).names.clone();
         if put.kind != SaveKind::Ordinary
             || put.purpose == Purpose::Placeholder
-            || (own.is_live() && self.lineage(own.folder()).names == path.0)
+            || (own.is_live() && self.lineage(own.folder()).names == [&above, &path.0[..]].concat())
         {
             return None;
         }
@@ -43,7 +45,7 @@ impl<T: TablesMut> Step<'_, T> {
             let own = self.successor_at(op, folder, name).filter(|it| own.ancestors.contains(it));
             own.or_else(|| Some(self.tables.child(folder, name)?.entry.id))
         };
-        let folder = path.0.iter().try_fold(FileId::ROOT, child)?;
+        let folder = path.0.iter().try_fold(anchor, child)?;
         let site = self.site(folder).ok()?;
         let is_filled = self.file_at(&site, &put.at.name)?.entry.purpose != Purpose::Placeholder;
         (is_filled && op.caller.may(Access::Editor, site.file_project())).then_some(site)

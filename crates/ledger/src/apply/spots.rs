@@ -48,12 +48,12 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn last_in(&self, folder: FileId, name: &Name) -> Option<Last> {
         let Departed { file, version, emptied_by, leads_to } =
             self.tables.departed(folder, name)?;
-        Some(Last {
-            version: self.tables.version(file, version)?,
-            file: self.tables.stored(leads_to.unwrap_or(file))?,
-            origin: file,
-            emptied_by,
-        })
+        let stored = self.tables.stored(leads_to.unwrap_or(file))?;
+        // The third edition did not record who emptied a name, but a deletion has its author.
+        let deleter = stored.deleted.as_ref().filter(|_| stored.entry.name.key() == name.key());
+        let emptied_by = emptied_by.or(deleter.map(|it| it.author.machine));
+        let version = self.tables.version(file, version)?;
+        Some(Last { version, file: stored, origin: file, emptied_by })
     }
 
     /// How the name's file was deleted, even if a placeholder has since taken over its history.

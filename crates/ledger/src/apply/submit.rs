@@ -3,7 +3,7 @@
 use super::waiting::Waiting;
 use super::{Op, Step, Stop, invalid};
 use crate::access::Caller;
-use crate::limits::{MAX_LISTED_IDS, MAX_SUBMISSIONS};
+use crate::limits::{MAX_ANCESTORS, MAX_LISTED_IDS, MAX_SUBMISSIONS};
 use crate::rows::{Rows, RowsMut};
 use crate::{Change, DrivePath, FileId, Hold, Refusal, Seen, Submission, TablesMut, Verdict, keys};
 
@@ -26,6 +26,9 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(invalid(format!(
                 "an operation may follow {MAX_LISTED_IDS} others at most"
             )));
+        }
+        if submissions.iter().any(|it| it.ancestors.len() > MAX_ANCESTORS) {
+            return Err(invalid(format!("an operation is under {MAX_ANCESTORS} folders at most")));
         }
         let mut waiting = Waiting::default();
         let judge = |submission: &'c Submission| {
@@ -59,7 +62,7 @@ impl<T: TablesMut> Step<'_, T> {
 
         let is_late = operation.reservation.is_some_and(|id| !self.holds(caller, id));
         let op = Op { id: operation.id, caller, is_late, made: operation.made };
-        let verdict = match self.change(&op, submission) {
+        let verdict = match self.permitted_change(&op, submission) {
             Ok(verdict) => verdict,
             Err(Stop::Refused(refusal)) => Verdict::Refused(refusal),
             Err(Stop::Held(hold)) => return Err(hold),
@@ -104,6 +107,15 @@ impl<T: TablesMut> Step<'_, T> {
         self.audit_file(&caller.author, action, detail, Some(file));
     }
 
+    fn permitted_change(&mut self, op: &Op, sent: &Submission) -> Result<Verdict, Stop> {
+        let Some(change) = self.within_rights(op, sent)? else { return self.change(op, sent) };
+        let mut judged = sent.clone();
+        judged.operation.change = change;
+        let verdict = self.change(op, &judged)?;
+        self.tell_if_source_kept(op, [sent, &judged].map(|it| &it.operation.change), &verdict);
+        Ok(verdict)
+    }
+
     fn change(&mut self, op: &Op, submission: &Submission) -> Result<Verdict, Stop> {
         match &submission.operation.change {
             Change::Put(put) => self.put(op, put, submission),
@@ -113,7 +125,9 @@ impl<T: TablesMut> Step<'_, T> {
             Change::MakeFolder { folder, place, attributes } => {
                 self.make_folder(op, *folder, place, attributes)
             }
-            Change::MoveFolder { folder, from, to } => self.move_folder(op, *folder, from, to),
+            Change::MoveFolder { folder, from, to } => {
+                self.move_folder(op, *folder, from, to, &submission.ancestors)
+            }
             Change::DeleteFolder { folder, since } => self.delete_folder(op, *folder, *since),
             Change::SetFolderAttributes { folder, patch } => self.patch(op, *folder, None, patch),
             Change::Succeed { at, replaced, base } => self.succeed(op, at, *replaced, *base),

@@ -126,6 +126,22 @@ impl Attributes {
             && self.xattrs.keys().all(|name| (1..=MAX_XATTR_NAME_BYTES).contains(&name.len()))
     }
 
+    /// These were made from `old`, which someone else has made `new`. Takes over each of their
+    /// changes to the mode or an extended attribute that has not been changed here too.
+    pub fn take_changes(&mut self, old: &Self, new: &Self) {
+        if self.mode == old.mode {
+            self.mode = new.mode;
+        }
+        for name in old.xattrs.keys().chain(new.xattrs.keys()) {
+            if self.xattrs.get(name) == old.xattrs.get(name) {
+                match new.xattrs.get(name) {
+                    Some(value) => self.xattrs.insert(name.clone(), value.clone()),
+                    None => self.xattrs.remove(name),
+                };
+            }
+        }
+    }
+
     pub fn patch(&mut self, patch: &AttributePatch) {
         self.mode = patch.mode.unwrap_or(self.mode);
         self.modified_ns = patch.modified_ns.unwrap_or(self.modified_ns);

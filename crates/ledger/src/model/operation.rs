@@ -47,6 +47,18 @@ pub struct Submission {
     /// the hub's restore, the log need not have the two in the order in which they were seen.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outdated_base: Option<OpId>,
+    /// Where `folder_path` starts, if not at the root: a folder that the sender is moving itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub path_from: Option<FileId>,
+    /// For a program's change, the folders that it was under on the sender. They tell access that
+    /// was lost from a folder that was moved out of reach. A folder's move also has the ids that
+    /// the folder has lost by merging since.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<FileId>,
+    /// For a put, those of the file that it replaces, as the sender had them. What others have
+    /// changed since is kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attributes_seen: Option<Attributes>,
 }
 
 impl From<Operation> for Submission {
@@ -58,6 +70,9 @@ impl From<Operation> for Submission {
             taken_back: Vec::new(),
             folder_path: None,
             outdated_base: None,
+            path_from: None,
+            ancestors: Vec::new(),
+            attributes_seen: None,
         }
     }
 }

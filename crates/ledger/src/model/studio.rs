@@ -178,6 +178,10 @@ pub enum NoticeKind {
     /// About a folder.
     #[error("is being rendered again by someone else; your frames stay in `rushes history`")]
     Rerendered,
+    #[error("holds your work, as the original has been moved to a project where you may not write")]
+    NotFollowed,
+    #[error("was copied here and not moved, as you may no longer change where it came from")]
+    SourceKept,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -120,6 +120,12 @@ pub(crate) struct Put {
     pub is_cut_short: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup_of: Option<Seen>,
+    /// As in [`rushes_ledger::Submission`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub path_from: Option<FileId>,
+    /// Likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attributes_seen: Option<Attributes>,
 }
 
 impl Put {
@@ -135,6 +141,8 @@ impl Put {
             replaced: None,
             is_cut_short,
             backup_of: None,
+            path_from: None,
+            attributes_seen: None,
         }
     }
 
@@ -263,6 +271,7 @@ impl Op {
 
     /// The hub has said that the folder `from` is `into`.
     pub fn follow_alias(&mut self, from: FileId, into: FileId) {
+        let is_moved = self.file == from && matches!(self.action, Action::MoveFolder { .. });
         let mut ids = vec![&mut self.file];
         ids.extend(self.ancestors.iter_mut().chain(&mut self.one_above).chain(&mut self.drains));
         ids.extend(self.backup_of.as_mut().map(|spot| &mut spot.folder));
@@ -281,6 +290,8 @@ impl Op {
         };
         ids.extend(places.into_iter().flatten().map(|place| &mut place.folder));
         ids.into_iter().filter(|id| **id == from).for_each(|id| *id = into);
+        // The hub must know that the move was meant for the folder as it was made here.
+        self.ancestors.extend(is_moved.then_some(from));
     }
 
     /// `sealed` is what a staged or borrowed content was published as. `None` if it cannot be sent.
@@ -297,6 +308,7 @@ impl Op {
                 replaced,
                 is_cut_short,
                 backup_of,
+                ..
             }) => {
                 let Filling { content, attributes, purpose, .. } = filling;
                 let content = match content {

@@ -83,6 +83,9 @@ impl Queue {
             taken_back,
             folder_path,
             outdated_base: op.outdated_base,
+            path_from: op.put().and_then(|put| put.path_from),
+            ancestors: op.ancestors.clone(),
+            attributes_seen: op.put().and_then(|put| put.attributes_seen.clone()),
         })
     }
 
@@ -230,22 +233,27 @@ impl Queue {
 fn variable_bytes(op: &Op) -> usize {
     const FRAMING_BYTES: usize = 8;
     let pair = |name: &[u8], value: &[u8]| name.len() + value.len() + FRAMING_BYTES;
-    match &op.action {
-        Action::Put(super::Put { filling: super::Filling { attributes, .. }, .. })
-        | Action::MakeFolder { attributes, .. } => {
-            let link = match op.content() {
-                Some(crate::Content::Symlink(target)) => target.len(),
-                _ => 0,
-            };
-            let names = op.folder_path.iter().flat_map(|path| &path.0);
-            let path: usize = names.map(|name| pair(name.as_bytes(), &[])).sum();
-            link + path
-                + attributes.xattrs.iter().map(|(name, value)| pair(name, value)).sum::<usize>()
+    let seen =
+        op.put().and_then(|put| put.attributes_seen.as_ref()).into_iter().flat_map(|it| &it.xattrs);
+    let common = op.ancestors.len() * (size_of::<FileId>() + FRAMING_BYTES)
+        + seen.map(|(name, value)| pair(name, value)).sum::<usize>();
+    common
+        + match &op.action {
+            Action::Put(super::Put { filling: super::Filling { attributes, .. }, .. })
+            | Action::MakeFolder { attributes, .. } => {
+                let link = match op.content() {
+                    Some(crate::Content::Symlink(target)) => target.len(),
+                    _ => 0,
+                };
+                let names = op.folder_path.iter().flat_map(|path| &path.0);
+                let path: usize = names.map(|name| pair(name.as_bytes(), &[])).sum();
+                link + path
+                    + attributes.xattrs.iter().map(|(name, value)| pair(name, value)).sum::<usize>()
+            }
+            Action::SetAttributes { patch, .. } | Action::SetFolderAttributes(patch) => {
+                let values = patch.xattrs.iter();
+                values.map(|(name, value)| pair(name, value.as_ref().map_or(&[], |it| it))).sum()
+            }
+            _ => 0,
         }
-        Action::SetAttributes { patch, .. } | Action::SetFolderAttributes(patch) => {
-            let values = patch.xattrs.iter();
-            values.map(|(name, value)| pair(name, value.as_ref().map_or(&[], |it| it))).sum()
-        }
-        _ => 0,
-    }
 }

@@ -1,0 +1,131 @@
+//! Losing access holds a queued change. It never drops or strands one.
+
+use rushes_ledger::{Access, Action, AttributePatch};
+
+use crate::support::*;
+
+fn grant(hub: &Hub, project: &str, access: Option<Access>) {
+    hub.manage(Action::Grant { user: "ann".into(), project: hub.entry(project).id, access });
+}
+
+/// Ann may write in `p` only, has seen `p/shots/one/cut`, and is offline.
+fn with_closed_project() -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair();
+    for folder in ["archive", "p/shots", "p/shots/one"] {
+        b.mkdir(folder).unwrap();
+    }
+    b.write(&process(), "p/shots/one/cut", "v1");
+    b.sync();
+    hub.manage(Action::SetUser { user: "ann".into(), admin: None, all_projects: Some(false) });
+    grant(&hub, "p", Some(Access::Editor));
+    a.sync();
+    a.read(&process(), "p/shots/one/cut");
+    a.disconnect();
+    (hub, a, b)
+}
+
+#[test]
+fn a9_work_stays_in_its_project_when_its_file_or_folder_has_left_for_a_closed_one() {
+    for moved in ["p/shots/one/cut", "p/shots/one", "p/shots"] {
+        let (hub, mut a, mut b) = with_closed_project();
+        a.write(&process(), "p/shots/one/cut", "v2");
+        a.write(&process(), "p/shots/one/cut", "v3");
+        a.mkdir("p/shots/one/sub").unwrap();
+        a.write(&process(), "p/shots/one/sub/new", "new");
+        a.rename(&process(), "p/shots/one/cut", "p/shots/one/final").unwrap();
+        a.sync();
+        b.rename(&process(), moved, "archive/it").unwrap();
+        b.sync();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!(a.status().queued, 0, "{moved}");
+        assert_eq!(hub.history("p/shots/one/final"), ["v2", "v3"], "{moved}");
+        assert_eq!([a.peek("p/shots/one/final"), b.peek("p/shots/one/sub/new")], ["v3", "new"]);
+        assert_eq!(hub.history(&"p/shots/one/cut".replace(moved, "archive/it")), ["v1"]);
+        assert!(a.was_told("where you may not write"));
+    }
+}
+
+#[test]
+fn a9_work_from_a_project_that_was_lost_does_not_go_where_its_folder_once_was() {
+    let (hub, mut a, mut b) = with_closed_project();
+    b.rename(&process(), "p/shots", "archive/shots").unwrap();
+    b.sync();
+    grant(&hub, "archive", Some(Access::Editor));
+    a.connect();
+    a.read(&process(), "archive/shots/one/cut");
+    a.disconnect();
+    a.write(&process(), "archive/shots/one/cut", "secret");
+    grant(&hub, "archive", None);
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!((a.status().held, b.names("p").len()), (1, 0));
+}
+
+#[test]
+fn a10_every_kind_of_change_waits_for_access_to_return() {
+    for left in [None, Some(Access::Viewer)] {
+        let (hub, mut a, mut b) = with_closed_project();
+        a.connect();
+        for name in ["p/gone", "p/script"] {
+            a.write(&process(), name, "text");
+        }
+        for folder in ["p/empty", "p/reel"] {
+            a.mkdir(folder).unwrap();
+        }
+        a.sync();
+        a.disconnect();
+        a.rename(&process(), "p/shots/one/cut", "p/shots/one/approved").unwrap();
+        a.unlink("p/gone").unwrap();
+        a.rmdir("p/empty").unwrap();
+        a.rename(&process(), "p/reel", "p/reel2").unwrap();
+        a.set("p/script", AttributePatch { mode: Some(0o755), ..Default::default() }).unwrap();
+        a.sync();
+        a.write(&process(), "p/shots/one/cut", "experiment");
+        grant(&hub, "p", left);
+        a.connect();
+        a.sync();
+        assert_eq!(a.status().held, 6);
+        grant(&hub, "p", Some(Access::Editor));
+        sync(&mut a, &mut b);
+        assert_eq!(b.names("p"), ["reel2", "script", "shots"]);
+        assert_eq!(
+            [b.peek("p/shots/one/approved"), b.peek("p/shots/one/cut")],
+            ["v1", "experiment"]
+        );
+        assert_eq!(hub.entry("p/script").attributes.mode, 0o755);
+    }
+}
+
+#[test]
+fn a10_a_save_by_renaming_from_a_lost_project_commits_and_leaves_its_source() {
+    let (hub, mut a, mut b) = with_closed_project();
+    b.write(&process(), "archive/work", "work");
+    grant(&hub, "archive", Some(Access::Editor));
+    a.connect();
+    a.read(&process(), "archive/work");
+    a.disconnect();
+    a.rename(&process(), "archive/work", "p/shots/one/cut").unwrap();
+    grant(&hub, "archive", Some(Access::Viewer));
+    a.connect();
+    sync(&mut a, &mut b);
+    assert_eq!([b.peek("p/shots/one/cut"), a.peek("archive/work")], ["work", "work"]);
+    assert!(a.was_told("was copied here and not moved"));
+}
+
+#[test]
+fn o30_a_refused_save_commits_once_it_is_renamed() {
+    let (hub, mut a, _b) = pair();
+    a.divert_next_batch = true;
+    a.write(&process(), "p/f", "work");
+    // The hub refuses no ordinary save, so this one is spoilt on its way there.
+    if let Change::Put(put) = &mut a.diverted[0].operation.change {
+        put.content = rushes_ledger::Content::Folder;
+    }
+    a.answer_only_first();
+    let refused = format!("p/{}", a.names("p")[0]);
+    assert!(refused.contains("(refused"));
+    a.rename(&process(), &refused, "p/rescued").unwrap();
+    a.sync();
+    assert_eq!(hub.history("p/rescued"), ["work"]);
+}

@@ -1,0 +1,181 @@
+//! Queued changes in a project where their sender may not write.
+//!
+//! If the sender has lost access, they are held until it returns. If a colleague has moved their
+//! folder there, no access is coming, so they land in a folder of the same name where it was.
+
+use super::waiting::{places, subject};
+use super::{Op, Step, Stop};
+use crate::rows::{Rows, RowsMut};
+use crate::tree::{Stored, Tree};
+use crate::{
+    Access, Attributes, Change, FileId, Hold, Name, NoticeKind, Place, Refusal, SaveKind, Seen,
+    Submission, TablesMut, Verdict, keys,
+};
+
+/// How many of a folder's moves between projects a queued change outlasts.
+const MAX_FORMER_PLACES: usize = 16;
+
+/// Where a folder was, as the sender knew it: a place, and the names below that.
+struct Former {
+    place: Place,
+    below: Vec<Name>,
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    /// `folder` has just moved from `from` to another project.
+    pub(super) fn note_former_place(&mut self, folder: FileId, from: Place) {
+        let key = keys::former_places(folder);
+        let mut places: Vec<Place> = self.tables.row(&key).unwrap_or_default();
+        places.insert(0, from);
+        places.truncate(MAX_FORMER_PLACES);
+        self.tables.put_row(&key, &places);
+    }
+
+    /// The change to judge, if it is not the one that was sent. A command is refused by its own rule.
+    pub(super) fn within_rights(
+        &mut self,
+        op: &Op,
+        submission: &Submission,
+    ) -> Result<Option<Change>, Stop> {
+        let (sent, known) = (&submission.operation.change, &submission.ancestors[..]);
+        let is_claim = matches!(sent, Change::Put(put) if put.kind == SaveKind::Exclusive);
+        if known.is_empty() || is_claim || self.is_allowed(op, sent) {
+            return Ok(None);
+        }
+        let mut change = sent.clone();
+        match &mut change {
+            Change::Put(put) => {
+                put.at.folder = self.stand_in(op, put.at.folder, known)?;
+                if let Some(mut from) = put.from.take() {
+                    put.from = self.find_source(op, &mut from, known).is_ok().then_some(from);
+                }
+            }
+            Change::MakeFolder { place, .. } => {
+                place.folder = self.stand_in(op, place.folder, known)?
+            }
+            Change::Move { from, to, .. } => {
+                self.find_source(op, from, known)?;
+                to.folder = self.stand_in(op, to.folder, known)?;
+            }
+            Change::Clear(seen) | Change::SetAttributes { of: seen, .. } => {
+                self.find_source(op, seen, known)?
+            }
+            Change::MoveFolder { folder, to, .. } if self.may_write_in(op, *folder) => {
+                if !self.may_control(op, *folder, Some(to)) {
+                    return Err(Hold::Forbidden.into());
+                }
+                to.folder = self.stand_in(op, to.folder, known)?;
+            }
+            Change::MoveFolder { folder, .. }
+            | Change::DeleteFolder { folder, .. }
+            | Change::SetFolderAttributes { folder, .. }
+            | Change::Succeed { at: Place { folder, .. }, .. } => {
+                self.former(op, *folder, known)?;
+                return Err(Refusal::Moved.into());
+            }
+            _ => {}
+        }
+        Ok(Some(change))
+    }
+
+    /// A save that was to remove its source has left it, as the sender may no longer change that.
+    pub(super) fn tell_if_source_kept(&mut self, op: &Op, changes: [&Change; 2], to: &Verdict) {
+        let [Change::Put(sent), Change::Put(judged)] = changes else { return };
+        let Some(from) = sent.from.as_ref().filter(|_| judged.from.is_none()) else { return };
+        if let Some(source) = self.source(from) {
+            self.note_unmoved(op, &source.entry, Some(from.version));
+        }
+        if let Some(stored) = to.file().and_then(|file| self.tables.stored(file)) {
+            self.tell_sender(op, &stored, NoticeKind::SourceKept);
+        }
+    }
+
+    pub(super) fn tell_sender(&mut self, op: &Op, about: &Stored, kind: NoticeKind) {
+        self.notify(&op.caller.author, &[&op.caller.author.user], &about.entry, kind);
+    }
+
+    fn is_allowed(&mut self, op: &Op, change: &Change) -> bool {
+        let is_controlled = match change {
+            Change::MakeFolder { place, .. } if place.folder == FileId::ROOT => return true,
+            Change::MoveFolder { folder, to, .. } => self.may_control(op, *folder, Some(to)),
+            Change::DeleteFolder { folder, .. } => self.may_control(op, *folder, None),
+            _ => true,
+        };
+        let is_of_folder = subject(change).is_some();
+        let folders = places(change).map(|it| it.folder);
+        let folders = folders.filter(|it| !is_of_folder || *it != FileId::ROOT);
+        is_controlled && folders.chain(subject(change)).all(|it| self.may_write_in(op, it))
+    }
+
+    /// An unknown folder is left to the change's own rule.
+    fn may_write_in(&mut self, op: &Op, folder: FileId) -> bool {
+        self.site(folder).ok().is_none_or(|site| op.caller.may(Access::Editor, site.file_project()))
+    }
+
+    /// Whether the sender may move `folder` to `to`, or delete it, if that makes or ends a project.
+    fn may_control(&self, op: &Op, folder: FileId, to: Option<&Place>) -> bool {
+        self.tables.stored(folder).is_none_or(|stored| {
+            let becomes_project = to.is_some_and(|to| to.folder == FileId::ROOT);
+            self.require_project_control(op, &stored).is_ok()
+                && (!becomes_project || op.caller.may(Access::Editor, stored.entry.id))
+        })
+    }
+
+    /// Where the sender knew `folder`. It is held unless that was in another project, its own still.
+    fn former(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> Result<Former, Hold> {
+        let lineage = self.lineage(folder);
+        let mut below = Vec::new();
+        if lineage.ids.first().is_some_and(|project| !known.contains(project)) {
+            for (id, name) in lineage.ids.iter().zip(&lineage.names).rev() {
+                let places: Vec<Place> =
+                    self.tables.row(&keys::former_places(*id)).unwrap_or_default();
+                let mut places = places.into_iter().filter(|it| known.contains(&it.folder));
+                if let Some(place) = places.find(|it| self.may_write_in(op, it.folder)) {
+                    return Ok(Former { place, below });
+                }
+                below.splice(..0, known.contains(id).then(|| name.clone()));
+            }
+        }
+        Err(Hold::Forbidden)
+    }
+
+    /// The folder that takes the sender's work for `folder`. It is made if need be.
+    fn stand_in(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> Result<FileId, Stop> {
+        if folder == FileId::ROOT || self.may_write_in(op, folder) {
+            return Ok(folder);
+        }
+        let Former { place, below } = self.former(op, folder, known)?;
+        [place.name].into_iter().chain(below).try_fold(place.folder, |above, name| {
+            let site = self.site(above)?;
+            let name = match self.file_at(&site, &name) {
+                Some(_) => name.with_note(&op.caller.author.user),
+                None => name,
+            };
+            if let Some(there) = self.occupant(&site, &name).filter(|it| it.entry.is_folder()) {
+                return Ok(there.entry.id);
+            }
+            let id = self.unused_id(folder);
+            self.require_unreserved_name(op.caller, &site.ancestors, id, &name)
+                .map_err(Hold::Reserved)?;
+            let attributes = Attributes { mode: 0o755, ..Attributes::default() };
+            let made = self.add_folder(op, &site, id, Place { folder: above, name }, &attributes);
+            self.revived.push(id);
+            self.tell_sender(op, &made, NoticeKind::NotFollowed);
+            Ok(id)
+        })
+    }
+
+    /// Has `seen` lead to where that version has landed. The rest of its folder is out of reach.
+    fn find_source(&mut self, op: &Op, seen: &mut Seen, known: &[FileId]) -> Result<(), Stop> {
+        if self.may_write_in(op, seen.at.folder) {
+            return Ok(());
+        }
+        let Former { place, below } = self.former(op, seen.at.folder, known)?;
+        let child = |folder, name: &Name| Some(self.tables.child(folder, name)?.entry.id);
+        let folder = [&place.name].into_iter().chain(&below).try_fold(place.folder, child);
+        let file = folder.and_then(|folder| self.tables.child(folder, &seen.at.name));
+        let file = file.filter(|it| self.tables.version_made_by(it, seen.version).is_some());
+        seen.at.folder = file.ok_or(Refusal::NotFound)?.entry.parent;
+        Ok(())
+    }
+}
