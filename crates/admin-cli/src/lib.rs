@@ -1,6 +1,7 @@
 //! The commands that set up a studio, run its hub and store, and manage who may use it.
 
 mod admin;
+mod bucket;
 mod enrol;
 mod hub;
 mod recovery;

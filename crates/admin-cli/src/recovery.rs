@@ -7,11 +7,12 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use rushes_format::Role;
-use rushes_hub::backup::{self, Manifest, Recovery, RecoveryKey};
+use rushes_hub::backup::{self, Manifest, Recovery, RecoveryKey, Source};
 use rushes_hub::replica::Replica;
 use rushes_hub::service::{replica_folder, seat_of};
 use rushes_terminal::{DataFolder, print, say};
 
+use crate::bucket::BucketOptions;
 use crate::enrol::FirstReplica;
 
 const MAX_KEY_FILE_BYTES: u64 = 64 << 10;
@@ -20,7 +21,7 @@ const MAX_KEY_FILE_BYTES: u64 = 64 << 10;
 pub enum RecoveryCommand {
     /// Print the key that restores the hub from its backups; keep it off the hub's machines
     ///
-    /// It never changes. Whoever has it, and can reach the store, can read the whole drive.
+    /// It never changes. Whoever has it, and can reach the store or its bucket, can read the whole drive.
     RecoveryKey(DataFolder),
     /// Back the hub up to the store now; the leader also does so by itself
     Backup(DataFolder),
@@ -28,7 +29,7 @@ pub enum RecoveryCommand {
     ///
     /// Give it the address of one of the old replicas, where the other machines are looking.
     /// Workstations then resubmit what they committed after the backup.
-    Restore(Restore),
+    Restore(Box<Restore>),
     /// Go on without replicas that are gone for good
     ///
     /// A replica that starts cannot tell whether its disk is an old copy, so it waits for a leader
@@ -42,9 +43,12 @@ pub struct Restore {
     /// A file with what `rushes hub recovery-key` printed
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
-    /// The address of a running store
-    #[arg(long, value_name = "HOST:PORT")]
-    store: String,
+    /// The address of a running store. If none is left, name its folder or bucket instead
+    #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["folder", "s3_bucket"])]
+    #[arg(required_unless_present_any = ["folder", "s3_bucket"])]
+    store: Option<String>,
+    #[command(flatten)]
+    bucket: BucketOptions,
     /// Only list the backups
     #[arg(long)]
     list: bool,
@@ -95,13 +99,11 @@ impl Restore {
             .with_context(|| format!("cannot use {}", self.key_file.display()))?;
         let FirstReplica { data, name, addresses } = self.replica;
         let (listen, address) = addresses.of_hub()?;
-        let recovery = Recovery::connect(key, &name, vec![self.store.clone()]).await?;
+        let source = self.store.clone().map(Source::Store);
+        let source = source.or(self.bucket.backend()?.map(Source::Bucket));
+        let recovery = Recovery::connect(key, &name, source.context("name a store")?).await?;
         let backups = recovery.backups().await?;
-        ensure!(
-            !backups.is_empty(),
-            "the store at {} holds no backup that this key opens",
-            self.store
-        );
+        ensure!(!backups.is_empty(), "that bucket holds no backup that this key opens");
         if self.list {
             return print(&String::from_iter(backups.iter().map(|backup| describe(backup) + "\n")));
         }
@@ -123,6 +125,12 @@ impl Restore {
             )?;
         }
         say!("Next: run `rushes hub run` on that folder, and join further replicas.")?;
+        if self.store.is_none() {
+            say!(
+                "For each store that was lost, `rushes invite --role store --replace NAME`, join, \
+                 and run it on this bucket."
+            )?;
+        }
         Ok(())
     }
 }

@@ -1,9 +1,7 @@
 //! `rushes store`.
 
-use std::env;
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,11 +9,13 @@ use anyhow::{Context, Result, bail};
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::{Carried, Enrolment, HubClient, HubError, Report, UplinkTotals};
 use rushes_ledger::Action;
-use rushes_store::{Backend, Bucket, Meter, S3Settings, Siblings, StampFile};
+use rushes_store::{Backend, Bucket, Meter, Siblings, StampFile};
 use rushes_terminal::{DataFolder, stop_signal};
 use rushes_wire::Server;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
+
+use crate::bucket::BucketOptions;
 
 const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
 const STAMP_FILE: &str = "bucket-stamp";
@@ -34,18 +34,8 @@ pub enum StoreCommand {
 pub struct Run {
     #[command(flatten)]
     data: DataFolder,
-    /// Keep the blocks in this folder [default: `blocks` in the data folder]
-    #[arg(long, value_name = "DIR", conflicts_with = "s3_bucket")]
-    folder: Option<PathBuf>,
-    /// Keep the blocks in this bucket, with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
-    #[arg(long, value_name = "NAME", requires = "s3_endpoint")]
-    s3_bucket: Option<String>,
-    /// The S3 service, such as https://s3.eu-west-2.amazonaws.com
-    #[arg(long, value_name = "URL", requires = "s3_bucket")]
-    s3_endpoint: Option<String>,
-    /// The bucket's region
-    #[arg(long, value_name = "REGION", default_value = "us-east-1")]
-    s3_region: String,
+    #[command(flatten)]
+    bucket: BucketOptions,
     /// Make the bucket with this id the studio's although it had another, or accept an older copy
     /// of it; a start without this shows the id. Files whose blocks are only in the old one become unreadable
     #[arg(long, value_name = "ID")]
@@ -110,22 +100,8 @@ impl Run {
     }
 
     fn backend(&self, enrolment: &Enrolment) -> Result<Backend> {
-        let Some((bucket, endpoint)) = self.s3_bucket.clone().zip(self.s3_endpoint.clone()) else {
-            let folder = self.folder.clone().unwrap_or_else(|| enrolment.folder.join("blocks"));
-            return Ok(Backend::Folder(folder));
-        };
-        // From the environment only, because any local user can read a command line.
-        let key = |name| {
-            let key = env::var(name).with_context(|| format!("set {name} to use an S3 bucket"))?;
-            anyhow::Ok(key.trim().to_owned())
-        };
-        Ok(Backend::S3(S3Settings {
-            endpoint,
-            bucket,
-            region: self.s3_region.clone(),
-            access_key: key("AWS_ACCESS_KEY_ID")?,
-            secret_key: key("AWS_SECRET_ACCESS_KEY")?,
-        }))
+        let default = || Backend::Folder(enrolment.folder.join("blocks"));
+        Ok(self.bucket.backend()?.unwrap_or_else(default))
     }
 }
 

@@ -167,6 +167,9 @@ pub struct BackupStatus {
     pub newest: Option<Time>,
     /// Why the last attempt failed, if it did.
     pub failure: Option<String>,
+    /// How far the last backup goes that this replica made and read back; the default if none.
+    #[serde(default)]
+    pub covered: Position,
 }
 
 /// Drawn at random for each subscription.

@@ -22,17 +22,18 @@ use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
 use tokio::sync::watch;
 
 pub use key::RecoveryKey;
-pub use restore::Recovery;
+pub use restore::{Recovery, Source};
 pub use shelf::Manifest;
-use shelf::Shelf;
+use shelf::{Access, Shelf};
 
 use crate::replica::Replica;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A change of members is backed up sooner: no workstation can resubmit a join or a revocation.
 const INTERVAL: Duration = Duration::from_secs(60);
-/// A large hub rests this many times as long as its last backup took.
-const REST_FACTOR: u32 = 20;
+/// A large hub rests between backups, until they have come to this rate. How long one took is no
+/// measure of its cost: most of that may have been waiting for the bucket.
+const MAX_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const STORE_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const NO_STORE: &str = "the studio has no store; join one with `rushes invite --role store`";
@@ -115,10 +116,9 @@ impl Backups {
             if covered.as_ref().is_some_and(can_wait) {
                 continue;
             }
-            let started = Instant::now();
             match self.back_up().await {
-                Ok(Manifest { position, .. }) => {
-                    let rest = started.elapsed() * REST_FACTOR;
+                Ok(Manifest { position, bytes, .. }) => {
+                    let rest = Duration::from_secs_f64(bytes as f64 / MAX_BYTES_PER_SECOND);
                     covered = Some(Covered { position, members, finished: Instant::now(), rest });
                 }
                 Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
@@ -133,7 +133,7 @@ impl Backups {
         let previous = std::mem::replace(&mut status.failure, outcome.clone().err());
         match &outcome {
             Ok(manifest) => {
-                status.newest = Some(manifest.taken);
+                (status.newest, status.covered) = (Some(manifest.taken), manifest.position);
                 metrics::gauge!("rushes_hub_last_backup_timestamp_seconds")
                     .set(manifest.taken.0 as f64 / 1e3);
                 tracing::debug!("backup {} took {} bytes", manifest.number, manifest.bytes);
@@ -152,10 +152,20 @@ impl Backups {
         let shelf = open_shelf(&self.identity, stores, &self.key).await?;
         let existing = shelf.list().await?;
         self.status.lock().newest = existing.first().map(|newest| newest.taken);
-        let taken = Time(self.replica.now_ms());
+        // After the listing, so that this backup has all that those do, and knows their writers.
+        let members = members(&self.replica.catch_up().await?);
+        let (me, taken) = (self.identity.id(), Time(self.replica.now_ms()));
+        for old in shelf::surplus(&existing) {
+            let is_writer = |it: &Member| Some(it.id) == old.writer && it.revoked.is_none();
+            let is_abandoned = !members.iter().any(is_writer);
+            if is_abandoned || old.writer == Some(me) {
+                shelf.retire(old, is_abandoned).await?;
+            }
+        }
         let mut manifest = Manifest {
             number: existing.first().map_or(1, |newest| newest.number + 1),
-            slot: shelf::next_slot(&existing, taken).into(),
+            writer: Some(me),
+            slot: shelf::next_slot(&existing, me, taken).into(),
             attempt: rand::random(),
             taken,
             position: Position::default(),
@@ -197,7 +207,7 @@ async fn open_shelf(identity: &Identity, stores: Vec<String>, key: &RecoveryKey)
     let mut reach = store.reach();
     let connected = reach.wait_for(|reach| *reach == Reach::Reachable);
     ensure!(tokio::time::timeout(STORE_CONNECT_TIMEOUT, connected).await.is_ok(), unreachable);
-    Shelf::new(store, key)
+    Shelf::new(Access::Store(store), key)
 }
 
 fn store_addresses(members: &[Member]) -> Vec<String> {

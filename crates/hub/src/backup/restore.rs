@@ -1,4 +1,4 @@
-//! Makes a hub from a backup, with nothing but the recovery key and a running store.
+//! Makes a hub from a backup, with nothing but the recovery key and the bucket.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -7,13 +7,22 @@ use anyhow::{Context, Result};
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::Enrolment;
 use rushes_ledger::Applicant;
+use rushes_store::{Backend, Bucket};
 use rushes_wire::{Credentials, Identity, Peer};
 
-use super::{Manifest, RecoveryKey, Shelf, open_shelf};
+use super::{Access, Manifest, RecoveryKey, Shelf, open_shelf};
 use crate::replica::Replica;
-use crate::service::replica_folder;
+use crate::service::founding::Founding;
 
-/// A replica-to-be, connected to the store.
+/// Where the backups are read from.
+pub enum Source {
+    /// The address of a running store.
+    Store(String),
+    /// A store can join only through a hub, so with both gone the bucket is read directly.
+    Bucket(Backend),
+}
+
+/// A replica-to-be, in reach of the backups.
 pub struct Recovery {
     key: RecoveryKey,
     peer: Peer,
@@ -22,7 +31,7 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub async fn connect(key: RecoveryKey, name: &str, stores: Vec<String>) -> Result<Self> {
+    pub async fn connect(key: RecoveryKey, name: &str, source: Source) -> Result<Self> {
         let peer = Peer {
             id: MachineId(rand::random()),
             role: Role::Hub,
@@ -30,7 +39,14 @@ impl Recovery {
             office: String::new(),
         };
         let credentials = key.authority()?.issue(&peer)?;
-        let shelf = open_shelf(&Identity::new(&credentials)?, stores, &key).await?;
+        let shelf = match source {
+            Source::Store(address) => {
+                open_shelf(&Identity::new(&credentials)?, vec![address], &key).await?
+            }
+            Source::Bucket(backend) => {
+                Shelf::new(Access::Direct(Bucket::open_existing(&backend).await?.into()), &key)?
+            }
+        };
         Ok(Self { key, peer, credentials, shelf })
     }
 
@@ -49,7 +65,7 @@ impl Recovery {
         fetched: impl Fn(u64) + Send + 'static,
     ) -> Result<Enrolment> {
         let Self { key, peer, credentials, shelf } = self;
-        Enrolment::prepare_folder(folder)?;
+        let founding = Founding::begin(folder)?;
         let applicant = Applicant {
             id: peer.id,
             name: peer.name,
@@ -57,7 +73,7 @@ impl Recovery {
             public_key: credentials.key.public()?.0.to_vec().into(),
         };
         let (dir, number, runtime) =
-            (replica_folder(folder), backup.number, tokio::runtime::Handle::current());
+            (founding.replica_folder(), backup.number, tokio::runtime::Handle::current());
         let restoring = tokio::task::spawn_blocking(move || {
             let parts = (0..backup.parts).map(|index| runtime.block_on(shelf.part(&backup, index)));
             let parts =
@@ -74,7 +90,7 @@ impl Recovery {
             listen,
             advertise: Some(address),
         };
-        enrolment.save()?;
+        founding.finish(&enrolment)?;
         Ok(enrolment)
     }
 }

@@ -1,29 +1,42 @@
-//! Backups as the store holds them: a fixed set of slots, each with numbered parts and a manifest.
+//! Backups as the bucket holds them: slots, each with numbered parts and a manifest.
 //!
-//! The store deletes nothing, so slots are reused. A slot's manifest is written last, and the
-//! newest backup's slot is never chosen: a crash can spoil only the backup being overwritten.
+//! The store deletes nothing, so slots are reused. Each replica writes only its own, so no two can
+//! spoil each other's, however late a write lands. It writes to one whose backup is no longer
+//! kept, reads the parts back, and only then adds the manifest, which puts an older backup out of
+//! those that are kept. A crash or a bad write loses only the backup that was being made.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use rushes_format::codec;
+use futures::{StreamExt, TryStreamExt, stream};
+use rushes_format::{MachineId, codec};
 use rushes_ledger::{Position, Time};
-use rushes_store::{StoreClient, StoreError};
+use rushes_store::{Bucket, StoreClient, StoreError};
 use serde::{Deserialize, Serialize};
 
 use super::key::{Cipher, RecoveryKey};
+use crate::replica::Assembly;
 
-const RECENT_SLOTS: [&str; 2] = ["recent-1", "recent-2"];
-/// A mistake that goes unnoticed for minutes has reached both recent slots, but not these.
-const DAILY_SLOTS: [&str; 7] =
-    ["daily-1", "daily-2", "daily-3", "daily-4", "daily-5", "daily-6", "daily-7"];
+/// Of each kind, one slot is for the backup that is being made.
+const RECENT_SLOTS: [&str; 3] = ["recent-1", "recent-2", "recent-3"];
+/// A mistake that goes unnoticed for minutes has reached the recent slots, but not these.
+const DAILY_SLOTS: [&str; 8] =
+    ["daily-1", "daily-2", "daily-3", "daily-4", "daily-5", "daily-6", "daily-7", "daily-8"];
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// It sorts after every part's name, so that a listing need not pass those.
+const MANIFEST_PREFIX: &str = "hub-shelf-";
+const MANIFESTS_READ_AT_ONCE: usize = 16;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// Rises with each backup, whatever happens to clocks or to the log.
+    /// Rises with each backup, whatever happens to clocks or to the log. Backups that were made at
+    /// once may share one.
     pub number: u64,
+    /// Whose slot it is. Up to 87b3e4c all replicas shared one set.
+    #[serde(default)]
+    pub writer: Option<MachineId>,
     pub slot: String,
     /// Random, so that parts of two attempts at one slot can never be mixed.
     pub attempt: u64,
@@ -35,105 +48,195 @@ pub struct Manifest {
     pub hub_addresses: Vec<String>,
 }
 
+/// The way to the bucket.
+pub enum Access {
+    Store(StoreClient),
+    /// For a restore when no store is left.
+    Direct(Box<Bucket>),
+}
+
 pub struct Shelf {
-    store: StoreClient,
+    access: Access,
     cipher: Cipher,
 }
 
 impl Shelf {
-    pub fn new(store: StoreClient, key: &RecoveryKey) -> Result<Self> {
-        Ok(Self { store, cipher: key.cipher()? })
+    pub fn new(access: Access, key: &RecoveryKey) -> Result<Self> {
+        Ok(Self { access, cipher: key.cipher()? })
     }
 
     /// Newest first. A manifest that is damaged counts as an empty slot.
     pub async fn list(&self) -> Result<Vec<Manifest>> {
-        let mut manifests: Vec<Manifest> = Vec::new();
-        for slot in RECENT_SLOTS.into_iter().chain(DAILY_SLOTS) {
-            let name = manifest_name(slot);
-            let sealed = match self.store.get_object(&name).await {
-                Err(StoreError::NotFound) => continue,
-                other => other?,
-            };
-            match self.cipher.open(&name, &sealed) {
-                Some(manifest) => manifests.push(codec::decode(&manifest)?),
-                None => tracing::warn!("the store's {name} is damaged, or is another studio's"),
-            }
-        }
-        manifests.sort_by_key(|manifest| std::cmp::Reverse(manifest.number));
+        let mut names = self.access.list(MANIFEST_PREFIX).await?;
+        names.extend(RECENT_SLOTS.iter().chain(&DAILY_SLOTS).map(|slot| manifest_name(None, slot)));
+        let reads = stream::iter(names).map(|name| self.manifest(name));
+        let found: Vec<_> = reads.buffered(MANIFESTS_READ_AT_ONCE).try_collect().await?;
+        let mut manifests: Vec<_> = found.into_iter().flatten().collect();
+        manifests.sort_by_key(|manifest| Reverse((manifest.number, manifest.position.index)));
         Ok(manifests)
+    }
+
+    async fn manifest(&self, name: String) -> Result<Option<Manifest>> {
+        let Some(sealed) = self.access.get(&name).await?.filter(|it| !it.is_empty()) else {
+            return Ok(None);
+        };
+        let Some(manifest) = self.cipher.open(&name, &sealed) else {
+            tracing::warn!("the store's {name} is damaged, or is another studio's");
+            return Ok(None);
+        };
+        Ok(Some(codec::decode(&manifest)?))
+    }
+
+    /// Frees a slot for its owner. One that nobody will write again also gives up its space.
+    pub async fn retire(&self, manifest: &Manifest, is_abandoned: bool) -> Result<()> {
+        self.access.put(&manifest_name(manifest.writer, &manifest.slot), Bytes::new()).await?;
+        for index in (0..manifest.parts).filter(|_| is_abandoned) {
+            self.access.put(&part_name_and_label(manifest, index).0, Bytes::new()).await?;
+        }
+        Ok(())
     }
 
     /// Adds the next part to a backup that is not finished yet.
     pub async fn put_part(&self, manifest: &mut Manifest, part: &[u8]) -> Result<()> {
         let (name, label) = part_name_and_label(manifest, manifest.parts);
-        self.store.put_object(&name, self.cipher.seal(&label, part)?).await?;
+        self.access.put(&name, self.cipher.seal(&label, part)?).await?;
         manifest.parts += 1;
         manifest.bytes += part.len() as u64;
         Ok(())
     }
 
+    /// Makes it a backup, if it reads back as a restore would need it.
     pub async fn finish(&self, manifest: &Manifest) -> Result<()> {
-        let name = manifest_name(&manifest.slot);
-        Ok(self.store.put_object(&name, self.cipher.seal(&name, &codec::encode(manifest))?).await?)
+        let mut assembly = Assembly::default();
+        for index in 0..manifest.parts {
+            let part = self.part(manifest, index).await.context("it does not read back")?;
+            let checking = move || assembly.take(&part).map(|_| assembly);
+            assembly = tokio::task::spawn_blocking(checking).await??;
+        }
+        assembly.finish()?;
+        let name = manifest_name(manifest.writer, &manifest.slot);
+        self.access.put(&name, self.cipher.seal(&name, &codec::encode(manifest))?).await?;
+        ensure!(self.list().await?.contains(manifest), "{name} does not read back");
+        Ok(())
     }
 
     pub async fn part(&self, manifest: &Manifest, index: u64) -> Result<Bytes> {
         let (name, label) = part_name_and_label(manifest, index);
         let sealed =
-            self.store.get_object(&name).await.with_context(|| format!("cannot fetch {name}"))?;
+            self.access.get(&name).await.with_context(|| format!("cannot fetch {name}"))?;
         self.cipher
-            .open(&label, &sealed)
+            .open(&label, &sealed.with_context(|| format!("{name} is missing"))?)
             .with_context(|| format!("{name} is damaged, or was overwritten"))
     }
 }
 
-/// An empty slot or the oldest: among the daily ones if none is from the last day.
-pub fn next_slot(existing: &[Manifest], now: Time) -> &'static str {
-    let in_slot = |slot: &str| existing.iter().find(|manifest| manifest.slot == slot);
-    let has_daily =
-        DAILY_SLOTS.into_iter().filter_map(in_slot).any(|daily| now.since(daily.taken) < DAY);
-    let slots: &[&str] = if has_daily { &RECENT_SLOTS } else { &DAILY_SLOTS };
-    slots
-        .iter()
-        .min_by_key(|slot| in_slot(slot).map(|manifest| manifest.number))
-        .expect("there are slots")
+impl Access {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        match self {
+            Self::Direct(bucket) => bucket.get_object(name).await,
+            Self::Store(store) => match store.get_object(name).await {
+                Err(StoreError::NotFound) => Ok(None),
+                found => Ok(Some(found?)),
+            },
+        }
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        match self {
+            Self::Direct(_) => unreachable!("a restore only reads"),
+            Self::Store(store) => Ok(store.put_object(name, bytes).await?),
+        }
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>> {
+        match self {
+            Self::Direct(bucket) => bucket.list_objects(prefix).await,
+            Self::Store(store) => Ok(store.list_objects(prefix).await?),
+        }
+    }
 }
 
-fn manifest_name(slot: &str) -> String {
-    format!("hub-{slot}-manifest")
+/// Those of `existing`, which is newest first, that are no longer kept.
+pub fn surplus(existing: &[Manifest]) -> Vec<&Manifest> {
+    let beyond = |slots: &'static [&str]| {
+        existing.iter().filter(|it| slots.contains(&&*it.slot)).skip(slots.len() - 1)
+    };
+    beyond(&RECENT_SLOTS).chain(beyond(&DAILY_SLOTS)).collect()
+}
+
+/// One of `writer`'s with no backup that is kept: a daily one if none is from the last day.
+pub fn next_slot(existing: &[Manifest], writer: MachineId, now: Time) -> &'static str {
+    let surplus = surplus(existing);
+    let is_taken = |slot: &str| {
+        let mut own = existing.iter().filter(|it| it.writer == Some(writer));
+        own.any(|it| it.slot == slot && !surplus.contains(&it))
+    };
+    // A clock that was once ahead must not put the next one off.
+    let is_todays = |taken: Time| now.since(taken).max(taken.since(now)) < DAY;
+    let has_daily =
+        existing.iter().any(|it| DAILY_SLOTS.contains(&&*it.slot) && is_todays(it.taken));
+    let slots: &[&str] = if has_daily { &RECENT_SLOTS } else { &DAILY_SLOTS };
+    slots.iter().find(|slot| !is_taken(slot)).expect("there is a slot more than are kept")
+}
+
+fn manifest_name(writer: Option<MachineId>, slot: &str) -> String {
+    match writer {
+        Some(writer) => format!("{MANIFEST_PREFIX}{:016x}-{slot}-manifest", writer.0),
+        None => format!("hub-{slot}-manifest"),
+    }
 }
 
 fn part_name_and_label(manifest: &Manifest, index: u64) -> (String, String) {
-    let name = format!("hub-{}-{index:06}", manifest.slot);
+    let writer = manifest.writer.map(|writer| format!("{:016x}-", writer.0)).unwrap_or_default();
+    let name = format!("hub-{writer}{}-{index:06}", manifest.slot);
     let label = format!("{name} {}", manifest.attempt);
     (name, label)
 }
 
 #[cfg(test)]
 mod tests {
+    use rushes_hub_api::Secrets;
+    use rushes_store::Backend;
+
     use super::*;
 
-    #[test]
-    fn hourly_backups_leave_a_week_of_days_and_never_overwrite_the_newest() {
-        let mut existing: Vec<Manifest> = Vec::new();
-        for number in 0..24 * 10 {
-            let taken = Time::ZERO + DAY / 24 * number;
-            let slot = next_slot(&existing, taken).to_owned();
-            assert!(existing.last().is_none_or(|newest| newest.slot != slot));
-            existing.retain(|manifest| manifest.slot != slot);
-            let (number, position) = (number.into(), Position::default());
-            existing.push(Manifest {
-                number,
-                slot,
-                attempt: 0,
-                taken,
-                position,
-                parts: 1,
-                bytes: 1,
-                hub_addresses: vec![],
-            });
+    #[tokio::test]
+    async fn a_backup_that_does_not_read_back_is_never_listed() {
+        let (folder, key) =
+            (tempfile::tempdir().unwrap(), RecoveryKey(Secrets::generate().unwrap()));
+        let bucket = Bucket::open(&Backend::Folder(folder.path().into())).await.unwrap();
+        let shelf = Shelf::new(Access::Direct(bucket.into()), &key).unwrap();
+        let manifest = Manifest { slot: "recent-1".into(), parts: 1, ..Manifest::default() };
+        let (name, label) = part_name_and_label(&manifest, 0);
+        let objects = folder.path().join("v1/objects");
+        let complaint = async || shelf.finish(&manifest).await.map_err(|it| format!("{it:#}"));
+        assert!(complaint().await.unwrap_err().contains("is missing"));
+
+        std::fs::create_dir_all(&objects).unwrap();
+        let no_state = shelf.cipher.seal(&label, b"rows").unwrap();
+        for (stored, why) in [(&no_state[..9], "is damaged"), (&no_state[..], "cannot be read")] {
+            std::fs::write(objects.join(&name), stored).unwrap();
+            assert!(complaint().await.unwrap_err().contains(why));
         }
-        let kept: Vec<_> = existing.iter().map(|manifest| manifest.number).collect();
-        assert_eq!(kept, [72, 96, 120, 144, 168, 192, 216, 238, 239]);
+        assert_eq!(shelf.list().await.unwrap(), []);
+    }
+
+    #[test]
+    fn hourly_backups_leave_a_week_of_days_and_never_overwrite_one_that_is_kept() {
+        for replicas in [1, 3] {
+            let mut kept: Vec<Manifest> = Vec::new();
+            for number in 0..24 * 10 {
+                let taken = Time::ZERO + DAY / 24 * number;
+                let (number, writer) =
+                    (u64::from(number), MachineId(u64::from(number / 5 % replicas)));
+                let (slot, writer) = (next_slot(&kept, writer, taken).to_owned(), Some(writer));
+                assert!(kept.iter().all(|it| (it.writer, &it.slot) != (writer, &slot)));
+                kept.insert(0, Manifest { number, writer, slot, taken, ..Manifest::default() });
+                let surplus: Vec<_> = surplus(&kept).into_iter().cloned().collect();
+                kept.retain(|it| !surplus.contains(it));
+            }
+            let kept: Vec<_> = kept.iter().rev().map(|manifest| manifest.number).collect();
+            assert_eq!(kept, [72, 96, 120, 144, 168, 192, 216, 238, 239]);
+        }
     }
 }

@@ -47,7 +47,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use membership::RemoveError;
-pub use state::{Applied, History, View};
+pub use state::{Applied, Assembly, History, View};
 pub use status::{ReplicaStatus, Status};
 pub use types::Seat;
 

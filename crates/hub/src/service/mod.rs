@@ -10,6 +10,7 @@ mod credentials;
 mod directory;
 mod fanout;
 mod feed;
+pub(crate) mod founding;
 pub(crate) mod node;
 mod requests;
 mod sign_in;

@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Service;
 use super::credentials::peer_of;
+use super::founding::{self, Founding};
 use crate::backup::Backups;
 use crate::replica::{Options, Replica, Seat};
 
@@ -58,14 +59,14 @@ pub fn found_studio(
         listen,
         advertise: Some(address.into()),
     };
-    Enrolment::prepare_folder(folder)?;
+    let founding = Founding::begin(folder)?;
     Replica::initialise(
-        &replica_folder(folder),
+        &founding.replica_folder(),
         enrolment.member.id,
         seat_of(&enrolment)?,
         genesis,
     )?;
-    enrolment.save()?;
+    founding.finish(&enrolment)?;
     Ok(enrolment)
 }
 
@@ -93,6 +94,7 @@ pub fn seat_of(enrolment: &Enrolment) -> Result<Seat> {
 impl Hub {
     /// Returns once the port is open. The replica serves clients when the others allow it.
     pub async fn start(mut enrolment: Enrolment) -> Result<Self> {
+        founding::remove_mark(&enrolment.folder)?;
         // After a year in storage no replica could reach another to ask for a renewal.
         if enrolment.credentials.certificate.expires()? < SystemTime::now() {
             let key = enrolment.credentials.key.clone();

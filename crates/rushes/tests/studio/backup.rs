@@ -1,5 +1,7 @@
 //! Backing the hub up and restoring it.
 
+mod restorable;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;

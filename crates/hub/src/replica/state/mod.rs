@@ -26,7 +26,7 @@ use tokio::sync::{Notify, broadcast, watch};
 use changes::Changes;
 pub use file::{StateFile, sync_folder_of};
 pub use machine::{Snapshot, StateMachine};
-pub use snapshot::{MAX_CHUNK_BYTES, Unsound, export, import, remove_if_present};
+pub use snapshot::{Assembly, MAX_CHUNK_BYTES, Unsound, export, import, remove_if_present};
 use throttle::Throttle;
 #[cfg(test)]
 pub use view::Progress;
