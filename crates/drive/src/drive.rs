@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rushes_format::MachineId;
+use rushes_format::{MachineId, codec};
 use rushes_ledger::{Attributes, FileId, OpId, Position, User};
 use serde::{Deserialize, Serialize};
 
@@ -178,7 +178,8 @@ impl Drive {
         }
         self.recorded.take_rows(&mut rows);
         let changes_view = std::mem::take(&mut self.view_changed) && !rows.is_empty();
-        Writes { rows, changes_view }
+        let first_reads = self.bases.first_reads.drain(..).map(|it| codec::encode(&it)).collect();
+        Writes { rows, changes_view, first_reads }
     }
 
     pub(crate) fn record_standing(&mut self) {
@@ -196,6 +197,7 @@ impl Drive {
     }
 
     pub fn handle_timer(&mut self, now: Now) {
+        self.bases.steps.observe(now);
         self.queue.run_timers(now.steady);
         self.end_failures(now);
         self.run_lock_timers(now);

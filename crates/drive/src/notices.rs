@@ -1,5 +1,6 @@
 //! What the person at this workstation is told. Programs show only an errno, so reasons go here.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::{DrivePath, Reservation};
@@ -7,7 +8,15 @@ use rushes_ledger::{DrivePath, Reservation};
 use crate::state::table::Table;
 use crate::{Drive, Notice, Now, Task};
 
-const MAX_NOTICES: usize = 100;
+/// Each wording has its own bound, so that a flood of one sort pushes out no other.
+const MAX_NOTICES_ALIKE: usize = 10_000;
+/// Refusals share one, as each has failed a call too.
+const MAX_REFUSALS: usize = 100;
+/// Some wordings hold a name or a path, so there is no end to those.
+const MAX_NOTICES: usize = 50_000;
+const REFUSAL: &str = "was not changed: ";
+/// Said of the folder that holds everything whose notices have had to go.
+const OVERFLOW: &str = "holds files with more notices than can be listed; see `rushes history`";
 /// One `rm -r` can be refused thousands of times, and the desktop should show that once.
 const REFUSAL_POPUP_INTERVAL: Duration = Duration::from_secs(10);
 /// Or a quarter of the term, if that is less.
@@ -18,20 +27,66 @@ const WARNING_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Notices {
     pub recent: Table<b'n', u64, Notice>,
+    /// Their numbers by wording. It is built when the first one is added.
+    alike: BTreeMap<String, BTreeSet<u64>>,
     next_refusal_popup: Duration,
 }
 
 impl Notices {
     fn add(&mut self, notice: Notice) {
+        if self.alike.is_empty() {
+            for (number, notice) in self.recent.iter() {
+                self.alike.entry(wording(notice)).or_default().insert(*number);
+            }
+        }
         let last = self.recent.last_key_value();
         let number = last.map_or(0, |(number, last)| {
             let is_repeat = (&last.path, &last.text) == (&notice.path, &notice.text);
             if is_repeat { *number } else { number + 1 }
         });
+        let limit = if notice.text.starts_with(REFUSAL) { MAX_REFUSALS } else { MAX_NOTICES_ALIKE };
+        let alike = self.alike.entry(wording(&notice)).or_default();
+        alike.insert(number);
         self.recent.insert(number, notice);
-        if let Some(oldest) = number.checked_sub(MAX_NOTICES as u64) {
-            self.recent.remove(&oldest);
+        let oldest = match alike.len() > limit {
+            true => alike.first().copied(),
+            false => self.recent.keys().nth(1).copied().filter(|_| self.recent.len() > MAX_NOTICES),
+        };
+        if let Some(oldest) = oldest {
+            self.fold(oldest);
         }
+    }
+
+    fn remove(&mut self, number: u64) -> Option<Notice> {
+        let notice = self.recent.remove(&number)?;
+        let wording = wording(&notice);
+        if self.alike.get_mut(&wording).is_some_and(|it| it.remove(&number) && it.is_empty()) {
+            self.alike.remove(&wording);
+        }
+        Some(notice)
+    }
+
+    /// Has the notice of the overflow stand for one more.
+    fn fold(&mut self, number: u64) {
+        let Some(mut notice) = self.remove(number).filter(|it| !it.text.starts_with(REFUSAL))
+        else {
+            return;
+        };
+        let earlier = self.alike.get(OVERFLOW).and_then(|it| it.first().copied());
+        let shared = match earlier.and_then(|it| self.remove(it)) {
+            Some(it) => it.path.0.iter().zip(&notice.path.0).take_while(|(a, b)| a == b).count(),
+            None => notice.path.0.len().saturating_sub(1),
+        };
+        notice.path.0.truncate(shared);
+        self.alike.entry(OVERFLOW.into()).or_default().insert(number);
+        self.recent.insert(number, Notice { text: OVERFLOW.into(), ..notice });
+    }
+}
+
+fn wording(notice: &Notice) -> String {
+    match notice.text.starts_with(REFUSAL) {
+        true => REFUSAL.into(),
+        false => notice.text.replace(|it: char| it.is_ascii_digit(), ""),
     }
 }
 
@@ -46,12 +101,19 @@ impl Drive {
     }
 
     pub(crate) fn tell_refusal(&mut self, now: Now, path: DrivePath, reason: &str) {
-        let notice = Notice { time: now.wall(), path, text: format!("was not changed: {reason}") };
+        let notice = Notice { time: now.wall(), path, text: format!("{REFUSAL}{reason}") };
         if now.steady < self.notices.next_refusal_popup {
             return self.notices.add(notice);
         }
         self.notices.next_refusal_popup = now.steady + REFUSAL_POPUP_INTERVAL;
         self.announce(notice);
+    }
+
+    /// The mount has refused a change, as it could not tell which program asked.
+    pub fn tell_of_unknown_program(&mut self, now: Now) {
+        let reason = "this mount cannot see the program, so it could not check its saves; in a \
+                      container, run the mount with `--pid=host`";
+        self.tell_refusal(now, DrivePath::default(), reason);
     }
 
     pub(crate) fn own_reservations(&self) -> impl Iterator<Item = &Reservation> {

@@ -34,6 +34,7 @@ impl Pruning {
 
 impl Drive {
     pub fn prune_bases(&mut self, now: Now, pruning: &mut Pruning) {
+        self.bases.steps.observe(now);
         let names = self.bases.names.page(pruning.last_name.as_ref(), ROWS_PER_STEP);
         let spilled = self.bases.spilled.page(pruning.last_spilled.as_ref(), ROWS_PER_STEP);
         let records = names.iter().flat_map(|(_, memory)| &memory.records);
@@ -57,7 +58,8 @@ impl Drive {
             memory.records.retain(|it| it.holds_at(now.wall_ns) && !has_ended(it.owner));
             memory.behind.retain(|it| !has_ended(it.owner));
             memory.informed.retain(|_| !memory.behind.is_empty());
-            memory.forget_expired(now);
+            memory.saved_by.take_if(|_| memory.records.is_empty());
+            memory.forget_expired(now, self.bases.steps.total_ns());
             match memory == Memory::default() {
                 true => drop(self.bases.names.remove(&key)),
                 false => self.bases.names.insert(key.clone(), memory),
@@ -74,8 +76,8 @@ impl Drive {
 }
 
 impl Memory {
-    fn forget_expired(&mut self, now: Now) {
-        self.misses.retain(|&(_, until_ns)| now.wall_ns < until_ns);
+    fn forget_expired(&mut self, now: Now, stepped_ns: i64) {
+        self.misses.retain(|&(_, until_ns)| now.wall_ns < until_ns.saturating_add(stepped_ns));
         let is_unused = self.records.is_empty() && self.behind.is_empty() && !self.has_spilled;
         self.departure.take_if(|it: &mut Departure| is_unused && it.has_expired(now));
     }

@@ -15,6 +15,9 @@ pub struct Writes {
     pub rows: Vec<Row>,
     /// The rows hold news from the hub, so no program may be answered until they are synced.
     pub changes_view: bool,
+    /// Bases among the rows that a read has just begun. If a crash may lose the rows and spare the
+    /// program, keep these, and give them to [`crate::Drive::recover_first_read`].
+    pub first_reads: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

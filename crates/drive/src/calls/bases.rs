@@ -6,6 +6,7 @@ use std::time::Duration;
 use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, Seen, Spot};
 
 use crate::state::bases::{Departure, Memory, Origin, Owner, Record, has_loaded};
+use crate::state::behind::Behind;
 use crate::state::drafts::Basis;
 use crate::view::Shown;
 use crate::{Caller, Drive, NodeId, Now, ProcessId, Reach};
@@ -50,6 +51,7 @@ impl Drive {
         target: Option<Target>,
         reach: Reach,
     ) -> Basis {
+        self.bases.steps.observe(now);
         let basis = self.recalled_basis(now, caller, place, target);
         self.guarded(now, caller, place, target, reach, basis)
     }
@@ -198,6 +200,7 @@ impl Drive {
         if self.settings.is_lock(&place.name) || self.settings.is_local(&place.name) {
             return;
         }
+        self.bases.steps.observe(now);
         let owners = self.owners(caller);
         let is_previewer = self.settings.is_previewer(&caller.program);
         self.bases.update(&place.spot(), &[caller.process], |memory| {
@@ -228,8 +231,9 @@ impl Drive {
         }
         let (owners, base, family) =
             (self.owners(author), Base::Edited(saved.version), family(author));
+        self.note_save_among_users(now, author, &saved.at);
         self.bases.update(&saved.at.spot(), &family, |memory| {
-            memory.note_filled(Some(saved.version));
+            memory.note_filled_for(Some(saved.version), |uid| uid == author.uid);
             let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
             let ancestors: Vec<_> = ancestors.filter(|it| memory.of(*it, now).is_some()).collect();
             owners.chain(ancestors).for_each(|it| memory.learn(author, it, base, Origin::Saving));
@@ -247,7 +251,7 @@ impl Drive {
         self.bases.update(spot, &family, |memory| {
             // A name that a colleague has emptied is a fresh start.
             memory.behind.retain(|it| it.is_removed_here || !replaces_nothing);
-            memory.note_filled(version);
+            memory.note_filled_for(version, |uid| uid == caller.uid);
             memory.records.retain(|record| match record.owner {
                 Owner::Process(process) => !family.contains(&process),
                 Owner::User(uid) => uid != caller.uid,
@@ -280,7 +284,11 @@ impl Drive {
                     memory.learn(caller, record.owner, base, record.origin);
                 }
             }
-            source.behind.iter().for_each(|it| memory.put_behind(*it));
+            // Nobody has read a backup, whose name programs clear as they please.
+            let carried = source.behind.iter();
+            carried.for_each(|it| {
+                memory.put_behind(Behind { is_reader: it.is_reader && !is_backup, ..*it })
+            });
             // It may be its user's, which its own save by renaming must not hide.
             outdated.inspect(|it| memory.learn(caller, callers[0], it.base, it.origin));
         });
@@ -298,6 +306,7 @@ impl Drive {
         let Some(version) = left.version().filter(|_| left.purpose != Purpose::Placeholder) else {
             return;
         };
+        self.bases.steps.observe(now);
         let is_colleagues = self.is_colleagues(left.file, version);
         let family = family(caller);
         let is_callers = |it: &&mut Record| match it.owner {
@@ -399,9 +408,13 @@ impl Drive {
         });
     }
 
-    /// For a name whose version a person here has chosen. A program with the file loaded knows
-    /// nothing of that.
+    /// A person here has restored the file, or resolved its conflict. A program with the file loaded
+    /// knows nothing of that, and choosing a colleague's version is not loading it.
     pub(crate) fn forget_users_bases(&mut self, spot: &Spot) {
+        let chosen = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
+        if chosen.is_some_and(|it| it.author.machine != self.machine) {
+            return;
+        }
         self.bases.update(spot, &[], |memory| {
             memory.records.retain(|record| matches!(record.owner, Owner::Process(_)));
             memory.behind.retain(|behind| matches!(behind.owner, Owner::Process(_)));

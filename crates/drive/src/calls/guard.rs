@@ -8,7 +8,7 @@ use rushes_ledger::{Base, Entry, FileId, OpId, Place, Purpose, Spot};
 
 use super::bases::{Target, family};
 use super::renaming::unread_basis;
-use crate::state::bases::{Extent, Origin, Owner, Record};
+use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
 use crate::state::drafts::{Basis, Unread};
 use crate::state::spot_of;
@@ -47,17 +47,47 @@ impl Drive {
                 let is_side = sides.contains(&known.knew);
                 let was_behind = is_side && memory.catch_up(record.owner);
                 if is_missed || was_behind {
-                    memory.put_behind(known);
-                    let own = memory.behind.iter_mut().filter(|it| it.owner == record.owner);
-                    own.for_each(|it| it.has_peeked = false);
+                    memory.fall_behind(known);
                 }
             }
             for behind in memory.behind.iter_mut().filter(|_| is_missed) {
                 (behind.missed_render, behind.is_removed_here) = (missed_render, false);
             }
             memory.behind.retain(|it| it.knew != version);
-            memory.informed.retain(|_| !is_missed);
+            if is_missed {
+                (memory.informed, memory.saved_by) = (Vec::new(), None);
+            }
         });
+    }
+
+    /// The users of one workstation, as behind an SMB gateway, are each other's colleagues. The hub
+    /// takes them for one author, so the notice is given here.
+    pub(super) fn note_save_among_users(&mut self, now: Now, author: &Caller, at: &Place) {
+        let (family, mut is_unread) = (family(author), false);
+        let is_others = |it: &&Record| {
+            it.user().is_some_and(|uid| uid != author.uid)
+                && !matches!(it.owner, Owner::Process(it) if family.contains(&it))
+        };
+        self.bases.update(&at.spot(), &family, |memory| {
+            let others = Vec::from_iter(memory.records.iter().filter(is_others).map(Behind::of));
+            for other in others {
+                memory.fall_behind(other);
+            }
+            let is_new = |memory: &Memory| {
+                memory.of(Owner::User(author.uid), now).is_none()
+                    && memory.misses.iter().all(|(uid, _)| *uid != author.uid)
+            };
+            is_unread = memory.saved_by.is_some_and(|uid| uid != author.uid) && is_new(memory);
+            memory.saved_by = Some(author.uid);
+        });
+        if is_unread {
+            let text = format!(
+                "was saved by user {} of this workstation, who had not read another's save; that \
+                 stays in `rushes history`",
+                author.uid
+            );
+            self.tell(now, self.path_to(at), text);
+        }
     }
 
     /// Whether work that has yet to be decided goes on from the hub's version.

@@ -1,7 +1,8 @@
 //! What a read does to a base. A first one, however short, sets it. After that only a *load* moves
 //! it: reading half of the new version, or as much as was read of the old.
 
-use rushes_ledger::{Base, Name, OpId, Purpose};
+use rushes_format::codec;
+use rushes_ledger::{Base, Name, OpId, Purpose, Spot};
 
 use super::bases::{Target, family};
 use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
@@ -130,9 +131,28 @@ impl Drive {
                 memory.inform_shells(caller);
             }
         });
+        let first = self.bases.get(&place.spot(), &[caller.process]).records.into_iter();
+        let first =
+            first.filter(|it| memory.of(it.owner, now).is_none() && it.holds_at(now.wall_ns));
+        self.bases.first_reads.extend(first.map(|it| (place.spot(), it)));
         if let Some(file) = self.mirror.at(&place.spot()).filter(|_| shown.is_none()) {
             self.fall_behind(file);
         }
+    }
+
+    /// Takes back one of the last run's [`Writes::first_reads`](crate::Writes::first_reads). It may
+    /// have reached the journal too, or be cut short.
+    pub fn recover_first_read(&mut self, bytes: &[u8]) {
+        let Ok((spot, record)) = codec::decode::<(Spot, Record)>(bytes) else { return };
+        let process = match record.owner {
+            Owner::Process(process) => Some(process),
+            Owner::User(_) => None,
+        };
+        self.bases.update(&spot, process.as_slice(), |memory| {
+            if memory.records.iter().all(|it| it.owner != record.owner) {
+                memory.set(record);
+            }
+        });
     }
 
     /// Whether the caller has a file with a backup's name open, for what it reads to be copied to.

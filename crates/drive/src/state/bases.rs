@@ -3,11 +3,14 @@
 //! It is all on the disk, since programs outlive this process, and a base that was forgotten would
 //! let its program overwrite a colleague. Only the names in use are in memory.
 
+mod clock;
+
 use std::sync::Arc;
 
 use rushes_ledger::{Base, FileId, NameKey, OpId, Spot};
 use serde::{Deserialize, Serialize};
 
+use self::clock::ClockSteps;
 use super::behind::Behind;
 use super::disk_table::DiskTable;
 use crate::{Caller, ProcessId, Row, StoredRows};
@@ -102,6 +105,13 @@ impl Record {
         Self { uid, ..Self::new(owner, base, origin) }
     }
 
+    pub fn user(&self) -> Option<u32> {
+        match self.owner {
+            Owner::User(uid) => Some(uid),
+            Owner::Process(_) => self.uid,
+        }
+    }
+
     pub fn holds_at(&self, wall_ns: i64) -> bool {
         self.until_ns.is_none_or(|until_ns| wall_ns < until_ns)
     }
@@ -134,6 +144,9 @@ pub(crate) struct Memory {
     /// Processes below one that is behind, whose children have loaded what that one missed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub informed: Vec<ProcessId>,
+    /// The user whose program last saved there, unless a colleague has since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saved_by: Option<u32>,
 }
 
 /// What last left a name.
@@ -161,34 +174,51 @@ impl Memory {
     /// This workstation has put a `version` at the name, or a folder. A miss is about colleagues'
     /// files, so a process that had one may replace this version, and still no other.
     pub fn note_filled(&mut self, version: Option<OpId>) {
+        self.note_filled_for(version, |_| true);
+    }
+
+    /// The misses of other users stand, as they are colleagues too.
+    pub fn note_filled_for(&mut self, version: Option<OpId>, is_own: impl Fn(u32) -> bool) {
         self.records.retain(|record| version.is_some() || record.origin != Origin::Missing);
-        for record in self.records.iter_mut().filter(|it| it.origin == Origin::Missing) {
-            *record =
-                Record::new(record.owner, version.map_or(record.base, Base::Edited), record.origin);
+        let misses = self.records.iter_mut().filter(|it| it.origin == Origin::Missing);
+        for record in misses.filter(|it| it.user().is_none_or(&is_own)) {
+            let base = version.map_or(record.base, Base::Edited);
+            *record = Record { uid: record.uid, ..Record::new(record.owner, base, record.origin) };
         }
-        self.misses.clear();
+        self.misses.retain(|(uid, _)| !is_own(*uid));
         self.departure.take_if(|it| matches!(it, Departure::File { .. }));
+    }
+
+    fn shift_misses(&mut self, by_ns: i64) {
+        self.misses.iter_mut().for_each(|(_, until_ns)| *until_ns = until_ns.saturating_add(by_ns));
     }
 }
 
 pub(crate) struct Bases {
     pub names: DiskTable<b'B', FileId, NameKey, Memory>,
     pub spilled: DiskTable<b'P', FileId, (NameKey, ProcessId), Record>,
+    /// Stored misses end that much earlier than they do by the wall clock.
+    pub steps: ClockSteps,
+    /// The bases that reads have begun, since the rows were last taken.
+    pub first_reads: Vec<(Spot, Record)>,
 }
 
 impl Bases {
     pub fn new(disk: &Arc<dyn StoredRows>) -> Self {
-        Self { names: DiskTable::new(disk.clone()), spilled: DiskTable::new(disk.clone()) }
+        let (names, spilled) = (DiskTable::new(disk.clone()), DiskTable::new(disk.clone()));
+        Self { names, spilled, steps: ClockSteps::new(disk), first_reads: Vec::new() }
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
         self.names.take_rows(out);
         self.spilled.take_rows(out);
+        self.steps.take_rows(out);
     }
 
     /// It is sure to include whatever records `processes` have there.
     pub fn get(&self, spot: &Spot, processes: &[ProcessId]) -> Memory {
         let mut memory = self.names.get(&(spot.folder, spot.key.clone())).unwrap_or_default();
+        memory.shift_misses(self.steps.total_ns());
         for &process in processes.iter().filter(|_| memory.has_spilled) {
             if memory.records.iter().all(|record| record.owner != Owner::Process(process)) {
                 let spilled = self.spilled.get(&(spot.folder, (spot.key.clone(), process)));
@@ -226,6 +256,8 @@ impl Bases {
             }
             _ => true,
         });
+        memory.shift_misses(-self.steps.total_ns());
+        memory.saved_by.take_if(|_| memory.records.is_empty());
         let key = (spot.folder, spot.key.clone());
         if memory == Memory::default() {
             self.names.remove(&key);
@@ -247,7 +279,8 @@ impl Bases {
         for (key, record) in self.spilled.group(&from) {
             self.spilled.insert((into, key), record);
         }
-        for (key, copied) in self.names.group(&from) {
+        for (key, mut copied) in self.names.group(&from) {
+            copied.shift_misses(self.steps.total_ns());
             self.update(&Spot { folder: into, key }, &[], |memory| {
                 for record in copied.records {
                     // As at one name, a miss never replaces a base.

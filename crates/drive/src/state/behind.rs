@@ -48,6 +48,13 @@ impl Memory {
         }
     }
 
+    /// As [`Self::put_behind`], for a version of which it has seen nothing.
+    pub fn fall_behind(&mut self, behind: Behind) {
+        self.put_behind(behind);
+        let own = self.behind.iter_mut().filter(|it| it.owner == behind.owner);
+        own.for_each(|it| it.has_peeked = false);
+    }
+
     /// Returns whether it was behind.
     pub fn catch_up(&mut self, owner: Owner) -> bool {
         self.behind.extract_if(.., |it| it.owner == owner).count() > 0

@@ -430,6 +430,10 @@ fn c17_after_a_resolve_the_sides_go_and_its_author_can_save() {
             seen: vec![side],
             keep,
         });
+        // Choosing a colleague's version is not loading it: see `guard::o23_`.
+        if !keep_mine {
+            a.read(&process(), "p/f");
+        }
         a.write(&process(), "p/f", "next");
         sync(&mut a, &mut b);
         assert!(hub.conflicts().is_empty());
