@@ -192,8 +192,8 @@ fn resolve(session: &Session, keep: &Path) -> Result<Vec<String>> {
     if resolved.copy_needed {
         let copy = || {
             let mut merged = File::open(keep)?;
-            // Opening it to read makes the resolved version the base of this save.
-            drop(File::open(&session.path)?);
+            // Loading the resolved version makes it the base of this save.
+            std::io::copy(&mut File::open(&session.path)?, &mut std::io::sink())?;
             std::io::copy(&mut merged, &mut File::create(&session.path)?)
         };
         copy().with_context(|| {
