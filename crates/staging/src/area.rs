@@ -55,10 +55,14 @@ impl Staging {
         for entry in fs::read_dir(path)? {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().and_then(SpoolName::parse) {
-                let len = entry.metadata()?.len();
+                let len = match entry.metadata() {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                    found => found?.len(),
+                };
                 // This gives back what a stream had set aside, so a failure loses only space.
                 let _ =
                     File::options().write(true).open(entry.path()).and_then(|it| it.set_len(len));
+                rushes_disk::read_afresh(&entry.path())?;
                 let spool = Spool::existing(&folder, name, len);
                 folder.register(&spool);
                 found.spools.push(spool);
@@ -67,6 +71,7 @@ impl Staging {
                 .extension()
                 .is_some_and(|it| it == change_log::EXTENSION || it == spares::EXTENSION)
             {
+                rushes_disk::read_afresh(&entry.path())?;
                 found.others.push(entry.path());
             }
         }

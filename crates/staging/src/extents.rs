@@ -54,6 +54,9 @@ pub(crate) struct ExtentsRecord {
     extents: Vec<Extent<SpoolName>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     checksums: Vec<(SpoolName, Vec<Run>)>,
+    /// See [`crate::Snapshot::into_remains`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_remains: bool,
 }
 
 impl Extent {
@@ -183,6 +186,10 @@ impl Extents {
         self.len
     }
 
+    pub fn count(&self) -> usize {
+        self.by_start.len()
+    }
+
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Extent> {
         self.by_start.values()
     }
@@ -247,7 +254,12 @@ impl Extents {
         self.len = len;
     }
 
-    /// Every byte, in order.
+    /// See [`Spool::check`].
+    pub fn check(&self) -> io::Result<()> {
+        self.iter().try_for_each(Extent::check)
+    }
+
+    /// Every byte, in order, unchecked.
     pub fn read(&self) -> io::Result<Vec<Piece>> {
         let mut pieces = Vec::with_capacity(self.by_start.len());
         let mut position = 0;
@@ -279,7 +291,7 @@ impl Extents {
 
     /// Every byte, given the stored ones if there are any. See [`Spool::check`].
     pub fn read_checked(&self, stored_bytes: Option<Vec<u8>>) -> io::Result<Vec<u8>> {
-        self.iter().try_for_each(Extent::check)?;
+        self.check()?;
         let mut bytes = stored_bytes.unwrap_or_else(|| vec![0; self.len as usize]);
         self.read_staged(&mut bytes).map(|()| bytes)
     }
@@ -295,6 +307,7 @@ impl Extents {
             len: self.len,
             extents: self.iter().map(Extent::to_record).collect(),
             checksums: self.spools().map(|spool| (spool.name, spool.durable_checksums())).collect(),
+            is_remains: false,
         }
     }
 }

@@ -21,6 +21,7 @@ pub struct Snapshot {
     pub(crate) extents: Arc<Extents>,
     pub(crate) revision: u64,
     pub(crate) memo: Option<Arc<Memo>>,
+    pub(crate) is_remains: bool,
 }
 
 /// Keeps a recorded snapshot's spools on disk. Dropping it keeps them too, for the next start;
@@ -38,7 +39,7 @@ impl Snapshot {
     }
 
     pub(crate) fn detached(extents: Extents) -> Self {
-        Self { extents: extents.into(), revision: 0, memo: None }
+        Self { extents: extents.into(), ..Self::default() }
     }
 
     pub fn len(&self) -> u64 {
@@ -54,22 +55,36 @@ impl Snapshot {
         self.revision
     }
 
-    /// Up to `len` bytes from `offset`; fewer only at the end of the file.
+    /// What is left of a save that is known to be damaged, and is shown as such. It reads as the
+    /// disk has it, so that its author can rescue something, and still cannot be sealed.
+    pub fn into_remains(self) -> Self {
+        Self { is_remains: true, ..self }
+    }
+
+    /// Up to `len` bytes from `offset`; fewer only at the end of the file. `InvalidData` means that
+    /// the disk has altered or lost some.
     pub fn read(&self, offset: u64, len: u64) -> io::Result<Vec<Piece>> {
-        self.extents.slice(offset, len).read()
+        let slice = self.extents.slice(offset, len);
+        if !self.is_remains {
+            slice.check()?;
+        }
+        slice.read()
     }
 
     /// Copies the content into an empty file. Stored bytes that `source` cannot supply are left
-    /// as zeros, and their number is returned.
+    /// as zeros, and their number is returned. Damage is an error, once all that is left is copied.
     pub async fn write_to(&self, copy: &File, source: &impl BlockSource) -> io::Result<u64> {
         let (stored, mut missing_bytes) = (StoredFiles::new(source), 0);
+        let mut soundness = Ok(());
         copy.set_len(self.len())?;
         for block in (0..self.len()).step_by(DATA_BLOCK_BYTES as usize) {
             for extent in self.extents.within(block..block + DATA_BLOCK_BYTES) {
-                match extent.read()? {
-                    Piece::Bytes(bytes) => copy.write_all_at(&bytes, extent.start)?,
-                    Piece::Zeros(_) => {}
-                    Piece::Stored { file, offset, len } => {
+                soundness = soundness.and_then(|()| extent.check());
+                match extent.read() {
+                    Err(error) => soundness = soundness.and(Err(error)),
+                    Ok(Piece::Bytes(bytes)) => copy.write_all_at(&bytes, extent.start)?,
+                    Ok(Piece::Zeros(_)) => {}
+                    Ok(Piece::Stored { file, offset, len }) => {
                         let mut bytes = vec![0; len as usize];
                         match stored.read(file, offset, &mut bytes).await {
                             Ok(()) => copy.write_all_at(&bytes, extent.start)?,
@@ -79,7 +94,7 @@ impl Snapshot {
                 }
             }
         }
-        Ok(missing_bytes)
+        soundness.map(|()| missing_bytes)
     }
 
     /// The stored file that this is an exact copy of, if any.
@@ -95,7 +110,9 @@ impl Snapshot {
 
     /// The record from which [`Staging::decode`](crate::Staging::decode) rebuilds it.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&self.extents.to_record())
+        let mut record = self.extents.to_record();
+        record.is_remains = self.is_remains;
+        codec::encode(&record)
     }
 
     /// Gives checksums to the bytes that have none, as those of a draft that a crash left open.
@@ -106,7 +123,8 @@ impl Snapshot {
     }
 
     pub(crate) fn decode(folder: &Folder, record: &[u8]) -> io::Result<Self> {
-        let record: ExtentsRecord = codec::decode(record).map_err(io::Error::other)?;
+        let record: ExtentsRecord = codec::decode(record)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let (extents, complete) = record.resolve(folder);
         if !complete {
             let folder = folder.path.display();
@@ -116,7 +134,7 @@ impl Snapshot {
         for (spool, range) in extents.iter().filter_map(Extent::spooled) {
             spool.assume_durable_below(range.end);
         }
-        Ok(Self::detached(extents))
+        Ok(Self { is_remains: record.is_remains, ..Self::detached(extents) })
     }
 
     pub fn retain(&self) -> Retained {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Once, Weak};
 use std::thread;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::area::Folder;
@@ -53,6 +53,8 @@ pub(crate) struct Spool {
     durable_below: AtomicU64,
     unflushed_bytes: AtomicU64,
     flushing: AtomicBool,
+    /// Shared by each sync of the file until its result has been acted on.
+    syncing: RwLock<()>,
     name_synced: Once,
     /// Held for the whole of a write, so that whoever holds it finds it true of the file.
     checksums: Mutex<Checksums>,
@@ -80,6 +82,7 @@ impl Spool {
             durable_below: 0.into(),
             unflushed_bytes: 0.into(),
             flushing: false.into(),
+            syncing: RwLock::default(),
             name_synced: Once::new(),
             checksums: Mutex::default(),
             frozen_runs: Mutex::default(),
@@ -142,14 +145,22 @@ impl Spool {
     fn write_back(&self, file: &File) {
         while self.unflushed_bytes.load(SeqCst) >= WRITEBACK_BYTES {
             self.unflushed_bytes.store(0, SeqCst);
-            self.expect_synced(file.sync_data());
+            self.sync(file);
             self.make_name_durable();
         }
         self.flushing.store(false, SeqCst);
     }
 
+    /// Fails with `InvalidData` if the disk has lost the bytes. They are not checked.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.open()?.read_exact_at(buffer, offset)
+        self.open().and_then(|file| file.read_exact_at(buffer, offset)).map_err(|error| {
+            if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) {
+                return error;
+            }
+            let path = path_of(&self.folder, self.name);
+            let problem = format!("the disk has lost all or part of {}", path.display());
+            io::Error::new(io::ErrorKind::InvalidData, problem)
+        })
     }
 
     /// Fails with `InvalidData` if the disk has altered bytes in or near the range.
@@ -178,11 +189,11 @@ impl Spool {
     }
 
     fn run_on_disk(&self, range: Range<u64>) -> io::Result<Run> {
-        let (file, mut hasher) = (self.open()?, crc32fast::Hasher::new());
+        let (_kept_open, mut hasher) = (self.open(), crc32fast::Hasher::new());
         let mut buffer = vec![0; CHECK_BUFFER_BYTES.min(range.end - range.start) as usize];
         for offset in range.clone().step_by(CHECK_BUFFER_BYTES as usize) {
             let part = &mut buffer[..CHECK_BUFFER_BYTES.min(range.end - offset) as usize];
-            file.read_exact_at(part, offset)?;
+            self.read(offset, part)?;
             hasher.update(part);
         }
         Ok(Run(range.start, range.end, hasher.finalize()))
@@ -227,7 +238,9 @@ impl Spool {
     /// Syncs the spool and its name. The caller has made sure that nothing below `end` changes.
     pub fn make_durable_below(&self, end: u64) -> io::Result<()> {
         let frozen_runs = self.frozen_runs.lock().clone();
-        self.expect_synced(self.open()?.sync_data());
+        self.sync(&*self.open()?);
+        // A failure is reported to only one of the syncs that overlap on a descriptor.
+        drop(self.syncing.write());
         let mut durable_runs = self.durable_runs.lock();
         let end_of = |runs: &[Run]| runs.last().map(|run| run.1);
         if end_of(&frozen_runs) > end_of(&durable_runs) {
@@ -237,6 +250,11 @@ impl Spool {
         self.make_name_durable();
         self.assume_durable_below(end);
         Ok(())
+    }
+
+    fn sync(&self, file: &File) {
+        let _syncing = self.syncing.read();
+        self.expect_synced(file.sync_data());
     }
 
     fn make_name_durable(&self) {

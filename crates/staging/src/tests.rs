@@ -345,8 +345,13 @@ async fn assert_damage_is_noticed(folder: &TempDir, record: &[u8], offsets: &[u6
         std::fs::write(&path, bytes).unwrap();
         let queued = Staging::open(folder.path()).unwrap().decode(record).unwrap();
         let sealed = queued.seal(&sealer(), &store, &mut store.clone()).await;
-        let failure = sealed.err().map(|error| error.kind());
-        assert_eq!(failure, altered.and(Some(io::ErrorKind::InvalidData)), "{altered:?}");
+        let draft = Staging::open(folder.path()).unwrap().draft(2, &queued);
+        let read = [queued.read(0, queued.len()), draft.read(0, queued.len())];
+        for failure in read.map(Result::err).into_iter().chain([sealed.err()]) {
+            let failure = failure.map(|error| error.kind());
+            assert_eq!(failure, altered.and(Some(io::ErrorKind::InvalidData)), "{altered:?}");
+        }
+        assert!(queued.into_remains().read(0, u64::MAX).is_ok());
     }
 }
 
@@ -564,3 +569,25 @@ fn a_stored_record_still_reads() {
 
 const STORED_RECORD: &str = "0182a36c656e07a7657874656e74739183a5737461727402a36c656e02\
                              a6736f7572636581a6496e6c696e65c4026869";
+
+#[test]
+fn a_draft_refuses_more_pieces_than_a_record_can_hold() {
+    let folder = tempfile::tempdir().unwrap();
+    let staging = Staging::open(folder.path()).unwrap();
+    let draft = staging.draft(1, &Snapshot::default());
+    draft.write(0, b"x").unwrap();
+    let byte = draft.excerpt(0, 1).extents.iter().next().unwrap().clone();
+    let mut pieces = crate::extents::Extents::default();
+    for start in 0..crate::draft::MAX_EXTENTS as u64 {
+        pieces.put(crate::extents::Extent { start, ..byte.clone() });
+    }
+    let pieces = Snapshot::detached(pieces);
+    let full = staging.draft(2, &pieces);
+    let refusals = [
+        full.write(1 << 30, b"z"),
+        full.accept(1 << 30, b"z").map(drop),
+        full.punch_hole(5, 1),
+        draft.copy_from(&pieces, 0, 1, pieces.len()).map(drop),
+    ];
+    assert_eq!(refusals.map(|it| it.unwrap_err().raw_os_error()), [Some(libc::EFBIG); 4]);
+}

@@ -25,6 +25,10 @@ use writing::Top;
 /// A spool must be able to hold any offset, and ext4 stops just short of twice this.
 pub const MAX_FILE_BYTES: u64 = 8 << 40;
 
+/// A save's record lists its extents, and must fit in memory and in the journal. Each write that
+/// does not go on from another makes one or two.
+pub(crate) const MAX_EXTENTS: usize = 1 << 21;
+
 /// Up to this many unsynced bytes ride in the snapshot's record, so a small save costs one sync.
 pub(crate) const MAX_INLINE_BYTES: u64 = 256 << 10;
 
@@ -89,7 +93,9 @@ impl Draft {
 
     /// Up to `len` bytes from `offset`; fewer only at the end of the file.
     pub fn read(&self, offset: u64, len: u64) -> io::Result<Vec<Piece>> {
-        self.slice(offset, len).read()
+        let slice = self.slice(offset, len);
+        slice.check()?;
+        slice.read()
     }
 
     pub fn set_len(&self, len: u64) -> io::Result<()> {
@@ -121,6 +127,7 @@ impl Draft {
     /// Zeroes a range without changing the length.
     pub fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()> {
         let (_turn, state) = &mut self.lock_to_change()?;
+        state.check_room_for(1)?;
         self.clear(state, offset..offset.saturating_add(len))
     }
 
@@ -133,6 +140,7 @@ impl Draft {
         }
         self.0.folder.check_room()?;
         let (_turn, state) = &mut self.lock_to_change()?;
+        state.check_room_for(slice.count())?;
         if range.start < state.extents.len() {
             self.clear(state, range.clone())?;
         }
@@ -185,7 +193,7 @@ impl Draft {
             drop((turn, state));
             sync_spools(&extents)?;
         }
-        Ok(Snapshot { extents: extents.into(), revision, memo: Some(self.0.memo.clone()) })
+        Ok(Snapshot { revision, memo: Some(self.0.memo.clone()), ..Snapshot::detached(extents) })
     }
 
     fn slice(&self, offset: u64, len: u64) -> Extents {
@@ -226,6 +234,15 @@ impl Draft {
             }
         };
         log.append(state.revision, &change)
+    }
+}
+
+impl State {
+    fn check_room_for(&self, more_extents: usize) -> io::Result<()> {
+        match self.extents.count() + more_extents > MAX_EXTENTS {
+            true => Err(io::Error::from_raw_os_error(libc::EFBIG)),
+            false => Ok(()),
+        }
     }
 }
 

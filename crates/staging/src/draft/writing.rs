@@ -149,6 +149,7 @@ impl Draft {
     /// Call it before the bytes change, so that a block sealed meanwhile is not remembered.
     fn note_write(&self, state: &mut State, range: &Range<u64>) -> io::Result<()> {
         self.0.folder.check_room()?;
+        state.check_room_for(1)?;
         state.is_plain &= range.start <= state.extents.len() + MAX_UNLOGGED_GAP_BYTES;
         // Counting bytes keeps a plain draft's revision at or above the length of its spool,
         // which is the revision that recovery gives it.
