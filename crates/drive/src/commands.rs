@@ -1,10 +1,10 @@
 //! What `rushes status`, `sync`, `reserve` and the other commands ask of the drive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rushes_ledger::{
-    self as ledger, Change, DrivePath, Entry, FileId, Name, OpId, Reservation, Time,
+    self as ledger, Change, DrivePath, Entry, FileId, Name, OpId, Place, Reservation, Time,
 };
 
 use crate::state::drafts::Draft;
@@ -73,7 +73,10 @@ impl Drive {
         let hold = stuck.get(&turn).and_then(|cause| self.queue.ops[cause].progress.hold.as_ref());
         QueuedChange {
             id: op.id,
-            path: op.places().last().map_or_else(|| self.path_of(op.file), |it| self.path_to(it)),
+            path: op
+                .places()
+                .last()
+                .map_or_else(|| self.path_of(op.file), |it| self.queued_path(it)),
             action: match op.action {
                 Action::Put(_) => "save",
                 Action::MakeFolder { .. } => "mkdir",
@@ -98,10 +101,46 @@ impl Drive {
     /// Gets every save under a file or folder moving, and returns a mark for `progress`.
     pub fn hurry(&mut self, now: Now, under: FileId) -> u64 {
         self.send_marks_under(now, under);
+        self.note_moved_under(under);
         self.give_back_lingering_locks(now, Duration::MAX);
         // Only here: a hurried delay can split a slow program's save in two.
         self.queue.hurry(|op| op.file == under || op.ancestors.contains(&under));
         self.queue.next_turn
+    }
+
+    /// An operation knows the folders that it was under when it was queued. This adds one that a
+    /// colleague has since moved its folder or its file into, for `progress`.
+    pub fn note_moved_under(&mut self, under: FileId) {
+        if under == FileId::ROOT {
+            return;
+        }
+        let mut known = BTreeMap::new();
+        let mut is_under = |folder: FileId| {
+            *known.entry(folder).or_insert_with(|| self.lineage(folder).contains(&under))
+        };
+        let mut moved = Vec::new();
+        for (turn, op) in self.queue.ops.iter().filter(|(_, op)| !op.is_local() && !op.is_request())
+        {
+            let own = self.position_of(op.file).map(|(folder, _)| folder);
+            let mut folders = op.places().map(|place| place.folder).chain(own);
+            if op.file != under && !op.ancestors.contains(&under) && folders.any(&mut is_under) {
+                moved.push(*turn);
+            }
+        }
+        for turn in moved {
+            self.queue.rewrite(turn, |op| op.ancestors.push(under));
+        }
+    }
+
+    /// The files and folders that queued changes have put at a name, or taken from it.
+    pub fn queued_at(&self, place: &Place) -> BTreeSet<FileId> {
+        let turns = self.queue.index.names.all(&place.spot());
+        turns.map(|turn| self.queue.ops[&turn].file).collect()
+    }
+
+    /// How many changes wait for the hub, or stay here.
+    pub fn queue_len(&self) -> usize {
+        self.queue.ops.len()
     }
 
     /// `true` once everything queued before `mark` is decided. The error says why one is held.

@@ -10,7 +10,7 @@
 //! | `view` | Those layers as one tree |
 //! | `calls` | What programs do, and how their steps are joined into saves |
 //! | `hub` | What the hub says: listings, the feed and outcomes |
-//! | `commands`, `notices` | What people ask, and what they are told |
+//! | `commands`, `unsent`, `notices` | What people ask, and what they are told |
 //! | `pruning` | Clearing the bases of ended processes |
 //! | `released` | Converting what earlier releases stored |
 
@@ -24,6 +24,7 @@ mod pruning;
 mod released;
 mod settings;
 mod state;
+mod unsent;
 mod view;
 
 pub use api::*;
@@ -31,3 +32,4 @@ pub use drive::Drive;
 pub use pruning::Pruning;
 pub use settings::Settings;
 pub use state::read_only::side_name;
+pub use unsent::UnsentSave;

@@ -12,13 +12,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use rushes_cache::Cache;
-use rushes_drive::{Content, Settings};
+use rushes_drive::{Content, Settings, UnsentSave};
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_hub_api::Enrolment;
 use rushes_ledger::{DrivePath, Name};
 use rushes_staging::BlockSource;
 use serde::Serialize;
 
+use crate::journal::set_aside;
 use crate::lifecycle::recover;
 use crate::local::Local;
 
@@ -38,7 +39,7 @@ impl BlockSource for CacheOnly {
     }
 }
 
-/// A path's last save gets its name, and earlier ones a number beside it.
+/// A save that the drive showed gets its name. Any other gets a note and a number beside it.
 pub async fn export_queue(
     enrolment: &Enrolment,
     settings: Settings,
@@ -48,6 +49,14 @@ pub async fn export_queue(
     let (_data_lock, local, ..) = recover(enrolment, &enrolment.folder, settings)?;
     let exported = write_saves(&local, cache_folder, folder).await;
     local.close();
+    // What a damaged queue has lost cannot be listed.
+    let aside = enrolment.folder.join(set_aside::FOLDER);
+    let lost = aside.exists().then(|| ExportedSave {
+        path: String::new(),
+        file: aside.to_string_lossy().into(),
+        problem: Some(set_aside::EXPLANATION.into()),
+    });
+    let exported = exported.map(|saves| saves.into_iter().chain(lost).collect());
     exported.with_context(|| format!("cannot export into {}", folder.display()))
 }
 
@@ -60,7 +69,7 @@ async fn write_saves(
     ensure!(fs::read_dir(folder)?.next().is_none(), "it is not empty; name a new folder");
     let cache = CacheOnly(Cache::open(cache_folder, u64::MAX / 128)?);
     let mut saves: Vec<_> =
-        local.peek(|drive| drive.queued_saves()).into_iter().enumerate().collect();
+        local.peek(|drive| drive.unsent_saves()).into_iter().enumerate().collect();
     // Every folder comes first, so that nothing is ever written through an exported symlink.
     let mut taken = BTreeSet::new();
     for (_, save) in &saves {
@@ -70,27 +79,36 @@ async fn write_saves(
     }
 
     let mut exported = Vec::new();
-    while let Some((number, save)) = saves.pop() {
-        let (DrivePath(mut names), Some(content)) = (save.path.clone(), save.content) else {
-            continue;
+    while let Some((number, UnsentSave { path, content, note })) = saves.pop() {
+        let mut name_with = |note: Option<&str>| {
+            let first = note.map(|note| format!("{note} {}", number + 1));
+            let others = (1..).map(|tries| Some(format!("save {}-{tries}", number + 1)));
+            let mut all = [first].into_iter().chain(others).map(|note| {
+                let DrivePath(mut names) = path.clone();
+                if let Some((name, note)) = names.last_mut().zip(note) {
+                    *name = name.with_note(&note);
+                }
+                names
+            });
+            under(folder, &all.find(|names| taken.insert(names.clone())).expect("they never end"))
         };
-        if !taken.insert(names.clone()) {
-            names
-                .last_mut()
-                .into_iter()
-                .for_each(|name| *name = name.with_note(&format!("earlier save {}", number + 1)));
-        }
-        let file = under(folder, &names);
+        let mut file = name_with(note);
         let problem = match write(local, &content, &cache, &file).await {
             Ok(0) => None,
             Ok(bytes) => Some(format!(
                 "{bytes} bytes that this save did not change are not on this machine, and read as zeros"
             )),
-            Err(error) => Some(error.to_string()),
+            Err(error) => {
+                let marked = name_with(Some("damaged save"));
+                file = fs::rename(&file, &marked).map_or(file, |()| marked);
+                Some(error.to_string())
+            }
         };
-        let path = String::from_utf8_lossy(&save.path.to_bytes()).into();
+        let path = String::from_utf8_lossy(&path.to_bytes()).into();
         exported.push(ExportedSave { path, file: file.to_string_lossy().into(), problem });
     }
+    // Their names too, before anyone wipes the data folder.
+    rustix::fs::syncfs(File::open(folder)?)?;
     exported.reverse();
     Ok(exported)
 }

@@ -6,13 +6,15 @@
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc as blocking};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use rushes_drive::{Content, Drive, Invalidation, Need, Now, Refusal, SnapshotTicket, Stop, Task};
+use rushes_drive::{
+    Content, Drive, Invalidation, Need, Now, Refusal, SnapshotTicket, Source, Stop, Task,
+};
 use rushes_format::MachineId;
 use rushes_ledger::{OpId, Outcome};
 use rushes_staging::{Snapshot, Staging};
@@ -20,7 +22,7 @@ use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::journal::{Journal, Table, Write};
-use crate::staged::Staged;
+use crate::staged::{Staged, is_damage};
 
 /// What the kernel must forget. Drop it once that is done: `rushes sync` may be waiting.
 pub struct Invalidations {
@@ -43,6 +45,8 @@ pub(crate) struct Local {
     started: Instant,
     /// The journal's mark of the last news from the hub.
     view_mark: AtomicU64,
+    /// The drive's, for those who may hold its lock or must not wait for it.
+    queue_len: AtomicUsize,
     /// Bounded by the drive: it has at most a few tasks for each queued change or folder.
     tasks: mpsc::UnboundedSender<Errand>,
     kernel: Mutex<Option<blocking::Sender<Invalidations>>>,
@@ -73,6 +77,7 @@ impl Local {
             journal,
             started: Instant::now(),
             view_mark: 0.into(),
+            queue_len: 0.into(),
             tasks,
             kernel: Mutex::default(),
             requests: Mutex::default(),
@@ -88,12 +93,28 @@ impl Local {
         &self,
         also_kept: &BTreeSet<rushes_drive::SnapshotId>,
     ) -> anyhow::Result<()> {
+        let queued = || self.peek(|drive| BTreeSet::from_iter(drive.snapshots()));
+        let lost = self.staged.expect(queued().union(also_kept).copied());
         for ticket in self.with_drive(|drive, now| drive.recover_drafts(now)) {
-            let draft = self.staged.staging.recover(ticket.draft.0)?;
-            let content = draft.map(|draft| self.staged.record(&draft.into())).transpose()?;
+            let draft = self.staged.staging.recover(ticket.draft.0);
+            let content =
+                draft.and_then(|it| it.map(|draft| self.staged.record(&draft.into())).transpose());
+            let content = match content {
+                // One draft must not keep the whole queue from being sent.
+                Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::FileTooLarge => {
+                    tracing::error!("a draft cannot be recovered: {error}; keeping its files");
+                    self.staged.staging.keep_all_found();
+                    None
+                }
+                content => content?,
+            };
             self.with_drive(|drive, now| drive.handle_snapshot(now, ticket, content));
         }
-        let queued: BTreeSet<_> = self.peek(|drive| drive.snapshots().collect());
+        for id in lost {
+            let (source, problem) = (Source::Snapshot(id), "the disk has lost its record");
+            self.with_drive(|drive, now| drive.handle_damaged(now, source, problem));
+        }
+        let queued = queued();
         self.staged.drop_all_but(|id| queued.contains(id) || also_kept.contains(id));
         self.journal.durable_blocking(self.journal.mark());
         Ok(self.staged.staging.finish_recovery()?)
@@ -124,6 +145,7 @@ impl Local {
                 self.view_mark.store(mark, SeqCst);
             }
         }
+        self.queue_len.store(drive.queue_len(), SeqCst);
         self.route_tasks(&mut drive);
         if drive.has_batch() {
             self.has_batch.notify_one();
@@ -208,6 +230,11 @@ impl Local {
                 Err(Stop::Need(need)) => self.satisfy(need).await,
             }
         }
+    }
+
+    /// The queued changes, with bytes or without, or the staged saves if they are more.
+    pub fn backlog(&self) -> usize {
+        self.queue_len.load(SeqCst).max(self.staged.snapshot_count())
     }
 
     pub fn view_mark(&self) -> u64 {

@@ -28,9 +28,12 @@ const COMMITTED_SAVE_BYTES: u64 = 1536;
 /// The headroom absorbs what this many add.
 const SAVES_IN_HEADROOM: usize = 1024;
 
+/// With less than this free, the cache is asked to give way without waiting to be written to.
+const LOW_BELOW_BYTES: u64 = 1 << 30;
+
 /// Whether the disk will have room left once the whole queue has been sent.
 pub(crate) fn can_queue_more(parts: &Parts) -> bool {
-    let (saves, headroom) = (parts.local.staged.snapshot_count(), parts.local.journal.headroom());
+    let (saves, headroom) = (parts.local.backlog(), parts.local.journal.headroom());
     !headroom.is_spent()
         && (saves < SAVES_IN_HEADROOM
             || headroom.free_bytes() >= saves as u64 * COMMITTED_SAVE_BYTES)
@@ -38,14 +41,19 @@ pub(crate) fn can_queue_more(parts: &Parts) -> bool {
 
 pub(crate) async fn run(parts: Arc<Parts>) {
     // A queue that was recovered may be sent before the first check.
-    let mut was_long = parts.local.staged.snapshot_count() >= LONG_QUEUE_SAVES;
+    let mut was_long = parts.local.backlog() >= LONG_QUEUE_SAVES;
     loop {
         sleep(CHECK_INTERVAL).await;
-        let saves = parts.local.staged.snapshot_count();
-        let has_emptied = was_long && saves == 0;
-        was_long = saves >= LONG_QUEUE_SAVES || (was_long && saves > 0);
+        let saves = parts.local.backlog();
+        // Files that stay on this workstation never leave the queue.
+        let is_empty = parts.local.staged.snapshot_count() == 0 && saves < LONG_QUEUE_SAVES;
+        let has_emptied = was_long && is_empty;
+        was_long = saves >= LONG_QUEUE_SAVES || (was_long && !is_empty);
         if has_emptied || parts.local.journal.headroom().is_spent() {
             was_long |= !reclaim(&parts).await && has_emptied;
+        } else if parts.local.journal.headroom().free_bytes() < LOW_BELOW_BYTES {
+            let cache = parts.swarm.cache().clone();
+            let _ = spawn_blocking(move || cache.shrink_to_fit()).await;
         }
     }
 }

@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rushes_drive::{Content, DraftId, SnapshotId};
-use rushes_staging::{Draft, Retained, Snapshot, Staging};
+use rushes_staging::{Draft, Piece, Retained, Snapshot, Staging};
+use rustix::io::Errno;
 use tokio::sync::Notify;
 
-use crate::journal::{Journal, Write};
+use crate::journal::{Journal, MAX_WRITE_BYTES, Write, set_aside};
 use crate::publish::SharedPublication;
 
 /// Snapshots past this are read back from the journal, so a long queue takes little memory.
@@ -84,6 +86,18 @@ impl Staged {
         Ok(staged)
     }
 
+    /// At the start, makes sure of the snapshots that saves refer to. Returns those whose records
+    /// are lost. No new snapshot takes their numbers, or its bytes would pass for theirs.
+    pub fn expect(&self, ids: impl Iterator<Item = SnapshotId>) -> Vec<SnapshotId> {
+        let snapshots = &mut *self.snapshots.lock();
+        let lost = Vec::from_iter(ids.filter(|id| !snapshots.by_id.contains_key(id)));
+        for id in &lost {
+            snapshots.by_id.insert(*id, Recorded::default());
+            snapshots.next_id = snapshots.next_id.max(id.0 + 1);
+        }
+        lost
+    }
+
     pub fn add_draft(&self, draft: Draft) {
         let id = DraftId(draft.id());
         self.drafts.lock().insert(id, draft.into());
@@ -112,7 +126,12 @@ impl Staged {
         if let Some(file) = snapshot.as_stored() {
             return Ok(Content::Blocks(file));
         }
-        let (record, retained, size) = (snapshot.encode(), snapshot.retain(), snapshot.len());
+        let record = snapshot.encode();
+        // With room for its framing, and for checksums that are added later.
+        if record.len() as u64 > MAX_WRITE_BYTES / 2 {
+            return Err(Errno::FBIG.into());
+        }
+        let (retained, size) = (snapshot.retain(), snapshot.len());
         let spooled = retained.has_spools();
         let (resident, publication) = (Some((snapshot, record.len())), open.publication.clone());
 
@@ -174,15 +193,23 @@ impl Staged {
         self.journal.afterwards(move || recorded.retained.release());
     }
 
-    /// At the start, drops the snapshots that nothing refers to. If a broken commit may have been
-    /// what referred to them, their files and all other unclaimed ones are set aside first.
+    /// At the start, drops the snapshots that nothing refers to. If what referred to them may have
+    /// been lost, their bytes and all other unclaimed files are set aside first.
     pub fn drop_all_but(&self, is_kept: impl Fn(&SnapshotId) -> bool) {
         if let Some(folder) = self.journal.set_aside_folder() {
+            for id in self.snapshot_ids().into_iter().filter(|id| !is_kept(id)) {
+                if let Some(bytes) = self.bytes_in_record(id) {
+                    set_aside::keep(folder, &format!("save-{}", id.0), &bytes);
+                }
+            }
             let snapshots = self.snapshots.lock();
             let kept = snapshots.by_id.iter().filter(|(id, _)| is_kept(id));
-            if let Err(error) = self.staging.set_aside(kept.map(|(_, it)| &it.retained), folder) {
-                tracing::error!("cannot move files into {}: {error}", folder.display());
-                self.staging.keep_all_found();
+            match self.staging.set_aside(kept.map(|(_, it)| &it.retained), folder) {
+                Ok(()) => set_aside::finish(folder),
+                Err(error) => {
+                    tracing::error!("cannot move files into {}: {error}", folder.display());
+                    self.staging.keep_all_found();
+                }
             }
         }
         for id in self.snapshot_ids().into_iter().filter(|id| !is_kept(id)) {
@@ -203,20 +230,52 @@ impl Staged {
 
     /// See [`Snapshot::complete_checksums`]. It may take minutes, so a start does not wait for it.
     pub fn complete_checksums(&self, id: SnapshotId) -> io::Result<()> {
-        let snapshot = self.snapshot(id)?;
-        // Under the lock, so that the record cannot come back after its deletion.
-        if snapshot.complete_checksums()?
-            && let (record, snapshots) = (snapshot.encode(), self.snapshots.lock())
-            && snapshots.by_id.contains_key(&id)
-        {
-            self.journal.append([Write::PutSnapshot { id: id.0, spooled: true, record }]);
+        if self.snapshot(id)?.complete_checksums()? {
+            self.record_again(id, self.snapshot(id)?);
         }
         Ok(())
     }
 
-    fn read_back(&self, id: SnapshotId) -> io::Result<Snapshot> {
-        self.staging.decode(&self.journal.snapshot(id.0).map_err(io::Error::other)?)
+    /// See [`Snapshot::into_remains`].
+    pub fn keep_as_remains(&self, id: SnapshotId) {
+        if let Ok(snapshot) = self.snapshot(id) {
+            self.record_again(id, snapshot.into_remains());
+        }
     }
+
+    fn record_again(&self, id: SnapshotId, snapshot: Snapshot) {
+        // Under the lock, so that the record cannot come back after its deletion.
+        let (record, snapshots) = (snapshot.encode(), &mut *self.snapshots.lock());
+        snapshots.evict(id);
+        let Some(recorded) = snapshots.by_id.get_mut(&id) else { return };
+        recorded.resident = Some((snapshot, record.len()));
+        snapshots.resident_bytes += record.len();
+        let spooled = recorded.retained.has_spools();
+        self.journal.append([Write::PutSnapshot { id: id.0, spooled, record }]);
+        let snapshots = self.snapshots.clone();
+        self.journal.afterwards(move || snapshots.lock().evict(id));
+    }
+
+    /// A small save's, which are nowhere else. An edit's are given without what it left unchanged.
+    fn bytes_in_record(&self, id: SnapshotId) -> Option<Vec<u8>> {
+        let has_spools = self.snapshots.lock().by_id.get(&id)?.retained.has_spools();
+        let snapshot = self.snapshot(id).ok().filter(|_| !has_spools)?;
+        let pieces = snapshot.read(0, snapshot.len()).ok()?.into_iter();
+        Some(
+            pieces
+                .flat_map(|it| if let Piece::Bytes(bytes) = it { bytes } else { Bytes::new() })
+                .collect(),
+        )
+    }
+
+    fn read_back(&self, id: SnapshotId) -> io::Result<Snapshot> {
+        self.staging.decode(&self.journal.snapshot(id.0)?)
+    }
+}
+
+/// Whether the disk has altered or lost what was to be read, or cannot read it.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData || Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 impl Snapshots {
@@ -235,7 +294,6 @@ mod tests {
     use std::path::Path;
 
     use super::*;
-    use crate::journal::set_aside;
 
     fn start(data: &Path) -> Staged {
         let staging = Arc::new(Staging::open(&data.join("staging")).unwrap());

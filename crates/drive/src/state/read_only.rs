@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rushes_format::codec;
 use rushes_ledger::{self as ledger, Attributes, Entry, FileId, Name, OpId, Place, Side, Spot};
 
 use super::spot_of;
@@ -55,7 +56,10 @@ impl ReadOnlyFiles {
         content: ledger::Content,
         modified_ns: i64,
     ) -> Name {
-        let name = name.with_note(&format!("{:x}-{}", version.incarnation, version.sequence));
+        // One operation can be a deletion in one file's history, and a save in another's.
+        let digest = blake3::hash(&codec::encode(&content)).to_hex();
+        let note = format!("{:x}-{}-{}", version.incarnation, version.sequence, &digest[..6]);
+        let name = name.with_note(&note);
         let place = Place { folder: VERSIONS_FOLDER, name: name.clone() };
         let spot = place.spot();
         if !self.by_name.contains_key(&spot) {

@@ -1,16 +1,22 @@
-//! The journal's older writes, in SQLite. SQLite has no page checksums, so every row carries its own.
+//! The journal's older writes, in SQLite. SQLite has no page checksums, so every row carries its own,
+//! and the [`seal`] covers which rows there are.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::ensure;
-use rusqlite::{Connection, OpenFlags, OptionalExtension, params};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, ToSql, params};
 use serde::{Deserialize, Serialize};
+
+use super::seal;
 
 /// Kept in SQLite's `user_version`. The log of version 1 has no end marks. Up to version 2 the
 /// drive's rows go by file id, and the drive converts them; such a release would overlook the new ones.
-/// Version 4 adds fields to those rows, which a release that reads 3 would drop.
+/// Version 4 adds fields to those rows, the seal, and a mark in unused logs.
 const FORMAT_VERSION: u32 = 4;
+
+/// SQLite takes no row of 1 GB.
+pub(crate) const MAX_WRITE_BYTES: u64 = 900_000_000;
 
 const SCHEMA: &str = "
     CREATE TABLE rows (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER NOT NULL)
@@ -19,6 +25,9 @@ const SCHEMA: &str = "
         checksum INTEGER NOT NULL, record BLOB NOT NULL);
     CREATE TABLE log (salt INTEGER NOT NULL, folded INTEGER NOT NULL);
     INSERT INTO log VALUES (random(), 0);";
+
+/// Until every log of a new or older queue has been folded in and marked, it has this version or less.
+const UNSEALED_VERSION: u32 = 3;
 
 /// Whose rows these are. The number is the first byte of the stored key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +38,8 @@ pub(crate) enum Table {
 }
 
 impl Table {
+    pub(super) const ALL: [Self; 3] = [Self::Drive, Self::Pins, Self::Unarchived];
+
     fn stored_key(self, key: &[u8]) -> Vec<u8> {
         [&[self as u8], key].concat()
     }
@@ -58,7 +69,7 @@ pub(crate) enum Write {
 
 impl Write {
     /// Near enough, in the log or in the database.
-    pub(super) fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         const FRAMING_BYTES: usize = 40;
         let content = match self {
             Self::Row { key, value, .. } => key.len() + value.as_ref().map_or(0, Vec::len),
@@ -92,12 +103,12 @@ impl Database {
         connection.execute_batch(
             "PRAGMA temp_store = MEMORY;
              PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-             PRAGMA cache_size = -1024;",
+             PRAGMA cache_size = -1024; PRAGMA cell_size_check = ON;",
         )?;
         let version = version_of(&connection)?;
         if version == 0 {
             connection.execute_batch(&format!(
-                "BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+                "BEGIN; {SCHEMA} PRAGMA user_version = {UNSEALED_VERSION}; COMMIT;"
             ))?;
         }
         ensure!(
@@ -107,8 +118,18 @@ impl Database {
         Ok(Self(connection))
     }
 
-    pub fn has_end_marks(&self) -> rusqlite::Result<bool> {
-        Ok(version_of(&self.0)? > 1)
+    pub fn version(&self) -> rusqlite::Result<u32> {
+        version_of(&self.0)
+    }
+
+    /// Reads every row. `Ok(Err(_))` says how it is damaged. One that has no seal yet gets it.
+    pub fn verify(&self) -> anyhow::Result<anyhow::Result<()>> {
+        let is_sealed = self.version()? > UNSEALED_VERSION;
+        Ok(match seal::of_contents(&self.0) {
+            Err(damage) => Err(damage),
+            Ok(sum) if is_sealed => seal::check(&self.0, sum),
+            Ok(sum) => Ok(seal::start(&self.0, sum)?),
+        })
     }
 
     /// Call it once every log of an older version has been folded in.
@@ -121,9 +142,7 @@ impl Database {
 
     /// The log's salt, and its last generation that has been folded in.
     pub fn log_state(&self) -> rusqlite::Result<(u64, u64)> {
-        let state =
-            |row: &rusqlite::Row| Ok((row.get::<_, i64>(0)? as u64, row.get::<_, i64>(1)? as u64));
-        self.0.query_row("SELECT salt, folded FROM log", [], state)
+        log_state(&self.0)
     }
 
     /// In key order.
@@ -178,8 +197,8 @@ impl Database {
 }
 
 /// The last write on each subject. Deletions come first, to make room for the rest.
-pub(super) fn net_effect(writes: &[Write]) -> Vec<&Write> {
-    let last_of_each: BTreeMap<_, _> = writes.iter().map(|it| (it.subject(), it)).collect();
+pub(super) fn net_effect<'a>(writes: impl Iterator<Item = &'a Write>) -> Vec<&'a Write> {
+    let last_of_each: BTreeMap<_, _> = writes.map(|it| (it.subject(), it)).collect();
     let mut writes: Vec<_> = last_of_each.into_values().collect();
     writes
         .sort_by_key(|it| !matches!(it, Write::DeleteSnapshot(_) | Write::Row { value: None, .. }));
@@ -190,39 +209,52 @@ pub(super) fn apply<'a>(
     transaction: &Connection,
     writes: impl IntoIterator<Item = &'a Write>,
 ) -> rusqlite::Result<()> {
+    let mut change = 0;
+    let insert = |sql, values: &[&dyn ToSql]| transaction.prepare_cached(sql)?.execute(values);
     for write in writes {
-        let run =
-            |sql, values: &[&dyn rusqlite::ToSql]| transaction.prepare_cached(sql)?.execute(values);
         match write {
             Write::Row { table, key, value } => {
                 let key = table.stored_key(key);
-                match value {
-                    Some(value) => run(
-                        "INSERT OR REPLACE INTO rows VALUES (?, ?, ?)",
-                        params![key, value, checksum(&key, value)],
-                    ),
-                    None => run("DELETE FROM rows WHERE key = ?", params![key]),
+                let delete = "DELETE FROM rows WHERE key = ? RETURNING checksum";
+                let mut delete = transaction.prepare_cached(delete)?;
+                change ^= delete.query_row([&key], |row| row.get(0)).optional()?.unwrap_or(0);
+                if let Some(value) = value {
+                    let checksum = checksum(&key, value);
+                    insert("INSERT INTO rows VALUES (?, ?, ?)", params![key, value, checksum])?;
+                    change ^= checksum;
                 }
             }
-            Write::PutSnapshot { id, spooled, record } => run(
-                "INSERT OR REPLACE INTO snapshots VALUES (?, ?, ?, ?)",
-                params![*id as i64, spooled, checksum(&id.to_be_bytes(), record), record],
-            ),
-            Write::DeleteSnapshot(id) => {
-                run("DELETE FROM snapshots WHERE id = ?", params![*id as i64])
+            Write::PutSnapshot { id, .. } | Write::DeleteSnapshot(id) => {
+                let delete = "DELETE FROM snapshots WHERE id = ? RETURNING id, spooled, checksum";
+                let mut delete = transaction.prepare_cached(delete)?;
+                change ^= delete.query_row([*id as i64], seal::of_stored).optional()?.unwrap_or(0);
+                if let Write::PutSnapshot { spooled, record, .. } = write {
+                    let (id, checksum) = (*id as i64, checksum(&id.to_be_bytes(), record));
+                    let values = params![id, spooled, checksum, record];
+                    insert("INSERT INTO snapshots VALUES (?, ?, ?, ?)", values)?;
+                    change ^= seal::of_snapshot(id, *spooled, checksum);
+                }
             }
-        }?;
+        }
     }
-    Ok(())
+    seal::add(transaction, change)
 }
 
 /// The database holds the log up to the end of `generation`.
 pub(super) fn mark_folded(transaction: &Connection, generation: u64) -> rusqlite::Result<()> {
-    transaction.execute("UPDATE log SET folded = ?", [generation as i64]).map(drop)
+    let (salt, folded) = log_state(transaction)?;
+    transaction.execute("UPDATE log SET folded = ?", [generation as i64])?;
+    seal::add(transaction, seal::of_log(salt, folded) ^ seal::of_log(salt, generation))
+}
+
+pub(super) fn log_state(connection: &Connection) -> rusqlite::Result<(u64, u64)> {
+    let state =
+        |row: &rusqlite::Row| Ok((row.get::<_, i64>(0)? as u64, row.get::<_, i64>(1)? as u64));
+    connection.query_row("SELECT salt, folded FROM log", [], state)
 }
 
 /// A stored row's key, without its table, and its value.
-fn checked<'a>(row: &'a rusqlite::Row) -> anyhow::Result<(&'a [u8], &'a [u8])> {
+pub(super) fn checked<'a>(row: &'a rusqlite::Row) -> anyhow::Result<(&'a [u8], &'a [u8])> {
     let (key, value) = (row.get_ref(0)?.as_blob()?, row.get_ref(1)?.as_blob()?);
     ensure!(checksum(key, value) == row.get::<_, i64>(2)?, "a row is damaged");
     Ok((&key[1..], value))
@@ -245,6 +277,7 @@ mod tests {
     fn with_one_of_each() -> (tempfile::TempDir, Database) {
         let folder = tempfile::tempdir().unwrap();
         let database = Database::open(&folder.path().join("queue.db")).unwrap();
+        database.verify().unwrap().unwrap();
         let row = Write::Row { table: Table::Pins, key: b"k".into(), value: Some(b"v".into()) };
         let snapshot = Write::PutSnapshot { id: 7, spooled: false, record: b"r".into() };
         apply(&database.0, &[row, snapshot]).unwrap();

@@ -1,5 +1,6 @@
 //! Moves writes through the log into the database, and decides what each disk error means.
 
+use std::collections::VecDeque;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -18,7 +19,7 @@ use super::headroom::Headroom;
 use super::log::{Log, LogFiles};
 use super::pages::Pages;
 use super::reading::DriveRows;
-use super::{Write, set_aside};
+use super::{Write, salvage, set_aside};
 
 /// Bounds what a start must replay, and what a fold holds in memory.
 const FOLD_AT_BYTES: u64 = 2 << 20;
@@ -39,6 +40,8 @@ pub(super) struct Disk {
     pages: Mutex<Pages>,
     /// The last generation of the log that the database holds.
     folded: AtomicU64,
+    /// The commits since, with their generations. A fold never depends on reading the log back.
+    unfolded: Mutex<VecDeque<(u64, Arc<Vec<Write>>)>>,
     pub drive_rows: Arc<DriveRows>,
     pub headroom: Headroom,
     pub set_aside_folder: Option<PathBuf>,
@@ -52,7 +55,17 @@ impl Disk {
             let was_used = has_bytes("queue.log0") || has_bytes("queue.log1");
             ensure!(has_bytes("queue.db") || !was_used, "queue.db is missing or empty");
             let _ = fs::remove_file(folder.join(OLD_HEADROOM_FILE));
-            let pages = Pages::open(&folder.join("queue.db"))?;
+            for name in ["queue.db", "queue.db-wal", "queue.log0", "queue.log1"] {
+                rushes_disk::read_afresh(&folder.join(name))?;
+            }
+            let mut pages = Pages::open(&folder.join("queue.db"))?;
+            if let Err(damage) = pages.database.verify()? {
+                tracing::error!("queue.db is damaged: {damage:#}; keeping its sound rows");
+                let name = jiff::Timestamp::now().strftime("%Y%m%d-%H%M%S").to_string();
+                salvage::rebuild(folder, pages, &set_aside::begin(folder, &name))?;
+                pages = Pages::open(&folder.join("queue.db"))?;
+                pages.database.verify()??;
+            }
             let database = &pages.database;
             let (salt, folded) = database.log_state()?;
             let has_logs =
@@ -65,17 +78,23 @@ impl Disk {
             );
             // A new journal or staging folder must keep its name through a power cut.
             File::open(folder)?.sync_all()?;
-            let mut set_aside_folder = None;
+            let (mut set_aside_folder, mut unfolded) =
+                (set_aside::unfinished(folder).next(), VecDeque::new());
             for generation in folded + 1..=folded + 2 {
-                if let Some(log) = logs.with_broken_end(generation, database.has_end_marks()?)? {
-                    set_aside_folder = Some(set_aside::keep_log(folder, generation, &log));
+                let replay = logs.replay(generation, database.version()?)?;
+                if let Some(log) = replay.damaged {
+                    // A small save's bytes are in the log.
+                    let aside = set_aside::begin(folder, &generation.to_string());
+                    set_aside::keep(set_aside_folder.insert(aside), "log", &log);
                 }
+                unfolded.push_back((generation, replay.writes.into()));
             }
             let disk = Self {
                 folder: folder.into(),
                 logs,
                 pages: pages.into(),
                 folded: folded.into(),
+                unfolded: unfolded.into(),
                 drive_rows: DriveRows::new(Database::open(&folder.join("queue.db"))?).into(),
                 headroom,
                 set_aside_folder,
@@ -83,6 +102,7 @@ impl Disk {
             // Both files may be in use, and a torn frame must never be written after.
             disk.pages.lock().checkpoint()?;
             disk.try_fold_through(folded + 2)?;
+            disk.logs.mark_unused()?;
             disk.pages.lock().database.finish_upgrade()?;
             disk.restore_room();
             let log = disk.logs.start(folded + 3)?;
@@ -101,27 +121,27 @@ impl Disk {
         read(&self.pages.lock().database).with_context(|| unreadable(&self.folder))
     }
 
-    /// An id is reused only after a restart, so whichever copy is found has the right bytes.
-    pub fn snapshot(&self, id: u64, log: &Mutex<Log>) -> anyhow::Result<Vec<u8>> {
-        if let Some(record) = self.pages.lock().database.snapshot(id)? {
-            return Ok(record);
-        }
-        // While this is held, neither file is written or reused.
-        let log = log.lock();
-        for generation in self.folded.load(SeqCst) + 1..=log.generation {
-            for write in self.logs.read(generation)? {
-                if let Write::PutSnapshot { id: found, record, .. } = write
-                    && found == id
-                {
-                    return Ok(record);
-                }
+    /// `InvalidData` if the record is damaged or missing.
+    pub fn snapshot(&self, id: u64) -> io::Result<Vec<u8>> {
+        // A commit leaves these only once the database has it.
+        for write in self.unfolded.lock().iter().flat_map(|(_, writes)| writes.iter()).rev() {
+            if let Write::PutSnapshot { id: found, record, .. } = write
+                && *found == id
+            {
+                return Ok(record.clone());
             }
         }
-        self.pages.lock().database.snapshot(id)?.context("its record is missing")
+        let found = self.pages.lock().database.snapshot(id);
+        found.and_then(|record| record.context("its record is missing")).map_err(
+            |error| match error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code) {
+                Some(rusqlite::ErrorCode::SystemIoFailure) => Errno::IO.into(),
+                _ => io::Error::new(ErrorKind::InvalidData, error),
+            },
+        )
     }
 
-    /// Returns false, having written nothing, if there is no room.
-    pub fn commit(self: &Arc<Self>, log: &mut Log, writes: &[Write]) -> bool {
+    /// Takes the writes. Returns false, having taken and written nothing, if there is no room.
+    pub fn commit(self: &Arc<Self>, log: &mut Log, writes: &mut Vec<Write>) -> bool {
         if log.len > MAX_LOG_BYTES {
             self.unless_short(self.try_fold_through(log.generation - 1));
         }
@@ -138,6 +158,7 @@ impl Disk {
         };
         if is_written {
             log.sync().unwrap_or_else(|error| self.stop(error));
+            self.unfolded.lock().push_back((log.generation, std::mem::take(writes).into()));
         }
         is_written
     }
@@ -185,18 +206,20 @@ impl Disk {
     /// A fold that stops part way is repeated from its start, to the same effect.
     fn try_fold_through(&self, last: u64) -> anyhow::Result<()> {
         let mut pages = self.pages.lock();
-        let mut writes = Vec::new();
-        let generations = self.folded.load(SeqCst) + 1..=last;
-        for generation in generations.clone() {
-            writes.append(&mut self.logs.read(generation)?);
+        if self.folded.load(SeqCst) >= last {
+            return Ok(());
         }
-        if !generations.is_empty() {
-            self.fold_in_parts(&mut pages, &database::net_effect(&writes), last)?;
-            self.folded.store(last, SeqCst);
-            self.unless_short(pages.forget_last_change());
-            self.drive_rows.note_folded(&writes);
-            self.note_owned(&pages);
-            self.headroom.note_folded(&writes);
+        let is_due = |(generation, _): &&(u64, _)| *generation <= last;
+        let commits = Vec::from_iter(self.unfolded.lock().iter().take_while(is_due).cloned());
+        let writes = commits.iter().flat_map(|(_, writes)| writes.iter());
+        self.fold_in_parts(&mut pages, &database::net_effect(writes), last)?;
+        self.unfolded.lock().drain(..commits.len());
+        self.folded.store(last, SeqCst);
+        self.unless_short(pages.forget_last_change());
+        self.note_owned(&pages);
+        for (_, writes) in &commits {
+            self.drive_rows.note_folded(writes);
+            self.headroom.note_folded(writes);
         }
         Ok(())
     }

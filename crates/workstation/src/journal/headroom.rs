@@ -6,13 +6,14 @@
 //! writes are then refused until those rows are back.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use rushes_staging::Staging;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::io::Errno;
 
 use super::Write;
 
@@ -101,15 +102,16 @@ pub(super) fn wanted_bytes(used_bytes: u64) -> u64 {
     (MIN_HEADROOM_BYTES + used_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES)
 }
 
-/// Gives the file blocks up to `end` without changing its length. Truncating gives them back.
-pub(super) fn reserve(file: &File, end: u64) -> io::Result<()> {
+/// Gives a file, which is open to append, blocks up to `end`. Truncating gives them back. After a
+/// failure it may keep a part, which is all that the disk had left.
+pub(super) fn reserve(mut file: &File, end: u64) -> io::Result<()> {
     let len = file.metadata()?.len();
-    if end > len
-        && let Err(error) = fallocate(file, FallocateFlags::KEEP_SIZE, len, end - len)
-    {
-        // ext4 keeps the part that it found, which is all that the disk had left.
-        file.set_len(len)?;
-        return Err(error.into());
+    if end <= len {
+        return Ok(());
     }
-    Ok(())
+    match fallocate(file, FallocateFlags::KEEP_SIZE, len, end - len) {
+        // Neither SQLite nor the log minds zeros after what it has written.
+        Err(Errno::OPNOTSUPP) => io::copy(&mut io::repeat(0).take(end - len), &mut file).map(drop),
+        reserved => Ok(reserved?),
+    }
 }

@@ -9,18 +9,19 @@
 //! The checksum is salted, so that neither an older frame nor a saved file's bytes can pass for one.
 //!
 //! Each frame is written with an end mark after it, which the next frame overwrites. So a last
-//! frame that the disk has wiped does not look like the end of the log.
+//! frame that the disk has wiped does not look like the end of the log. A file that has had no
+//! frame starts with the end mark of generation 0, so that a wiped file does not look unused.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
 use rushes_format::codec;
+use rustix::io::Errno;
 
 use super::Write;
-use super::database::checksum;
+use super::database::{MAX_WRITE_BYTES, checksum};
 use super::headroom::reserve;
 
 const HEADER_BYTES: usize = 24;
@@ -35,12 +36,24 @@ static ZEROS: [u8; 16 << 10] = [0; 16 << 10];
 /// Each file keeps this many blocks, so that commits go on when the disk is full.
 const ROOM_BYTES: u64 = 4 << 20;
 
-/// A file that one huge commit has stretched past this is cut back before its next use.
+/// A file that one huge commit has stretched past this is cut back at its next use.
 const MAX_KEPT_BYTES: u64 = 16 << 20;
+
+/// What is given up around a sector that cannot be read.
+const PAGE_BYTES: usize = 4096;
 
 pub(super) struct LogFiles {
     folder: PathBuf,
     salt: u64,
+}
+
+/// One generation, as a start finds it.
+pub(super) struct Replay {
+    /// Those of every whole commit, in order.
+    pub writes: Vec<Write>,
+    /// The file, if some commit is not whole. Of the last, nothing tells whether a crash tore it or
+    /// the disk damaged it afterwards.
+    pub damaged: Option<Vec<u8>>,
 }
 
 /// One generation, being written.
@@ -64,70 +77,88 @@ impl LogFiles {
 
     pub fn reserve_room(&self) -> io::Result<()> {
         (0..2).try_for_each(|file| {
-            reserve(&File::options().write(true).open(self.path(file))?, ROOM_BYTES)
+            reserve(&File::options().append(true).open(self.path(file))?, ROOM_BYTES)
         })
     }
 
+    /// It changes nothing on disk, where the file may still hold a generation that is needed.
     pub fn start(&self, generation: u64) -> io::Result<Log> {
         let file = File::options().write(true).open(self.path(generation))?;
-        if file.metadata()?.len() > MAX_KEPT_BYTES {
-            file.set_len(ROOM_BYTES)?;
-        }
         Ok(Log { generation, len: 0, file_len: file.metadata()?.len(), file, salt: self.salt })
     }
 
-    /// Every write of a generation, in order. A crash may have torn its last frame, and no other.
-    pub fn read(&self, generation: u64) -> anyhow::Result<Vec<Write>> {
-        let bytes = fs::read(self.path(generation))?;
-        let (mut writes, mut offset) = (Vec::new(), 0);
-        while let Some(body) = self.frame_at(&bytes, offset, generation) {
-            writes.append(&mut codec::decode(body)?);
-            offset += HEADER_BYTES + body.len();
+    /// Gives a sound start to each file that lacks one. The database must hold all that they do.
+    pub fn mark_unused(&self) -> io::Result<()> {
+        for generation in 0..2 {
+            if !self.starts_soundly(&self.read(generation)?) {
+                let file = File::options().write(true).open(self.path(generation))?;
+                file.write_all_at(&end_mark(self.salt, 0, 0), 0)?;
+                file.sync_data()?;
+            }
         }
-        let goes_on =
-            (offset..bytes.len()).any(|later| self.frame_at(&bytes, later, generation).is_some());
-        ensure!(!goes_on, "{} is damaged at byte {offset}", self.path(generation).display());
-        Ok(writes)
+        Ok(())
     }
 
-    /// The file, if the generation does not end as a whole commit leaves it. Nothing tells whether
-    /// a crash tore the last commit, or the disk damaged it afterwards.
-    pub fn with_broken_end(
-        &self,
-        generation: u64,
-        has_end_marks: bool,
-    ) -> io::Result<Option<Vec<u8>>> {
-        let (bytes, mut offset) = (fs::read(self.path(generation))?, 0);
-        while let Some(body) = self.frame_at(&bytes, offset, generation) {
-            offset += HEADER_BYTES + body.len();
+    /// `version` is that of the queue's format.
+    pub fn replay(&self, generation: u64, version: u32) -> anyhow::Result<Replay> {
+        let bytes = self.read(generation)?;
+        let (mut writes, mut end, mut is_whole) = (Vec::<Write>::new(), 0, true);
+        while let Some((start, body)) =
+            (end..bytes.len()).find_map(|at| Some((at, self.frame_at(&bytes, at, generation)?)))
+        {
+            writes.append(&mut codec::decode(body)?);
+            is_whole &= start == end;
+            end = start + HEADER_BYTES + body.len();
         }
+        // Earlier releases logged records that the database cannot take.
+        is_whole &= writes.extract_if(.., |write| write.bytes() > MAX_WRITE_BYTES).count() == 0;
         let is_marked = |at: usize| {
             bytes[at..].starts_with(&(!generation).to_le_bytes())
                 && bytes[at..].starts_with(&end_mark(self.salt, generation, at as u64))
         };
-        let is_broken = match (offset..bytes.len()).find(|&at| is_marked(at)) {
-            Some(marked_end) => marked_end > offset,
+        is_whole &= match (end..bytes.len()).find(|&at| is_marked(at)) {
+            Some(marked_end) => marked_end == end,
+            None if version >= 4 => end == 0 && self.starts_soundly(&bytes),
             None => {
-                (has_end_marks && offset > 0)
-                    || bytes[offset..].starts_with(&generation.to_le_bytes())
-                    || self.body_at(&bytes, offset, generation).is_some()
+                (version == 1 || end == 0)
+                    && !bytes[end..].starts_with(&generation.to_le_bytes())
+                    && self.body_at(&bytes, end, generation).is_none()
             }
         };
-        Ok(is_broken.then_some(bytes))
+        Ok(Replay { writes, damaged: (!is_whole).then_some(bytes) })
     }
 
     /// SQLite drops a damaged or missing part of its own log without a word. Only this shows that
     /// the database has gone back, past generations that have since been overwritten.
     pub fn newest_generation(&self) -> io::Result<u64> {
-        let mut newest = 0;
-        for file in 0..2 {
-            let bytes = fs::read(self.path(file))?;
-            let named = bytes.first_chunk().map_or(0, |start| u64::from_le_bytes(*start));
-            if self.frame_at(&bytes, 0, named).is_some() {
-                newest = newest.max(named);
+        (0..2).try_fold(0, |newest, file| {
+            Ok(self.first_generation(&self.read(file)?).unwrap_or(0).max(newest))
+        })
+    }
+
+    fn starts_soundly(&self, bytes: &[u8]) -> bool {
+        bytes.starts_with(&end_mark(self.salt, 0, 0)) || self.first_generation(bytes).is_some()
+    }
+
+    fn first_generation(&self, bytes: &[u8]) -> Option<u64> {
+        let named = u64::from_le_bytes(*bytes.first_chunk()?);
+        self.frame_at(bytes, 0, named).map(|_| named)
+    }
+
+    /// With zeros for what the disk cannot read.
+    fn read(&self, generation: u64) -> io::Result<Vec<u8>> {
+        let is_unreadable = |error: &io::Error| Errno::from_io_error(error) == Some(Errno::IO);
+        match fs::read(self.path(generation)) {
+            Err(error) if is_unreadable(&error) => {
+                let file = File::open(self.path(generation))?;
+                let mut bytes = vec![0; file.metadata()?.len() as usize];
+                for (number, page) in bytes.chunks_mut(PAGE_BYTES).enumerate() {
+                    let _ = file.read_exact_at(page, (number * PAGE_BYTES) as u64);
+                }
+                Ok(bytes)
             }
+            read => read,
         }
-        Ok(newest)
     }
 
     fn frame_at<'a>(&self, bytes: &'a [u8], offset: usize, generation: u64) -> Option<&'a [u8]> {
@@ -151,6 +182,10 @@ impl LogFiles {
 impl Log {
     /// After a failure it may be called again, with the same writes.
     pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
+        if self.len == 0 && self.file_len > MAX_KEPT_BYTES {
+            self.file.set_len(ROOM_BYTES)?;
+            self.file_len = ROOM_BYTES;
+        }
         let body = codec::encode(writes);
         let checksum = frame_checksum(self.salt, self.generation, self.len, &body);
         let end = self.len + (HEADER_BYTES + body.len()) as u64;

@@ -4,12 +4,16 @@
 //! them, and never one that [`Journal::durable`] has returned for. Each full log is folded into the
 //! `database` in the background; by then most of its saves have been sent, and cancel out.
 
+#[cfg(test)]
+mod damage_tests;
 mod database;
 mod disk;
 mod headroom;
 mod log;
 mod pages;
 mod reading;
+mod salvage;
+mod seal;
 pub(crate) mod set_aside;
 #[cfg(test)]
 mod tests;
@@ -27,7 +31,7 @@ use rushes_staging::Staging;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-pub(crate) use database::{Row, Table, Write};
+pub(crate) use database::{MAX_WRITE_BYTES, Row, Table, Write};
 use disk::Disk;
 pub(crate) use headroom::Claim;
 use headroom::Headroom;
@@ -84,7 +88,7 @@ impl Journal {
         &self.disk.headroom
     }
 
-    /// Set if this start dropped a broken commit: where the files that nothing claims must go.
+    /// Set if this start found damage or a broken commit: where the files that nothing claims must go.
     pub fn set_aside_folder(&self) -> Option<&Path> {
         self.disk.set_aside_folder.as_deref()
     }
@@ -104,9 +108,9 @@ impl Journal {
         self.disk.read(|database| database.snapshots())
     }
 
-    /// The record of a snapshot that is durable.
-    pub fn snapshot(&self, id: u64) -> anyhow::Result<Vec<u8>> {
-        self.disk.snapshot(id, &self.log)
+    /// The record of a snapshot that is durable. `InvalidData` if it is damaged or missing.
+    pub fn snapshot(&self, id: u64) -> io::Result<Vec<u8>> {
+        self.disk.snapshot(id)
     }
 
     /// The writes of one call are committed together. Returns a mark that covers them.
@@ -258,13 +262,13 @@ impl Journal {
         if self.is_durable(mark) {
             return true;
         }
-        let (beforehand, writes, appended) = {
+        let (beforehand, mut writes, appended) = {
             let pending = &mut *self.pending.lock();
             pending.taken = pending.appended;
             (take(&mut pending.beforehand), take(&mut pending.writes), pending.appended)
         };
         beforehand.into_iter().for_each(|run| run());
-        let is_committed = self.disk.commit(&mut log, &writes);
+        let is_committed = self.disk.commit(&mut log, &mut writes);
         if is_committed {
             self.committed.send_replace(appended);
         } else {

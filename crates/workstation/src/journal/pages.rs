@@ -5,6 +5,7 @@
 //! So the database may grow only into blocks that its file has been given first.
 
 use std::fs::File;
+use std::io;
 use std::path::Path;
 
 use rusqlite::config::DbConfig;
@@ -12,7 +13,7 @@ use rusqlite::{Connection, Transaction};
 
 use super::database::Database;
 use super::disk::is_full;
-use super::headroom::{self, reserve};
+use super::headroom;
 
 /// SQLite's own log keeps this much. On a full disk, transactions are halved until they fit.
 const WAL_ROOM_BYTES: u64 = 2 << 20;
@@ -51,7 +52,7 @@ impl Pages {
         // Closing would otherwise delete SQLite's log, and give its room away.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         connection.execute_batch("CREATE TABLE IF NOT EXISTS headroom (zeros BLOB)")?;
-        let open = |path: &Path| File::options().write(true).open(path);
+        let open = |path: &Path| File::options().append(true).open(path);
         Ok(Self { main: open(path)?, wal: open(&path.with_extension("db-wal"))?, database })
     }
 
@@ -170,6 +171,11 @@ impl Pages {
     }
 }
 
+fn reserve(file: &File, end: u64) -> io::Result<()> {
+    let len = file.metadata()?.len();
+    headroom::reserve(file, end).or_else(|error| file.set_len(len).and(Err(error)))
+}
+
 fn number(connection: &Connection, pragma: &str) -> rusqlite::Result<u64> {
     connection.pragma_query_value(None, pragma, |row| row.get::<_, i64>(0).map(|it| it as u64))
 }
@@ -196,6 +202,7 @@ mod tests {
                 database.0.execute_batch("PRAGMA auto_vacuum = NONE; VACUUM").unwrap();
             }
             let mut pages = Pages::open(&path).unwrap();
+            pages.database.verify().unwrap().unwrap();
             let bytes = |name| fs::metadata(folder.path().join(name)).unwrap().len();
             for id in 0..400 {
                 apply(

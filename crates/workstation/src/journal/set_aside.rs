@@ -1,8 +1,10 @@
-//! What is kept when the log ends in a broken commit, which may have been an acknowledged save.
+//! What is kept when a start finds the queue damaged, or its last commit broken. Either may have
+//! cost an acknowledged save.
 //!
 //! Only the user deletes this folder, and `rushes status` points to it for as long as it is there.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 pub(crate) const FOLDER: &str = "set-aside";
@@ -10,14 +12,38 @@ pub(crate) const FOLDER: &str = "set-aside";
 pub(crate) const EXPLANATION: &str = "holds what is left of a change that a crash cut short or \
     the disk damaged. Check the last files saved before this time, then delete the folder";
 
-/// Copies the log, since a small save's bytes are in it. Returns the folder for its staged files.
-pub(super) fn keep_log(data: &Path, generation: u64, log: &[u8]) -> PathBuf {
-    let folder = data.join(FOLDER).join(generation.to_string());
+/// There until the staged bytes that nothing claims have been moved in beside it.
+const UNFINISHED: &str = "unfinished";
+
+/// Returns a folder for one finding.
+pub(super) fn begin(data: &Path, name: &str) -> PathBuf {
+    let folder = data.join(FOLDER).join(name);
     tracing::warn!("{} {EXPLANATION}", folder.display());
-    // A full disk must not stop the start, which is what empties the queue.
-    let copied = fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join("log"), log));
-    if let Err(error) = copied {
-        tracing::error!("cannot copy the queue's log into {}: {error}", folder.display());
-    }
+    keep(&folder, UNFINISHED, &[]);
     folder
+}
+
+/// A full disk must not stop the start, which is what empties the queue.
+pub(crate) fn keep(folder: &Path, name: &str, bytes: &[u8]) {
+    let write = || -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        fs::write(folder.join(name), bytes)?;
+        folder.join(name).ancestors().take(4).try_for_each(|it| File::open(it)?.sync_all())
+    };
+    if let Err(error) = write() {
+        tracing::error!("cannot write {name} into {}: {error}", folder.display());
+    }
+}
+
+/// Those that this start has begun, or that a crash kept an earlier one from finishing.
+pub(super) fn unfinished(data: &Path) -> impl Iterator<Item = PathBuf> {
+    let folders = fs::read_dir(data.join(FOLDER)).into_iter().flatten().flatten();
+    folders.map(|it| it.path()).filter(|folder| folder.join(UNFINISHED).exists())
+}
+
+pub(crate) fn finish(folder: &Path) {
+    for folder in folder.ancestors().nth(2).into_iter().flat_map(unfinished) {
+        // If it stays, the next start sets more aside than it need.
+        let _ = fs::remove_file(folder.join(UNFINISHED));
+    }
 }

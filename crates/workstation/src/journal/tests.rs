@@ -8,12 +8,12 @@ use tempfile::TempDir;
 use super::log::LogFiles;
 use super::*;
 
-fn open(folder: &Path) -> anyhow::Result<Arc<Journal>> {
+pub(super) fn open(folder: &Path) -> anyhow::Result<Arc<Journal>> {
     Journal::open(folder, Staging::open(&folder.join("staging"))?.into())
 }
 
 /// The files as a crash at this moment would leave them.
-fn crashed(journal: &Journal, folder: &Path) -> TempDir {
+pub(super) fn crashed(journal: &Journal, folder: &Path) -> TempDir {
     let (copy, _no_commit) = (TempDir::new().unwrap(), journal.log.lock());
     let _no_fold = journal.disk.read(|_| {
         for name in ["queue.db", "queue.db-wal", "queue.log0", "queue.log1"] {
@@ -24,7 +24,7 @@ fn crashed(journal: &Journal, folder: &Path) -> TempDir {
     copy
 }
 
-fn put(key: u8, value: &[u8]) -> Write {
+pub(super) fn put(key: u8, value: &[u8]) -> Write {
     Write::Row { table: Table::Pins, key: vec![key], value: Some(value.into()) }
 }
 
@@ -122,28 +122,6 @@ fn the_drive_reads_its_newest_rows_wherever_they_have_got_to() {
 }
 
 #[test]
-fn a_torn_last_commit_is_dropped_and_damage_before_it_is_an_error() {
-    let folder = TempDir::new().unwrap();
-    let journal = open(folder.path()).unwrap();
-    for write in [put(1, b"first"), put(2, b"second")] {
-        journal.durable_blocking(journal.append([write]));
-    }
-    let with_damage_to = |word: &[u8]| {
-        let copy = crashed(&journal, folder.path());
-        let path = copy.path().join("queue.log1");
-        let mut bytes = fs::read(&path).unwrap();
-        let at = bytes.windows(word.len()).position(|window| window == word).unwrap();
-        bytes[at] ^= 1;
-        fs::write(path, bytes).unwrap();
-        open(copy.path()).and_then(|journal| journal.rows(Table::Pins))
-    };
-    assert_eq!(with_damage_to(b"second").unwrap(), [(vec![1], b"first".to_vec())]);
-    assert!(
-        format!("{:#}", with_damage_to(b"first").unwrap_err()).contains("is damaged at byte 0")
-    );
-}
-
-#[test]
 fn a_lost_file_is_not_taken_for_a_first_start() {
     let folder = TempDir::new().unwrap();
     let journal = open(folder.path()).unwrap();
@@ -184,7 +162,7 @@ fn a_stored_log_still_reads() {
     log.write(&writes).unwrap();
     let written = fs::read(folder.path().join("queue.log1")).unwrap();
     assert_eq!(hex::encode(&written[..log.len as usize]), STORED_LOG);
-    assert_eq!(logs.read(1).unwrap(), writes);
+    assert_eq!(logs.replay(1, 4).unwrap().writes, writes);
 }
 
 #[test]
@@ -200,7 +178,7 @@ fn a_log_of_version_1_is_taken_over_and_not_taken_for_damaged() {
     let journal = open(folder.path()).unwrap();
     assert_eq!(journal.rows(Table::Pins).unwrap(), [(vec![1], b"v".to_vec())]);
     assert_eq!(journal.set_aside_folder(), None);
-    assert!(journal.disk.read(|database| Ok(database.has_end_marks()?)).unwrap());
+    assert_eq!(journal.disk.read(|database| Ok(database.version()?)).unwrap(), 4);
 }
 
 #[test]

@@ -11,19 +11,20 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rushes_drive::{SnapshotId, Source};
 use rushes_format::{BlockId, FileRef, Receipt, Sealer};
 use rushes_staging::Snapshot;
 use rushes_store::StoreError;
-use rushes_swarm::Publication;
+use rushes_swarm::{Cause, FetchError, Publication, PublishError};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Parts;
+use crate::staged::is_damage;
 use blocks::{Fetcher, Sink};
 
 const SMALL_BYTES: u64 = 256 << 10;
@@ -39,6 +40,14 @@ const MIN_RENDER_BYTES: u64 = 32 << 20;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// How long a read error, or a block that nobody has, is taken for a passing fault.
+const FAULT_PATIENCE: Duration = Duration::from_secs(15);
+
+/// Why a save cannot be published.
+enum Failure {
+    Damaged(io::Error),
+}
 
 /// The publication that a draft's blocks are going into. Whoever seals for that draft holds the
 /// lock, so blocks that its memo calls sealed are never still on their way in another one.
@@ -152,10 +161,14 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
         // The drive may ask for the same content again at once, so the job must be gone by then.
         let this_task = owner.publisher.jobs.lock().remove(&job);
         if this_task.is_some() {
+            let is_damaged = matches!(published, Err(Failure::Damaged(_)));
             owner.local.with_drive(|drive, now| match published {
                 Ok((file, receipt)) => drive.handle_published(now, source, file, receipt),
-                Err(damage) => drive.handle_damaged(now, source, &damage.to_string()),
+                Err(Failure::Damaged(why)) => drive.handle_damaged(now, source, &why.to_string()),
             });
+            if is_damaged && let Source::Snapshot(id) = source {
+                owner.local.staged.keep_as_remains(id);
+            }
         }
     };
     parts
@@ -166,10 +179,11 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
         .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(work)));
 }
 
-/// Tries until it succeeds, or finds that the disk has damaged the save.
-async fn publish(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRef, Receipt)> {
+/// Tries until it succeeds, or finds that the disk has damaged the save, or that it needs lost blocks
+/// and holds later changes up.
+async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, Receipt), Failure> {
     let waiting = Waiting::new(&parts.publisher.waiting_frame_bytes, size);
-    let mut delay = FIRST_RETRY_DELAY;
+    let (mut delay, mut faulty_since) = (FIRST_RETRY_DELAY, None);
     loop {
         // Sealing a long queue over and over, with nowhere to send it, would cost a core.
         while let news = way_changes(parts)
@@ -180,18 +194,32 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> io::Result<(FileRe
             news.await;
         }
         let news = way_changes(parts);
-        match attempt(parts, source, size, &waiting).await {
+        let error = match attempt(parts, source, size, &waiting).await {
             Ok(published) => {
                 parts.publisher.problem.lock().take();
                 return Ok(published);
             }
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(error),
-            Err(error) => parts.publisher.note_problem(error.to_string()),
+            Err(error) => error,
+        };
+        faulty_since = (is_damage(&error) || lacks_blocks(&error))
+            .then(|| faulty_since.unwrap_or_else(Instant::now));
+        let is_lasting = faulty_since.is_some_and(|since| since.elapsed() > FAULT_PATIENCE);
+        if error.kind() == io::ErrorKind::InvalidData || (is_lasting && is_damage(&error)) {
+            return Err(Failure::Damaged(error));
         }
+        parts.publisher.note_problem(error.to_string());
         sleep(FIRST_RETRY_DELAY).await;
         let _ = timeout(delay, news).await;
         delay = MAX_RETRY_DELAY.min(2 * delay);
     }
+}
+
+/// Whether the store has answered that it lacks a block, which nobody in this office has either.
+fn lacks_blocks(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| {
+        matches!(cause.downcast_ref(), Some(PublishError::Missing(_)))
+            || matches!(cause.downcast_ref(), Some(FetchError { cause: Cause::Missing, .. }))
+    })
 }
 
 /// Completes when the store's reach or the office's machines differ from what they are now.

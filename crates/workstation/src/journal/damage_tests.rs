@@ -1,0 +1,133 @@
+//! Damage to the queue is noticed, and costs only what it touched.
+
+use std::fs;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+use super::log::LogFiles;
+use super::tests::{crashed, open, put};
+use super::*;
+
+const PAGE_BYTES: usize = 4096;
+
+/// Starts from a copy of the files in which one is altered.
+fn with_damage(
+    (journal, folder): (&Journal, &TempDir),
+    name: &str,
+    damage: impl FnOnce(&mut Vec<u8>),
+) -> (Arc<Journal>, TempDir) {
+    let copy = crashed(journal, folder.path());
+    let mut bytes = fs::read(copy.path().join(name)).unwrap();
+    damage(&mut bytes);
+    fs::write(copy.path().join(name), bytes).unwrap();
+    (open(copy.path()).unwrap(), copy)
+}
+
+fn find(bytes: &[u8], word: &[u8]) -> usize {
+    bytes.windows(word.len()).position(|window| window == word).unwrap()
+}
+
+fn keys(journal: &Journal) -> Vec<u8> {
+    journal.rows(Table::Pins).unwrap().into_iter().map(|(key, _)| key[0]).collect()
+}
+
+#[test]
+fn a_damaged_commit_is_set_aside_and_those_around_it_are_kept() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    let words: [&[u8]; 3] = [b"first", b"second", b"third"];
+    for (key, word) in (0..).zip(words) {
+        journal.durable_blocking(journal.append([put(key, word)]));
+    }
+    for (word, left) in words.into_iter().zip([[1, 2], [0, 2], [0, 1]]) {
+        let (started, _copy) = with_damage((&journal, &folder), "queue.log1", |bytes| {
+            let at = find(bytes, word);
+            bytes[at] ^= 1;
+        });
+        assert_eq!(keys(&started), left);
+        assert!(started.set_aside_folder().unwrap().join("log").exists());
+    }
+}
+
+#[test]
+fn a_log_that_is_wiped_or_emptied_is_noticed_until_that_is_dealt_with() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    journal.durable_blocking(journal.append([put(1, b"queued")]));
+    let damages: [fn(&mut Vec<u8>); 2] = [|bytes| bytes.fill(0), Vec::clear];
+    for damage in damages {
+        let (started, copy) = with_damage((&journal, &folder), "queue.log1", damage);
+        let aside = started.set_aside_folder().unwrap().to_owned();
+        started.close();
+        assert_eq!(open(copy.path()).unwrap().set_aside_folder(), Some(&*aside));
+        set_aside::finish(&aside);
+        assert_eq!(open(copy.path()).unwrap().set_aside_folder(), None);
+    }
+}
+
+#[test]
+fn a_fold_does_not_depend_on_reading_the_log_back() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    journal.durable_blocking(journal.append([put(1, b"queued")]));
+    fs::write(folder.path().join("queue.log1"), [0; 1000]).unwrap();
+    while !journal.reclaim() {}
+    assert_eq!(keys(&journal), [1]);
+}
+
+#[test]
+fn making_ready_the_next_generation_leaves_the_one_in_its_file_whole() {
+    let folder = TempDir::new().unwrap();
+    let logs = LogFiles::create(folder.path(), 7).unwrap();
+    let writes = [put(1, &vec![1; 17 << 20])];
+    logs.start(1).unwrap().write(&writes).unwrap();
+    let mut next = logs.start(3).unwrap();
+    assert!(logs.replay(1, 4).unwrap().writes == writes);
+    next.write(&[]).unwrap();
+    assert!(fs::metadata(folder.path().join("queue.log1")).unwrap().len() < 5 << 20);
+}
+
+#[test]
+fn damage_to_any_page_is_noticed_and_costs_only_the_rows_near_it() {
+    const ROWS: usize = 250;
+    let (rng, folder) = (&mut StdRng::seed_from_u64(1), TempDir::new().unwrap());
+    let journal = open(folder.path()).unwrap();
+    for key in 0..ROWS as u8 {
+        let snapshot =
+            Write::PutSnapshot { id: key.into(), spooled: false, record: vec![key; 300] };
+        journal.append([put(key, &[key; 300]), snapshot]);
+    }
+    // Until the log no longer has them, and then one that only the log has.
+    for _ in 0..3 {
+        journal.durable_blocking(journal.append([put(0, &[0; 300])]));
+        while !journal.reclaim() {}
+    }
+    journal.durable_blocking(journal.append([put(255, b"last")]));
+
+    let stored = fs::read(folder.path().join("queue.db")).unwrap();
+    let is_leaf = |at: &usize| matches!(stored[*at], 10 | 13);
+    let leaves = Vec::from_iter((PAGE_BYTES..stored.len()).step_by(PAGE_BYTES).filter(is_leaf));
+    assert!(leaves.len() > 40);
+    for (number, page) in leaves.into_iter().enumerate() {
+        let (started, _copy) = with_damage((&journal, &folder), "queue.db", |bytes| {
+            let page = &mut bytes[page..page + PAGE_BYTES];
+            match number % 4 {
+                0 => page[4] -= 1,
+                1 => page.fill(0),
+                2 => rng.fill(page),
+                _ => page[PAGE_BYTES - rng.random_range(1..10)] ^= 1,
+            }
+        });
+        let records =
+            (0..ROWS as u8).filter_map(|id| Some((id, started.snapshot(id.into()).ok()?)));
+        let records = records.inspect(|(id, record)| assert_eq!(*record, [*id; 300])).count();
+        let (keys, listed) = (keys(&started), started.snapshots().unwrap().len());
+        assert_eq!(keys.last(), Some(&255), "page {number}");
+        assert!(keys.len() + records > 2 * ROWS - 15, "page {number}: {}, {records}", keys.len());
+        let is_all_there = keys.len() == ROWS + 1 && listed == ROWS;
+        assert!(is_all_there || started.set_aside_folder().is_some(), "page {number}");
+        started.close();
+    }
+}
