@@ -51,7 +51,7 @@ impl Shown {
     pub fn attach(&self, draft: &mut Draft) {
         draft.attachment = Attachment::Attached;
         draft.live.grown_from = self.version();
-        (draft.live.replacing, draft.live.is_refill) = (self.has_content(), true);
+        draft.live.is_refill = true;
     }
 
     pub fn filling(&self) -> Option<Filling> {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use fuser::Errno;
@@ -26,10 +27,15 @@ pub(crate) enum Body {
 pub(crate) struct OpenDraft {
     pub id: DraftId,
     pub bytes: Draft,
-    /// Held from asking the drive whether to take a snapshot until handing it one.
+    /// Held from asking the drive whether to take a snapshot until handing it one, and for
+    /// emptying the bytes.
     pub saving: tokio::sync::Mutex<()>,
-    /// Held from finding the end of the bytes until writing there.
-    pub appending: Mutex<()>,
+    /// Held for each change to the bytes, until the drive has been told. It is taken after `saving`.
+    pub changing: Mutex<()>,
+    /// It has had more than one writer.
+    pub is_shared: AtomicBool,
+    /// Pages could not be written back, so the kernel's cache holds bytes that are not here.
+    pub has_stray_pages: AtomicBool,
     /// The version that the bytes were equal to, and their revision at the time.
     pub equal_to: Mutex<Option<(OpId, u64)>>,
 }

@@ -9,6 +9,7 @@
 
 mod body;
 mod capabilities;
+mod descriptors;
 mod failure;
 mod inodes;
 mod invalidation;
@@ -96,6 +97,7 @@ impl Mount {
                     )
                 })?;
         solo.device.set(session.as_fd().try_clone_to_owned()?).ok();
+        volume.device.get_or_init(|| descriptors::device_of(folder));
         invalidation::start(volume, session.notifier())?;
 
         let mount = Self { unmounter: session.unmount_callable(), ended: CancellationToken::new() };

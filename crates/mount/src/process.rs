@@ -15,7 +15,7 @@ use fuser::Errno;
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use parking_lot::Mutex;
-use rushes_drive::{Caller, ProcessId};
+use rushes_drive::{Caller, Ending, ProcessId};
 
 use crate::failure::Result;
 use crate::kernel_waits;
@@ -156,20 +156,33 @@ pub(crate) async fn unless_doomed<T>(
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Closer {
     pub pid: u32,
-    /// It is dying of a signal. Linux tells this only to root and to the process's own user.
-    pub killed: bool,
+    /// Linux tells of a signal only to root and to the process's own user.
+    pub ending: Ending,
+    pub is_exiting: bool,
+    /// It is inside `execve`.
+    pub is_starting: bool,
 }
 
 impl Closer {
     /// `pid` is the thread's process, if that is known already.
     pub fn inspect(thread: u32, pid: Option<u32>) -> Self {
         const SIGNAL_BITS: u32 = 0x7f;
+        const SIGTERM: u32 = libc::SIGTERM as u32;
+        const FORKED_WITHOUT_EXEC: u32 = libc::PF_FORKNOEXEC as u32;
         let Some(pid) = pid.or_else(|| pid_of(thread)) else { return Self::default() };
         // A process gives up its memory before its files.
         let sizes = read_text(&format!("/proc/{thread}/statm"));
-        let is_ending = sizes.is_some_and(|sizes| sizes.starts_with("0 "));
-        let stat = is_ending.then(|| Stat::of_process(thread)).flatten();
-        Self { pid, killed: stat.is_some_and(|stat| stat.wait_status & SIGNAL_BITS != 0) }
+        let is_exiting = sizes.as_ref().is_some_and(|sizes| sizes.starts_with("0 "));
+        // And it closes them for another program before that has any code.
+        let code = sizes.as_ref().and_then(|sizes| sizes.split(' ').nth(3));
+        let is_starting = !is_exiting && code.is_none_or(|pages| pages == "0");
+        let stat = is_exiting.then(|| Stat::of_process(thread)).flatten();
+        let ending = stat.map_or(Ending::None, |stat| match stat.wait_status & SIGNAL_BITS {
+            0 => Ending::None,
+            SIGTERM => Ending::Stopped { is_fork: stat.flags & FORKED_WITHOUT_EXEC != 0 },
+            _ => Ending::Killed,
+        });
+        Self { pid, ending, is_exiting, is_starting }
     }
 }
 
@@ -196,6 +209,7 @@ fn inspect(sender: Sender) -> Option<Caller> {
 struct Stat {
     name: String,
     parent: u32,
+    flags: u32,
     started: u64,
     wait_status: u32,
 }
@@ -217,10 +231,15 @@ impl Stat {
         Some(Self {
             name: name.into(),
             parent: field(4)?.parse().ok()?,
+            flags: field(9)?.parse().ok()?,
             started: field(22)?.parse().ok()?,
             wait_status: field(52)?.parse().ok()?,
         })
     }
+}
+
+pub(crate) fn parent_of(thread: u32) -> Option<u32> {
+    status_of(thread, "PPid:")?.parse().ok()
 }
 
 fn pid_of(thread: u32) -> Option<u32> {
@@ -252,7 +271,7 @@ mod tests {
         let fields: Vec<_> = (4..=52).map(|number| number.to_string()).collect();
         let stat = Stat::parse(&format!("7 (a) R 9 (b) S {}\n", fields.join(" ")));
         let name = "a) R 9 (b".into();
-        assert_eq!(stat, Some(Stat { name, parent: 4, started: 22, wait_status: 52 }));
+        assert_eq!(stat, Some(Stat { name, parent: 4, flags: 9, started: 22, wait_status: 52 }));
     }
 
     #[test]
@@ -292,6 +311,7 @@ mod tests {
         assert_eq!(caller.ancestors[0].pid, parent_id());
         assert!(caller.program.starts_with("rushes_mount"));
         assert_eq!(process_of(thread), Some(caller.process));
-        assert!(!Closer::inspect(thread, None).killed);
+        let closer = Closer::inspect(thread, None);
+        assert!(closer.ending == Ending::None && !closer.is_exiting && !closer.is_starting);
     }
 }

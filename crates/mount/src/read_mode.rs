@@ -30,7 +30,7 @@ const MAX_HABITS: usize = 256;
 /// Samba opens a file by reopening a descriptor, so it cannot be led to another inode to write.
 /// It never maps a file either. If it reads straight, its writers can share its readers' inode,
 /// and an open that only asks for attributes can be told from one that loads the file.
-const SAMBA: &str = "smbd";
+pub(crate) const SAMBA: &str = "smbd";
 
 #[derive(Default)]
 pub(crate) struct ReadModes {

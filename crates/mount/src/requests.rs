@@ -349,8 +349,8 @@ impl Filesystem for Requests {
         };
         let len = data.len() as u32;
         // After a write that bypasses its cache the kernel sends no `fsync`, even for `O_SYNC`.
-        if sender.is_some() && flags.0 & libc::O_DSYNC != 0 {
-            self.start(async move |volume| answer!(reply, volume.sync(handle).await, () => reply.written(len)));
+        if let Some(sender) = sender.filter(|_| flags.0 & libc::O_DSYNC != 0) {
+            self.start(async move |volume| answer!(reply, volume.sync(sender, handle).await, () => reply.written(len)));
         } else {
             reply.written(len);
         }
@@ -388,7 +388,7 @@ impl Filesystem for Requests {
     ) {
         let sender = sender(request);
         self.run(request, async move |volume| {
-            let copied = volume.copy_range(sender, (source, from), (target, to), len);
+            let copied = volume.copy_range(sender, (source, from), (target, to), len).await;
             answer!(reply, copied, bytes => reply.copied(bytes));
         });
     }
@@ -408,7 +408,8 @@ impl Filesystem for Requests {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.run(request, async move |volume| answer!(reply, volume.sync(handle).await));
+        let sender = sender(request);
+        self.run(request, async move |volume| answer!(reply, volume.sync(sender, handle).await));
     }
 
     fn release(

@@ -59,11 +59,16 @@ impl Workstation {
 
     /// The draft of an open, made if it is new. Call it in the [`Self::with_drive`] that opened it.
     pub fn open_draft(&self, opened: &Opened) -> io::Result<Draft> {
-        let staged = &self.0.local.staged;
         if let Some(content) = &opened.starts_as {
-            staged.add_draft(staged.staging.draft(opened.draft.0, &self.bytes_of(content)?));
+            self.add_draft(opened.draft, &self.bytes_of(content)?);
         }
         self.draft(opened.draft)
+    }
+
+    /// Starts a draft that the drive has named.
+    pub fn add_draft(&self, id: DraftId, base: &Snapshot) {
+        let staged = &self.0.local.staged;
+        staged.add_draft(staged.staging.draft(id.0, base));
     }
 
     /// A draft that a writer has open. It stays readable for as long as the caller holds it.

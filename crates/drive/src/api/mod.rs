@@ -6,11 +6,11 @@ mod reading;
 mod runtime;
 mod stop;
 mod stored;
+mod writing;
 
 pub use caller::{Caller, Now, ProcessId};
 pub use node::{
-    Content, DraftId, Flush, HandleId, Listed, Locker, NodeId, OpenFlags, Opened, Saved,
-    SnapshotId, SnapshotTicket, Stat,
+    Content, DraftId, HandleId, Listed, Locker, NodeId, OpenFlags, Opened, Saved, SnapshotId, Stat,
 };
 pub use reading::{BytesRead, Reach, Reading, Watch};
 pub use runtime::{
@@ -18,3 +18,4 @@ pub use runtime::{
 };
 pub use stop::{Errno, Need, Refusal, Stop};
 pub use stored::{RowsInMemory, StoredRows};
+pub use writing::{Ending, Flush, Hold, Routing, SnapshotTicket, Start, Withdrawal};

@@ -145,24 +145,6 @@ pub struct Opened {
     pub starts_as: Option<Content>,
 }
 
-/// One `close` of a descriptor, by the process that closed it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Flush {
-    pub process: crate::ProcessId,
-    /// The process is dying of a signal.
-    pub killed: bool,
-}
-
-/// Asks for a snapshot of `draft`. Hand both to [`crate::Drive::handle_snapshot`].
-#[must_use]
-#[derive(Debug, PartialEq, Eq)]
-pub struct SnapshotTicket {
-    pub draft: DraftId,
-    pub(crate) occasion: crate::state::drafts::Occasion,
-    /// How many changes the draft had had.
-    pub(crate) changes: u64,
-}
-
 /// What a handle that wants a lock is reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Locker {

@@ -27,7 +27,7 @@ impl Drive {
         // What is set through a draft that is going to be saved is part of that save.
         if let Some((id, draft)) = draft.and_then(|id| Some((id, self.drafts.all.get(&id)?))) {
             let is_time_only = patch.mode.is_none() && patch.xattrs.is_empty();
-            let is_replacement = draft.live.replacing && draft.live.is_refill;
+            let is_replacement = self.drafts.is_being_replaced(id) && draft.live.is_refill;
             if draft.attachment != Attachment::Attached
                 || draft.mark.is_some()
                 || self.shown_as(node).is_none()

@@ -1,124 +1,192 @@
-//! When a draft becomes a save.
+//! When a writer's changes become a save.
 //!
-//! A flush comes with every `close` of every duplicate, so it cannot mean "finished", and the
-//! release comes only after `close` has returned. So the opener's flush makes a durable mark, which
-//! is shown here and which recovery sends. The mark goes out at `fsync` or the last release.
+//! A flush comes with every `close` of every duplicate, and the release only after the last `close`
+//! has returned. So a process's last flush makes a durable mark, which is shown here and which
+//! recovery sends. The mark goes out at `fsync`, at its writer's release, or as soon as another
+//! writer changes the draft.
 
 use std::time::Duration;
 
-use rushes_ledger::{Attributes, Base, OpId, Purpose, SaveKind, Seen, Spot};
-
-use super::bases::family;
-use super::joining::delay;
-use crate::state::drafts::{Attachment, Basis, Mark, Occasion};
-use crate::state::queue::{Action, Filling, Op, Put};
-use crate::view::Shown;
-use crate::{
-    Caller, Content, DraftId, Drive, Flush, HandleId, NodeId, Now, ProcessId, Saved,
-    SnapshotTicket, Task,
-};
+use crate::state::drafts::{Emptied, Occasion, Part};
+use crate::state::writers::Cut;
+use crate::{Content, DraftId, Drive, Ending, Flush, HandleId, Hold, Now, SnapshotTicket, Task};
 
 /// How long readers wait for a release that may follow a flush.
 const RELEASE_WAIT: Duration = Duration::from_millis(25);
+/// And for one that may follow stores through a mapping, which only `munmap` and `msync` hurry.
+const UNMAP_WAIT: Duration = Duration::from_millis(500);
+/// Stores that go on for longer than this are not those of a `munmap`.
+const MAX_UNMAP_TIME: Duration = Duration::from_secs(20);
+/// How long they wait for the snapshot that a release has asked for.
+const SNAPSHOT_WAIT: Duration = Duration::from_secs(60);
 
 impl Drive {
-    pub fn flush(&mut self, now: Now, handle: HandleId, flush: Flush) -> Option<SnapshotTicket> {
-        let handle = self.drafts.handles.get_mut(&handle)?;
-        let id = handle.draft;
+    pub fn flush(&mut self, now: Now, by: HandleId, flush: Flush) -> Option<SnapshotTicket> {
+        let handle = self.drafts.handles.get_mut(&by)?;
+        let (id, is_shell) = (handle.draft, self.settings.is_shell(&handle.opener.program));
         let is_opener = flush.process == handle.opener.process;
-        let is_for_children = self.settings.is_shell(&handle.opener.program);
-        let has_written = handle.writers.contains(&Some(flush.process));
-        let may_have_written = has_written || handle.writers.contains(&None);
         // An opener that is no shell, and has closed its own copy, has handed the file over.
-        let is_heir = handle.flushed && !is_for_children && may_have_written;
-        handle.flushed |= is_opener;
-        let is_closed_by_opener = handle.flushed;
-        // The death of a child that merely inherited the descriptor means nothing.
-        if flush.killed && (is_opener || has_written || (is_for_children && may_have_written)) {
-            self.note_killed(now, id, flush.process);
+        let is_heir = handle.is_closed && !is_shell && handle.may_have_changes_of(flush.process);
+        let is_alive = flush.ending == Ending::None;
+        match flush.hold {
+            _ if !is_alive => {
+                if handle.note_death(&flush, is_shell) {
+                    let cause = match flush.ending {
+                        Ending::Disconnected => "its client's connection was lost",
+                        _ => "its program was killed",
+                    };
+                    self.note_cut_short(now, id, flush.process, cause);
+                }
+            }
+            Hold::Descriptor => return None,
+            Hold::Mapping => {
+                handle.is_mapped = true;
+                // Its stores are still to come.
+                if !handle.unsaved.has_data {
+                    return None;
+                }
+            }
+            Hold::Parent(parent) => {
+                handle.note_left(flush.process);
+                handle.note_script(parent);
+                return None;
+            }
+            Hold::Nothing | Hold::Unknown => handle.note_left(flush.process),
         }
-        let draft = self.drafts.all.edit_volatile(&id)?;
-        if draft.needs_keeping() && is_opener && !flush.killed {
-            return self.ticket(id, Occasion::Unfinished);
+        let handle = &self.drafts.handles[&by];
+        let (unsaved, draft) = (&handle.unsaved, &self.drafts.all[&id]);
+        unsaved.change?;
+        // A descriptor that may have a duplicate proves nothing by being closed unwritten.
+        let has_emptied = unsaved.has_only_emptied() && flush.hold == Hold::Nothing;
+        let is_save = match unsaved.is_cut_short() || draft.is_detached() {
+            true => is_opener && is_alive,
+            false => {
+                (unsaved.is_written || (has_emptied && !draft.live.claims_frame))
+                    && (is_opener || is_heir)
+            }
+        };
+        if is_save {
+            return self.save(now, by, Occasion::Mark);
         }
-        if !draft.dirty || !draft.can_be_saved() {
-            return None;
-        }
-        if draft.live.written && (is_opener || is_heir) {
-            return self.ticket(id, Occasion::Mark);
-        }
-        if is_closed_by_opener {
-            draft.live.closing_until = Some(now.steady + RELEASE_WAIT);
+        // Those who share a draft must not be shown a half that is about to be withdrawn.
+        let is_awaited = !unsaved.is_cut_short() || draft.live.handles.len() > 1;
+        if handle.is_closed && is_awaited {
+            self.keep_readers_waiting(id, now.steady + RELEASE_WAIT);
         }
         None
     }
 
     /// For `fsync`, and before `unlock` through a writing handle.
-    pub fn sync(&mut self, now: Now, handle: HandleId) -> Option<SnapshotTicket> {
-        let id = self.drafts.handles.get(&handle)?.draft;
-        let draft = &self.drafts.all[&id];
-        if draft.dirty && draft.can_be_saved() {
-            return self.ticket(id, Occasion::Send);
-        } else if draft.needs_keeping() {
-            return self.ticket(id, Occasion::Unfinished);
+    pub fn sync(&mut self, now: Now, by: HandleId) -> Option<SnapshotTicket> {
+        let handle = self.drafts.handles.get_mut(&by)?;
+        let id = handle.draft;
+        if handle.unsaved.cut.take_if(|it| *it != Cut::Opener && *it != Cut::Child).is_some() {
+            self.drafts.all.edit_volatile(&id)?.live.killed = None;
         }
-        self.send_mark(now, id);
-        None
+        let ticket = self.save(now, by, Occasion::Send);
+        if ticket.is_none() {
+            self.send_mark(now, id);
+        }
+        ticket
     }
 
-    pub fn release(&mut self, now: Now, handle: HandleId) -> Option<SnapshotTicket> {
-        let id = self.drafts.handles.remove(&handle)?.draft;
-        let draft = self.drafts.all.edit_volatile(&id)?;
-        draft.live.handles.remove(&handle);
-        if !draft.live.handles.is_empty() {
-            return None;
+    pub fn release(&mut self, now: Now, by: HandleId) -> Option<SnapshotTicket> {
+        let handle = self.drafts.handles.get(&by)?;
+        let (id, draft) = (handle.draft, &self.drafts.all[&handle.draft]);
+        let is_last = draft.live.handles.len() == 1;
+        let is_cut_short = handle.unsaved.is_cut_short();
+        let mut others = self.drafts.replacers(id).filter(|it| *it != by);
+        let spoils = is_cut_short
+            && !handle.unsaved.is_withdrawn
+            && others.all(|it| self.drafts.handles[&it].aside.is_some());
+        drop(others);
+        let is_due = handle.unsaved.change.is_some() || is_last;
+        let ticket = is_due.then(|| self.save(now, by, Occasion::Send)).flatten();
+        if ticket.is_none() {
+            self.drop_aside(by);
         }
-        let occasion = match draft.can_be_saved() {
-            true => Some(Occasion::Send),
-            false => draft.needs_keeping().then_some(Occasion::Unfinished),
-        };
-        match occasion.filter(|_| draft.dirty) {
-            Some(occasion) => self.ticket(id, occasion),
-            None => {
-                self.finish_draft(now, id);
-                None
-            }
+        self.drafts.handles.remove(&by);
+        let live = &mut self.drafts.all.edit_volatile(&id)?.live;
+        live.handles.remove(&by);
+        live.is_spoilt |= spoils;
+        live.closing_until.take_if(|_| live.tickets == 0 || is_cut_short);
+        if live.marked_by == Some(by) && ticket.is_none() {
+            self.send_mark(now, id);
         }
+        match &ticket {
+            Some(_) if is_cut_short => {}
+            Some(_) => self.keep_readers_waiting(id, now.steady + SNAPSHOT_WAIT),
+            None if is_last => self.finish_draft(now, id),
+            None => {}
+        }
+        ticket
+    }
+
+    /// Whether the handle has changes that no `fsync` can save.
+    pub fn is_cut_short(&self, handle: HandleId) -> bool {
+        self.drafts.handles.get(&handle).is_some_and(|it| it.unsaved.is_cut_short())
+    }
+
+    /// Whether the handle has emptied its file, and not saved since.
+    pub fn is_replacing(&self, handle: HandleId) -> bool {
+        self.drafts.handles.get(&handle).is_some_and(|it| it.unsaved.is_replacing)
     }
 
     /// Every ticket must come back, with `None` if there is no snapshot to be had. Take one draft's
-    /// snapshots one at a time.
+    /// snapshots one at a time, and let nobody empty it meanwhile.
     pub fn handle_snapshot(&mut self, now: Now, ticket: SnapshotTicket, content: Option<Content>) {
-        let SnapshotTicket { draft: id, occasion, changes } = ticket;
+        let SnapshotTicket { of: id, occasion, changes, part, by, .. } = ticket;
         let Some(draft) = self.drafts.all.edit_volatile(&id) else { return };
         draft.live.tickets -= 1;
-        let is_new = changes > draft.live.changes_saved;
-        let is_detached = draft.is_detached();
+        draft.live.closing_until.take_if(|_| draft.live.tickets == 0);
+        // Only a snapshot of the draft itself saves all of its changes.
+        let (is_new, saved) = match part {
+            Part::Whole => (changes > draft.live.changes_saved, changes),
+            _ => (true, draft.live.changes_saved),
+        };
+        let is_kept = occasion == Occasion::Unfinished || draft.is_detached();
         // A new file of which nothing reached the disk still exists.
-        let is_blank = draft.is_new() && draft.mark.is_none();
+        let is_blank = draft.is_new() && draft.mark.is_none() && part == Part::Whole;
         let is_last = draft.live.handles.is_empty();
         let is_cut_short = draft.live.killed.is_some();
+        let has_gone = by.is_none_or(|it| !self.drafts.handles.contains_key(&it));
+        let mut is_sent = occasion == Occasion::Send || has_gone;
         match content.or((is_blank && is_last).then_some(Content::Empty)) {
             Some(snapshot) => {
                 self.queue.uploads.hold(&snapshot);
                 let content = if snapshot.size() == 0 { Content::Empty } else { snapshot.clone() };
-                if is_new && (occasion == Occasion::Unfinished || is_detached) {
-                    self.keep_unfinished(now, id, content, changes);
+                if is_new && is_kept {
+                    self.keep_unfinished(now, id, content, saved);
                 } else if is_new {
                     if is_cut_short {
                         self.keep_for_original(now, id, content.clone());
                     }
-                    self.mark(now, id, content, changes);
+                    let emptied = self.emptied_by(by).filter(|_| content == Content::Empty);
+                    if self.drafts.all[&id].live.marked_by != by {
+                        self.send_mark(now, id);
+                    }
+                    self.mark(now, id, content, saved);
+                    let live = &mut self.drafts.all.edit_volatile(&id).expect("it is marked").live;
+                    (live.marked_by, live.emptied, live.killed) = (by, emptied, None);
+                }
+                if occasion != Occasion::Unfinished {
+                    // It is another writer's save too, so this one may not supersede it.
+                    is_sent |= self.settle(id, part, by, changes);
+                } else if let Some(handle) = by.and_then(|it| self.drafts.handles.get_mut(&it)) {
+                    handle.unsaved.kept = Some(changes);
                 }
                 self.queue.uploads.let_go(&snapshot);
             }
-            None if is_last => {
+            None if has_gone => {
                 let path = self.path_to(&self.drafts.all[&id].place);
                 self.tell(now, path, "stays at its last save: later writes did not reach the disk");
             }
             None => {}
         }
-        if occasion == Occasion::Send {
+        if part == Part::Own && has_gone && ticket.draft != id {
+            self.tasks.push_back(Task::DropDraft(ticket.draft));
+        }
+        if is_sent {
             self.send_mark(now, id);
         }
         if is_last {
@@ -126,247 +194,125 @@ impl Drive {
         }
     }
 
-    /// Takes up the saves that the last run was in the middle of: waits again for names to be
-    /// refilled, sends the marks, and asks for whatever else the drafts hold.
-    ///
-    /// After a crash, any of a draft's unsynced bytes may be missing. So they never replace
-    /// content; they are kept as unfinished.
-    pub fn recover_drafts(&mut self, now: Now) -> Vec<SnapshotTicket> {
-        self.resume_waits(now);
-        let mut tickets = Vec::new();
-        for id in self.drafts.all.keys().copied().collect::<Vec<_>>() {
-            self.send_mark(now, id);
-            let draft = &self.drafts.all[&id];
-            if !draft.dirty || (draft.is_detached() && !draft.has_history()) {
-                self.finish_draft(now, id);
-                continue;
+    /// Asks for the snapshots that save what a writer has done, and nobody's unfinished replacement.
+    fn save(&mut self, now: Now, by: HandleId, occasion: Occasion) -> Option<SnapshotTicket> {
+        let handle = &self.drafts.handles[&by];
+        let (id, unsaved, draft) = (handle.draft, &handle.unsaved, &self.drafts.all[&handle.draft]);
+        let is_crossed = self.drafts.replacers(id).any(|it| it != by);
+        let ground = draft.live.ground.as_ref();
+        let of_ground = ground.filter(|it| it.change.is_some()).map(|it| (Part::Ground, it.bytes));
+        let whole = Some((Part::Whole, id));
+        let (occasion, parts) = if unsaved.is_cut_short() {
+            let is_news = unsaved.is_written && unsaved.kept < unsaved.change;
+            let is_alone = draft.live.handles.len() == 1 && handle.aside.is_none();
+            let own = if is_alone { whole } else { Some((Part::Own, handle.aside.unwrap_or(id))) };
+            (Occasion::Unfinished, [own.filter(|_| is_news && draft.has_history()), None, None])
+        } else if draft.is_detached() || draft.live.is_spoilt {
+            let is_news = draft.dirty && draft.live.written && !draft.live.is_spoilt;
+            (Occasion::Unfinished, [whole.filter(|_| is_news && draft.has_history()), None, None])
+        } else if let Some(aside) = handle.aside {
+            (Occasion::Send, [of_ground, Some((Part::Own, aside)), whole.filter(|_| !is_crossed)])
+        } else if is_crossed
+            && !unsaved.is_replacing
+            && (ground.is_some() || unsaved.change.is_none())
+        {
+            (Occasion::Send, [of_ground, None, None])
+        } else {
+            let wiped = of_ground.filter(|_| ground.is_some_and(|it| it.is_wiped));
+            (occasion, [wiped, whole.filter(|_| draft.dirty || unsaved.kept.is_some()), None])
+        };
+        if occasion != Occasion::Unfinished && parts.iter().any(Option::is_some) {
+            if unsaved.was_refused() {
+                self.note_cut_short(now, id, handle.opener.process, "a write was refused");
             }
-            let is_blank = self.is_first_content(id);
-            if is_blank {
-                self.tell_cut_short(now, id, "this workstation stopped");
+            // The draft may have been saved already, but it will differ from the last of these.
+            if parts[2].is_some() || !self.drafts.all[&id].dirty {
+                let draft = self.drafts.all.edit(&id)?;
+                (draft.dirty, draft.live.changes) = (true, draft.live.changes + 1);
             }
-            // This disk may be an old copy of one that went on to save the whole under the drawn id.
-            let fresh = self.new_op_id();
-            if let Some(draft) = self.drafts.all.edit(&id) {
-                draft.next_save = fresh;
-                (draft.live.changes, draft.live.killed) = (1, Some(ProcessId::default()));
-            }
-            tickets.extend(
-                self.ticket(id, if is_blank { Occasion::Send } else { Occasion::Unfinished }),
-            );
         }
-        tickets
+        parts.into_iter().flatten().rev().fold(None, |next, (part, bytes)| {
+            let is_ground = part == Part::Ground;
+            let ticket = self.ticket(id, if is_ground { Occasion::Send } else { occasion })?;
+            let (by, next) = (Some(by), next.map(Box::new));
+            Some(SnapshotTicket { draft: bytes, part, by, next, ..ticket })
+        })
     }
 
-    fn ticket(&mut self, id: DraftId, occasion: Occasion) -> Option<SnapshotTicket> {
+    pub(super) fn ticket(&mut self, id: DraftId, occasion: Occasion) -> Option<SnapshotTicket> {
         let live = &mut self.drafts.all.edit_volatile(&id)?.live;
         live.tickets += 1;
-        Some(SnapshotTicket { draft: id, occasion, changes: live.changes })
+        let (changes, part) = (live.changes, Part::Whole);
+        Some(SnapshotTicket { draft: id, of: id, occasion, changes, part, by: None, next: None })
     }
 
-    fn mark(&mut self, now: Now, id: DraftId, content: Content, changes: u64) {
-        let Some(version) = self.take_save_id(id, changes) else { return };
-        let live = &self.drafts.all[&id].live;
-        if let Some(removed) =
-            live.removed_unread.filter(|_| live.claims_frame && content == Content::Empty)
-        {
-            self.drafts.relink(id, |draft| draft.basis.base = Base::Unread(removed));
-        }
-        let draft = &self.drafts.all[&id];
-        let (place, is_shown) = (draft.place.clone(), self.shown_as(draft.node).is_some());
-        // A program that found no file is creating one, even if a colleague's has come since.
-        let is_claim = draft.basis.base == Base::Nothing
-            || (draft.is_new() && draft.basis.knows_no_file())
-            || draft.live.claims_frame;
-        let is_placeholder =
-            content == Content::Empty && is_claim && !self.settings.is_lock(&place.name);
-        let written = draft.purpose(&self.settings);
-        let purpose = if is_placeholder { Purpose::Placeholder } else { written };
-        let modified_ns = draft.attributes.modified_ns;
-        // After a restart, only the user is known.
-        let user = Caller { uid: draft.uid, ..Caller::default() };
-        let authors = match draft.live.authors.is_empty() {
-            true => vec![user],
-            false => draft.live.authors.clone(),
-        };
-        let saved = Seen { at: place.clone(), version };
-        let is_cut_short = draft.live.killed.is_some() && !draft.live.grew_from_content;
-        let (is_half_new, is_local) = (is_cut_short && draft.is_new(), draft.is_local);
-        if is_placeholder
-            && draft.live.claims_frame
-            && let Some(removed) = self.shown_at(&place.spot())
-            && removed.version() == draft.basis.base.version()
-        {
-            self.note_emptied(now, &authors[0], &removed, true);
-        }
-        if is_half_new {
-            // Nobody will go on from half a file, such as the scratch file of a save. But a
-            // writer that has outlived the killed one still knows what it knew.
-            let killed = self.drafts.all[&id].live.killed;
-            let own = authors.iter().position(|it| Some(it.process) == killed);
-            for author in own.map_or(&authors[..], |at| &authors[at..=at]) {
-                self.note_placed(author, &place.spot(), Some(version));
-            }
-        } else if !is_local {
-            // A claim came first, and its miss still binds: it has yet to render that frame.
-            let draft = &self.drafts.all[&id];
-            let (claimants, writers): (Vec<_>, Vec<_>) =
-                authors.iter().partition(|it| draft.is_only_claimed_by(it, &self.settings));
-            claimants.iter().for_each(|it| self.note_save(now, it, &saved, Purpose::Placeholder));
-            writers.iter().for_each(|author| self.note_save(now, author, &saved, purpose));
-        }
-        for other in self.drafts.ids_at(&place.spot()).into_iter().filter(|it| *it != id) {
-            self.send_mark(now, other);
-        }
-        self.queue.uploads.hold(&content);
-        let has_content = content != Content::Empty;
-        let mark = Mark { saved: Saved { version, content }, modified_ns, purpose, is_cut_short };
-        // If the name has shown something else meanwhile, the kernel does not expect this.
-        self.observing(now.wall_ns, Vec::from_iter((!is_shown).then_some(place)), |drive| {
-            let Some(draft) = drive.drafts.all.edit(&id) else { return };
-            if let Some(superseded) = draft.mark.replace(mark) {
-                drive.queue.uploads.let_go(&superseded.saved.content);
-            }
-            (draft.live.grown_from, draft.live.closing_until) = (Some(version), None);
-            draft.live.grew_from_content = has_content;
-            draft.live.saved_by = authors.iter().flat_map(family).collect();
-            (draft.live.claims_frame, draft.basis.purpose) = (false, written);
-            if !draft.dirty {
-                draft.live.authors.clear();
-                draft.live.writers.clear();
-            }
-        });
-    }
-
-    /// Notes that a save holds the draft's first `changes` changes, and returns that save's id.
-    pub(super) fn take_save_id(&mut self, id: DraftId, changes: u64) -> Option<OpId> {
-        let next = self.new_op_id();
-        let draft = self.drafts.all.edit(&id)?;
-        draft.live.changes_saved = changes;
-        draft.dirty = changes < draft.live.changes;
-        draft.live.written &= draft.dirty;
-        Some(std::mem::replace(&mut draft.next_save, next))
-    }
-
-    fn keep_unfinished(&mut self, now: Now, id: DraftId, content: Content, changes: u64) {
-        self.send_mark(now, id);
-        let draft = &self.drafts.all[&id];
-        if content == Content::Empty || !draft.has_history() {
-            return;
-        }
-        let modified_ns = draft.attributes.modified_ns;
-        if let Some(version) = self.take_save_id(id, changes) {
-            let mark = Mark::edit(Saved { version, content }, modified_ns);
-            self.queue_draft(now, id, mark, SaveKind::Unfinished);
-        }
-    }
-
-    /// Whatever else is queued for a name must come after the saves that programs here can see.
-    pub(crate) fn send_marks(&mut self, now: Now, spot: &Spot) {
-        for id in self.drafts.ids_at(spot) {
-            self.send_mark(now, id);
-        }
-    }
-
-    pub(crate) fn send_mark(&mut self, now: Now, id: DraftId) {
-        let Some(mark) = self.drafts.all.edit_volatile(&id).and_then(|it| it.mark.take()) else {
-            return;
-        };
-        let Saved { version, content } = mark.saved.clone();
-        self.queue_draft(now, id, mark, SaveKind::Ordinary);
-        self.queue.uploads.let_go(&content);
-        self.attach(id, version);
-    }
-
-    /// A save of the draft's file has been queued, and the draft's next one follows it.
-    pub(super) fn attach(&mut self, id: DraftId, version: OpId) {
-        self.drafts.relink(id, |draft| {
-            draft.basis = Basis { purpose: draft.basis.purpose, ..Base::Edited(version).into() };
-            if draft.is_new() {
-                draft.attachment = Attachment::Attached;
-            }
-        });
-    }
-
-    pub(super) fn queue_draft(&mut self, now: Now, id: DraftId, mark: Mark, kind: SaveKind) {
-        let draft = &self.drafts.all[&id];
-        let (file, reservation, Basis { base, replaced, .. }) =
-            (draft.file, draft.reservation, draft.basis);
-        let filling = Filling {
-            node: draft.node,
-            content: mark.saved.content,
-            attributes: Attributes { modified_ns: mark.modified_ns, ..draft.attributes.clone() },
-            purpose: mark.purpose,
-        };
-        let put = Put::creation(draft.place.clone(), filling, (!draft.is_local).then_some(kind));
-        let put = match draft.is_local {
-            true => put,
-            false => Put {
-                base,
-                replaced,
-                is_creation: draft.is_new(),
-                is_cut_short: mark.is_cut_short,
-                ..put
-            },
-        };
-        // The file's ctime stays that of the program's last change, unless a restart has lost it.
-        let changed_ns = Some(draft.live.changed_ns).filter(|time| *time != 0);
-        let now = Now { wall_ns: changed_ns.unwrap_or(now.wall_ns), ..now };
-        let saved_by =
-            if draft.live.was_renamed { Vec::new() } else { draft.live.saved_by.clone() };
-        let mut op = self.new_op(now, file, Action::Put(put));
-        op.progress.saved_by = saved_by;
-        // Programs here already know the save by this id.
-        let op = Op { id: mark.saved.version, reservation: reservation.or(op.reservation), ..op };
-        self.queue_put(now, op);
-    }
-
-    pub(super) fn queue_put(&mut self, now: Now, mut op: Op) {
-        let Some(at) = op.put().map(|put| put.at.clone()) else { return };
-        let last = self.queue.last_at(&at.spot());
-        // A file that stays here has no history: each save takes the place of the last.
-        if let Some(turn) = last.filter(|it| op.is_local() && self.queue.ops[it].is_local()) {
-            self.queue.remove(turn);
-        }
-        if op.is_kind(SaveKind::Ordinary) && self.settings.is_temporary(&at.name) {
-            // A scratch file that a colleague has moved on is now their work.
-            if let Action::Put(put) = &mut op.action {
-                put.stay_at_name();
-            }
-            if !self.mirror.entries.contains_key(&op.file) {
-                delay(&mut op, now);
+    /// Settles the writers whose changes a save holds. Returns whether any but `by` had some.
+    pub(super) fn settle(
+        &mut self,
+        id: DraftId,
+        part: Part,
+        by: Option<HandleId>,
+        changes: u64,
+    ) -> bool {
+        let mut is_shared = false;
+        for other in self.drafts.all[&id].live.handles.clone() {
+            let handle = self.drafts.handles.get_mut(&other).expect("its draft lists it");
+            let is_held = match part {
+                Part::Whole => handle.aside.is_none() || handle.unsaved.has_only_emptied(),
+                Part::Ground => !handle.unsaved.is_replacing,
+                Part::Own => Some(other) == by,
+            };
+            if is_held {
+                is_shared |= Some(other) != by && handle.unsaved.change.is_some();
+                handle.unsaved.settle(changes);
+                self.drop_aside(other);
             }
         }
-        self.queue.push_save(op);
+        match self.drafts.ground_mut(id).filter(|_| part == Part::Ground) {
+            Some(ground) => {
+                ground.change.take_if(|it| *it <= changes);
+                ground.is_wiped = false;
+            }
+            None => self.drop_ground(id),
+        }
+        is_shared
     }
 
-    fn finish_draft(&mut self, now: Now, id: DraftId) {
+    /// What the file was, if this writer has emptied it and done no more.
+    fn emptied_by(&self, by: Option<HandleId>) -> Option<Emptied> {
+        let handle = self.drafts.handles.get(&by?).filter(|it| it.unsaved.has_only_emptied())?;
+        let draft = &self.drafts.all[&handle.draft];
+        let is_first = draft.mark.is_none() && !draft.live.claims_frame;
+        is_first.then_some(Emptied { version: draft.live.grown_from })
+    }
+
+    /// Pages have been written back. If only a mapping holds the file, it may be going.
+    pub(super) fn note_stores(&mut self, now: Now, by: HandleId) {
+        let handle = self.drafts.handles.get_mut(&by).expect("it has just made a change");
+        if handle.is_mapped || handle.is_closed {
+            let (first, last) = handle.stores.get_or_insert((now.steady, now.steady));
+            *first = if now.steady > *last + UNMAP_WAIT { now.steady } else { *first };
+            *last = now.steady;
+            if now.steady < *first + MAX_UNMAP_TIME {
+                let id = handle.draft;
+                self.keep_readers_waiting(id, now.steady + UNMAP_WAIT);
+            }
+        }
+    }
+
+    fn keep_readers_waiting(&mut self, id: DraftId, until: Duration) {
+        if let Some(draft) = self.drafts.all.edit_volatile(&id) {
+            draft.live.closing_until = draft.live.closing_until.max(Some(until));
+        }
+    }
+
+    pub(super) fn finish_draft(&mut self, now: Now, id: DraftId) {
         if self.drafts.all.get(&id).is_some_and(|draft| draft.live.tickets == 0) {
             self.send_mark(now, id);
             self.queue.stop_awaiting_save(&self.drafts.all[&id].place.spot());
+            self.drop_ground(id);
             self.drafts.remove(id);
             self.tasks.push_back(Task::DropDraft(id));
         }
-    }
-
-    /// Its name is going. Its handles keep working, and what they write later goes to history, unless
-    /// the hub will never have heard of it and its own program is using it as scratch space.
-    pub(super) fn detach_drafts(
-        &mut self,
-        now: Now,
-        caller: &Caller,
-        shown: &Shown,
-        is_unheard_of: bool,
-    ) {
-        self.send_marks(now, &shown.place.spot());
-        let is_kept = !(is_unheard_of && self.is_only_writer(caller, shown.node));
-        for id in self.drafts.ids_of(shown.node) {
-            self.drafts.relink(id, |draft| draft.attachment = Attachment::Detached { is_kept });
-        }
-    }
-
-    pub(super) fn is_only_writer(&self, caller: &Caller, node: NodeId) -> bool {
-        let mut handles = self.drafts.of(node).flat_map(|(_, draft)| &draft.live.handles);
-        handles.all(|handle| self.drafts.handles[handle].opener.process == caller.process)
     }
 }

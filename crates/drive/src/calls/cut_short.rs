@@ -1,4 +1,4 @@
-//! New files whose writer was killed, or whose workstation crashed.
+//! New files whose writer was killed or had a write refused, or whose workstation crashed.
 //!
 //! What was written is saved, as on a local disk. But it may be the temporary file of a save that
 //! never happened, so its author is told, and the file that it is named after keeps it as unfinished.
@@ -12,11 +12,11 @@ use crate::view::Shown;
 use crate::{Content, DraftId, Drive, Now, ProcessId};
 
 impl Drive {
-    pub(super) fn note_killed(&mut self, now: Now, id: DraftId, writer: ProcessId) {
+    pub(super) fn note_cut_short(&mut self, now: Now, id: DraftId, writer: ProcessId, cause: &str) {
         let Some(draft) = self.drafts.all.edit_volatile(&id) else { return };
         let is_news = draft.live.killed.replace(writer).is_none();
         if is_news && draft.live.written && self.is_first_content(id) {
-            self.tell_cut_short(now, id, "its program was killed");
+            self.tell_cut_short(now, id, cause);
         }
     }
 

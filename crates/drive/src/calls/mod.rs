@@ -3,6 +3,7 @@
 mod attributes;
 mod backups;
 mod bases;
+mod changing;
 mod checks;
 mod closing;
 mod cut_short;
@@ -16,6 +17,8 @@ mod opening;
 mod reading;
 mod renaming;
 mod replaced_folders;
+mod saving;
+mod sharing;
 
 use rushes_ledger::{FileId, Place, ReservationId, Time};
 

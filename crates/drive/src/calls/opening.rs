@@ -1,8 +1,6 @@
 //! Opening to write: which draft an opener gets, and what its saves are based on.
 
-use std::collections::BTreeSet;
-
-use rushes_ledger::{AttributePatch, Attributes, Base, FileId, Name, Place, Purpose, SaveKind};
+use rushes_ledger::{Attributes, Base, FileId, Name, Place, Purpose, SaveKind};
 
 use super::bases::Target;
 use super::locks::Claim;
@@ -10,16 +8,14 @@ use super::names::{exists, new_attributes};
 use super::reading::not_found;
 use crate::state::bases::Departure;
 use crate::state::behind::Guarded;
-use crate::state::drafts::{Attachment, Basis, Draft, Handle, Live, Unread};
+use crate::state::drafts::{Attachment, Basis, Draft, Live, Unread};
 use crate::state::queue::{Action, Filling, Put};
+use crate::state::writers::Handle;
 use crate::view::Shown;
 use crate::{
-    Caller, Content, DraftId, Drive, Errno, HandleId, Need, NodeId, Now, OpenFlags, Opened,
-    ProcessId, Reach, Stop,
+    Caller, Content, DraftId, Drive, Errno, HandleId, Need, NodeId, Now, OpenFlags, Opened, Reach,
+    Stop,
 };
-
-/// Enough for the children of a script that share one redirection.
-const MAX_WRITERS_PER_HANDLE: usize = 64;
 
 impl Drive {
     /// What `open_write` would say, without opening: the draft that it would share, if any.
@@ -34,6 +30,21 @@ impl Drive {
     }
 
     pub fn open_write(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        node: NodeId,
+        flags: OpenFlags,
+    ) -> Result<Opened, Stop> {
+        let opened = self.begin_write(now, caller, node, flags)?;
+        if flags.truncate {
+            self.truncate_at_open(now, opened.handle);
+        }
+        Ok(opened)
+    }
+
+    /// As [`Self::open_write`], and leaves [`Self::truncate_at_open`] to the caller.
+    pub fn begin_write(
         &mut self,
         now: Now,
         caller: &Caller,
@@ -94,15 +105,7 @@ impl Drive {
         let guarded =
             Guarded { opened: shown.version(), appends: is_appending, reach: Reach::Nothing };
         self.drafts.handles.entry(handle).and_modify(|it| it.guarded = guarded);
-        if flags.truncate {
-            self.truncate_at_open(now, handle);
-        }
         Ok(Opened { node, handle, draft, starts_as })
-    }
-
-    /// The `O_TRUNC` of an open that was begun without it. The caller empties the draft.
-    pub fn truncate_at_open(&mut self, now: Now, handle: HandleId) {
-        self.note_resize(now, handle, 0);
     }
 
     /// `Exists` if the name is taken, in any spelling.
@@ -152,102 +155,22 @@ impl Drive {
             is_local: target.is_none() && self.settings.is_local(name),
         };
         let mut draft = self.new_draft(now, caller, &blank);
-        (draft.basis, draft.live.replacing) = (basis, has_lost_file);
+        draft.basis = basis;
         draft.live.claims_frame = basis.purpose == Purpose::Render;
         draft.live.removed_unread = target
             .map(|it| it.version)
             .filter(|it| basis.base.version().is_some_and(|base| base != *it));
-        match target.and_then(|_| self.show_beneath(&place, node)) {
+        let replaced = target.and_then(|_| self.show_beneath(&place, node));
+        match &replaced {
             Some(replaced) => replaced.attach(&mut draft),
             None => draft.attachment = Attachment::Introduces { has_lost_file },
         }
         let draft = self.add_draft(draft);
         let handle = self.add_handle(caller, draft, None);
         self.note_change(now, handle);
+        self.drafts.refill(draft, replaced.map_or(has_lost_file, |it| it.has_content()));
         self.touch(place.folder, now.wall_ns);
         Ok(Opened { node, handle, draft, starts_as: Some(Content::Empty) })
-    }
-
-    /// Call it after the bytes are in the draft. `by` is `None` for writeback and mapped pages.
-    pub fn wrote(&mut self, now: Now, handle: HandleId, by: Option<ProcessId>) {
-        if let Some(handle) = self.drafts.handles.get_mut(&handle)
-            && handle.writers.len() < MAX_WRITERS_PER_HANDLE
-        {
-            handle.writers.insert(by);
-        }
-        self.guard_write(now, handle, None);
-        if self.note_change(now, handle).is_some() {
-            self.note_written(handle);
-        }
-    }
-
-    /// Call it after the draft has been cut or grown to `size`.
-    pub fn truncated(&mut self, now: Now, handle: HandleId, size: u64) {
-        if self.note_resize(now, handle, size).is_some() {
-            self.note_written(handle);
-        }
-    }
-
-    fn note_written(&mut self, handle: HandleId) {
-        let handle = &self.drafts.handles[&handle];
-        if let Some(draft) = self.drafts.all.edit_volatile(&handle.draft) {
-            draft.live.written = true;
-            draft.live.writers.insert(handle.opener.process);
-        }
-    }
-
-    fn note_resize(&mut self, now: Now, handle: HandleId, size: u64) -> Option<&mut Draft> {
-        let id = self.drafts.handles.get(&handle)?.draft;
-        if size == 0 && self.only_touch_if_empty(now, id) {
-            return None;
-        }
-        self.guard_write(now, handle, Some(size));
-        // If a colleague has taken the file from its name, its content is not known.
-        let had_content =
-            self.shown_as(self.drafts.all[&id].node).is_none_or(|it| it.has_content());
-        let draft = self.note_change(now, handle)?;
-        draft.live.replacing |= size == 0 && had_content;
-        Some(draft)
-    }
-
-    /// Emptying an empty file changes only its time. If it made a version, two machines running
-    /// `flock 9 9>file` would conflict over the very file that keeps them apart.
-    fn only_touch_if_empty(&mut self, now: Now, id: DraftId) -> bool {
-        let draft = &self.drafts.all[&id];
-        let saved = self.shown_as(draft.node).and_then(|it| it.saved);
-        let is_empty = saved.is_some_and(|saved| {
-            saved.content == Content::Empty && draft.live.grown_from == Some(saved.version)
-        });
-        let (node, is_clean) = (draft.node, !draft.dirty);
-        let patch = AttributePatch { modified_ns: Some(now.wall_ns), ..AttributePatch::default() };
-        is_empty && is_clean && self.set_attributes(now, node, Some(id), &patch).is_ok()
-    }
-
-    fn note_change(&mut self, now: Now, handle: HandleId) -> Option<&mut Draft> {
-        let handle = self.drafts.handles.get_mut(&handle)?;
-        let unread = handle.unread.take();
-        let draft = self.drafts.all.get(&handle.draft)?;
-        let is_new_author = draft.live.authors.iter().all(|it| it.process != handle.opener.process);
-        let draft = if unread.is_none() && draft.dirty && !is_new_author {
-            self.drafts.all.edit_volatile(&handle.draft)?
-        } else {
-            self.drafts.all.edit(&handle.draft)?
-        };
-        unread.inspect(|it| draft.add_writer(*it));
-        draft.dirty = true;
-        draft.attributes.modified_ns = now.wall_ns;
-        let live = &mut draft.live;
-        live.changes += 1;
-        live.changed_ns = now.wall_ns;
-        live.closing_until = None;
-        // A script that goes on writing after one of its commands was killed means to keep it all.
-        live.killed = live.killed.filter(|killed| *killed == handle.opener.process);
-        live.authors.extend(is_new_author.then(|| handle.opener.clone()));
-        if is_new_author || unread.is_some() {
-            // A crash forgets the authors.
-            draft.basis.purpose = draft.purpose(&self.settings);
-        }
-        Some(draft)
     }
 
     pub(super) fn writable(
@@ -275,8 +198,9 @@ impl Drive {
     /// Writers share a draft for as long as it grew from the newest version known.
     fn shared_draft(&self, shown: &Shown) -> Option<DraftId> {
         let mut drafts = self.drafts.of(shown.node);
-        let shared =
-            drafts.find(|(_, it)| it.live.grown_from == shown.version() && it.can_be_saved());
+        let shared = drafts.find(|(id, it)| {
+            it.live.grown_from == shown.version() && self.drafts.can_be_joined(*id)
+        });
         shared.map(|(id, _)| id)
     }
 
@@ -315,10 +239,7 @@ impl Drive {
         if let Some(draft) = self.drafts.all.edit_volatile(&draft) {
             draft.live.handles.insert(id);
         }
-        let (opener, writers) = (caller.clone(), BTreeSet::new());
-        let handle =
-            Handle { draft, opener, unread, guarded: Guarded::CREATED, flushed: false, writers };
-        self.drafts.handles.insert(id, handle);
+        self.drafts.handles.insert(id, Handle::new(draft, caller.clone(), unread));
         id
     }
 

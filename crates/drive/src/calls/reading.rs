@@ -59,13 +59,12 @@ impl Drive {
     /// Whether this process reads the draft, and not the last save.
     pub fn sees_draft(&self, process: ProcessId, draft: DraftId) -> bool {
         let Some(draft) = self.drafts.all.get(&draft) else { return false };
-        let is_saved = !draft.dirty && draft.live.changes > 0;
         let mut handles = draft.live.handles.iter().map(|handle| &self.drafts.handles[handle]);
         // Once it has closed and all is saved, it gets the save, which later writers cannot alter.
         (draft.is_new() && draft.mark.is_none())
             || handles.any(|handle| {
-                (handle.opener.process == process || handle.writers.contains(&Some(process)))
-                    && !(handle.flushed && is_saved)
+                (handle.opener.process == process || handle.writers.contains(&process))
+                    && !(handle.is_closed && handle.unsaved.change.is_none())
             })
     }
 
@@ -107,8 +106,8 @@ impl Drive {
         }
     }
 
-    /// `: > f; cat f` must find the file empty, although that save is made only at the release.
-    fn settled(&self, now: Now, stat: Stat) -> Result<Stat, Stop> {
+    /// Waits for a save that only a release makes, such as that of stores through a mapping.
+    pub(super) fn settled(&self, now: Now, stat: Stat) -> Result<Stat, Stop> {
         if let (Some(draft), Some(_)) = (stat.draft, &stat.saved)
             && let Some(until) = self.drafts.all[&draft].live.closing_until
             && now.steady < until

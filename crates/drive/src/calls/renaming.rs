@@ -5,10 +5,10 @@ use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, Sav
 use super::backups::{extends, is_backup_place};
 use super::bases::Target;
 use super::names::exists;
-use crate::state::drafts::Basis;
+use crate::state::drafts::{Attachment, Basis};
 use crate::state::queue::{Action, Filling, Put, Turn};
 use crate::view::{Shown, same_spelling};
-use crate::{Caller, Content, Drive, Errno, NodeId, Now, Stop};
+use crate::{Caller, Content, DraftId, Drive, Errno, NodeId, Now, Stop};
 
 impl Drive {
     /// `replace` is false for `RENAME_NOREPLACE`.
@@ -21,6 +21,7 @@ impl Drive {
         replace: bool,
     ) -> Result<(), Stop> {
         let source = self.named(now, from.0, from.1)?;
+        self.settled(now, self.stat_of(source.clone()))?;
         let mut to = Place { folder: self.enter(now, to.0)?, name: to.1.clone() };
         let mut occupant = self.changeable_occupant(&to)?;
         let is_respelt = occupant.take_if(|it| it.node == source.node).is_some();
@@ -119,6 +120,12 @@ impl Drive {
             Some(Content::Symlink(_)) => unread_basis(target),
             _ => self.basis(now, caller, &to, target),
         };
+        if !is_respelt && let Some(id) = self.unfinished_draft(caller, &source, target.is_some()) {
+            self.leave_last_save(now, caller, &source, id);
+            let new = Shown { file: self.new_file_id(), ..source };
+            self.bind_node(new.node, new.file);
+            return self.rename_draft(&new, &to, target, Some(basis));
+        }
         let (Some(left), Some(mut filling)) = (source.seen(), source.filling()) else {
             return self.rename_draft(&source, &to, target, (!is_respelt).then_some(basis));
         };
@@ -225,6 +232,42 @@ impl Drive {
         })
     }
 
+    /// The draft that a rename is meant for, if the file's last save is only what that began on: an
+    /// empty file, as `mkstemp` leaves, or a scratch file's old content. That must not replace another.
+    fn unfinished_draft(&self, caller: &Caller, source: &Shown, replaces: bool) -> Option<DraftId> {
+        let [id] = self.drafts.ids_of(source.node)[..] else { return None };
+        let live = &self.drafts.all[&id].live;
+        let mut handles = live.handles.iter().map(|it| &self.drafts.handles[it]);
+        let is_filling = handles.any(|it| match source.has_content() {
+            true => replaces && it.unsaved.is_replacing,
+            false if it.unsaved.is_written => true,
+            false => replaces && !it.is_closed && it.opener.process == caller.process,
+        });
+        let is_current = source.saved.is_some() && live.grown_from == source.version();
+        (is_filling && is_current && !source.is_local && live.tickets == 0).then_some(id)
+    }
+
+    /// Makes the draft a new file, and removes the one that it grew from.
+    fn leave_last_save(&mut self, now: Now, caller: &Caller, source: &Shown, id: DraftId) {
+        for handle in self.drafts.all[&id].live.handles.clone() {
+            let Some(it) = self.drafts.handles.get_mut(&handle) else { continue };
+            it.unread = None;
+            if !it.is_closed && it.opener.process == caller.process {
+                self.note_change(now, handle);
+            }
+        }
+        let spot = source.place.spot();
+        let is_unheard_of = !source.has_content() && self.mirror.entry(source.file).is_none();
+        match self.unsent_creation(&spot).filter(|it| is_unheard_of && it.len() == 1) {
+            Some(turns) => self.withdraw(now, Some(caller), &spot, turns),
+            None => self.clear(now, caller, source),
+        }
+        self.drafts.relink(id, |draft| {
+            draft.attachment = Attachment::Introduces { has_lost_file: false };
+            (draft.live.grown_from, draft.live.grew_from_content) = (None, false);
+        });
+    }
+
     /// A new file that is renamed before it is saved will be saved at its new name instead.
     fn rename_draft(
         &mut self,
@@ -246,6 +289,7 @@ impl Drive {
                     replaced.attach(draft);
                 }
             });
+            replaced.iter().for_each(|it| self.drafts.refill(id, it.has_content()));
         }
     }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use rushes_ledger::{Attributes, Base, FileId, OpId, Place, Purpose, ReservationId, Spot};
 use serde::{Deserialize, Serialize};
 
-use super::behind::Guarded;
 use super::table::Table;
+use super::writers::Handle;
 use crate::{Caller, DraftId, HandleId, NodeId, ProcessId, Saved, Settings};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub(crate) struct Draft {
     pub attributes: Attributes,
     pub uid: u32,
     pub reservation: Option<ReservationId>,
-    /// A save that `close` made durable, which goes out when the last writer has gone.
+    /// A save that `close` made durable, which goes out when its writer has gone.
     pub mark: Option<Mark>,
     /// It differs from its last save.
     pub dirty: bool,
@@ -112,20 +112,41 @@ pub(crate) struct Live {
     pub changes_saved: u64,
     /// Something other than the open itself has changed it since its last save.
     pub written: bool,
-    /// Its old content was thrown away, so half of the new is worse than none.
-    pub replacing: bool,
+    /// The writer whose `close` made its mark.
+    pub marked_by: Option<HandleId>,
+    /// Set if all that the mark did was to empty the file.
+    pub emptied: Option<Emptied>,
+    pub ground: Option<Ground>,
+    /// It holds half of a replacement whose writer has gone.
+    pub is_spoilt: bool,
     /// It was made to refill a name, so the file that the name shows is not its own.
     pub is_refill: bool,
     /// A renderer created it, so while it is empty it is a placeholder, whatever its base.
     pub claims_frame: bool,
     /// The version whose removal it took back, if its user had another. A placeholder removes that.
     pub removed_unread: Option<OpId>,
-    /// A writer that died. After a crash, it is not known which.
+    /// A writer that was cut short since its last save. After a crash, it is not known which.
     pub killed: Option<ProcessId>,
     pub tickets: u32,
-    /// A descriptor was closed and made no save. Until then, readers wait for the release.
+    /// A release is due or under way that will make a save. Until then, readers wait for it.
     pub closing_until: Option<Duration>,
     pub changed_ns: i64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Emptied {
+    /// What the draft had grown from.
+    pub version: Option<OpId>,
+}
+
+/// The file as it would be if the replacements that are under way had not begun.
+#[derive(Debug)]
+pub(crate) struct Ground {
+    pub bytes: DraftId,
+    /// The number of its latest change, unless that is saved.
+    pub change: Option<u64>,
+    /// It has unsaved changes that the draft has lost.
+    pub is_wiped: bool,
 }
 
 impl Draft {
@@ -135,17 +156,6 @@ impl Draft {
 
     pub fn is_detached(&self) -> bool {
         matches!(self.attachment, Attachment::Detached { .. })
-    }
-
-    /// What it holds can become a version: it has a name, and no writer died while replacing it.
-    pub fn can_be_saved(&self) -> bool {
-        let is_spoilt = self.live.killed.is_some() && self.live.replacing;
-        !self.is_detached() && !is_spoilt
-    }
-
-    /// It holds writes that can be no version, and belong in history as unfinished.
-    pub fn needs_keeping(&self) -> bool {
-        self.dirty && self.live.written && !self.can_be_saved() && self.has_history()
     }
 
     /// A handle makes its first change. A draft is current only if all its writers are, so if they
@@ -198,17 +208,13 @@ pub(crate) enum Occasion {
     Unfinished,
 }
 
-#[derive(Debug)]
-pub(crate) struct Handle {
-    pub draft: DraftId,
-    pub opener: Caller,
-    /// Until it reads or first changes the draft.
-    pub unread: Option<Unread>,
-    pub guarded: Guarded,
-    /// The opener has closed a descriptor.
-    pub flushed: bool,
-    /// Other processes that have written through it; `None` stands for the kernel's writeback.
-    pub writers: BTreeSet<Option<ProcessId>>,
+/// Which bytes a snapshot is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Part {
+    Whole,
+    Ground,
+    /// One writer's, which leave the others' changes unsaved.
+    Own,
 }
 
 /// What a handle's changes are built on if it makes them without reading.
@@ -257,6 +263,37 @@ impl Drafts {
             change(draft);
         }
         self.index(id);
+    }
+
+    /// The writers that are replacing its content.
+    pub fn replacers(&self, id: DraftId) -> impl Iterator<Item = HandleId> {
+        let handles = self.all[&id].live.handles.iter().copied();
+        handles.filter(|it| self.handles[it].unsaved.is_replacing)
+    }
+
+    pub fn is_being_replaced(&self, id: DraftId) -> bool {
+        self.replacers(id).next().is_some()
+    }
+
+    /// Whether anything but half of a replacement can still come of it.
+    pub fn can_be_joined(&self, id: DraftId) -> bool {
+        let live = &self.all[&id].live;
+        let is_doomed = |it: &HandleId| self.handles[it].unsaved.is_cut_short();
+        !live.is_spoilt && (live.handles.is_empty() || !live.handles.iter().all(is_doomed))
+    }
+
+    /// A new file has come to stand for another. If that had content, its writers are replacing it.
+    pub fn refill(&mut self, id: DraftId, had_content: bool) {
+        let draft = &self.all[&id];
+        for handle in &draft.live.handles {
+            let Some(Handle { unsaved, .. }) = self.handles.get_mut(handle) else { continue };
+            unsaved.is_replacing = had_content && !draft.is_local && unsaved.change.is_some();
+            unsaved.is_blank |= !unsaved.is_written;
+        }
+    }
+
+    pub fn ground_mut(&mut self, id: DraftId) -> Option<&mut Ground> {
+        self.all.edit_volatile(&id)?.live.ground.as_mut()
     }
 
     pub fn ids_at(&self, spot: &Spot) -> Vec<DraftId> {

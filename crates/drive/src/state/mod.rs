@@ -12,6 +12,7 @@ pub(crate) mod read_only;
 pub(crate) mod reservations;
 pub(crate) mod sweeps;
 pub(crate) mod table;
+pub(crate) mod writers;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;

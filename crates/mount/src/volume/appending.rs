@@ -33,7 +33,7 @@ impl Volume {
 
     /// Gives up if a write through another handle has come first, which the drive may not know yet.
     fn start_over(&self, draft: &OpenDraft, newest: &Saved) -> bool {
-        let Some(_no_append) = draft.appending.try_lock() else { return false };
+        let Some(_no_append) = draft.changing.try_lock() else { return false };
         let Ok(bytes) = self.workstation.bytes_of(&newest.content) else { return false };
         let mut equal_to = draft.equal_to.lock();
         let revision = equal_to.and_then(|(_, revision)| draft.bytes.start_over(revision, &bytes));

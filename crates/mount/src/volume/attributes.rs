@@ -162,7 +162,7 @@ impl Volume {
             return Err(Errno::EPERM);
         }
         match (changes.size, handle) {
-            (Some(size), Some(handle)) => self.truncate(handle, size)?,
+            (Some(size), Some(handle)) => self.truncate(sender, handle, size).await?,
             (Some(size), None) => self.truncate_by_path(sender, number, size).await?,
             (None, _) => {}
         }
@@ -236,7 +236,7 @@ impl Volume {
         patch: &AttributePatch,
         check: impl Fn(&Attributes) -> Result<()>,
     ) -> Result<()> {
-        let (node, draft, is_scratch) = self
+        let (node, is_scratch) = self
             .ask(|locked| {
                 check(&current_attributes(locked, number)?)?;
                 self.workstation.check_room_to_change()?;
@@ -251,13 +251,12 @@ impl Volume {
                 if let Some(modified) = patch.modified_ns.map(time_from_ns) {
                     (inode.attributes.mtime, inode.attributes.atime) = (modified, modified);
                 }
-                Ok((inode.node, draft, locked.drive.has_temporary_name(inode.node)))
+                Ok((inode.node, locked.drive.has_temporary_name(inode.node)))
             })
             .await?;
         self.drop_attributes(node, Some(number));
-        // The coming `close` syncs a draft that has unsaved bytes, and the rename a scratch file.
-        let draft = draft.and_then(|id| self.drafts.lock().get(&id).cloned());
-        if !is_scratch && draft.is_none_or(|draft| draft.version().is_some()) {
+        // The coming rename syncs a scratch file.
+        if !is_scratch {
             self.durable().await?;
         }
         Ok(())

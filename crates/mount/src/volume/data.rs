@@ -3,15 +3,17 @@
 //! The kernel's write-back cache is off: it would report a full disk only at `close`, where most
 //! programs ignore errors.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, INodeNo};
-use rushes_drive::{ProcessId, Stat};
+use rushes_drive::{Drive, Now, ProcessId, Stat};
+use rushes_staging::Draft;
 
 use super::loading::Overwrite;
 use super::{Volume, Writer};
-use crate::failure::{Result, disk_errno};
+use crate::failure::Result;
 use crate::process::{self, Sender};
 
 const MAX_THREADS_PER_HANDLE: usize = 64;
@@ -53,26 +55,54 @@ impl Volume {
             Some(_) => Overwrite::Written { offset, len },
             None => Overwrite::Stored { offset, len },
         });
-        let appending = offset.is_none().then(|| writer.draft.appending.lock());
+        let turn = self.take_turn(writer, false)?;
         // The kernel's idea of the end may date from before the draft.
-        let offset = offset.unwrap_or_else(|| writer.draft.bytes.len());
-        let finish =
-            self.workstation.write(&writer.draft.bytes, offset, data).map_err(disk_errno)?;
-        drop(appending);
-        overwrite.into_iter().for_each(|it| self.note_overwrite(writer, it));
-        self.note_write(sender, writer);
-        Ok(finish)
+        let start = |bytes: &Draft| offset.unwrap_or_else(|| bytes.len());
+        let range = start(&writer.draft.bytes)..start(&writer.draft.bytes).saturating_add(len);
+        let written = turn.change(|bytes| self.workstation.write(bytes, start(bytes), data));
+        if written.is_ok() {
+            overwrite.into_iter().for_each(|it| self.note_overwrite(writer, it));
+        } else if sender.is_none() {
+            writer.draft.has_stray_pages.store(true, Ordering::Relaxed);
+        }
+        self.note_write(sender, writer, range, written.is_ok());
+        let (finish, finish_aside) = written?;
+        Ok(move || [Some(finish), finish_aside].into_iter().flatten().for_each(|finish| finish()))
     }
 
-    pub(super) fn truncate(&self, handle: FileHandle, size: u64) -> Result<()> {
+    pub(super) async fn truncate(
+        &self,
+        sender: Sender,
+        handle: FileHandle,
+        size: u64,
+    ) -> Result<()> {
         let handle = self.handle(handle)?;
         let writer = handle.writer()?;
-        writer.draft.bytes.set_len(size).map_err(disk_errno)?;
-        // The drive itself asks about emptying, which is no change to an empty file.
-        if size > 0 {
-            self.note_overwrite(writer, Overwrite::CutTo(size));
+        let by = writer.process_of(sender.thread);
+        match size {
+            0 => self.empty(writer, |drive, now| drive.truncated(now, writer.id, by, 0)).await,
+            _ => self.resize(writer, by, size),
         }
-        self.workstation.with_drive(|drive, now| drive.truncated(now, writer.id, size));
+    }
+
+    /// Waits for a snapshot that another writer's `close` has asked for, which must not be of nothing.
+    pub(super) async fn empty(
+        &self,
+        writer: &Writer,
+        tell: impl FnOnce(&mut Drive, Now),
+    ) -> Result<()> {
+        let _saving = writer.draft.saving.lock().await;
+        let turn = self.take_turn(writer, true)?;
+        turn.change(|bytes| bytes.set_len(0))?;
+        self.workstation.with_drive(tell);
+        Ok(())
+    }
+
+    fn resize(&self, writer: &Writer, by: Option<ProcessId>, size: u64) -> Result<()> {
+        let turn = self.take_turn(writer, false)?;
+        turn.change(|bytes| bytes.set_len(size))?;
+        self.note_overwrite(writer, Overwrite::CutTo(size));
+        self.workstation.with_drive(|drive, now| drive.truncated(now, writer.id, by, size));
         Ok(())
     }
 
@@ -84,7 +114,7 @@ impl Volume {
         size: u64,
     ) -> Result<()> {
         let (handle, _) = self.open(sender, number, libc::O_WRONLY).await?;
-        let truncated = self.truncate(handle, size);
+        let truncated = self.truncate(sender, handle, size).await;
         truncated.and(self.close(sender, handle).await)
     }
 
@@ -103,18 +133,19 @@ impl Volume {
         if mode
             .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE)
         {
-            writer.draft.bytes.punch_hole(offset, len).map_err(disk_errno)?;
+            let turn = self.take_turn(writer, false)?;
+            turn.change(|bytes| bytes.punch_hole(offset, len))?;
             self.note_overwrite(writer, Overwrite::Written { offset, len });
-            self.note_write(Some(sender), writer);
+            self.note_write(Some(sender), writer, offset..end, true);
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) && end > writer.draft.bytes.len() {
-            self.truncate(handle, end)?;
+            self.resize(writer, writer.process_of(sender.thread), end)?;
         }
         Ok(())
     }
 
     /// Copies references to blocks, so nothing is fetched. Returns how many bytes that covered.
-    pub fn copy_range(
+    pub async fn copy_range(
         &self,
         sender: Sender,
         from: (FileHandle, u64),
@@ -125,19 +156,43 @@ impl Volume {
         let writer = target.writer()?;
         self.note_read(&source, from.1, len, true);
         let (excerpt, offset) = source.reader.body.excerpt(from.1, len);
-        let copied =
-            writer.draft.bytes.copy_from(&excerpt, offset, to.1, len).map_err(disk_errno)?;
-        if copied > 0 {
-            self.note_overwrite(writer, Overwrite::Written { offset: to.1, len: copied });
-            self.note_write(Some(sender), writer);
+        let len = len.min(excerpt.len().saturating_sub(offset));
+        if len == 0 {
+            return Ok(0);
         }
-        Ok(copied)
+        {
+            let turn = self.take_turn(writer, false)?;
+            let copied = turn.change(|bytes| bytes.copy_from(&excerpt, offset, to.1, len));
+            if copied.is_ok() {
+                self.note_overwrite(writer, Overwrite::Written { offset: to.1, len });
+            }
+            self.note_write(Some(sender), writer, to.1..to.1.saturating_add(len), copied.is_ok());
+            copied?;
+        }
+        if writer.is_synchronous {
+            self.sync(sender, to.0).await?;
+        }
+        Ok(len)
     }
 
-    fn note_write(&self, sender: Option<Sender>, writer: &Writer) {
-        writer.has_written.store(true, Ordering::Relaxed);
+    fn note_write(
+        &self,
+        sender: Option<Sender>,
+        writer: &Writer,
+        range: Range<u64>,
+        is_taken: bool,
+    ) {
+        writer.has_written.fetch_or(is_taken, Ordering::Relaxed);
         let process = sender.and_then(|sender| writer.process_of(sender.thread));
-        self.workstation.with_drive(|drive, now| drive.wrote(now, writer.id, process));
+        if sender.is_none() {
+            writer.death_of_mapper();
+        }
+        self.workstation.with_drive(|drive, now| {
+            drive.note_attempt(writer.id, range, is_taken);
+            if is_taken {
+                drive.wrote(now, writer.id, process);
+            }
+        });
     }
 }
 

@@ -1,9 +1,11 @@
 //! Carries out each kind of request. Nothing here blocks on the network or on a sync: it awaits.
 //!
-//! Locks are taken in this order: the drive, the inodes, and then any other.
+//! Locks are taken in this order: a draft's, the drive, the inodes, and then any other.
 
 mod appending;
+mod asides;
 mod attributes;
+mod closers;
 mod data;
 mod holes;
 mod listing;
@@ -21,7 +23,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::{Mutex, RwLock};
-use rushes_drive::{DraftId, Drive, HandleId, NodeId, Now, ProcessId, Stat};
+use rushes_drive::{Caller, DraftId, Drive, Flush, HandleId, NodeId, Now, ProcessId, Stat};
 use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 
@@ -32,6 +34,7 @@ pub(crate) use self::locks::LockRequest;
 use self::locks::Locks;
 pub(crate) use self::names::KernelName;
 use crate::body::{BodyReader, OpenDraft};
+use crate::descriptors::Device;
 use crate::failure::{Failure, Result, disk_errno};
 use crate::inodes::Inodes;
 use crate::invalidation::KernelCache;
@@ -49,6 +52,8 @@ pub(crate) struct Volume {
     pub workstation: Workstation,
     pub inodes: Mutex<Inodes>,
     pub kernel: OnceLock<KernelCache>,
+    /// Set once it is mounted.
+    pub device: OnceLock<Option<Device>>,
     pub locks: Locks,
     pub read_modes: ReadModes,
     owner: Owner,
@@ -79,6 +84,16 @@ struct Writer {
     draft: Arc<OpenDraft>,
     /// The threads that have opened or written through the handle, latest last.
     threads: Mutex<Vec<(u32, ProcessId)>>,
+    opener: Caller,
+    /// The processes that have run commands which wrote through it, latest first.
+    scripts: Mutex<Vec<u32>>,
+    /// The `close` that left a mapping behind.
+    mapper: Mutex<Option<Flush>>,
+    /// `O_WRONLY`, `O_RDWR`, or `O_RDONLY` for an open that only truncates.
+    access: i32,
+    is_synchronous: bool,
+    /// Its `O_TRUNC` has yet to be carried out.
+    must_empty: AtomicBool,
     only_appends: bool,
     remains: Mutex<Remains>,
     has_written: AtomicBool,
@@ -98,6 +113,7 @@ impl Volume {
             workstation,
             inodes: Inodes::new(owner.root_attributes()).into(),
             kernel: OnceLock::new(),
+            device: OnceLock::new(),
             locks: Locks::default(),
             read_modes: ReadModes::default(),
             owner,

@@ -1,6 +1,7 @@
 //! Opening and creating files. A write is refused here or never, as programs ignore later errors.
 
 use std::ffi::OsStr;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileHandle, FopenFlags, INodeNo};
@@ -146,11 +147,7 @@ impl Volume {
     ) -> Result<(FileHandle, FopenFlags)> {
         let begun = self.inodes.lock().claim_open(sender.thread, number, flags);
         if let Some(handle) = begun {
-            if let Err(errno) = self.finish_open(handle, flags) {
-                self.release(handle).await;
-                return Err(errno);
-            }
-            return Ok((handle, self.writer_flags(handle, caller, flags)));
+            return self.finish_open(handle, caller, flags).await.map(|flags| (handle, flags));
         }
         if self.inodes.lock().attempt(sender.thread, number) == Attempt::Reopened {
             self.await_releases(|| self.can_be_reopened(number)).await;
@@ -192,7 +189,7 @@ impl Volume {
                 ))
             })
             .await?;
-        Ok((handle, self.writer_flags(handle, caller, flags)))
+        self.finish_open(handle, caller, flags).await.map(|flags| (handle, flags))
     }
 
     pub async fn create(
@@ -255,7 +252,30 @@ impl Volume {
             // The handle is open, and its `close` will report a lack of room.
             self.durable().await.ok();
         }
-        created.map(|(name, handle)| (name, handle, self.writer_flags(handle, &caller, flags)))
+        let (mut name, handle) = created?;
+        if flags & libc::O_TRUNC != 0 {
+            name.attributes.size = 0;
+        }
+        Ok((name, handle, self.finish_open(handle, &caller, flags).await?))
+    }
+
+    /// Empties a draft that others may be saving, which cannot be done under the drive's lock.
+    async fn finish_open(
+        &self,
+        number: FileHandle,
+        caller: &Caller,
+        flags: i32,
+    ) -> Result<FopenFlags> {
+        let handle = self.handle(number)?;
+        let writer = handle.writer()?;
+        if writer.must_empty.swap(false, Ordering::Relaxed)
+            && let Err(errno) =
+                self.empty(writer, |drive, now| drive.truncate_at_open(now, writer.id)).await
+        {
+            self.release(number).await;
+            return Err(errno);
+        }
+        Ok(self.writer_flags(number, caller, flags))
     }
 
     /// The bytes that `shows` names. Call it under the lock that gave `stat`.
@@ -283,7 +303,7 @@ impl Volume {
         let truncate = flags & libc::O_TRUNC != 0;
         let how = OpenFlags { truncate, append: flags & libc::O_APPEND != 0 };
         self.workstation.check_room()?;
-        let opened = locked.drive.open_write(locked.now, caller, stat.node, how)?;
+        let opened = locked.drive.begin_write(locked.now, caller, stat.node, how)?;
         let is_shared = opened.starts_as.is_none();
         let base =
             stat.saved.as_ref().filter(|saved| Some(&saved.content) == opened.starts_as.as_ref());
@@ -295,12 +315,11 @@ impl Volume {
             opened,
             base.map(|saved| saved.version),
         )?;
-        if truncate
-            && is_shared
-            && let Err(error) = writer.draft.bytes.set_len(0)
-        {
-            locked.abandon(writer.id);
-            return Err(error.into());
+        if is_shared {
+            writer.draft.is_shared.store(true, Ordering::SeqCst);
+            writer.must_empty.store(truncate, Ordering::Relaxed);
+        } else if truncate {
+            locked.drive.truncate_at_open(locked.now, writer.id);
         }
         Ok(writer)
     }
@@ -322,14 +341,34 @@ impl Volume {
         })?;
         let new = || {
             let equal_to = base.map(|version| (version, bytes.revision())).into();
-            let (saving, appending) = Default::default();
-            Arc::new(OpenDraft { id, bytes, saving, appending, equal_to })
+            let (saving, changing, is_shared, has_stray_pages) = Default::default();
+            Arc::new(OpenDraft {
+                id,
+                bytes,
+                saving,
+                changing,
+                is_shared,
+                has_stray_pages,
+                equal_to,
+            })
         };
         let draft = self.drafts.lock().entry(id).or_insert_with(new).clone();
         let threads = vec![(sender.thread, caller.process)].into();
         let remains = Remains::new(draft.bytes.len(), flags & libc::O_APPEND != 0).into();
-        let (only_appends, has_written) = (only_appends(flags), false.into());
-        Ok(Writer { id: opened.handle, draft, threads, only_appends, remains, has_written })
+        Ok(Writer {
+            id: opened.handle,
+            draft,
+            threads,
+            opener: caller.clone(),
+            scripts: Default::default(),
+            mapper: Default::default(),
+            access: flags & libc::O_ACCMODE,
+            is_synchronous: flags & libc::O_DSYNC != 0,
+            must_empty: false.into(),
+            only_appends: only_appends(flags),
+            remains,
+            has_written: false.into(),
+        })
     }
 
     /// Whether no open handle would be harmed if a writer took the inode over.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner};
-use rushes_drive::{Drive, Flush, HandleId, NodeId, Now, ProcessId, SnapshotTicket};
+use rushes_drive::{Drive, Ending, HandleId, NodeId, Now, SnapshotTicket};
 
-use super::{Handle, Locked, Volume, Writer};
+use super::{Handle, Locked, Volume};
 use crate::body::OpenDraft;
 use crate::failure::{Result, disk_errno};
 use crate::inodes::Shows;
-use crate::process::{Closer, Sender};
+use crate::process::Sender;
 
 /// A snapshot of a draft this small only reads it, which is quicker than changing threads.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 256 << 10;
@@ -30,8 +30,8 @@ impl Volume {
         let mut saved = Ok(());
         let mut killed = false;
         if let Some(writer) = &handle.writer {
-            let flush = writer.flush_by(sender.thread);
-            killed = flush.killed;
+            let flush = self.describe_flush(&handle, writer, sender.thread).await;
+            killed = flush.ending != Ending::None;
             saved = self.save(&handle, |drive, now| drive.flush(now, writer.id, flush)).await;
             saved = saved.and(self.durable().await);
         }
@@ -41,15 +41,25 @@ impl Volume {
         }
     }
 
-    /// `fsync` covers the whole file, even through a descriptor that cannot write.
-    pub async fn sync(&self, number: FileHandle) -> Result<()> {
+    /// `fsync` covers the whole file, even through a descriptor that cannot write. But a replacement
+    /// is only its own program's to save.
+    pub async fn sync(&self, sender: Sender, number: FileHandle) -> Result<()> {
         let handle = self.handle(number)?;
-        let writers = match handle.writer {
-            Some(_) => vec![handle],
-            None => self.writers_of(handle.node),
-        };
-        for writer in writers {
-            self.publish(&writer).await?;
+        if let Some(writer) = &handle.writer {
+            self.publish(&handle).await?;
+            self.durable().await?;
+            let is_unsaved = self.workstation.with_drive(|drive, _| drive.is_cut_short(writer.id));
+            return if is_unsaved { Err(Errno::EIO) } else { Ok(()) };
+        }
+        for other in self.writers_of(handle.node) {
+            let writer = other.writer()?;
+            if self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id)) {
+                let (caller, opener) = (self.callers.identify(sender).await, writer.opener.process);
+                if caller.process != opener && !caller.ancestors.contains(&opener) {
+                    continue;
+                }
+            }
+            self.publish(&other).await?;
         }
         self.durable().await
     }
@@ -72,6 +82,10 @@ impl Volume {
         self.inodes.lock().released(handle.inode);
         if let Some(writer) = &handle.writer {
             // A failure has been logged, and the drive knows of it.
+            if let Some(death) = writer.death_of_mapper() {
+                self.save(&handle, |drive, now| drive.flush(now, writer.id, death)).await.ok();
+            }
+            self.withdraw(&handle, writer).await;
             self.save(&handle, |drive, now| drive.release(now, writer.id)).await.ok();
             self.locked(|locked| self.retire(locked, handle.inode, &writer.draft));
         }
@@ -86,7 +100,7 @@ impl Volume {
         flushed
     }
 
-    /// Tells the drive of an event, and gives it a snapshot if it asks for one.
+    /// Tells the drive of an event, and gives it the snapshots that it asks for.
     async fn save(
         &self,
         handle: &Handle,
@@ -94,10 +108,23 @@ impl Volume {
     ) -> Result<()> {
         let draft = &handle.writer()?.draft;
         let _saving = draft.saving.lock().await;
-        let Some(ticket) = self.workstation.with_drive(event) else { return Ok(()) };
+        let mut next = {
+            let _changing = draft.changing.lock();
+            self.workstation.with_drive(event)
+        };
+        let mut saved = Ok(());
+        while let Some(mut ticket) = next {
+            next = ticket.next.take().map(|it| *it);
+            saved = saved.and(self.snapshot(handle, ticket).await);
+        }
+        saved
+    }
 
+    async fn snapshot(&self, handle: &Handle, ticket: SnapshotTicket) -> Result<()> {
+        let draft = &handle.writer()?.draft;
         let (workstation, revision) = (self.workstation.clone(), draft.bytes.revision());
-        let saved = match draft.bytes.len() <= MAX_INLINE_SNAPSHOT_BYTES {
+        let is_aside = ticket.draft != draft.id;
+        let saved = match !is_aside && draft.bytes.len() <= MAX_INLINE_SNAPSHOT_BYTES {
             true => workstation.save(ticket),
             false => {
                 let save =
@@ -107,8 +134,10 @@ impl Volume {
         };
         let content = saved.map_err(disk_errno)?;
         let stat = self.workstation.with_drive(|drive, now| drive.stat(now, handle.node));
-        if let Some(saved) =
-            stat.ok().and_then(|stat| stat.saved).filter(|saved| saved.content == content)
+        if let Some(saved) = stat
+            .ok()
+            .and_then(|stat| stat.saved)
+            .filter(|saved| !is_aside && saved.content == content)
         {
             *draft.equal_to.lock() = Some((saved.version, revision));
         }
@@ -125,21 +154,9 @@ impl Volume {
             && inode.shows == Shows::Draft(draft.id)
         {
             inode.attributes.size = draft.bytes.len();
-            inode.shows = draft.version().map_or(inode.shows, Shows::Version);
+            let is_clean = !draft.has_stray_pages.load(Ordering::Relaxed);
+            inode.shows = draft.version().filter(|_| is_clean).map_or(inode.shows, Shows::Version);
         }
-    }
-}
-
-impl Writer {
-    fn flush_by(&self, thread: u32) -> Flush {
-        let threads = self.threads.lock().clone();
-        let has_written = threads.iter().find(|(known, _)| *known == thread);
-        let closer = Closer::inspect(thread, has_written.map(|(_, process)| process.pid));
-        let known =
-            threads.iter().map(|&(_, process)| process).rfind(|process| process.pid == closer.pid);
-        // A process that only inherited the descriptor has no say in the save.
-        let process = known.unwrap_or(ProcessId { pid: closer.pid, started: 0 });
-        Flush { process, killed: closer.killed }
     }
 }
 

@@ -4,6 +4,7 @@
 //! also when a local disk decides which file an open gets. Only truncating is left to the open.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use fuser::FileHandle;
 use rushes_drive::{Caller, Stat};
@@ -13,7 +14,7 @@ use super::attributes::check_permission;
 use super::opening::wanted_access;
 use super::{KernelName, Locked, Volume};
 use crate::body::Body;
-use crate::failure::{Failure, Result, disk_errno};
+use crate::failure::{Failure, Result};
 use crate::inodes::{BegunOpen, MAX_RETRY_WAIT, Shows};
 use crate::process::Sender;
 
@@ -31,6 +32,7 @@ impl Volume {
         // What will be truncated extends no version.
         let deferred = if flags & libc::O_TRUNC == 0 { 0 } else { libc::O_TRUNC | libc::O_APPEND };
         let writer = self.join_draft(locked, sender, caller, stat, flags & !deferred)?;
+        writer.must_empty.store(deferred != 0, Ordering::Relaxed);
         let (shows, body) = (Shows::Draft(writer.draft.id), Body::Draft(writer.draft.clone()));
         let attributes = self.describe(locked, stat, shows);
         let number = locked.inodes.look_up(stat.node, shows, attributes);
@@ -40,19 +42,6 @@ impl Volume {
         locked.inodes.begin_open(sender.thread, BegunOpen { handle, claim });
         tokio::spawn(self.clone().release_unless_claimed(handle, claimed));
         Ok(KernelName::new(number, attributes, false))
-    }
-
-    pub(super) fn finish_open(&self, number: FileHandle, flags: i32) -> Result<()> {
-        if flags & libc::O_TRUNC == 0 {
-            return Ok(());
-        }
-        let handle = self.handle(number)?;
-        let writer = handle.writer()?;
-        self.locked(|locked| {
-            writer.draft.bytes.set_len(0).map_err(disk_errno)?;
-            locked.drive.truncate_at_open(locked.now, writer.id);
-            Ok(())
-        })
     }
 
     /// The thread may have been killed, or a further lookup may have begun another open.

@@ -428,7 +428,7 @@ impl Process {
 
     fn flush(&self, file: &File, killed: bool) {
         trace!(self.world, "{} closes, killed: {killed}", self.label());
-        let flush = Flush { process: self.caller.process, killed };
+        let flush = Flush::new(self.caller.process, killed);
         let ticket = self.run.with_drive(|drive, now| drive.flush(now, file.opened.handle, flush));
         self.run.snapshot(ticket);
     }

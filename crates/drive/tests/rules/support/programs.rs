@@ -128,7 +128,7 @@ impl Station {
     }
 
     pub fn flush(&mut self, caller: &Caller, opened: &Opened, killed: bool) {
-        let flush = Flush { process: caller.process, killed };
+        let flush = Flush::new(caller.process, killed);
         let ticket = self.drive.flush(self.now(), opened.handle, flush);
         self.snapshot(ticket);
     }

@@ -1,0 +1,89 @@
+//! What the runtime tells of a writer, and what the drive asks it to do with a draft's bytes.
+
+use crate::state::drafts::{Occasion, Part};
+use crate::{Content, DraftId, HandleId, ProcessId};
+
+/// One `close` of a descriptor, by the process that closed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flush {
+    pub process: ProcessId,
+    pub ending: Ending,
+    pub hold: Hold,
+}
+
+impl Flush {
+    /// For a runtime that knows no more than whether the process is dying of a signal.
+    pub fn new(process: ProcessId, is_killed: bool) -> Self {
+        let ending = if is_killed { Ending::Killed } else { Ending::None };
+        Self { process, ending, hold: Hold::Unknown }
+    }
+}
+
+/// What is ending a process's work before its time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Ending {
+    #[default]
+    None,
+    Killed,
+    /// By SIGTERM, as a program ends its helpers. A fork has run no program of its own.
+    Stopped {
+        is_fork: bool,
+    },
+    /// It serves a client, which has gone.
+    Disconnected,
+}
+
+/// What still holds the open file after a `close`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    Unknown,
+    /// Nothing of that process's.
+    Nothing,
+    Descriptor,
+    Mapping,
+    /// The process is a command of this script, which is not the opener.
+    Parent(ProcessId),
+}
+
+/// Asks for a snapshot of `draft`. Hand both to [`crate::Drive::handle_snapshot`].
+#[must_use]
+#[derive(Debug, PartialEq, Eq)]
+pub struct SnapshotTicket {
+    /// The draft, or bytes that are kept aside from it.
+    pub draft: DraftId,
+    /// Take it, and serve it afterwards. Only bytes that are kept aside lead to one.
+    pub next: Option<Box<SnapshotTicket>>,
+    pub(crate) of: DraftId,
+    pub(crate) part: Part,
+    pub(crate) by: Option<HandleId>,
+    pub(crate) occasion: Occasion,
+    /// How many changes the draft had had.
+    pub(crate) changes: u64,
+}
+
+/// What a copy starts as.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Start {
+    Draft(DraftId),
+    Saved(Content),
+}
+
+/// What must go with a change to a shared draft.
+#[must_use]
+#[derive(Debug, Default)]
+pub struct Routing {
+    /// Make these first. Each is kept like a draft, until [`crate::Task::DropDraft`].
+    pub copies: Vec<(DraftId, Start)>,
+    /// Make the same change to this.
+    pub also: Option<DraftId>,
+}
+
+/// How a shared draft is rid of a replacement that was cut short.
+#[must_use]
+#[derive(Debug)]
+pub struct Withdrawal {
+    /// As in [`Routing`].
+    pub copies: Vec<(DraftId, Start)>,
+    /// What the draft must hold afterwards.
+    pub back_to: Start,
+}

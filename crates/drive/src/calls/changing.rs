@@ -1,0 +1,151 @@
+//! Changes to the bytes of a draft, and whose they are.
+
+use std::ops::Range;
+
+use rushes_ledger::AttributePatch;
+
+use crate::state::writers::Unsaved;
+use crate::{Content, DraftId, Drive, HandleId, Now, ProcessId};
+
+impl Drive {
+    /// The `O_TRUNC` of an open that was begun without it. The caller empties the draft.
+    pub fn truncate_at_open(&mut self, now: Now, handle: HandleId) {
+        self.note_resize(now, handle, 0);
+    }
+
+    /// Call it after the bytes are in the draft. `by` is `None` for writeback and mapped pages.
+    pub fn wrote(&mut self, now: Now, handle: HandleId, by: Option<ProcessId>) {
+        self.begin_change(now, handle);
+        self.guard_write(now, handle, None);
+        if self.note_change(now, handle) {
+            let unsaved = self.note_written(handle, by);
+            (unsaved.has_data, unsaved.is_blank) = (true, false);
+            if by.is_none() {
+                self.note_stores(now, handle);
+            }
+        }
+    }
+
+    /// Call it after the draft has been cut or grown to `size`.
+    pub fn truncated(&mut self, now: Now, handle: HandleId, by: Option<ProcessId>, size: u64) {
+        if self.note_resize(now, handle, size) {
+            self.note_written(handle, by);
+        }
+    }
+
+    /// Says whether the disk has taken a write. One that it refused leaves a gap in the content,
+    /// until a later one covers it.
+    pub fn note_attempt(&mut self, handle: HandleId, range: Range<u64>, is_taken: bool) {
+        match self.drafts.handles.get_mut(&handle) {
+            Some(handle) if is_taken => handle.unsaved.note_covered(&range),
+            Some(handle) => handle.unsaved.note_refused(range),
+            None => {}
+        }
+    }
+
+    fn note_written(&mut self, handle: HandleId, by: Option<ProcessId>) -> &mut Unsaved {
+        let handle = self.drafts.handles.get_mut(&handle).expect("it has just made a change");
+        handle.note_writer(by);
+        handle.unsaved.is_written = true;
+        if let Some(draft) = self.drafts.all.edit_volatile(&handle.draft) {
+            draft.live.written = true;
+            draft.live.writers.insert(handle.opener.process);
+            draft.live.killed.take_if(|_| handle.unsaved.cut.is_none());
+        }
+        &mut handle.unsaved
+    }
+
+    fn note_resize(&mut self, now: Now, handle: HandleId, size: u64) -> bool {
+        let Some(id) = self.drafts.handles.get(&handle).map(|it| it.draft) else { return false };
+        if size == 0 && self.only_touch_if_empty(now, id) {
+            return false;
+        }
+        self.begin_change(now, handle);
+        self.guard_write(now, handle, Some(size));
+        self.note_change(now, handle);
+        let draft = &self.drafts.all[&id];
+        // If a colleague has taken the file from its name, its content is not known.
+        let had_content = self.shown_as(draft.node).is_none_or(|it| it.has_content())
+            || draft.live.ground.is_some()
+            || self.drafts.is_being_replaced(id);
+        // Nobody else can be given half of a file that stays here.
+        let replaces = size == 0 && had_content && !draft.is_local;
+        let unsaved = &mut self.drafts.handles.get_mut(&handle).expect("it was found").unsaved;
+        unsaved.is_replacing |= replaces;
+        unsaved.is_blank = size == 0;
+        unsaved.note_covered(&(size..u64::MAX));
+        true
+    }
+
+    /// Emptying an empty file changes only its time. If it made a version, two machines running
+    /// `flock 9 9>file` would conflict over the very file that keeps them apart.
+    fn only_touch_if_empty(&mut self, now: Now, id: DraftId) -> bool {
+        let draft = &self.drafts.all[&id];
+        let saved = self.shown_as(draft.node).and_then(|it| it.saved);
+        let is_empty = saved.is_some_and(|saved| {
+            saved.content == Content::Empty && draft.live.grown_from == Some(saved.version)
+        });
+        let (node, is_clean) = (draft.node, !draft.dirty);
+        let patch = AttributePatch { modified_ns: Some(now.wall_ns), ..AttributePatch::default() };
+        is_empty && is_clean && self.set_attributes(now, node, Some(id), &patch).is_ok()
+    }
+
+    /// Only its own writer may supersede a save.
+    fn begin_change(&mut self, now: Now, by: HandleId) {
+        let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft) else { return };
+        match self.drafts.all[&id].live.marked_by == Some(by) {
+            true => self.take_back_emptying(now, by),
+            false => self.send_mark(now, id),
+        }
+    }
+
+    /// False if the handle has gone.
+    pub(super) fn note_change(&mut self, now: Now, by: HandleId) -> bool {
+        let Some(id) = self.drafts.handles.get(&by).map(|it| it.draft) else { return false };
+        let handle = self.drafts.handles.get_mut(&by).expect("it was found");
+        let unread = handle.unread.take();
+        let draft = &self.drafts.all[&id];
+        let is_new_author = draft.live.authors.iter().all(|it| it.process != handle.opener.process);
+        let draft = if unread.is_none() && draft.dirty && !is_new_author {
+            self.drafts.all.edit_volatile(&id)
+        } else {
+            self.drafts.all.edit(&id)
+        };
+        let draft = draft.expect("it has a handle");
+        unread.inspect(|it| draft.add_writer(*it));
+        draft.dirty = true;
+        draft.attributes.modified_ns = now.wall_ns;
+        let live = &mut draft.live;
+        live.changes += 1;
+        live.changed_ns = now.wall_ns;
+        live.closing_until.take_if(|_| live.tickets == 0);
+        live.is_spoilt = false;
+        handle.unsaved.change = Some(live.changes);
+        live.authors.extend(is_new_author.then(|| handle.opener.clone()));
+        if is_new_author || unread.is_some() {
+            // A crash forgets the authors.
+            draft.basis.purpose = draft.purpose(&self.settings);
+        }
+        true
+    }
+
+    /// A program emptied the file and closed it, and now one that inherited it goes on. So that was
+    /// no save but the start of a replacement, as in `command > file &`.
+    fn take_back_emptying(&mut self, now: Now, by: HandleId) {
+        let id = self.drafts.handles[&by].draft;
+        let draft = &self.drafts.all[&id];
+        let (Some(emptied), Some(mark)) = (draft.live.emptied, &draft.mark) else { return };
+        let (version, base, place) = (mark.saved.version, draft.basis.base, draft.place.clone());
+        self.bases.update(&place.spot(), &[], |memory| {
+            let records = memory.records.iter_mut().filter(|it| it.base.version() == Some(version));
+            records.for_each(|record| record.base = base);
+            memory.behind.retain(|it| it.knew != version);
+        });
+        self.observing(now.wall_ns, vec![place], |drive| {
+            let Some(draft) = drive.drafts.all.edit(&id) else { return };
+            (draft.mark, draft.live.emptied) = (None, None);
+            (draft.live.grown_from, draft.live.grew_from_content) = (emptied.version, true);
+        });
+        self.drafts.handles.get_mut(&by).expect("it was found").unsaved.is_replacing = true;
+    }
+}

@@ -1,0 +1,247 @@
+//! Turns a draft's snapshot into a save: a mark first, and then an operation in the queue.
+
+use rushes_ledger::{Attributes, Base, OpId, Purpose, SaveKind, Seen, Spot};
+
+use super::bases::family;
+use super::joining::delay;
+use crate::state::drafts::{Attachment, Basis, Mark, Occasion};
+use crate::state::queue::{Action, Filling, Op, Put};
+use crate::view::Shown;
+use crate::{Caller, Content, DraftId, Drive, NodeId, Now, ProcessId, Saved, SnapshotTicket};
+
+impl Drive {
+    /// Takes up the saves that the last run was in the middle of: waits again for names to be
+    /// refilled, sends the marks, and asks for whatever else the drafts hold.
+    ///
+    /// After a crash, any of a draft's unsynced bytes may be missing. So they never replace
+    /// content; they are kept as unfinished.
+    pub fn recover_drafts(&mut self, now: Now) -> Vec<SnapshotTicket> {
+        self.resume_waits(now);
+        let mut tickets = Vec::new();
+        for id in self.drafts.all.keys().copied().collect::<Vec<_>>() {
+            self.send_mark(now, id);
+            let draft = &self.drafts.all[&id];
+            if !draft.dirty || (draft.is_detached() && !draft.has_history()) {
+                self.finish_draft(now, id);
+                continue;
+            }
+            let is_blank = self.is_first_content(id);
+            if is_blank {
+                self.tell_cut_short(now, id, "this workstation stopped");
+            }
+            // This disk may be an old copy of one that went on to save the whole under the drawn id.
+            let fresh = self.new_op_id();
+            if let Some(draft) = self.drafts.all.edit(&id) {
+                draft.next_save = fresh;
+                (draft.live.changes, draft.live.killed) = (1, Some(ProcessId::default()));
+            }
+            tickets.extend(
+                self.ticket(id, if is_blank { Occasion::Send } else { Occasion::Unfinished }),
+            );
+        }
+        tickets
+    }
+
+    pub(super) fn mark(&mut self, now: Now, id: DraftId, content: Content, changes: u64) {
+        let Some(version) = self.take_save_id(id, changes) else { return };
+        let live = &self.drafts.all[&id].live;
+        if let Some(removed) =
+            live.removed_unread.filter(|_| live.claims_frame && content == Content::Empty)
+        {
+            self.drafts.relink(id, |draft| draft.basis.base = Base::Unread(removed));
+        }
+        let draft = &self.drafts.all[&id];
+        let (place, is_shown) = (draft.place.clone(), self.shown_as(draft.node).is_some());
+        // A program that found no file is creating one, even if a colleague's has come since.
+        let is_claim = draft.basis.base == Base::Nothing
+            || (draft.is_new() && draft.basis.knows_no_file())
+            || draft.live.claims_frame;
+        let is_placeholder =
+            content == Content::Empty && is_claim && !self.settings.is_lock(&place.name);
+        let written = draft.purpose(&self.settings);
+        let purpose = if is_placeholder { Purpose::Placeholder } else { written };
+        let modified_ns = draft.attributes.modified_ns;
+        // After a restart, only the user is known.
+        let user = Caller { uid: draft.uid, ..Caller::default() };
+        let authors = match draft.live.authors.is_empty() {
+            true => vec![user],
+            false => draft.live.authors.clone(),
+        };
+        let saved = Seen { at: place.clone(), version };
+        let is_cut_short = draft.live.killed.is_some() && !draft.live.grew_from_content;
+        let (is_half_new, is_local) = (is_cut_short && draft.is_new(), draft.is_local);
+        if is_placeholder
+            && draft.live.claims_frame
+            && let Some(removed) = self.shown_at(&place.spot())
+            && removed.version() == draft.basis.base.version()
+        {
+            self.note_emptied(now, &authors[0], &removed, true);
+        }
+        if is_half_new {
+            // Nobody will go on from half a file, such as the scratch file of a save. But a
+            // writer that has outlived the killed one still knows what it knew.
+            let killed = self.drafts.all[&id].live.killed;
+            let own = authors.iter().position(|it| Some(it.process) == killed);
+            for author in own.map_or(&authors[..], |at| &authors[at..=at]) {
+                self.note_placed(author, &place.spot(), Some(version));
+            }
+        } else if !is_local {
+            // A claim came first, and its miss still binds: it has yet to render that frame.
+            let draft = &self.drafts.all[&id];
+            let (claimants, writers): (Vec<_>, Vec<_>) =
+                authors.iter().partition(|it| draft.is_only_claimed_by(it, &self.settings));
+            claimants.iter().for_each(|it| self.note_save(now, it, &saved, Purpose::Placeholder));
+            writers.iter().for_each(|author| self.note_save(now, author, &saved, purpose));
+        }
+        for other in self.drafts.ids_at(&place.spot()).into_iter().filter(|it| *it != id) {
+            self.send_mark(now, other);
+        }
+        self.queue.uploads.hold(&content);
+        let has_content = content != Content::Empty;
+        let mark = Mark { saved: Saved { version, content }, modified_ns, purpose, is_cut_short };
+        // If the name has shown something else meanwhile, the kernel does not expect this.
+        self.observing(now.wall_ns, Vec::from_iter((!is_shown).then_some(place)), |drive| {
+            let Some(draft) = drive.drafts.all.edit(&id) else { return };
+            if let Some(superseded) = draft.mark.replace(mark) {
+                drive.queue.uploads.let_go(&superseded.saved.content);
+            }
+            (draft.live.grown_from, draft.live.closing_until) = (Some(version), None);
+            draft.live.grew_from_content = has_content;
+            draft.live.saved_by = authors.iter().flat_map(family).collect();
+            (draft.live.claims_frame, draft.basis.purpose) = (false, written);
+            if !draft.dirty {
+                draft.live.authors.clear();
+                draft.live.writers.clear();
+            }
+        });
+    }
+
+    /// Notes that a save holds the draft's first `changes` changes, and returns that save's id.
+    pub(super) fn take_save_id(&mut self, id: DraftId, changes: u64) -> Option<OpId> {
+        let next = self.new_op_id();
+        let draft = self.drafts.all.edit(&id)?;
+        draft.live.changes_saved = changes;
+        draft.dirty = changes < draft.live.changes;
+        draft.live.written &= draft.dirty;
+        Some(std::mem::replace(&mut draft.next_save, next))
+    }
+
+    pub(super) fn keep_unfinished(
+        &mut self,
+        now: Now,
+        id: DraftId,
+        content: Content,
+        changes: u64,
+    ) {
+        self.send_mark(now, id);
+        let draft = &self.drafts.all[&id];
+        if content == Content::Empty || !draft.has_history() {
+            return;
+        }
+        let modified_ns = draft.attributes.modified_ns;
+        if let Some(version) = self.take_save_id(id, changes) {
+            let mark = Mark::edit(Saved { version, content }, modified_ns);
+            self.queue_draft(now, id, mark, SaveKind::Unfinished);
+        }
+    }
+
+    /// Whatever else is queued for a name must come after the saves that programs here can see.
+    pub(crate) fn send_marks(&mut self, now: Now, spot: &Spot) {
+        for id in self.drafts.ids_at(spot) {
+            self.send_mark(now, id);
+        }
+    }
+
+    pub(crate) fn send_mark(&mut self, now: Now, id: DraftId) {
+        let Some(mark) = self.drafts.all.edit_volatile(&id).and_then(|it| it.mark.take()) else {
+            return;
+        };
+        let Saved { version, content } = mark.saved.clone();
+        self.queue_draft(now, id, mark, SaveKind::Ordinary);
+        self.queue.uploads.let_go(&content);
+        self.attach(id, version);
+    }
+
+    /// A save of the draft's file has been queued, and the draft's next one follows it.
+    pub(super) fn attach(&mut self, id: DraftId, version: OpId) {
+        self.drafts.relink(id, |draft| {
+            draft.basis = Basis { purpose: draft.basis.purpose, ..Base::Edited(version).into() };
+            if draft.is_new() {
+                draft.attachment = Attachment::Attached;
+            }
+        });
+    }
+
+    pub(super) fn queue_draft(&mut self, now: Now, id: DraftId, mark: Mark, kind: SaveKind) {
+        let draft = &self.drafts.all[&id];
+        let (file, reservation, Basis { base, replaced, .. }) =
+            (draft.file, draft.reservation, draft.basis);
+        let filling = Filling {
+            node: draft.node,
+            content: mark.saved.content,
+            attributes: Attributes { modified_ns: mark.modified_ns, ..draft.attributes.clone() },
+            purpose: mark.purpose,
+        };
+        let put = Put::creation(draft.place.clone(), filling, (!draft.is_local).then_some(kind));
+        let put = match draft.is_local {
+            true => put,
+            false => Put {
+                base,
+                replaced,
+                is_creation: draft.is_new(),
+                is_cut_short: mark.is_cut_short,
+                ..put
+            },
+        };
+        // The file's ctime stays that of the program's last change, unless a restart has lost it.
+        let changed_ns = Some(draft.live.changed_ns).filter(|time| *time != 0);
+        let now = Now { wall_ns: changed_ns.unwrap_or(now.wall_ns), ..now };
+        let saved_by =
+            if draft.live.was_renamed { Vec::new() } else { draft.live.saved_by.clone() };
+        let mut op = self.new_op(now, file, Action::Put(put));
+        op.progress.saved_by = saved_by;
+        // Programs here already know the save by this id.
+        let op = Op { id: mark.saved.version, reservation: reservation.or(op.reservation), ..op };
+        self.queue_put(now, op);
+    }
+
+    pub(super) fn queue_put(&mut self, now: Now, mut op: Op) {
+        let Some(at) = op.put().map(|put| put.at.clone()) else { return };
+        let last = self.queue.last_at(&at.spot());
+        // A file that stays here has no history: each save takes the place of the last.
+        if let Some(turn) = last.filter(|it| op.is_local() && self.queue.ops[it].is_local()) {
+            self.queue.remove(turn);
+        }
+        if op.is_kind(SaveKind::Ordinary) && self.settings.is_temporary(&at.name) {
+            // A scratch file that a colleague has moved on is now their work.
+            if let Action::Put(put) = &mut op.action {
+                put.stay_at_name();
+            }
+            if !self.mirror.entries.contains_key(&op.file) {
+                delay(&mut op, now);
+            }
+        }
+        self.queue.push_save(op);
+    }
+
+    /// Its name is going. Its handles keep working, and what they write later goes to history, unless
+    /// the hub will never have heard of it and its own program is using it as scratch space.
+    pub(super) fn detach_drafts(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        shown: &Shown,
+        is_unheard_of: bool,
+    ) {
+        self.send_marks(now, &shown.place.spot());
+        let is_kept = !(is_unheard_of && self.is_only_writer(caller, shown.node));
+        for id in self.drafts.ids_of(shown.node) {
+            self.drafts.relink(id, |draft| draft.attachment = Attachment::Detached { is_kept });
+        }
+    }
+
+    pub(super) fn is_only_writer(&self, caller: &Caller, node: NodeId) -> bool {
+        let mut handles = self.drafts.of(node).flat_map(|(_, draft)| &draft.live.handles);
+        handles.all(|handle| self.drafts.handles[handle].opener.process == caller.process)
+    }
+}

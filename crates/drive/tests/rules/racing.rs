@@ -1,0 +1,100 @@
+//! The threads of one program race on one file, a call at a time. Alone, it has nobody to conflict with.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::support::*;
+
+const SEEDS: u64 = 3000;
+const STEPS: usize = 120;
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Open(&'static str, OpenFlags),
+    Write,
+    ReadThrough,
+    Close,
+    Unlink,
+    Rename,
+    OpenToRead,
+    Read,
+}
+
+const TEMPORARY: &str = "p/.f.Xy12zQ";
+const EMPTYING: OpenFlags = OpenFlags { truncate: true, append: false };
+const THREADS: [&[Step]; 6] = {
+    use Step::*;
+    [
+        &[Open(TEMPORARY, EMPTYING), Write, Close, Rename],
+        &[Unlink, Open("p/f", EMPTYING), Write, Close],
+        &[Open("p/f", EMPTYING), Write, Close],
+        &[Open("p/f", OpenFlags { truncate: false, append: true }), Write, Close],
+        &[Open("p/f", OpenFlags { truncate: false, append: false }), ReadThrough, Close],
+        &[OpenToRead, Read],
+    ]
+};
+
+#[derive(Default)]
+struct Thread {
+    next: usize,
+    opened: Option<Opened>,
+    reading: Option<Stat>,
+}
+
+fn race(seed: u64) -> Result<(), Vec<String>> {
+    let (hub, mut a, _b) = pair_with_file();
+    let (program, mut random) = (process(), StdRng::seed_from_u64(seed));
+    let mut threads = THREADS.map(|_| Thread::default());
+    let (mut closed, mut trace) = (Vec::<Opened>::new(), Vec::new());
+    for count in 0..random.random_range(0..STEPS) {
+        let who = random.random_range(0..THREADS.len() + 3);
+        let Some(thread) = threads.get_mut(who) else {
+            if who == THREADS.len() {
+                trace.push("the hub answers".into());
+                a.run();
+            } else if !closed.is_empty() {
+                let opened = closed.swap_remove(random.random_range(0..closed.len()));
+                trace.push(format!("{:?} is released", opened.handle));
+                a.release(&opened);
+            }
+            continue;
+        };
+        let step = THREADS[who][thread.next % THREADS[who].len()];
+        let is_awaited =
+            |it: Result<Stat, Stop>| matches!(it, Err(Stop::Need(Need::Release { .. })));
+        if [TEMPORARY, "p/f"].iter().any(|it| is_awaited(a.drive.locate(a.now(), &path(it)))) {
+            hub.pass(std::time::Duration::from_millis(30));
+        }
+        thread.next += 1;
+        match (step, &thread.opened) {
+            (Step::Open(name, flags), _) => thread.opened = a.open(&program, name, flags).ok(),
+            (Step::Write, Some(opened)) => a.put(opened, &count.to_string()),
+            (Step::ReadThrough, Some(opened)) => a.drive.read_through(a.now(), opened.handle),
+            (Step::Close, Some(opened)) => {
+                a.flush(&program, opened, false);
+                closed.extend(thread.opened.take());
+            }
+            (Step::Unlink, _) => _ = a.unlink_as(&program, "p/f"),
+            (Step::Rename, _) => _ = a.rename(&program, TEMPORARY, "p/f"),
+            (Step::OpenToRead, _) => thread.reading = a.stat("p/f").ok(),
+            (Step::Read, _) => {
+                if let Some(Stat { node, saved: Some(saved), .. }) = thread.reading.take() {
+                    a.drive.open_read(a.now(), &program, node, saved.version);
+                }
+            }
+            _ => {}
+        }
+        trace.push(format!("{who}: {step:?} {:?}", thread.opened.as_ref().map(|it| it.handle)));
+    }
+    threads.iter().flat_map(|it| &it.opened).for_each(|it| a.close(&program, it));
+    closed.iter().for_each(|it| a.release(it));
+    a.sync();
+    if hub.conflicts().is_empty() { Ok(()) } else { Err(trace) }
+}
+
+#[test]
+fn w16_a_program_whose_threads_race_on_a_file_never_conflicts_with_itself() {
+    let failures: Vec<_> = (0..SEEDS).filter_map(|seed| Some((seed, race(seed).err()?))).collect();
+    let shortest = failures.iter().min_by_key(|(_, trace)| trace.len());
+    assert!(failures.is_empty(), "{} seeds, such as {shortest:#?}", failures.len());
+}

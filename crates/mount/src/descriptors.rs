@@ -1,0 +1,99 @@
+//! What a process that has closed a descriptor still holds, from `/proc`.
+//!
+//! The links in `/proc/PID/fd` may wait while that process is inside `execve`, as `stat` does. So
+//! ask only about a process that is known to be outside it, or on a thread that may block.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+/// Shells keep their duplicates at low numbers, and each descriptor takes three calls to inspect.
+const MAX_DESCRIPTORS: usize = 512;
+/// Enough for the lines that every descriptor has.
+const FDINFO_BYTES: usize = 256;
+
+/// A device's major and minor numbers.
+pub(crate) type Device = (u32, u32);
+
+/// Asks nothing of the file system, which may be this one.
+pub(crate) fn device_of(path: &Path) -> Option<Device> {
+    let stat = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+    Some((stat.stx_dev_major, stat.stx_dev_minor))
+}
+
+/// A file of this mount, as `/proc` shows it.
+#[derive(Clone, Copy)]
+pub(crate) struct OpenFile {
+    pub device: Device,
+    /// The kernel shows the inode's own number or its `st_ino`, whichever it was told last.
+    pub numbers: [u64; 2],
+    pub access: i32,
+}
+
+impl OpenFile {
+    /// At least how many opens of the file the thread holds. Duplicates share their offset and
+    /// flags, so descriptors that agree in those count as one. `None` if that cannot be found out.
+    pub fn opens_held_by(&self, thread: u32) -> Option<usize> {
+        let mut opens = BTreeSet::new();
+        for (count, entry) in fs::read_dir(format!("/proc/{thread}/fdinfo")).ok()?.enumerate() {
+            let entry = entry.ok().filter(|_| count < MAX_DESCRIPTORS)?;
+            let mut bytes = [0; FDINFO_BYTES];
+            let len = match File::open(entry.path()).and_then(|mut it| it.read(&mut bytes)) {
+                Ok(len) => len,
+                // Another thread has closed it.
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+                Err(_) => return None,
+            };
+            let text = String::from_utf8_lossy(&bytes[..len]);
+            let field = |name| text.lines().find_map(|it| it.strip_prefix(name)).map(str::trim);
+            let flags = i32::from_str_radix(field("flags:")?, 8).ok()? & !libc::O_CLOEXEC;
+            // Linux has shown the inode here since 5.14.
+            let number: u64 = field("ino:")?.parse().ok()?;
+            let link = || Path::new(&format!("/proc/{thread}/fd")).join(entry.file_name());
+            if self.numbers.contains(&number)
+                && flags & libc::O_ACCMODE == self.access
+                && device_of(&link()) == Some(self.device)
+            {
+                opens.insert((flags, field("pos:")?.to_owned()));
+            }
+        }
+        Some(opens.len())
+    }
+
+    /// Whether the thread has a shared mapping of the file. It waits for the process's other threads
+    /// to finish mapping and unmapping, which may need this mount.
+    pub fn is_mapped_by(&self, thread: u32) -> bool {
+        let Ok(maps) = File::open(format!("/proc/{thread}/maps")) else { return false };
+        let device = format!("{:02x}:{:02x}", self.device.0, self.device.1);
+        BufReader::new(maps).split(b'\n').map_while(Result::ok).any(|line| {
+            let line = String::from_utf8_lossy(&line);
+            let fields: Vec<_> = line.split_ascii_whitespace().take(5).collect();
+            matches!(fields[..], [_, access, _, on, number] if access.ends_with('s')
+                && on == device
+                && number.parse().is_ok_and(|it| self.numbers.contains(&it)))
+        })
+    }
+}
+
+/// Whether a server's process is left with no TCP connection. False if in doubt.
+pub(crate) fn has_lost_its_client(thread: u32) -> bool {
+    const ESTABLISHED: &str = "01";
+    let Ok(entries) = fs::read_dir(format!("/proc/{thread}/fd")) else { return false };
+    let links: Vec<_> = entries.filter_map(|it| fs::read_link(it.ok()?.path()).ok()).collect();
+    let sockets: BTreeSet<_> = (links.iter())
+        .filter_map(|it| it.to_str()?.strip_prefix("socket:[")?.strip_suffix(']'))
+        .collect();
+    let tables = ["tcp", "tcp6"].map(|it| File::open(format!("/proc/{thread}/net/{it}")));
+    let is_known = !links.is_empty() && tables[0].is_ok();
+    let mut lines = tables.into_iter().flatten().flat_map(|it| BufReader::new(it).lines());
+    is_known
+        && !lines.any(|line| {
+            let Ok(line) = line else { return true };
+            let fields: Vec<_> = line.split_ascii_whitespace().collect();
+            fields.get(3) == Some(&ESTABLISHED)
+                && fields.get(9).is_some_and(|it| sockets.contains(it))
+        })
+}

@@ -1,0 +1,188 @@
+//! Which deaths and refused writes cut a save short, and which do not.
+
+use std::fs::{self, File};
+
+use libc::{O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
+
+use crate::support::*;
+use crate::writers::{alone_with_file, assert_story};
+
+/// Runs Python with `path` as the file's, and waits for whatever it starts.
+fn python(a: &Workstation, program: &str) -> String {
+    let head = "import multiprocessing, os, signal, subprocess, sys; path = 'p/f'";
+    a.shell(&format!("(python3 - <<'END' || true\n{head}\n{program}\nEND\n) 2>&1 | cat"))
+}
+
+#[test]
+fn w2_the_death_of_a_program_with_nothing_unsaved_alters_nothing() {
+    let (studio, a) = alone_with_file();
+    let (mut idle, mut synced, mut writer) = (studio.program(), studio.program(), studio.program());
+    idle.open(a.path("p/f"), O_RDWR).unwrap();
+    let earlier = synced.open(a.path("p/f"), O_WRONLY | O_TRUNC).unwrap();
+    synced.write(earlier, "synced").unwrap();
+    synced.sync(earlier).unwrap();
+    let file = writer.open(a.path("p/f"), O_WRONLY | O_TRUNC).unwrap();
+    writer.write(file, "new").unwrap();
+    idle.kill().unwrap();
+    synced.kill().unwrap();
+    writer.sync(file).unwrap();
+    assert_story(&a, "p/f", &["old", "synced", "new"]);
+}
+
+#[test]
+fn w2_stopping_a_helper_does_not_spoil_what_its_opener_finishes() {
+    let (_studio, a) = alone_with_file();
+    a.shell(
+        "mkfifo -m 600 $(dirname $PWD)/ready; export READY=$(dirname $PWD)/ready
+         bash -c '(printf job; echo > $READY; exec sleep 60) & read < $READY; printf +; kill $!; wait; true' > p/f",
+    );
+    assert_story(&a, "p/f", &["old", "job+"]);
+    python(
+        &a,
+        "with open(path, 'w') as report:
+    ready, tell = os.pipe()
+    if not (worker := os.fork()):
+        os.write(report.fileno(), b'worker'); os.write(tell, b'.'); signal.pause()
+    os.read(ready, 1); os.kill(worker, signal.SIGTERM); os.wait()",
+    );
+    assert_story(&a, "p/f", &["old", "job+", "worker"]);
+}
+
+#[test]
+fn w2_a_job_that_outlives_its_launcher_is_saved_or_its_fsync_fails() {
+    let (_studio, a) = alone_with_file();
+    let launch = |first: &str| {
+        format!(
+            "output = open(path, 'wb', buffering=0); {first}
+job = 'import os, sys; sys.stdin.read(); os.write(1, b\"job\"); os.fsync(1)'
+launcher = subprocess.Popen([sys.executable, '-c', job], stdin=subprocess.PIPE, stdout=output)
+os.kill(os.getpid(), signal.SIGKILL)"
+        )
+    };
+    assert!(!python(&a, &launch("pass")).contains("Error"));
+    assert_story(&a, "p/f", &["old", "job"]);
+    // What the launcher would have gone on to write is missing.
+    assert!(python(&a, &launch("output.write(b'head ')")).contains("Input/output error"));
+    assert_story(&a, "p/f", &["old", "job", "unfinished:head job"]);
+}
+
+#[test]
+fn w3_a_file_is_no_longer_being_replaced_once_it_has_been_saved() {
+    let (studio, a) = alone_with_file();
+    let mut service = studio.program();
+    let log = service.open(a.path("p/f"), O_WRONLY | O_APPEND).unwrap();
+    a.shell("truncate -s 0 p/f");
+    service.write(log, "line").unwrap();
+    service.kill().unwrap();
+    assert_story(&a, "p/f", &["old", "", "line"]);
+
+    let mut database = studio.program();
+    let file = database.open(a.path("p/f"), O_RDWR | O_TRUNC).unwrap();
+    database.write(file, "head").unwrap();
+    database.sync(file).unwrap();
+    database.write(file, " row").unwrap();
+    database.kill().unwrap();
+    assert_story(&a, "p/f", &["old", "", "line", "head", "head row"]);
+}
+
+#[test]
+fn w4_a_killed_script_leaves_the_last_save() {
+    let (_studio, a) = alone_with_file();
+    a.shell("bash -c 'printf head; echo working >&2; printf +; kill -9 $$' > p/f || true");
+    assert_story(&a, "p/f", &["old", "unfinished:head+"]);
+    a.shell("{ for i in $(seq 70); do env printf .; done; sh -c 'printf half; kill -9 $$' || true; } > p/f");
+    let unfinished = format!("unfinished:{}half", ".".repeat(70));
+    assert_story(&a, "p/f", &["old", "unfinished:head+", &unfinished]);
+}
+
+#[test]
+fn closing_one_of_a_programs_two_opens_is_a_save() {
+    let (studio, a) = alone_with_file();
+    let mut program = studio.program();
+    let [file, _other] = [(); 2].map(|()| program.open(a.path("p/f"), O_RDWR).unwrap());
+    program.write_at(file, 0, "new").unwrap();
+    program.close(file).unwrap();
+    studio.crash_and_restart(&a.name);
+    assert_story(&a, "p/f", &["old", "new"]);
+}
+
+#[test]
+fn w7_a_program_that_is_killed_while_it_fills_a_mapping_leaves_the_last_save() {
+    let (_studio, a) = alone_with_file();
+    python(
+        &a,
+        "import ctypes
+mmap = ctypes.CDLL(None).mmap
+mmap.restype = ctypes.c_void_p
+file = os.open(path, os.O_RDWR | os.O_TRUNC); os.ftruncate(file, 4)
+address = mmap(None, ctypes.c_size_t(4), 3, 1, file, ctypes.c_long(0)); os.close(file)
+ctypes.memset(address, ord('h'), 2); os.kill(os.getpid(), signal.SIGKILL)",
+    );
+    assert_story(&a, "p/f", &["old", "unfinished:hh\0\0"]);
+}
+
+/// A workstation with a small disk, and a way to fill that until the filler is dropped.
+fn with_small_disk() -> (Studio, Workstation, impl Fn() -> tempfile::NamedTempFile) {
+    let spec = Spec { cache_bytes: 16 * MIB, ..Studio::spec(&[("soho", 1), ("leith", 1)]) };
+    let studio = Studio::up_after(&spec, |lab| lab.limit_disk("soho-1", 96 * MIB));
+    let a = studio.workstation("soho-1");
+    let data = a.data.clone();
+    let fill = move || {
+        let filler = tempfile::NamedTempFile::new_in(&data).unwrap();
+        std::io::copy(&mut std::io::repeat(0), &mut filler.as_file()).unwrap_err();
+        filler
+    };
+    (studio, a, fill)
+}
+
+#[test]
+fn w5_a_replacement_with_a_refused_write_is_unfinished_unless_a_later_write_covers_it() {
+    let (studio, a, fill) = with_small_disk();
+    let (mut program, chunk) = (studio.program(), random_bytes(1, MIB));
+    for (name, retries) in [("p/given up", false), ("p/retried", true)] {
+        a.write(name, "old");
+        a.sync();
+        let file = program.open(a.path(name), O_WRONLY | O_TRUNC).unwrap();
+        program.write(file, &chunk).unwrap();
+        let filler = fill();
+        let refused = (1..).find(|it| program.write_at(file, it * MIB, &chunk).is_err()).unwrap();
+        drop(filler);
+        match retries {
+            true => wait_until("there is room", || {
+                program.write_at(file, refused * MIB, &chunk).is_ok()
+            }),
+            false => assert_eq!(errno(program.sync(file)), libc::EIO),
+        }
+        program.close(file).unwrap();
+        a.sync();
+        let expected = if retries { chunk.repeat(refused as usize + 1) } else { b"old".into() };
+        assert!(a.read(name) == expected, "{name}");
+        assert_eq!(a.history(name)[1]["kind"], if retries { "saved" } else { "unfinished" });
+    }
+    assert_told(&a, "was left unfinished");
+}
+
+#[test]
+fn w20_stores_that_a_full_disk_refused_are_not_read_as_the_version() {
+    const LENGTH: usize = 900_000;
+    let (studio, a, fill) = with_small_disk();
+    a.write("p/f", vec![b'a'; LENGTH]);
+    a.sync();
+    let file = File::options().read(true).write(true).open(a.path("p/f")).unwrap();
+    let mut mapping = Mapping::writable(&file, LENGTH);
+    assert!(mapping.bytes().iter().all(|it| *it == b'a'));
+    let filler = fill();
+    wait_until("a store is refused", || {
+        mapping.store(100_000, &vec![b'b'; LENGTH - 100_000]);
+        file.sync_all().is_err()
+    });
+    drop(filler);
+    wait_until("there is room", || {
+        mapping.store(0, b"c");
+        file.sync_all().is_ok()
+    });
+    drop((mapping, file));
+    let b = studio.workstation("leith-1");
+    sync(&a, &b);
+    assert!(a.read("p/f") == fs::read(b.path("p/f")).unwrap());
+}

@@ -1,0 +1,243 @@
+//! Several programs on one workstation that have one file open, and when their work is a save.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, UNIX_EPOCH};
+
+use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
+
+use crate::support::*;
+
+/// A workstation on which `p/f` has been committed as `old`.
+pub fn alone_with_file() -> (Studio, Workstation) {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let a = studio.workstation("soho-1");
+    a.write("p/f", "old");
+    a.sync();
+    (studio, a)
+}
+
+/// Waits for the history, as a release can come after its `close` has returned.
+#[track_caller]
+pub fn assert_story(a: &Workstation, file: &str, expected: &[&str]) {
+    wait_until("the history is long enough", || {
+        a.sync();
+        a.history(file).len() >= expected.len() || a.status()["open_files"] == 0
+    });
+    a.sync();
+    assert_eq!(story(a, file), expected, "{file}");
+}
+
+/// A child that has the file as its output, and runs `script` once its input is closed.
+pub fn heir(file: &File, script: &str) -> Child {
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("read line; {script}")]).stdin(Stdio::piped());
+    command.stdout(file.try_clone().unwrap()).spawn().unwrap()
+}
+
+fn read_write(a: &Workstation, file: &str) -> File {
+    File::options().read(true).write(true).create(true).truncate(false).open(a.path(file)).unwrap()
+}
+
+#[test]
+fn w1_a_closed_save_is_a_version_though_another_program_has_the_file_open() {
+    let (studio, a) = alone_with_file();
+    let (mut holder, mut saver) = (studio.program(), studio.program());
+    let held = holder.open(a.path("p/f"), O_RDWR).unwrap();
+    saver.save(a.path("p/f"), "one", SaveStyle::Truncate).unwrap();
+    holder.write_at(held, 0, "two").unwrap();
+    holder.close(held).unwrap();
+    assert_story(&a, "p/f", &["old", "one", "two"]);
+}
+
+#[test]
+fn w1_a_closed_save_is_a_version_though_its_release_never_comes() {
+    let (studio, a) = alone_with_file();
+    let mut holder = studio.program();
+    let held = holder.open(a.path("p/f"), O_RDWR).unwrap();
+    let mut file = read_write(&a, "p/f");
+    let mut idle = heir(&file, "true");
+    file.write_all(b"one").unwrap();
+    drop(file);
+    holder.write_at(held, 0, "two").unwrap();
+    holder.close(held).unwrap();
+    idle.wait().unwrap();
+    assert_story(&a, "p/f", &["old", "one", "two"]);
+}
+
+#[test]
+fn w1_two_replacements_that_cross_are_both_whole_versions() {
+    let (studio, a) = alone_with_file();
+    let (mut first, mut second) = (studio.program(), studio.program());
+    let early = first.open(a.path("p/f"), O_WRONLY | O_TRUNC).unwrap();
+    first.write(early, "aaa").unwrap();
+    let late = second.open(a.path("p/f"), O_WRONLY | O_TRUNC).unwrap();
+    second.write(late, "bbbbb").unwrap();
+    first.write(early, "A").unwrap();
+    second.close(late).unwrap();
+    assert_eq!(a.text("p/f"), "bbbbb");
+    first.close(early).unwrap();
+    // The file ends as it does on a local disk.
+    assert_story(&a, "p/f", &["old", "bbbbb", "aaaA", "bbbAb"]);
+}
+
+#[test]
+fn w4_a_close_or_fsync_never_publishes_anothers_unfinished_replacement() {
+    let (studio, a) = alone_with_file();
+    let (mut tagger, mut logger, mut replacer) =
+        (studio.program(), studio.program(), studio.program());
+    let tagged = tagger.open(a.path("p/f"), O_RDWR).unwrap();
+    tagger.write_at(tagged, 0, "O").unwrap();
+    let half = replacer.open(a.path("p/f"), O_WRONLY | O_TRUNC).unwrap();
+    replacer.write(half, "half").unwrap();
+    let read_only = logger.open(a.path("p/f"), O_RDONLY).unwrap();
+    logger.sync(read_only).unwrap();
+    tagger.close(tagged).unwrap();
+    assert_eq!(a.text("p/f"), "Old");
+    let log = logger.open(a.path("p/f"), O_RDWR | O_APPEND).unwrap();
+    logger.write(log, "+1").unwrap();
+    logger.sync(log).unwrap();
+    logger.write(log, "+2").unwrap();
+    assert_eq!(logger.read_at(log, 0, 99).unwrap(), b"half+1+2");
+
+    replacer.kill().unwrap();
+    wait_until("the half is withdrawn", || logger.read_at(log, 0, 99).unwrap() == b"Old+1+2");
+    logger.write(log, "+3").unwrap();
+    logger.close(log).unwrap();
+    assert_story(&a, "p/f", &["old", "Old", "Old+1", "unfinished:half+1+2", "Old+1+2+3"]);
+    assert_no_conflicts(&[&a]);
+}
+
+#[test]
+fn w25_emptying_a_log_keeps_the_lines_that_its_appender_had_not_saved() {
+    let (studio, a) = alone_with_file();
+    let mut service = studio.program();
+    let log = service.open(a.path("p/f"), O_WRONLY | O_APPEND).unwrap();
+    service.write(log, " line").unwrap();
+    a.shell("truncate -s 0 p/f");
+    service.write(log, "next").unwrap();
+    service.close(log).unwrap();
+    assert_story(&a, "p/f", &["old", "old line", "", "next"]);
+}
+
+#[test]
+fn a_script_that_has_emptied_a_file_can_fill_it_through_another_open() {
+    let (_studio, a) = alone_with_file();
+    assert_eq!(a.shell("exec 9> p/f; env printf new >> p/f; cat p/f"), "new");
+    assert_story(&a, "p/f", &["old", "new"]);
+}
+
+#[test]
+fn w6_a_file_that_is_renamed_before_it_is_closed_is_one_version() {
+    let (studio, a) = alone_with_file();
+    let (mut editor, mut expected) = (studio.program(), vec!["old"]);
+    // What the scratch file held, and what is written before and after its rename.
+    for (held, before, after, whole) in [
+        ("", "one", "", "one"),
+        ("", "t", "wo", "two"),
+        ("", "", "three", "three"),
+        ("left over", "four", "", "four"),
+    ] {
+        editor.save(a.path("p/scratch"), held, SaveStyle::Truncate).unwrap();
+        a.sync();
+        let file = editor.open(a.path("p/scratch"), O_WRONLY | O_TRUNC).unwrap();
+        editor.write(file, before).unwrap();
+        editor.rename(a.path("p/scratch"), a.path("p/f")).unwrap();
+        a.sync();
+        editor.write(file, after).unwrap();
+        editor.close(file).unwrap();
+        expected.push(whole);
+        assert_story(&a, "p/f", &expected);
+        assert_eq!(names_in(a.path("p")), ["f"]);
+    }
+}
+
+#[test]
+fn w7_the_next_open_sees_what_was_stored_through_a_mapping() {
+    const LENGTH: usize = 8 * MIB as usize;
+    let (studio, a) = alone_with_file();
+    let mut other = studio.program();
+    a.write("p/f", vec![0; LENGTH]);
+    for value in 1..=12 {
+        let mut mapping = Mapping::writable(&read_write(&a, "p/f"), LENGTH);
+        mapping.store(0, &vec![value; LENGTH]);
+        drop(mapping);
+        let read = if value % 2 == 0 { a.read("p/f") } else { other.read(a.path("p/f")).unwrap() };
+        assert_eq!(read[0], value);
+    }
+}
+
+#[test]
+fn w7_a_file_that_is_sized_mapped_and_closed_is_never_saved_as_zeros() {
+    let (_studio, a) = alone_with_file();
+    for (name, content) in [("p/f", b"one"), ("p/f.tmp", b"two")] {
+        let file = read_write(&a, name);
+        file.set_len(0).unwrap();
+        file.set_len(3).unwrap();
+        let mut mapping = Mapping::writable(&file, 3);
+        drop(file);
+        a.sync();
+        mapping.store(0, content);
+        drop(mapping);
+        fs::rename(a.path(name), a.path("p/f")).unwrap();
+    }
+    assert_story(&a, "p/f", &["old", "one", "two"]);
+}
+
+#[test]
+fn w8_emptying_a_file_is_saved_when_close_returns() {
+    let (studio, a) = alone_with_file();
+    let file = File::create(a.path("p/f")).unwrap();
+    let mut idle = heir(&file, "true");
+    drop(file);
+    assert_eq!(a.shell("cat p/f"), "");
+    studio.crash_and_restart(&a.name);
+    idle.wait().unwrap();
+    assert_story(&a, "p/f", &["old", ""]);
+}
+
+#[test]
+fn w8_a_file_that_is_emptied_for_a_child_to_fill_is_never_an_empty_version() {
+    let (_studio, a) = alone_with_file();
+    for (script, expected) in [
+        ("printf half; kill -9 $$", &["old", "unfinished:half"][..]),
+        ("env printf a; env printf b; kill -9 $$", &["old", "unfinished:half", "unfinished:ab"]),
+        ("printf new", &["old", "unfinished:half", "unfinished:ab", "new"]),
+    ] {
+        let mut job = heir(&File::create(a.path("p/f")).unwrap(), script);
+        a.shell("cat p/f");
+        job.wait().unwrap();
+        assert_story(&a, "p/f", expected);
+    }
+}
+
+#[test]
+fn w21_a_descriptor_that_only_reads_keeps_its_version() {
+    let (studio, a) = alone_with_file();
+    let mut idle = heir(&read_write(&a, "p/f"), "true");
+    let mut reader = File::open(a.path("p/f")).unwrap();
+    studio.program().save(a.path("p/f"), "new", SaveStyle::InPlace).unwrap();
+    let mut text = String::new();
+    reader.read_to_string(&mut text).unwrap();
+    idle.wait().unwrap();
+    assert_eq!(text, "old");
+}
+
+#[test]
+fn w24_a_copy_into_a_synchronous_file_and_a_time_set_on_a_draft_survive_a_crash() {
+    let (studio, a) = alone_with_file();
+    a.write("p/source", "new");
+    let copy = File::options().write(true).custom_flags(libc::O_SYNC).open(a.path("p/f")).unwrap();
+    let source = File::open(a.path("p/source")).unwrap();
+    // This calls `copy_file_range`.
+    assert_eq!(std::io::copy(&mut &source, &mut &copy).unwrap(), 3);
+    let (mut stamped, time) =
+        (File::create(a.path("p/new")).unwrap(), UNIX_EPOCH + Duration::from_secs(7));
+    stamped.write_all(b"unsaved").unwrap();
+    stamped.set_modified(time).unwrap();
+    studio.crash_and_restart(&a.name);
+    assert_eq!(a.text("p/f"), "new");
+    assert_eq!(fs::metadata(a.path("p/new")).unwrap().modified().unwrap(), time);
+}
