@@ -11,6 +11,7 @@ mod names;
 mod offline;
 mod paths;
 mod pruning;
+mod racing;
 mod refilling;
 mod refused_moves;
 mod rendering;

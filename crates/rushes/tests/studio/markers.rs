@@ -49,7 +49,9 @@ fn s13_touching_an_old_marker_and_a_save_that_is_closed_and_still_open_count_too
     studio.pause(&["store-1"]).unwrap();
     let mut movie = std::fs::File::create(a.path("p/movie.mov")).unwrap();
     std::io::Write::write_all(&mut movie, b"v2").unwrap();
-    drop(movie.try_clone().unwrap());
+    let mut child = std::process::Command::new("cat");
+    let mut holder = child.stdin(std::process::Stdio::piped()).stdout(movie).spawn().unwrap();
+    drop(child);
     a.shell("touch p/DONE; mkdir later");
     wait_until("B sees a later change", || b.path("later").exists());
     let is_touched = || b.shell("date -r p/DONE +%Y") != "2001\n";
@@ -57,6 +59,7 @@ fn s13_touching_an_old_marker_and_a_save_that_is_closed_and_still_open_count_too
     studio.resume(&["store-1"]).unwrap();
     wait_until("B sees the new time", is_touched);
     assert_eq!(b.text("p/movie.mov"), "v2");
+    holder.wait().unwrap();
 }
 
 #[test]
