@@ -7,10 +7,10 @@
 //! ```
 //! A block's name holds all that the inventory needs, so nothing else has to be kept in step.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rushes_format::{BlockId, DiskId, MAX_BLOCK_BYTES, VerifiedBlock, codec};
 use rustix::buffer::spare_capacity;
@@ -31,6 +31,10 @@ const CLASS_LETTERS: [(Class, char); 4] =
 
 const UNFINISHED: &str = "part";
 
+/// A process that has just been killed may take this long to let go of the folder.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+
 /// What a block's file name says about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Label {
@@ -38,15 +42,17 @@ pub(crate) struct Label {
     pub standing: Standing,
     /// The day of its last use, since 1970. Anything finer would cost a rename for each read.
     pub day: u16,
+    /// It has been released, but its file could not be renamed to say so.
+    pub is_named_protected: bool,
 }
 
 impl Label {
     pub fn new(length: u32, standing: Standing, now: Duration) -> Self {
-        Self { length, standing, day: (now.as_secs() / SECONDS_PER_DAY) as u16 }
+        Self { length, standing, day: 0, is_named_protected: false }.used_at(now)
     }
 
     pub fn used_at(self, now: Duration) -> Self {
-        Self::new(self.length, self.standing, now)
+        Self { day: (now.as_secs() / SECONDS_PER_DAY) as u16, ..self }
     }
 
     pub fn with_class(self, class: Class) -> Self {
@@ -57,9 +63,9 @@ impl Label {
         Duration::from_secs(u64::from(self.day) * SECONDS_PER_DAY)
     }
 
-    fn file_name(self, id: BlockId) -> String {
+    pub fn file_name(self, id: BlockId) -> String {
         let mut letter = CLASS_LETTERS[self.standing.class as usize].1;
-        if self.standing.protected {
+        if self.standing.protected || self.is_named_protected {
             letter.make_ascii_uppercase();
         }
         format!("{id}.{}.{letter}.{}", self.length, self.day)
@@ -73,7 +79,10 @@ impl Label {
         let (class, _) = CLASS_LETTERS.into_iter().find(|c| c.1.eq_ignore_ascii_case(&letter))?;
         let standing = Standing { class, protected: letter.is_ascii_uppercase() };
         let length = length.parse().ok().filter(|&bytes| bytes as usize <= MAX_BLOCK_BYTES)?;
-        Some((id.parse().ok()?, Self { length, standing, day: day.parse().ok()? }))
+        Some((
+            id.parse().ok()?,
+            Self { length, standing, day: day.parse().ok()?, is_named_protected: false },
+        ))
     }
 }
 
@@ -108,19 +117,30 @@ pub(crate) struct Folder {
     disk_id: DiskId,
 }
 
+/// Keeps other processes out of the folder until the file is closed. `None` if one is in it.
+pub(crate) fn lock(path: &Path) -> io::Result<Option<File>> {
+    fs::create_dir_all(path)?;
+    let (folder, began) = (File::open(path)?, Instant::now());
+    loop {
+        match folder.try_lock() {
+            Err(TryLockError::WouldBlock) if began.elapsed() > LOCK_PATIENCE => return Ok(None),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
+            Err(TryLockError::Error(error)) => {
+                tracing::warn!(path = %path.display(), %error, "this file system cannot lock the cache");
+                return Ok(Some(folder));
+            }
+            Ok(()) => return Ok(Some(folder)),
+        }
+    }
+}
+
 impl Folder {
     pub fn open(path: &Path) -> io::Result<Self> {
-        fs::create_dir_all(path.join("pins"))?;
-        for shelf in shelves(path) {
-            fs::create_dir_all(shelf)?;
-        }
+        make_folders(path)?;
         let disk_id = match read_record(&path.join("disk"))? {
             Some(disk_id) => disk_id,
             None => {
-                // Protected copies are only as durable as the folders above them.
-                for folder in path.canonicalize()?.join("blocks").ancestors().take(3) {
-                    File::open(folder)?.sync_all()?;
-                }
+                sync_folders(path)?;
                 let disk_id = DiskId(rand::random());
                 write_file(&path.join("disk"), &codec::encode(&disk_id), true)?;
                 disk_id
@@ -139,7 +159,7 @@ impl Folder {
 
     /// How much more the disk can spare; negative when the cache should give some back.
     pub fn room_bytes(&self) -> io::Result<i64> {
-        let disk = rustix::fs::statvfs(&self.path)?;
+        let disk = self.with_folders(|| Ok(rustix::fs::statvfs(&self.path)?))?;
         let size = disk.f_blocks * disk.f_frsize;
         let keep_free = KEEP_FREE_BYTES.min(size / KEEP_FREE_DIVISOR_ON_SMALL_DISKS);
         Ok((disk.f_bavail * disk.f_frsize) as i64 - keep_free as i64)
@@ -192,7 +212,26 @@ impl Folder {
         let path = self.block_path(block.id(), label);
         match spare {
             Some(spare) if !label.standing.protected => spare.overwrite(block.bytes(), &path),
-            _ => write_file(&path, block.bytes(), label.standing.protected),
+            _ => self.with_folders(|| write_file(&path, block.bytes(), label.standing.protected)),
+        }
+    }
+
+    /// Puts an ordinary copy on stable storage.
+    pub fn sync(&self, id: BlockId, label: Label) -> io::Result<()> {
+        let path = self.block_path(id, label);
+        File::open(&path)?.sync_data()?;
+        File::open(path.with_file_name(""))?.sync_all()
+    }
+
+    /// Somebody may have deleted the cache to free some space.
+    fn with_folders<T>(&self, call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        match call() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                make_folders(&self.path)?;
+                sync_folders(&self.path)?;
+                call()
+            }
+            result => result,
         }
     }
 
@@ -227,7 +266,7 @@ impl Folder {
     pub fn write_pin_list(&self, owner: PinOwner, ids: &[BlockId]) -> io::Result<()> {
         let path = self.path.join(format!("pins/{owner:032x}"));
         if !ids.is_empty() {
-            return write_file(&path, &codec::encode(ids), true);
+            return self.with_folders(|| write_file(&path, &codec::encode(ids), true));
         }
         match fs::remove_file(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -238,6 +277,16 @@ impl Folder {
     fn block_path(&self, id: BlockId, label: Label) -> PathBuf {
         self.path.join(format!("blocks/{:x}/{}", id.0[0] >> 4, label.file_name(id)))
     }
+}
+
+fn make_folders(path: &Path) -> io::Result<()> {
+    shelves(path).chain([path.join("pins")]).try_for_each(fs::create_dir_all)
+}
+
+/// Protected copies are only as durable as the folders above them.
+fn sync_folders(path: &Path) -> io::Result<()> {
+    let blocks = path.canonicalize()?.join("blocks");
+    blocks.ancestors().take(3).try_for_each(|folder| File::open(folder)?.sync_all())
 }
 
 fn shelves(path: &Path) -> impl Iterator<Item = PathBuf> {

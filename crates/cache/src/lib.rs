@@ -4,11 +4,12 @@
 //! the [`folder`] on disk is its only record, so a restart is one listing.
 //!
 //! A power cut may lose or tear any ordinary copy; a torn one fails its hash when it is next read.
-//! It loses no protected copy and no pin list.
+//! It loses no protected or secured copy, and no pin list.
 
 mod folder;
 mod inventory;
 
+use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -36,6 +37,8 @@ pub enum CacheError {
     Full { capacity_bytes: u64 },
     #[error("cannot use the cache at {}: {source}; check that disk's space and permissions", path.display())]
     Disk { path: PathBuf, source: io::Error },
+    #[error("another mount is using the cache at {}; give each its own --cache-folder", path.display())]
+    InUse { path: PathBuf },
 }
 
 /// What became of this machine's copy of a block.
@@ -66,11 +69,26 @@ struct Shared {
     /// Keeps the pin lists on disk in the order that they reach the inventory.
     pinning: Mutex<()>,
     watcher: OnceLock<Watcher>,
+    _lock: Option<File>,
 }
 
 impl Cache {
     /// Opens or creates the cache in `path`, shrinking it to `capacity_bytes` if it is larger.
     pub fn open(path: &Path, capacity_bytes: u64) -> Result<Self, CacheError> {
+        Self::open_with(path, capacity_bytes, None)
+    }
+
+    /// As [`Self::open`], for a process that will keep copies and pins there. Two would evict each
+    /// other's, and count one file as two copies.
+    pub fn open_alone(path: &Path, capacity_bytes: u64) -> Result<Self, CacheError> {
+        match folder::lock(path) {
+            Ok(None) => Err(CacheError::InUse { path: path.to_owned() }),
+            Ok(lock) => Self::open_with(path, capacity_bytes, lock),
+            Err(source) => Err(CacheError::Disk { path: path.to_owned(), source }),
+        }
+    }
+
+    fn open_with(path: &Path, capacity_bytes: u64, lock: Option<File>) -> Result<Self, CacheError> {
         let failed = |source| CacheError::Disk { path: path.to_owned(), source };
         let folder = Folder::open(path).map_err(failed)?;
         let mut inventory = Inventory::default();
@@ -95,6 +113,7 @@ impl Cache {
             stripes: std::array::from_fn(|_| Mutex::new(())),
             pinning: Mutex::new(()),
             watcher: OnceLock::new(),
+            _lock: lock,
         }));
         cache.shrink_to_fit();
         Ok(cache)
@@ -146,6 +165,14 @@ impl Cache {
             self.peek(id)?;
         }
         self.standing(id)
+    }
+
+    /// Whether there is a sound copy, which is then on stable storage. A bad copy is discarded.
+    pub fn secure(&self, id: BlockId) -> Result<bool, CacheError> {
+        let _stripe = self.stripe(id);
+        let label = self.read_or_discard(id).and_then(|_| self.inventory().label(id));
+        let Some(label) = label else { return Ok(false) };
+        self.0.folder.sync(id, label).map(|()| true).map_err(|error| self.disk_error(error))
     }
 
     /// Whether one more block could be protected, so that none is fetched only to be refused.
@@ -206,9 +233,17 @@ impl Cache {
         self.write(block, Standing { class, protected: true })
     }
 
-    /// Makes a protected copy an ordinary one. A crash may undo this, which is harmless.
+    /// Makes a protected copy an ordinary one, even on a disk that has turned read-only. A restart
+    /// may undo this, which is harmless.
     pub fn release(&self, id: BlockId) {
-        self.relabel(id, |label| Label { standing: label.standing.class.into(), ..label });
+        let release = |label: Label| Label { standing: label.standing.class.into(), ..label };
+        self.relabel(id, release);
+        let _stripe = self.stripe(id);
+        let unreleased = self.inventory().label(id).filter(|label| label.standing.protected);
+        if let Some(label) = unreleased.map(release) {
+            self.inventory().relabel(id, Label { is_named_protected: true, ..label });
+            self.report(id, Change::Regraded(label.standing));
+        }
     }
 
     /// Replaces `owner`'s pins, durably; an empty list ends them. Pinned blocks are never evicted.
@@ -255,7 +290,9 @@ impl Cache {
         self.inventory().insert(id, label, now);
         match old {
             Some(old) => {
-                self.0.folder.remove(id, old);
+                if old.file_name(id) != label.file_name(id) {
+                    self.0.folder.remove(id, old);
+                }
                 self.report(id, Change::Regraded(label.standing));
             }
             None => self.report(id, Change::Added(label.standing)),

@@ -6,6 +6,7 @@
 
 mod datagram;
 mod gossip;
+mod host;
 mod membership;
 mod nearness;
 mod remembered;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use rushes_format::{DiskId, MachineId};
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use host::host_disks;
 pub use nearness::{Switch, Switches};
 pub use roster::{MAX_MEMBERS, Member, RANKED_COUNT, Roster, SLOT_COUNT, Slot, weight_for_cache};
 
@@ -33,6 +35,7 @@ pub struct OfficeConfig {
     pub advertise: SocketAddr,
     pub weight: u32,
     pub switch: Option<Switch>,
+    /// See [`Member::disk`].
     pub disk: DiskId,
     pub gossip_key: [u8; 32],
     /// A file of the peers last seen, so that a restart with no hub finds them again.

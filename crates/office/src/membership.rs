@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::time::Duration;
 
-use foca::{Foca, NoCustomBroadcast, Notification, PostcardCodec, State, Timer};
+use foca::{Codec, Foca, NoCustomBroadcast, Notification, PostcardCodec, State, Timer};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -57,6 +57,10 @@ const CONTACTS_WHEN_ALONE: usize = 16;
 
 /// Long enough for every record of a dead machine as alive to have gone.
 const FORGET_DEAD_AFTER: Duration = Duration::from_secs(10 * 60);
+
+/// Generations start from the clock, in milliseconds. One that is further ahead than any wrong clock
+/// is a false rumour. The limit moves with time, so that whatever was believed can be outbid.
+const MAX_GENERATION_LEAD: u64 = 500 * 365 * 24 * 60 * 60 * 1000;
 
 impl foca::Identity for Member {
     type Addr = MachineId;
@@ -108,6 +112,8 @@ pub(crate) struct Membership {
     contacts: Vec<(MachineId, SocketAddr)>,
     roll_call_pause: Duration,
     heard_at: Duration,
+    /// The highest generation to be believed at time zero.
+    first_limit: u64,
     /// For how many rounds foca has had each of these as a suspect.
     suspected_rounds: BTreeMap<MachineId, u32>,
 }
@@ -126,6 +132,7 @@ impl Membership {
             contacts,
             roll_call_pause: FASTEST_ROLL_CALL,
             heard_at: now,
+            first_limit: me.generation.saturating_add(MAX_GENERATION_LEAD),
             suspected_rounds,
         }
     }
@@ -190,6 +197,10 @@ impl Membership {
     }
 
     pub fn handle_datagram(&mut self, datagram: Datagram, now: Duration) {
+        let limit = self.first_limit.saturating_add(now.as_millis() as u64);
+        if highest_generation(&datagram).is_none_or(|generation| generation > limit) {
+            return tracing::debug!("ignoring gossip that cannot be true");
+        }
         (self.agenda.now, self.heard_at) = (now, now);
         match datagram {
             Datagram::Swim(bytes) => {
@@ -351,7 +362,8 @@ impl Membership {
         let members: Vec<Record> = self.foca.iter_members().map(alive).collect();
         let (contacts, outbox) =
             (std::mem::take(&mut self.contacts), std::mem::take(&mut self.agenda.outbox));
-        *self = Self { contacts, ..Self::new(me, self.rng.random(), self.agenda.now) };
+        let first_limit = self.first_limit;
+        *self = Self { contacts, first_limit, ..Self::new(me, self.rng.random(), self.agenda.now) };
         self.agenda.outbox = outbox;
         self.apply(members, false);
         let _ = self.foca.gossip(&mut self.agenda);
@@ -420,6 +432,28 @@ impl foca::Runtime<Member> for Agenda {
                 self.accuse(member_id, incarnation)
             }
             timer => self.set(Alarm::Swim(timer), after),
+        }
+    }
+}
+
+/// `None` if the datagram is malformed.
+fn highest_generation(datagram: &Datagram) -> Option<u64> {
+    let highest = |from: &Member, records: &[Record]| {
+        records.iter().fold(from.generation, |highest, it| highest.max(it.id().generation))
+    };
+    match datagram {
+        Datagram::RollCall { from, .. } => Some(from.generation),
+        Datagram::Roll { from, records, .. } => Some(highest(from, records)),
+        Datagram::Sounding(..) => Some(0),
+        // A header, and then perhaps a count of two bytes and that many records.
+        Datagram::Swim(bytes) => {
+            let mut rest = &bytes[..];
+            let header: foca::Header<Member> = PostcardCodec.decode_header(&mut rest).ok()?;
+            let (mut rest, mut records) = (rest.get(2..).unwrap_or_default(), Vec::new());
+            while !rest.is_empty() {
+                records.push(PostcardCodec.decode_member(&mut rest).ok()?);
+            }
+            Some(highest(&header.src, &records))
         }
     }
 }

@@ -3,8 +3,9 @@
 //! Ranking is weighted rendezvous hashing: machines that agree on the members agree on every
 //! ranking, and a join or a departure disturbs only the slots where that machine ranks high.
 
-use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 
 use rushes_format::{BlockId, DiskId, MachineId};
@@ -64,6 +65,7 @@ pub struct Member {
     pub address: SocketAddr,
     /// Its share of the office's copies. At 0 it keeps nothing for others.
     pub weight: u32,
+    /// Stands for all the disks of its computer, so members that would be lost together have the same.
     pub disk: DiskId,
     /// Rises when it restarts, or returns after being given up for dead. Whatever others told it,
     /// or it told them, must then be told again.
@@ -75,6 +77,11 @@ pub struct Member {
 }
 
 impl Member {
+    /// Containers have their own networks, but may be reached at their computer's address.
+    fn public_address(&self) -> Option<IpAddr> {
+        Some(self.address.ip()).filter(|ip| !ip.is_loopback() && !ip.is_unspecified())
+    }
+
     fn share(&self) -> f64 {
         f64::from(self.weight) / if self.is_slow { SLOW_SHARE_DIVISOR } else { 1.0 }
     }
@@ -95,12 +102,15 @@ pub struct Roster {
     members: Vec<Member>,
     rankings: Vec<Ranking>,
     suspects: BTreeSet<MachineId>,
+    /// Members that share a computer with another, which alone keeps copies for the office.
+    lodgers: BTreeMap<MachineId, MachineId>,
 }
 
 impl Roster {
     pub fn new(members: Vec<Member>) -> Self {
         let rankings = vec![[NOBODY; RANKED_COUNT]; SLOT_COUNT];
-        Self { members: Vec::new(), rankings, suspects: BTreeSet::new() }.with_members(members)
+        let (suspects, lodgers) = Default::default();
+        Self { members: Vec::new(), rankings, suspects, lodgers }.with_members(members)
     }
 
     /// The same as [`Self::new`], but scores only the newcomers, and the slots that lost a machine.
@@ -108,12 +118,15 @@ impl Roster {
         members.sort_by_key(|member| member.id);
         members.dedup_by_key(|member| member.id);
         members.truncate(MAX_MEMBERS);
+        let lodgers = lodgers(&members);
         let same_in = |list: &[Member], member: &Member| {
-            position(list, member.id).filter(|&at| list[at].share() == member.share())
+            let has_moved =
+                lodgers.contains_key(&member.id) != self.lodgers.contains_key(&member.id);
+            position(list, member.id).filter(|&at| list[at].share() == member.share() && !has_moved)
         };
         let moved_to: Vec<_> = self.members.iter().map(|old| same_in(&members, old)).collect();
-        let everyone: Vec<usize> =
-            (0..members.len()).filter(|&at| members[at].weight > 0).collect();
+        let keeps = |&at: &usize| members[at].weight > 0 && !lodgers.contains_key(&members[at].id);
+        let everyone: Vec<usize> = (0..members.len()).filter(keeps).collect();
         let is_new = |&at: &usize| same_in(&self.members, &members[at]).is_none();
         let newcomers: Vec<usize> = everyone.iter().copied().filter(is_new).collect();
 
@@ -128,7 +141,7 @@ impl Roster {
             admit(ranking, &newcomers, &members, slot)
         };
         let rankings = Slot::all().zip(&self.rankings).map(rerank).collect();
-        Self { members, rankings, suspects: BTreeSet::new() }
+        Self { members, rankings, suspects: BTreeSet::new(), lodgers }
     }
 
     pub fn with_suspects(self, suspects: BTreeSet<MachineId>) -> Self {
@@ -149,9 +162,19 @@ impl Roster {
         position(&self.members, id).map(|at| &self.members[at])
     }
 
-    /// The best [`RANKED_COUNT`] machines for a slot, best first. None has weight 0.
+    /// The best [`RANKED_COUNT`] machines for a slot, best first. None has weight 0, and no two
+    /// share a computer.
     pub fn ranked(&self, slot: Slot) -> impl Iterator<Item = &Member> + Clone {
         positions(&self.rankings[slot.index()]).map(|at| &self.members[at])
+    }
+
+    /// The same for all the members of one computer. Count copies by this.
+    pub fn host(&self, id: MachineId) -> MachineId {
+        self.lodgers.get(&id).copied().unwrap_or(id)
+    }
+
+    pub fn keeps_for_others(&self, id: MachineId) -> bool {
+        self.host(id) == id && self.member(id).is_some_and(|member| member.weight > 0)
     }
 
     pub fn is_slow(&self, id: MachineId) -> bool {
@@ -173,6 +196,21 @@ impl Roster {
     pub fn rank(&self, slot: Slot, id: MachineId) -> Option<usize> {
         self.ranked(slot).position(|member| member.id == id)
     }
+}
+
+/// Each member that shares a computer with a heavier one, and the heaviest there.
+fn lodgers(members: &[Member]) -> BTreeMap<MachineId, MachineId> {
+    let mut heaviest_first = Vec::from_iter(members);
+    heaviest_first.sort_by_key(|member| Reverse(member.weight));
+    let (mut by_disk, mut by_address, mut lodgers) =
+        (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    for member in heaviest_first {
+        let at_address = member.public_address().and_then(|ip| by_address.get(&ip).copied());
+        let host = *by_disk.entry(member.disk).or_insert(at_address.unwrap_or(member.id));
+        by_address.extend(member.public_address().map(|ip| (ip, host)));
+        lodgers.extend((host != member.id).then_some((member.id, host)));
+    }
+    lodgers
 }
 
 fn position(members: &[Member], id: MachineId) -> Option<usize> {
@@ -228,6 +266,23 @@ pub(crate) mod tests {
         let address = SocketAddr::from(([127, 0, 0, 1], number as u16));
         let (id, disk) = (MachineId(number), DiskId(number));
         Member { id, address, weight, disk, generation: 1, is_slow: false, switch: None }
+    }
+
+    #[test]
+    fn members_of_one_computer_rank_as_one_as_they_come_and_go() {
+        let mut members = Vec::from_iter((0..7).map(|number| member(number, 1)));
+        (members[1].disk, members[2].disk, members[2].weight) = (DiskId(0), DiskId(0), 2);
+        members[3].address = "10.0.0.3:1".parse().unwrap();
+        members[4].address = "10.0.0.3:2".parse().unwrap();
+        let ranked = |roster: &Roster| {
+            let all = Slot::all().flat_map(|slot| roster.ranked(slot).map(|member| member.id.0));
+            Vec::from_iter(BTreeSet::from_iter(all))
+        };
+        let all = Roster::new(members.clone());
+        assert_eq!((ranked(&all), all.host(MachineId(1))), (vec![2, 3, 5, 6], MachineId(2)));
+        let fewer = all.with_members([&members[..2], &members[4..]].concat());
+        assert_eq!(ranked(&fewer), [0, 4, 5, 6]);
+        assert_eq!(ranked(&fewer.with_members(members)), [2, 3, 5, 6]);
     }
 
     fn slots_kept(roster: &Roster, number: u64) -> usize {

@@ -3,6 +3,7 @@
 //! Programs do not retry a read, so interrupted must not look like offline. A read waits if the hub
 //! answers, as then only the store is away, or if its process was reading that file or sequence when
 //! the silence fell. Any other fails at once, and so does every read once the outage is 30 s old.
+//! A stream also waits that long for a block that its author's office has stopped sending.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -103,6 +104,12 @@ impl Stream {
         loop {
             let error = match attempt().await {
                 Err(error @ ReadError::Fetch(FetchError { cause: Cause::Offline, .. })) => error,
+                Err(ReadError::Fetch(FetchError { cause: Cause::Missing, .. }))
+                    if began.elapsed() < PATIENCE && self.0.lock().was_reading_at(began) =>
+                {
+                    sleep(RETRY_INTERVAL).await;
+                    continue;
+                }
                 Err(error) => return Err(error),
                 Ok(value) => {
                     self.0.lock().handle_served(began, Instant::now());
@@ -142,6 +149,10 @@ impl Spells {
             self.0.pop_front();
         }
         self.0.push_back(spell);
+    }
+
+    fn was_reading_at(&self, moment: Instant) -> bool {
+        self.last_before(moment).is_some_and(|last| last + MAX_PAUSE + NOTICE_TIME >= moment)
     }
 
     fn last_before(&self, moment: Instant) -> Option<Instant> {

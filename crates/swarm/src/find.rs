@@ -21,6 +21,7 @@ use crate::rules::search::{
     Attempt, FAILED_SILENCE, MAX_SOURCES_TRIED, SLOW_SILENCE, Search, Step,
 };
 use crate::rules::spread::{Avoided, lot};
+use crate::shelf::wait_out;
 use crate::{Cause, Swarm};
 
 /// Beyond this many silent machines in a row, the fault is more likely this machine's own.
@@ -77,9 +78,30 @@ pub(crate) async fn find(
     urgency: watch::Receiver<Due>,
 ) -> Result<VerifiedBlock, Cause> {
     let due = *urgency.borrow();
-    if let Some(block) = swarm.0.shelf.get(id, due.into()).await {
-        return Ok(block);
+    let mut reading = match swarm.0.shelf.get(id, due.into()).await {
+        Ok(Some(block)) => return Ok(block),
+        Ok(None) => return find_elsewhere(swarm, id, urgency).await,
+        Err(late) => late,
+    };
+    let mut searching = Box::pin(find_elsewhere(swarm, id, urgency));
+    tokio::select! {
+        biased;
+        own = &mut reading => match own {
+            Some(block) => Ok(block),
+            None => searching.await,
+        },
+        found = &mut searching => match found {
+            Err(cause) => wait_out(reading).await.ok_or(cause),
+            found => found,
+        },
     }
+}
+
+async fn find_elsewhere(
+    swarm: &Swarm,
+    id: BlockId,
+    urgency: watch::Receiver<Due>,
+) -> Result<VerifiedBlock, Cause> {
     let searching = async {
         let mut is_thorough = false;
         loop {

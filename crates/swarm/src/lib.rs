@@ -9,6 +9,7 @@ mod canvass;
 mod fetch;
 mod find;
 mod keeper;
+mod lane;
 mod links;
 mod port;
 mod presence;

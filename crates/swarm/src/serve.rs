@@ -9,7 +9,7 @@ use rushes_wire::{Due, Message, Peer, Priority, Responder};
 use crate::Swarm;
 use crate::protocol::{Peers, Request, Response};
 use crate::rules::search::{MAX_SOURCES_TRIED, OVERDUE_SILENCE};
-use crate::shelf::Reader;
+use crate::shelf::{Reader, wait_out};
 
 impl Swarm {
     /// Called in order of arrival. Whatever needs no waiting is done before it returns.
@@ -72,7 +72,12 @@ impl Swarm {
             }
             let block = match swarm.arrived(id) {
                 Some(block) => Some(block),
-                None => swarm.0.shelf.get(id, Reader::Peer).await,
+                None => match swarm.0.shelf.get(id, Reader::Peer).await {
+                    Ok(block) => block,
+                    // The reader does better elsewhere, unless it has nowhere else to go.
+                    Err(_) if swarm.0.store.is_reachable() && !swarm.protects(id) => None,
+                    Err(late) => wait_out(late).await,
+                },
             };
             swarm.hand_out(block, due, responder);
         });

@@ -4,14 +4,16 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rushes_cache::{Cache, Class};
 use rushes_format::{BlockId, VerifiedBlock};
 use rushes_wire::Due;
-use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
+use crate::lane::{Lane, Late};
 use crate::{FetchError, Recent, Swarm};
 
 /// Covers the time that a block takes to pass through a room.
@@ -27,11 +29,15 @@ const QUEUED_PER_WRITER: usize = 3;
 /// Each kind of reader has its own share of the disk, so that neither read-ahead nor serving the
 /// office stands between a waiting program and its block.
 const READS_AT_ONCE: usize = 4;
+/// A read of the disk that takes longer is raced against the office and the store.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the disk is waited for when nobody else has the block: as long as a program waits.
+const LAST_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Shelf {
     pub cache: Cache,
     memory: Mutex<Memory>,
-    readers: [Semaphore; 3],
+    readers: [Lane; 3],
 }
 
 struct Memory {
@@ -78,12 +84,17 @@ impl Swarm {
         let shelf = &self.0.shelf;
         if !self.is_coming(id)
             && shelf.in_memory(id).is_none()
-            && let Some(made) = shelf.read(id, due.into(), then).await
+            && let Ok(Some(made)) = shelf.read(id, due.into(), then).await
         {
             return Ok(made);
         }
         self.fetch(id, due).await.map(then)
     }
+}
+
+/// Gives a late disk its last chance.
+pub async fn wait_out(read: Late<Option<VerifiedBlock>>) -> Option<VerifiedBlock> {
+    timeout(LAST_PATIENCE, read).await.ok().flatten()
 }
 
 impl Shelf {
@@ -98,7 +109,7 @@ impl Shelf {
                 queue: VecDeque::new(),
                 writer_count: 0,
             }),
-            readers: std::array::from_fn(|_| Semaphore::new(READS_AT_ONCE)),
+            readers: std::array::from_fn(|_| Lane::new(READS_AT_ONCE, READ_PATIENCE)),
         })
     }
 
@@ -111,15 +122,25 @@ impl Shelf {
         self.in_memory(id).is_some() || self.cache.contains(id)
     }
 
-    pub async fn get(&self, id: BlockId, reader: Reader) -> Option<VerifiedBlock> {
+    /// Whether some kind of read has made no progress for `time`.
+    pub fn is_stuck_for(&self, time: Duration) -> bool {
+        self.readers.iter().any(|lane| lane.is_stuck_for(time))
+    }
+
+    /// This machine's copy, if it has one. If the disk is late, the rest of the read is the error.
+    pub async fn get(
+        &self,
+        id: BlockId,
+        reader: Reader,
+    ) -> Result<Option<VerifiedBlock>, Late<Option<VerifiedBlock>>> {
         if let Some(block) = self.in_memory(id) {
-            return Some(block);
+            return Ok(Some(block));
         }
         let block = self.read(id, reader, |block| block).await?;
-        if matches!(reader, Reader::Peer) {
-            self.memory.lock().remember(&block);
+        if let (Reader::Peer, Some(block)) = (reader, &block) {
+            self.memory.lock().remember(block);
         }
-        Some(block)
+        Ok(block)
     }
 
     async fn read<T: Send + 'static>(
@@ -127,11 +148,12 @@ impl Shelf {
         id: BlockId,
         reader: Reader,
         then: impl FnOnce(VerifiedBlock) -> T + Send + 'static,
-    ) -> Option<T> {
-        self.cache.contains(id).then_some(())?;
-        let _turn = self.readers[reader as usize].acquire().await;
+    ) -> Result<Option<T>, Late<Option<T>>> {
+        if !self.cache.contains(id) {
+            return Ok(None);
+        }
         let cache = self.cache.clone();
-        spawn_blocking(move || cache.get(id).map(then)).await.ok()?
+        self.readers[reader as usize].call(move || cache.get(id).map(then)).await
     }
 
     /// Keeps a block that has just arrived. Returns at once.

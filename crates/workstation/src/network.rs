@@ -8,7 +8,7 @@ use anyhow::Context;
 use futures::future::join_all;
 use rushes_cache::Cache;
 use rushes_hub_api::{ADDRESS_CHECK_INTERVAL, Contact, Enrolment, Roster};
-use rushes_office::{Office, OfficeConfig, Switch, weight_for_cache};
+use rushes_office::{Office, OfficeConfig, Switch, host_disks, weight_for_cache};
 use rushes_store::StoreClient;
 use rushes_swarm::Swarm;
 use rushes_wire::Identity;
@@ -27,8 +27,10 @@ pub(crate) fn join_swarm(
     identity: Identity,
 ) -> anyhow::Result<(Swarm, watch::Sender<Vec<String>>)> {
     let Enrolment { folder, member, secrets, listen, .. } = &config.enrolment;
-    let cache = Cache::open(&config.cache_folder, config.cache_bytes)?;
+    let cache = Cache::open_alone(&config.cache_folder, config.cache_bytes)?;
     let last_address = member.address.as_ref().and_then(|address| address.parse().ok());
+    // The drive must not wait for DNS, or for a network. `follow_address` puts this right.
+    let advertise = last_address.unwrap_or(*listen);
     let office = Office::start(OfficeConfig {
         id: member.id,
         office: member
@@ -36,11 +38,10 @@ pub(crate) fn join_swarm(
             .clone()
             .context("this machine has no office; join again with --office")?,
         listen: *listen,
-        // The drive must not wait for DNS, or for a network. `follow_address` puts this right.
-        advertise: last_address.unwrap_or(*listen),
+        advertise,
         weight: config.weight.unwrap_or_else(|| weight_for_cache(config.cache_bytes)),
         switch: config.switch.as_deref().map(Switch::named),
-        disk: cache.disk_id(),
+        disk: host_disks(advertise.ip()).unwrap_or(cache.disk_id()),
         gossip_key: secrets.gossip.0,
         peers_file: folder.join("peers"),
     })?;

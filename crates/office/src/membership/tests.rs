@@ -207,3 +207,45 @@ fn a_suspicion_whose_refutation_was_missed_does_not_last() {
     network.run_for(3);
     assert_eq!(network.machines[0].suspects().count(), 0);
 }
+
+/// A faulty or revoked machine can spread false rumours. The harm must end when the rumours do.
+#[test]
+fn an_office_recovers_from_false_generations_however_high_and_however_told() {
+    for generation in [u64::MAX, MAX_GENERATION_LEAD + 10_000, 1 << 40] {
+        for is_swim in [false, true] {
+            let mut network = Network::formed(9);
+            network.sides[8] = 1;
+            network.agree_within(10);
+            let gone = member(8, 1);
+            let misplace = |number| {
+                let (disk, address) = (rushes_format::DiskId(u64::MAX), gone.address);
+                Record::alive(Member { generation, disk, address, ..member(number, 1) })
+            };
+            let records: Vec<_> = (0..8).map(misplace).collect();
+            for (to, inbox) in network.inboxes[..8].iter_mut().enumerate() {
+                let (src, dst) = (Member { generation: 2, ..gone }, network.machines[to].me());
+                let (mut bytes, message) = (Vec::new(), foca::Message::Gossip);
+                let header = foca::Header { src, src_incarnation: 0, dst, message };
+                PostcardCodec.encode_header(&header, &mut bytes).unwrap();
+                bytes.extend(8u16.to_be_bytes());
+                records.iter().for_each(|it| PostcardCodec.encode_member(it, &mut bytes).unwrap());
+                inbox.push(match is_swim {
+                    true => Datagram::Swim(bytes),
+                    false => {
+                        Datagram::Roll { from: gone, member_count: 8, records: records.clone() }
+                    }
+                });
+            }
+            network.run_for(60);
+            network.datagrams_sent = 0;
+            network.run_for(5);
+            let counts =
+                Vec::from_iter(network.machines[..8].iter().map(|it| it.members().count()));
+            let rate = network.datagrams_sent / 8 / 5;
+            assert!(
+                counts == [8; 8] && rate <= 50,
+                "{generation}: {counts:?}, {rate} a second each"
+            );
+        }
+    }
+}

@@ -317,11 +317,14 @@ impl Process {
                     let told = reached.map(|it| {
                         it.directory.borrow_mut().handle_announcement(me.id, &news, me.world.now())
                     });
-                    let is_acknowledged = me.travel().await && told.is_some();
+                    let is_acknowledged = me.travel().await && told == Some(true);
                     me.announcer
                         .borrow_mut()
                         .handle_outcome(keeper.id, (!is_acknowledged).then_some(news));
                 });
+            }
+            for id in self.directory.borrow_mut().poll_short() {
+                self.announcer.borrow_mut().handle_change(id, Cause::Loss);
             }
             while let Some((holder, order)) = self.directory.borrow_mut().poll_order(world.now()) {
                 if world.bug == Some(Bug::NoRepair) {

@@ -2,9 +2,11 @@
 //!
 //! The best-ranked holder of a block uploads it, and lets go when the store has it. That makes the
 //! next holder the best: its offer is answered "already stored", and it lets go too. So a block
-//! crosses the uplink once, and each holder lets go only on the store's own word.
+//! crosses the uplink once, and each holder lets go only on the store's own word. A holder that
+//! is not getting on with it is passed over: see `deferring`.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use rushes_wire::Due;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::deferring::Deferring;
 use super::messages::Questions;
 use super::placement::archivers_before;
 use crate::Swarm;
@@ -51,17 +54,14 @@ const SMALL_BLOCK_BYTES: usize = 160 << 10;
 pub(super) struct Archive {
     has_protected: Notify,
     uploads: Mutex<HashMap<BlockId, watch::Sender<Due>>>,
-    /// The sizes of this machine's own blocks that are safe without it.
-    placed: Mutex<HashMap<BlockId, u64>>,
+    deferring: Mutex<Deferring>,
+    /// Since this process started.
+    pub archived_count: AtomicU64,
 }
 
 impl Archive {
     pub fn handle_protected(&self) {
         self.has_protected.notify_one();
-    }
-
-    pub fn handle_placed(&self, block: &VerifiedBlock) {
-        self.placed.lock().insert(block.id(), rushes_cache::footprint(block.bytes().len() as u32));
     }
 }
 
@@ -71,15 +71,7 @@ impl Swarm {
         self.spawn(self.clone().mend_store());
     }
 
-    /// Unarchived bytes for which another machine's save counts on this one. Its own saves count on
-    /// three others, so their author is free to go.
-    pub fn bytes_protected_for_others(&self) -> u64 {
-        let mut placed = self.0.upkeep.archive.placed.lock();
-        placed.retain(|&id, _| self.protects(id));
-        self.cache().usage().protected_bytes.saturating_sub(placed.values().sum())
-    }
-
-    pub(super) fn protects(&self, id: BlockId) -> bool {
+    pub(crate) fn protects(&self, id: BlockId) -> bool {
         self.cache().standing(id).is_some_and(|own| own.protected)
     }
 
@@ -116,6 +108,7 @@ impl Swarm {
             while self.cache().usage().protected_blocks == 0 {
                 self.0.upkeep.archive.has_protected.notified().await;
             }
+            *self.0.upkeep.archive.deferring.lock() = Deferring::default();
             tokio::select! {
                 () = self.archive_oldest_first() => {}
                 () = self.archive_wanted() => {}
@@ -157,7 +150,8 @@ impl Swarm {
                 let is_begun = uploads.lock().get(&id).is_some_and(|due| *due.borrow() == WANTED);
                 !is_begun && self.protects(id)
             });
-            for id in self.mine_to_archive(ids, WANTED_PATIENCE).await {
+            let overdue = self.0.upkeep.archive.deferring.lock().take_overdue(&mut ids);
+            for id in overdue.into_iter().chain(self.mine_to_archive(ids, WANTED_PATIENCE).await) {
                 if let Some(upload) = self.begin_upload(id, WANTED) {
                     self.spawn(upload);
                 }
@@ -188,8 +182,12 @@ impl Swarm {
             }
         }
         let mut theirs = BTreeSet::new();
-        let asking = self.check(questions, |id, standing, _, machine| {
-            theirs.extend((standing.protected && machine.reaches_store).then_some(id));
+        let asking = self.check(questions, |id, standing, machine, checked| {
+            let mut deferring = self.0.upkeep.archive.deferring.lock();
+            let is_able = standing.protected && checked.reaches_store;
+            theirs.extend(
+                (is_able && deferring.trusts(machine, checked.archived_count)).then_some(id),
+            );
         });
         let _ = timeout(patience, asking).await;
         ids.retain(|id| !theirs.contains(id));
@@ -225,10 +223,12 @@ impl Swarm {
         let protected = move |cache: &rushes_cache::Cache| {
             cache.standing(id).filter(|own| own.protected).and_then(|_| cache.peek(id))
         };
-        let Some(block) = self.on_disk(protected).await else { return Ok(()) };
+        let Some(block) = self.on_disk(protected).await.flatten() else { return Ok(()) };
         self.upload(&block, urgency, true).await?;
-        self.on_disk(move |cache| cache.release(id)).await;
-        self.0.upkeep.archive.placed.lock().remove(&id);
+        if self.on_disk(move |cache| cache.release(id)).await.is_some() {
+            self.0.upkeep.archive.archived_count.fetch_add(1, Relaxed);
+            self.0.upkeep.placed.handle_archived(id);
+        }
         Ok(())
     }
 

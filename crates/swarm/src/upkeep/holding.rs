@@ -71,7 +71,7 @@ impl Swarm {
     pub(super) async fn own_copy(&self, id: BlockId) -> Option<VerifiedBlock> {
         match self.0.upkeep.holding.lent(id) {
             Some(block) => Some(block),
-            None => self.0.shelf.get(id, Reader::Peer).await,
+            None => self.0.shelf.get(id, Reader::Peer).await.ok().flatten(),
         }
     }
 
@@ -84,16 +84,19 @@ impl Swarm {
 
     pub(super) async fn hold(&self, Order { id, standing, sources }: Order, due: Due) -> Outcome {
         let upkeep = &self.0.upkeep;
-        if upkeep.is_leaving.load(Relaxed) {
+        if upkeep.is_leaving.load(Relaxed) || self.is_disk_stuck() {
             return Outcome::Declined;
         }
         let is_enough =
             self.cache().standing(id).is_some_and(|own| own.protected >= standing.protected);
-        if is_enough && self.on_disk(move |cache| cache.set_class(id, standing.class)).await {
+        // A name in memory is no copy: its file may be gone.
+        let regrade =
+            move |cache: &Cache| cache.confirm(id).is_some() && cache.set_class(id, standing.class);
+        if is_enough && self.on_disk(regrade).await == Some(true) {
             return Outcome::Held;
         }
 
-        if standing.protected && !self.on_disk(Cache::has_room_to_protect).await {
+        if standing.protected && self.on_disk(Cache::has_room_to_protect).await != Some(true) {
             return Outcome::Declined;
         }
 
@@ -113,9 +116,9 @@ impl Swarm {
             Standing { protected: false, class } => cache.put(&block, class),
         });
         match kept.await {
-            Ok(()) => Outcome::Held,
-            Err(error) => {
-                tracing::debug!(%id, %error, "declining to hold a block");
+            Some(Ok(())) => Outcome::Held,
+            refusal => {
+                tracing::debug!(%id, ?refusal, "declining to hold a block");
                 Outcome::Declined
             }
         }
@@ -147,8 +150,10 @@ impl Swarm {
     pub(super) async fn place(&self, id: BlockId, count: usize) -> Vec<MachineId> {
         let roster = self.0.office.roster();
         let ranked = roster.ranked(Slot::of(id)).map(|member| member.id).enumerate();
-        let mut candidates =
-            ranked.filter(|&(_, machine)| machine != self.id()).collect::<Vec<_>>().into_iter();
+        let mut candidates = ranked
+            .filter(|&(_, machine)| machine != roster.host(self.id()))
+            .collect::<Vec<_>>()
+            .into_iter();
         let (mut holders, mut ordered) = (Vec::new(), FuturesUnordered::new());
         loop {
             // One machine first, and the rest from it, so that this machine's port sends it once.
@@ -167,10 +172,11 @@ impl Swarm {
         }
     }
 
-    /// How many other machines of the office keep copies.
+    /// How many other computers of the office keep copies.
     pub(super) fn other_holder_count(&self) -> usize {
         let roster = self.0.office.roster();
-        roster.members().iter().filter(|member| member.weight > 0 && member.id != self.id()).count()
+        let others = roster.members().iter().filter(|member| member.id != roster.host(self.id()));
+        others.filter(|member| roster.keeps_for_others(member.id)).count()
     }
 
     /// Takes blocks out of `left` as they become safe without this machine.

@@ -6,12 +6,12 @@ use std::time::Duration;
 use rushes_cache::{Change, Class, Standing};
 use rushes_format::{BlockId, MachineId};
 use rushes_office::Member;
-use rushes_wire::Due;
+use rushes_wire::{Due, Message};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::placement::{Announcement, Cause, Order, Outcome};
-use super::{Request, Upkeep};
+use super::{Request, Response, Upkeep};
 use crate::Swarm;
 
 /// Changes within this time of the last announcement travel together.
@@ -23,6 +23,8 @@ const MAX_READ_BATCHING_TIME: Duration = Duration::from_secs(10);
 /// A batch is split among the keepers, so in a larger office it must cover a longer time.
 const READ_BATCHING_TIME_PER_KEEPER: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Gossip is seldom further behind than this.
+const EARLY_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Mends a directory that went wrong because two machines saw roster changes in different orders.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30 * 60);
@@ -44,6 +46,9 @@ impl Upkeep {
             Change::Damaged => Cause::Loss,
         };
         self.announce(id, cause);
+        if change == Change::Damaged {
+            let _ = self.losses.send(id);
+        }
         if matches!(change, Change::Added(standing) | Change::Regraded(standing) if standing.protected)
         {
             self.archive.handle_protected();
@@ -74,10 +79,12 @@ impl Swarm {
         }
     }
 
-    pub(super) fn take_announcement(&self, from: MachineId, announcement: &Announcement) {
-        let upkeep = &self.0.upkeep;
-        upkeep.directory.lock().handle_announcement(from, announcement, upkeep.started.elapsed());
+    /// Returns whether it was taken. If not, it must be made again.
+    pub(super) fn take_announcement(&self, from: MachineId, announcement: &Announcement) -> bool {
+        let (upkeep, now) = (&self.0.upkeep, self.0.upkeep.started.elapsed());
+        let is_taken = upkeep.directory.lock().handle_announcement(from, announcement, now);
         upkeep.has_work.notify_one();
+        is_taken
     }
 
     /// Returns when a block in this machine's directory has as many copies as it is going to get.
@@ -116,14 +123,16 @@ impl Swarm {
 
     async fn deliver_announcement(self, keeper: Member, announcement: Announcement) {
         let reply = self.ask(keeper.id, Request::Announce(announcement.clone())).await;
+        let is_noted = matches!(reply, Some(Message { head: Response::Noted, .. }));
         // A keeper that has left is not waited for: its successor must hear at once.
-        if reply.is_none() {
+        if !is_noted {
+            let delay = if reply.is_some() { EARLY_RETRY_DELAY } else { RETRY_DELAY };
             let mut rosters = self.0.office.watch();
             let has_left = rosters.wait_for(|roster| roster.member(keeper.id) != Some(&keeper));
-            let _ = tokio::time::timeout(RETRY_DELAY, has_left).await;
+            let _ = tokio::time::timeout(delay, has_left).await;
         }
         let upkeep = &self.0.upkeep;
-        upkeep.announcer.lock().handle_outcome(keeper.id, reply.is_none().then_some(announcement));
+        upkeep.announcer.lock().handle_outcome(keeper.id, (!is_noted).then_some(announcement));
         upkeep.has_news.notify_one();
     }
 
@@ -144,9 +153,12 @@ impl Swarm {
             while let Some((holder, order)) = directory.poll_order(upkeep.started.elapsed()) {
                 self.spawn(self.clone().deliver_order(holder, order));
             }
+            let short = directory.poll_short();
             // Dropping a sender is what tells its waiter.
             upkeep.warming.lock().retain(|id, _| directory.is_working_on(*id));
             metrics::gauge!("rushes_swarm_blocks_in_repair").set(directory.job_count() as f64);
+            drop(directory);
+            short.into_iter().for_each(|id| upkeep.announce(id, Cause::Loss));
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
-use rushes_cache::Standing;
+use rushes_cache::{Cache, Standing};
 use rushes_format::{BlockId, DiskId, MachineId};
 use rushes_office::Member;
 use rushes_wire::{Due, Message, Peer, Priority, Responder};
@@ -32,7 +32,7 @@ const WARMING_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// To a keeper. Answered by `Noted`.
+    /// To a keeper. Answered by `Noted`, or by `Early`.
     Announce(Announcement),
     /// To a keeper. Answered by `Holders`.
     Where(Vec<BlockId>),
@@ -54,6 +54,8 @@ pub(crate) enum Response {
     Outcome(Outcome),
     Block,
     Checked(Checked),
+    /// The announcement names a generation that the keeper has not heard of yet.
+    Early,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +63,9 @@ pub(crate) struct Checked {
     pub disk: DiskId,
     pub is_leaving: bool,
     pub reaches_store: bool,
-    /// One for each id asked about.
+    /// Rises while it is archiving.
+    pub archived_count: u64,
+    /// One for each id asked about, or none if its disk is stuck.
     pub standings: Vec<Option<Standing>>,
 }
 
@@ -161,14 +165,24 @@ impl Swarm {
         self.ask_each(questions, Request::Check, heard).await;
     }
 
+    /// `None` if the disk is stuck, although it may still answer for names from memory.
+    async fn confirm_copies(&self, ids: Vec<BlockId>) -> Option<Vec<Option<Standing>>> {
+        let confirm =
+            |cache: &Cache| ids.into_iter().take(MAX_IDS).map(|id| cache.confirm(id)).collect();
+        (!self.is_disk_stuck()).then_some(())?;
+        self.on_disk(confirm).await
+    }
+
     /// Boxed, because obeying an order makes requests of its own.
     fn answer_upkeep(&self, from: MachineId, request: Request) -> BoxFuture<'_, Message<Response>> {
         let answering = async move {
             let mut payload = Bytes::new();
             let head = match request {
                 Request::Announce(announcement) => {
-                    self.take_announcement(from, &announcement);
-                    Response::Noted
+                    match self.take_announcement(from, &announcement) {
+                        true => Response::Noted,
+                        false => Response::Early,
+                    }
                 }
                 Request::Where(ids) => Response::Holders(
                     ids.iter().take(MAX_IDS).map(|&id| self.0.upkeep.holders(id)).collect(),
@@ -188,11 +202,8 @@ impl Swarm {
                     disk: self.cache().disk_id(),
                     is_leaving: self.0.upkeep.is_leaving.load(Relaxed),
                     reaches_store: self.0.store.is_reachable(),
-                    standings: self
-                        .on_disk(|cache| {
-                            ids.into_iter().take(MAX_IDS).map(|id| cache.confirm(id)).collect()
-                        })
-                        .await,
+                    archived_count: self.0.upkeep.archive.archived_count.load(Relaxed),
+                    standings: self.confirm_copies(ids).await.unwrap_or_default(),
                 }),
             };
             Message { head, payload }

@@ -5,16 +5,19 @@
 //! | `publish`, `voucher` | an author's side of a save, store-first or LAN-first |
 //! | `keeping` | runs the directory of this machine's slots, and announces its own copies |
 //! | `holding` | obeys orders to hold a block, and gives such orders for unarchived ones |
-//! | `archive` | uploads what this machine protects |
+//! | `archive`, `deferring` | uploads what this machine protects, unless another is doing so |
+//! | `placed` | whether an author's own blocks are still safe without it |
 //! | `survey`, `scrub` | `copies` and `warm`; the slow check of the disk |
 //!
 //! The cache is the only state on disk. A crash loses the directory, which holders tell again.
 
 mod archive;
+mod deferring;
 mod holding;
 mod keeping;
 mod messages;
 mod pace;
+mod placed;
 pub mod placement;
 mod publish;
 mod scrub;
@@ -30,7 +33,7 @@ use parking_lot::Mutex;
 use rushes_cache::{Cache, Class};
 use rushes_format::{BlockId, MachineId};
 use rushes_office::{Office, Slot};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, broadcast, oneshot};
 use tokio::time::{Instant, timeout};
 
 #[cfg(test)]
@@ -40,11 +43,17 @@ pub use publish::{Publication, PublishError};
 pub use survey::WarmError;
 
 use crate::Swarm;
+use crate::lane::Lane;
 use pace::Pace;
 use placement::{Announcer, Directory, OFFICE_COPIES};
 
 /// A clean shutdown waits this long for unarchived blocks to reach other machines or the store.
 const MAX_HAND_OVER_TIME: Duration = Duration::from_secs(20);
+
+const DISK_CALLS_AT_ONCE: usize = 64;
+/// A disk that takes longer over one call, a synced write included, is passed over.
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
+const MAX_UNHEARD_LOSSES: usize = 1024;
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
@@ -84,6 +93,9 @@ pub(crate) struct Upkeep {
     warming: Mutex<HashMap<BlockId, Vec<oneshot::Sender<()>>>>,
     holding: holding::Holding,
     archive: archive::Archive,
+    placed: placed::Placed,
+    disk: Lane,
+    losses: broadcast::Sender<BlockId>,
     upload_pace: Pace,
     uploaded_bytes: AtomicU64,
     background_pace: Pace,
@@ -105,6 +117,9 @@ impl Upkeep {
             warming: Mutex::default(),
             holding: holding::Holding::default(),
             archive: archive::Archive::default(),
+            placed: placed::Placed::default(),
+            disk: Lane::new(DISK_CALLS_AT_ONCE, DISK_PATIENCE),
+            losses: broadcast::Sender::new(MAX_UNHEARD_LOSSES),
             upload_pace: Pace::new(settings.upload_bytes_per_second),
             background_pace: Pace::new(settings.background_bytes_per_second),
             uploaded_bytes: AtomicU64::new(0),
@@ -157,19 +172,25 @@ impl Swarm {
         self.start_keeping();
         self.start_archiving();
         self.spawn(self.clone().scrub());
+        self.spawn(self.clone().recount_placed());
     }
 
-    /// Runs a blocking call on the cache.
-    async fn on_disk<T: Send + 'static>(
+    /// The copies that this machine finds damaged or missing from now on.
+    pub fn losses(&self) -> broadcast::Receiver<BlockId> {
+        self.0.upkeep.losses.subscribe()
+    }
+
+    /// Runs a blocking call on the cache. `None` if the disk does not answer in time.
+    pub async fn on_disk<T: Send + 'static>(
         &self,
         call: impl FnOnce(&Cache) -> T + Send + 'static,
-    ) -> T {
+    ) -> Option<T> {
         let cache = self.cache().clone();
-        match tokio::task::spawn_blocking(move || call(&cache)).await {
-            Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down, and is about to drop this task too.
-            Err(_) => std::future::pending().await,
-        }
+        self.0.upkeep.disk.call(move || call(&cache)).await.ok()
+    }
+
+    /// Whether this machine's copies should not be counted on, whatever their names say.
+    fn is_disk_stuck(&self) -> bool {
+        self.0.shelf.is_stuck_for(DISK_PATIENCE) || self.0.upkeep.disk.is_stuck_for(DISK_PATIENCE)
     }
 }

@@ -108,7 +108,7 @@ impl Swarm {
                 true => cache.protect(&block, class),
                 false => cache.put(&block, class),
             });
-            if kept.await.is_ok() {
+            if kept.await.is_some_and(|kept| kept.is_ok()) {
                 upkeep.announce(id, Cause::Written);
             }
         };
@@ -123,8 +123,8 @@ impl Swarm {
             Ok(Vec::new())
         };
         let ((), holders) = tokio::join!(keep, send);
-        if to_office && holders.is_ok() && self.protects(id) {
-            upkeep.archive.handle_placed(&block);
+        if to_office && let Ok(holders) = &holders {
+            self.handle_placed(&block, holders);
         }
         holders
     }

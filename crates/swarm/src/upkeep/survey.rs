@@ -33,12 +33,15 @@ pub enum WarmError {
 }
 
 impl Swarm {
-    /// For each block, how many machines of the office say that they hold it now.
+    /// For each block, how many computers of the office say that they hold it now.
     pub async fn copies(&self, ids: &[BlockId]) -> Vec<usize> {
-        let mut counts: BTreeMap<BlockId, usize> = ids.iter().map(|&id| (id, 0)).collect();
-        let questions = self.likely_holders(counts.keys().copied().collect()).await;
-        self.check(questions, |id, _, _, _| *counts.entry(id).or_default() += 1).await;
-        ids.iter().map(|id| counts[id]).collect()
+        let mut hosts: BTreeMap<_, _> = ids.iter().map(|&id| (id, BTreeSet::new())).collect();
+        let questions = self.likely_holders(hosts.keys().copied().collect()).await;
+        let roster = self.0.office.roster();
+        let found =
+            |id, _, machine, _: &_| _ = hosts.entry(id).or_default().insert(roster.host(machine));
+        self.check(questions, found).await;
+        ids.iter().map(|id| hosts[id].len()).collect()
     }
 
     /// Those of `ids` that their keepers know a copy of. It takes one message to each keeper.
@@ -80,6 +83,7 @@ impl Swarm {
         self.ask_each(for_keepers, Request::Where, |_, ids, response| {
             let Response::Holders(lists) = response else { return };
             for (id, holders) in ids.into_iter().zip(lists) {
+                let holders = holders.into_iter().filter(|it| roster.member(*it).is_some());
                 named.entry(id).or_default().extend(holders);
             }
         })
@@ -129,6 +133,7 @@ impl Swarm {
                 .map_err(|error| WarmError::Unobtainable(error.cause))?;
             upkeep.background_pace.admit(block.bytes().len(), Due::Warming).await;
             let kept = self.on_disk(move |cache| cache.put(&block, Class::Last)).await;
+            let kept = kept.ok_or_else(|| WarmError::NoRoom("the disk does not answer".into()))?;
             kept.map_err(|error| WarmError::NoRoom(error.to_string()))?;
             // The announcer would say the same, but too late for the filling below.
             let generation = self.0.office.roster().member(self.id()).map_or(0, |me| me.generation);

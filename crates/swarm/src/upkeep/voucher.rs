@@ -112,7 +112,11 @@ impl Swarm {
         Ok(unconfirmed)
     }
 
-    async fn collect_vouchers(&self, ids: &BTreeSet<BlockId>, known: &Whereabouts) -> Vouchers {
+    pub(super) async fn collect_vouchers(
+        &self,
+        ids: &BTreeSet<BlockId>,
+        known: &Whereabouts,
+    ) -> Vouchers {
         let mut vouchers = Vouchers::new(self.id(), ids.iter().copied());
         if !self.0.upkeep.lan_first {
             return vouchers;
@@ -124,8 +128,13 @@ impl Swarm {
             let holders: &[MachineId] = known.get(&id).map_or(&[], Vec::as_slice);
             holders.iter().for_each(|&machine| questions.entry(machine).or_default().push(id));
         }
+        // Only one member of each computer counts, and none of this one.
+        let roster = self.0.office.roster();
+        questions.retain(|&machine, _| {
+            roster.host(machine) == machine && machine != roster.host(self.id())
+        });
         self.check(questions, |id, standing, machine, checked| {
-            if standing.protected && !checked.is_leaving {
+            if standing.protected && !checked.is_leaving && checked.disk != self.cache().disk_id() {
                 vouchers.handle_protected(id, Holder { machine, disk: checked.disk });
             }
         })

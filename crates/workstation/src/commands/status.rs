@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use super::{Context, activity, conflicts, keeping};
 use crate::control::reports::{Change, Notice, Scope, Status, count};
 use crate::journal::{Claim, set_aside};
+use crate::publish::archive;
 use crate::scopes::{Owner, Standing};
 use crate::{Parts, space};
 
@@ -52,6 +53,8 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         let bytes = ByteSize(protected_bytes);
         not_safe_because
             .push(format!("it holds {bytes} for the office that the store has not received yet"));
+    } else if archive::rests_on_staging(parts) {
+        not_safe_because.push("the store has not received all of its saves, and too few other machines are known to hold them".into());
     }
 
     let scopes = |wanted: fn(Owner, &Standing) -> bool| {

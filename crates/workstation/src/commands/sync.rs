@@ -115,10 +115,13 @@ async fn nearest_existing(context: &Context<'_>) -> FileId {
 async fn wait_for_archive(context: &Context<'_>) {
     let parts = context.parts;
     let mut waiting = Vec::new();
-    for (root, file) in parts.archive.committed() {
-        let located = ask::file(parts, Query::File(file)).await;
-        if !located.is_ok_and(|located| !is_within(&located.path, &context.path)) {
-            waiting.push(root);
+    for (root, files) in parts.archive.committed() {
+        for file in files {
+            let located = ask::file(parts, Query::File(file)).await;
+            if !located.is_ok_and(|located| !is_within(&located.path, &context.path)) {
+                waiting.push(root);
+                break;
+            }
         }
     }
     context.report("waiting for the store to receive what is committed");

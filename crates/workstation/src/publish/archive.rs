@@ -42,6 +42,12 @@ struct Unarchived {
     snapshots: BTreeSet<SnapshotId>,
     /// Set once the hub has it.
     file: Option<FileId>,
+    /// Other files with this content: copies of it, and those that it was renamed over.
+    #[serde(default)]
+    other_files: BTreeSet<FileId>,
+    /// Who holds its blocks has been watched since it was published. After a restart, nobody knows.
+    #[serde(skip)]
+    is_watched: bool,
 }
 
 impl Archive {
@@ -63,8 +69,12 @@ impl Archive {
         made_of_it.map(|(root, _)| *root).collect()
     }
 
-    pub fn committed(&self) -> Vec<(BlockId, FileId)> {
-        self.0.borrow().iter().filter_map(|(root, save)| Some((*root, save.file?))).collect()
+    /// Each committed content, with the files that have it.
+    pub fn committed(&self) -> Vec<(BlockId, Vec<FileId>)> {
+        let files = |save: &Unarchived| {
+            Some([save.file?].iter().chain(&save.other_files).copied().collect())
+        };
+        self.0.borrow().iter().filter_map(|(root, save)| Some((*root, files(save)?))).collect()
     }
 
     pub async fn wait_for(&self, roots: &[BlockId]) {
@@ -96,7 +106,8 @@ impl Archive {
 pub(super) fn note_published(parts: &Parts, source: Source, file: FileRef, receipt: &Receipt) {
     if let Receipt::Office { .. } = receipt {
         parts.archive.change(&parts.local.journal, file.root, |save| {
-            let save = save.get_or_insert_default();
+            let save =
+                save.get_or_insert_with(|| Unarchived { is_watched: true, ..Default::default() });
             if let Source::Snapshot(id) = source {
                 save.snapshots.insert(id);
             }
@@ -108,9 +119,21 @@ pub(crate) fn note_committed(parts: &Parts, file: FileId, content: FileRef) {
     if parts.archive.0.borrow().contains_key(&content.root) {
         metrics::counter!("rushes_lan_first_commits_total").increment(1);
         parts.archive.change(&parts.local.journal, content.root, |save| {
-            save.iter_mut().for_each(|save| save.file = Some(file));
+            if let Some(save) = save
+                && *save.file.get_or_insert(file) != file
+            {
+                save.other_files.insert(file);
+            }
         });
     }
+}
+
+/// Whether a committed save may rest on this machine's staged bytes, which no count of its cache shows.
+pub(crate) fn rests_on_staging(parts: &Parts) -> bool {
+    let saves = parts.archive.0.borrow().clone();
+    let mut committed = saves.values().filter(|save| save.file.is_some()).peekable();
+    committed.peek().is_some() && parts.swarm.unkept_bytes_short_of_holders() > 0
+        || committed.any(|save| !save.is_watched)
 }
 
 /// The drive has finished with the snapshot.

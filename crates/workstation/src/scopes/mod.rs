@@ -9,6 +9,7 @@ mod listings;
 mod orders;
 mod review;
 mod walk;
+mod watching;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;

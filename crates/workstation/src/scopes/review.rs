@@ -1,10 +1,10 @@
 //! Bringing one scope up to date: list it, find its blocks, and pin or warm those that are new.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -15,12 +15,12 @@ use rushes_format::{BlockId, FileRef};
 use rushes_hub_api::HubError;
 use rushes_ledger::{DrivePath, FileId, Query, Refusal};
 use rushes_wire::Due;
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::walk::{Contents, Manner, walk_as};
-use super::{Owner, Standing, let_go_of_folders, listings, record_pin};
+use super::{Owner, Standing, let_go_of_folders, listings, record_pin, watching};
 use crate::control::Progress;
 use crate::control::reports::Kept;
 use crate::{Parts, ask};
@@ -63,13 +63,31 @@ impl std::fmt::Display for TooManyNames {
     }
 }
 
+#[derive(Debug)]
+struct NotInOffice {
+    block_count: usize,
+}
+
+impl std::fmt::Display for NotInOffice {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "{} of its blocks are on no running machine of this office, whose caches may be too small for it; start more machines or unwarm something, and warm it again",
+            self.block_count
+        )
+    }
+}
+
 struct Reviewer {
     parts: Arc<Parts>,
     owner: Owner,
     scope: FileId,
     standing: watch::Sender<Standing>,
-    /// The files that the last review left in place, with their blocks if they are pinned.
+    /// The files that the last review left in place, with their blocks.
     done: HashMap<FileRef, Vec<BlockId>>,
+    /// How many blocks of those the office lacked when it was last asked, if they are warmed.
+    unwarmed_count: usize,
+    losses: broadcast::Receiver<BlockId>,
     listing_time: Duration,
 }
 
@@ -81,6 +99,8 @@ pub(super) async fn run(
 ) {
     let mut changes = standing.subscribe();
     let mut reviewer = Reviewer {
+        losses: parts.swarm.losses(),
+        unwarmed_count: 0,
         parts,
         owner,
         scope,
@@ -95,11 +115,13 @@ pub(super) async fn run(
         });
         if is_thorough {
             reviewer.done.clear();
+            reviewer.unwarmed_count = 0;
         }
         let result = reviewer.review().await;
         let does_not_fit = result.as_ref().is_err_and(|error| {
             error.is::<DoesNotFit>()
                 || error.is::<TooManyNames>()
+                || error.is::<NotInOffice>()
                 || matches!(error.downcast_ref(), Some(CacheError::Full { .. }))
         });
         let patience = if result.is_err() && !does_not_fit { RETRY_DELAY } else { Duration::MAX };
@@ -110,12 +132,65 @@ pub(super) async fn run(
         });
 
         let rest = MIN_REST.max(reviewer.listing_time * REST_PER_LISTING_TIME).min(RETRY_DELAY);
-        drop(timeout(rest, changes.wait_for(|standing| standing.is_thorough)).await);
-        drop(timeout(patience, changes.wait_for(|standing| !standing.is_current())).await);
+        let standing = reviewer.standing.clone();
+        let watching = async {
+            reviewer.watch().await;
+            standing.send_modify(|s| s.requested += 1);
+            std::future::pending().await
+        };
+        let resting = async {
+            drop(timeout(rest, changes.wait_for(|standing| standing.is_thorough)).await);
+            drop(timeout(patience, changes.wait_for(|standing| !standing.is_current())).await);
+        };
+        tokio::select! {
+            () = watching => {}
+            () = resting => {}
+        }
     }
 }
 
 impl Reviewer {
+    /// Returns when the last review's verdict no longer holds.
+    async fn watch(&mut self) {
+        let (parts, blocks) = (self.parts.clone(), self.blocks());
+        let (swarm, blocks) = (&parts.swarm, &blocks);
+        if blocks.is_empty() {
+            std::future::pending().await
+        } else if self.owner.is_pinning() {
+            // The cache reports each copy that it finds gone, whoever was looking.
+            let looking = watching::until(|| async move {
+                Some(watching::not_here(swarm, blocks).await).filter(|gone| !gone.is_empty())
+            });
+            let hearing = async {
+                loop {
+                    match self.losses.recv().await {
+                        Ok(id) if blocks.binary_search(&id).is_err() => {}
+                        Ok(id) => break HashSet::from([id]),
+                        Err(_) => break blocks.iter().copied().collect(),
+                    }
+                }
+            };
+            let gone = tokio::select! {
+                gone = looking => gone,
+                gone = hearing => gone,
+            };
+            self.done.retain(|_, blocks| !blocks.iter().any(|id| gone.contains(id)));
+        } else {
+            // Nothing is pulled again for this: orders that do not fit would evict each other for ever.
+            let was_whole = self.unwarmed_count == 0;
+            let looking = watching::until(|| async move {
+                let count = watching::count_not_in_office(swarm, blocks).await;
+                ((count == 0) != was_whole).then_some(count)
+            });
+            self.unwarmed_count = looking.await;
+        }
+    }
+
+    /// In order.
+    fn blocks(&self) -> Vec<BlockId> {
+        BTreeSet::from_iter(self.done.values().flatten().copied()).into_iter().collect()
+    }
+
     async fn review(&mut self) -> anyhow::Result<Kept> {
         self.report("listing it", 0, 0);
         if let Owner::Listings(_) = self.owner {
@@ -264,18 +339,28 @@ impl Reviewer {
         };
         spawn_blocking(set_pins).await?.context("it was unpinned")??;
 
-        let mut absent = weighted_blocks(&found);
-        absent.retain(|(id, _)| !parts.swarm.cache().contains(*id));
-        let total_bytes = absent.iter().map(|(_, bytes)| bytes).sum();
+        // A copy that is here may be torn, or gone, or not yet on the disk.
+        let mut blocks = weighted_blocks(&found);
+        let mut seen = HashSet::new();
+        blocks.retain(|(id, _)| seen.insert(*id));
+        let total_bytes = blocks.iter().map(|(_, bytes)| bytes).sum();
         let bring = |(id, bytes)| {
             let swarm = parts.swarm.clone();
             async move {
-                let block = swarm.fetch(id, Due::Pinning).await?;
-                spawn_blocking(move || swarm.cache().put(&block, Class::Read)).await??;
+                let (cache, own) = (swarm.cache().clone(), swarm.cache().clone());
+                if !spawn_blocking(move || own.secure(id)).await?? {
+                    let block = swarm.fetch(id, Due::Pinning).await?;
+                    let keep =
+                        move || cache.put(&block, Class::Read).and_then(|()| cache.secure(id));
+                    ensure!(
+                        spawn_blocking(keep).await??,
+                        "this machine's disk does not keep what is written to it"
+                    );
+                }
                 Ok(bytes)
             }
         };
-        let bringing = stream::iter(absent).map(bring).buffer_unordered(PINNED_BLOCKS_AT_ONCE);
+        let bringing = stream::iter(blocks).map(bring).buffer_unordered(PINNED_BLOCKS_AT_ONCE);
         self.show("bringing it to this machine", total_bytes, bringing).await?;
         self.done.extend(found);
         Ok(())
@@ -294,8 +379,15 @@ impl Reviewer {
         };
         let warming = stream::iter(blocks).map(warm).buffer_unordered(WARMED_BLOCKS_AT_ONCE);
         self.show("bringing it to this office", total_bytes, warming).await?;
-        self.done.extend(found.into_iter().map(|(file, _)| (file, Vec::new())));
-        Ok(())
+        let new = BTreeSet::from_iter(found.iter().flat_map(|(_, blocks)| blocks).copied());
+        self.done.extend(found);
+        // Its last blocks may have evicted its first.
+        let counted = if self.unwarmed_count == 0 { Vec::from_iter(new) } else { self.blocks() };
+        self.unwarmed_count = watching::count_uncopied(&self.parts.swarm, &counted).await;
+        match self.unwarmed_count {
+            0 => Ok(()),
+            block_count => Err(anyhow::Error::msg(NotInOffice { block_count })),
+        }
     }
 
     /// Runs `work`, each item of which is a number of bytes done.

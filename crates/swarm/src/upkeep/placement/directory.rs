@@ -1,7 +1,8 @@
 //! A keeper's record of who holds the blocks of its slots, and the work of keeping them copied.
 //!
 //! It lives in memory only: holders tell a new or restarted keeper again. Only a departure or damage
-//! starts a repair. An eviction never does, and a join moves no archived block.
+//! starts a repair. An eviction never does. A join moves no archived block, but it takes up a repair
+//! or a warming that ended short for want of machines.
 //!
 //! Repair starts when a machine is suspected: its copies stop counting, and a stand-in repairs its
 //! slots. If it answers after all, the work stops. The verdict starts the same repair again, so
@@ -53,6 +54,10 @@ struct Record {
     copies: Vec<(MachineId, Standing)>,
     /// A holder has ended its protection, which only the store's word can make it do.
     is_archived: bool,
+    /// Holders that have announced a protected copy. An order's answer may overtake older news.
+    told_protected: Vec<MachineId>,
+    /// It is owed three copies, by a repair or by warming, and has not had them yet.
+    is_owed: bool,
 }
 
 /// Unarchived blocks first, then those that lost a copy, then fewest copies first.
@@ -93,6 +98,8 @@ pub struct Directory {
     ready: BTreeSet<(Urgency, BlockId)>,
     ordered_count: usize,
     repair_count: u64,
+    /// Blocks that newcomers could hold, for [`Self::poll_short`].
+    short: BTreeSet<BlockId>,
 }
 
 impl Directory {
@@ -111,6 +118,7 @@ impl Directory {
             ready: BTreeSet::new(),
             ordered_count: 0,
             repair_count: 0,
+            short: BTreeSet::new(),
         }
     }
 
@@ -147,26 +155,40 @@ impl Directory {
         self.delayed.first().map(|(until, _)| *until)
     }
 
-    pub fn handle_announcement(&mut self, from: MachineId, news: &Announcement, now: Duration) {
-        self.begin_generation(news.keeper_generation);
-        if news.keeper_generation < self.generation {
-            return;
+    /// Returns whether it was taken. Generations come only from the roster, so one that is ahead of
+    /// that must be made again.
+    pub fn handle_announcement(
+        &mut self,
+        from: MachineId,
+        news: &Announcement,
+        now: Duration,
+    ) -> bool {
+        let is_ahead = self.roster.member(from).is_some_and(|it| it.generation < news.generation);
+        if is_ahead || news.keeper_generation != self.generation {
+            return news.keeper_generation < self.generation;
         }
         self.drop_expired_slots(now);
         match self.generations.get(&from) {
-            Some(&known) if known > news.generation => return,
+            Some(&known) if known > news.generation => return true,
             Some(&known) if known < news.generation => self.forget(&[from], RETELLING_TIME, now),
             _ => {}
         }
         self.generations.insert(from, news.generation);
         let listed: BTreeSet<BlockId> = news.copies.iter().map(|copy| copy.0).collect();
-        let known = news.whole_slots.iter().flat_map(|slot| self.records.range(slot.ids()));
+        let whole_slots = BTreeSet::from_iter(&news.whole_slots);
+        let known = whole_slots.into_iter().flat_map(|slot| self.records.range(slot.ids()));
         for id in known.map(|(id, _)| *id).filter(|id| !listed.contains(id)).collect::<Vec<_>>() {
             self.set_copy(id, from, None);
         }
         for &(id, standing, cause) in &news.copies {
             self.note_meaning(id, from, standing, cause);
             self.set_copy(id, from, standing);
+            if let Some(record) = self.records.get_mut(&id) {
+                record.told_protected.retain(|machine| *machine != from);
+                record
+                    .told_protected
+                    .extend(standing.is_some_and(|it| it.protected).then_some(from));
+            }
             let slot = Slot::of(id);
             let is_foreign = self.roster.rank(slot, self.me) != Some(0);
             if is_foreign {
@@ -186,6 +208,7 @@ impl Directory {
             };
             self.schedule(id, goal, now + delay);
         }
+        true
     }
 
     pub fn handle_roster(&mut self, roster: Arc<Roster>, now: Duration) {
@@ -206,7 +229,15 @@ impl Directory {
         self.forget(&restarted, RETELLING_TIME, now);
         self.track_suspects(&old, now);
 
-        if roster.members().iter().any(|member| old.member(member.id).is_none()) {
+        let newcomers =
+            Vec::from_iter(roster.members().iter().filter(|it| old.member(it.id).is_none()));
+        for newcomer in &newcomers {
+            // What it said of itself before gossip had heard of it could not be checked.
+            self.generations.entry(newcomer.id).and_modify(|it| *it = newcomer.generation.min(*it));
+        }
+        if !newcomers.is_empty() {
+            let owed = self.records.iter().filter(|(_, record)| record.is_owed);
+            self.short.extend(owed.map(|(id, _)| *id));
             if old.members().len() == 1 {
                 self.informed_at = now + RETELLING_TIME;
             }
@@ -220,6 +251,17 @@ impl Directory {
     /// Brings a block that the office has to three copies.
     pub fn handle_warming(&mut self, id: BlockId, now: Duration) {
         self.schedule(id, Goal::Fill, now);
+        self.note_debt(id);
+    }
+
+    /// Blocks to announce as a [`Cause::Loss`], because a newcomer may be their keeper by now.
+    pub fn poll_short(&mut self) -> BTreeSet<BlockId> {
+        std::mem::take(&mut self.short)
+    }
+
+    fn note_debt(&mut self, id: BlockId) {
+        let is_owed = self.situation(id).kept().len() < OFFICE_COPIES;
+        self.records.entry(id).and_modify(|record| record.is_owed = is_owed);
     }
 
     pub fn poll_order(&mut self, now: Duration) -> Option<(Member, Order)> {
@@ -243,6 +285,13 @@ impl Directory {
             let may_retry = (is_hindered || job.has_failed) && job.retries < MAX_RETRIES;
             self.set_stage(id, Stage::Ordered);
             let job = self.jobs.remove(&id).expect("it was ready");
+            if !job.passed_over.is_empty() && !job.has_failed {
+                // The office is full, and no join should start evictions all over it.
+                self.records.entry(id).and_modify(|record| record.is_owed = false);
+            } else if job.goal == Goal::Repair || self.records.get(&id).is_some_and(|it| it.is_owed)
+            {
+                self.note_debt(id);
+            }
             if must_retry || may_retry {
                 self.schedule(
                     id,
@@ -283,7 +332,7 @@ impl Directory {
     }
 
     /// A keeper that was given up for dead has missed news, and holders retell only what they
-    /// still have. So it starts again from nothing, as soon as anyone names its new generation.
+    /// still have. So it starts again from nothing.
     fn begin_generation(&mut self, generation: u64) {
         if generation > self.generation {
             self.generation = generation;
@@ -377,7 +426,8 @@ impl Directory {
         // A protected copy that was damaged and then fetched again was not let go.
         if let Some(record) = self.records.get_mut(&id).filter(|_| cause == Cause::Routine) {
             let was_protected =
-                record.copies.iter().any(|copy| copy.0 == machine && copy.1.protected);
+                record.copies.iter().any(|copy| copy.0 == machine && copy.1.protected)
+                    && record.told_protected.contains(&machine);
             record.is_archived |= was_protected && new.is_some_and(|new| !new.protected);
         }
         // The news may have overtaken the answer to the very order that made the copy.

@@ -1,6 +1,7 @@
 //! The next step that brings one block's copies to what the office wants.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use rushes_cache::{Class, Standing};
 use rushes_format::{BlockId, MachineId};
@@ -61,15 +62,17 @@ impl Situation<'_> {
             && ranked.any(|member| self.roster.suspects().contains(&member.id))
     }
 
+    /// On different computers.
     pub fn protected_count(&self) -> usize {
-        self.copies.iter().filter(|(_, standing)| standing.protected).count()
+        let protected = self.copies.iter().filter(|(_, standing)| standing.protected);
+        BTreeSet::from_iter(protected.map(|(machine, _)| self.roster.host(*machine))).len()
     }
 
     /// The copies that the office counts on, the one to give up last first.
     pub fn kept(&self) -> Vec<(MachineId, Standing)> {
         let mut kept = self.copies.clone();
         kept.retain(|&(machine, standing)| {
-            standing.class > Class::Read && self.keeps_for_others(machine)
+            standing.class > Class::Read && self.roster.keeps_for_others(machine)
         });
         let rank = |machine| self.roster.rank(Slot::of(self.id), machine).unwrap_or(usize::MAX);
         kept.sort_by_key(|&(machine, standing)| (Reverse(standing.class), rank(machine), machine));
@@ -106,8 +109,8 @@ impl Situation<'_> {
                 kept.iter().filter(|copy| is_ranked(copy.0)).count() + 1 >= OFFICE_COPIES;
             let readers = self.copies.iter().map(|copy| copy.0).filter(|_| goal == Goal::Repair);
             let readers = readers.filter(|&machine| may_stray || is_ranked(machine));
-            let readers =
-                readers.filter(|machine| is_willing(machine) && self.keeps_for_others(*machine));
+            let readers = readers
+                .filter(|machine| is_willing(machine) && self.roster.keeps_for_others(*machine));
             let is_new = |machine: &MachineId| kept.iter().all(|copy| copy.0 != *machine);
             let machine = readers.chain(ranked.clone()).find(is_new)?;
             (goal > Goal::Regrade && kept.len() < OFFICE_COPIES)
@@ -126,9 +129,5 @@ impl Situation<'_> {
         let may_copy = standing.protected || goal > Goal::Regrade;
         let sources = others.take(if may_copy { MAX_SOURCES } else { 0 }).collect();
         Some((machine, Order { id: self.id, standing, sources }))
-    }
-
-    fn keeps_for_others(&self, machine: MachineId) -> bool {
-        self.roster.member(machine).is_some_and(|member| member.weight > 0)
     }
 }

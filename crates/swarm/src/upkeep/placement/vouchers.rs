@@ -23,8 +23,8 @@ impl Vouchers {
 
     pub fn handle_protected(&mut self, id: BlockId, holder: Holder) {
         if let Some(holders) = self.blocks.get_mut(&id).filter(|_| holder.machine != self.author) {
-            // One machine is one loss, however many disks it has had.
-            holders.retain(|other| other.machine != holder.machine);
+            // One machine is one loss, however many disks it has had, and so is one disk.
+            holders.retain(|other| other.machine != holder.machine && other.disk != holder.disk);
             holders.insert(holder);
         }
     }
@@ -33,7 +33,11 @@ impl Vouchers {
         self.blocks.remove(&id);
     }
 
-    /// The blocks that are not safe yet.
+    pub fn holders(&self, id: BlockId) -> impl Iterator<Item = MachineId> {
+        self.blocks.get(&id).into_iter().flatten().map(|holder| holder.machine)
+    }
+
+    /// The blocks that are not safe yet, in order.
     pub fn short(&self) -> Vec<BlockId> {
         let short = self.blocks.iter().filter(|(_, holders)| holders.len() < RECEIPT_HOLDERS);
         short.map(|(id, _)| *id).collect()

@@ -121,9 +121,14 @@ impl Office {
                 let list =
                     |range| held.range(range).map(|(id, standing)| (*id, *standing)).collect();
                 for (keeper, news) in announcer.poll_announcements(list) {
-                    self.directory(keeper.id).handle_announcement(id, &news, now);
+                    assert!(self.directory(keeper.id).handle_announcement(id, &news, now));
                     self.machines.get_mut(&id).unwrap().announcer.handle_outcome(keeper.id, None);
                 }
+                let Machine { announcer, directory, .. } = self.machines.get_mut(&id).unwrap();
+                directory
+                    .poll_short()
+                    .into_iter()
+                    .for_each(|id| announcer.handle_change(id, Cause::Loss));
                 while let Some((to, order)) = self.directory(id).poll_order(now) {
                     let outcome = self.obey(to.id, &order);
                     self.directory(id).handle_outcome(to.id, &order, outcome);
@@ -339,4 +344,89 @@ fn a_keeper_that_regains_a_slot_does_not_count_a_copy_that_went_meanwhile() {
     for id in ids(0..200).filter(|&id| roster.rank(Slot::of(id), MachineId(5)) == Some(0)) {
         assert_eq!(office.standings(id).iter().filter(|it| it.class > Class::Read).count(), 3);
     }
+}
+
+fn telling(keeper_generation: u64, ids: impl Iterator<Item = BlockId>) -> Announcement {
+    let copies = ids.map(|id| (id, Some(PROTECTED), Cause::Routine)).collect();
+    Announcement { generation: 0, keeper_generation, whole_slots: Vec::new(), copies }
+}
+
+#[test]
+fn one_announcement_with_a_wrong_generation_does_not_end_repair() {
+    for (generation, keeper_generation) in [(0, u64::MAX), (u64::MAX, 0)] {
+        let mut office = Office::of(6);
+        for machine in office.machines.values_mut() {
+            let wrong = Announcement { generation, ..telling(keeper_generation, ids(0..0)) };
+            machine.directory.handle_announcement(MachineId(1), &wrong, office.now);
+        }
+        office.write(1, 0..100, PROTECTED);
+        office.lose(1);
+        office.settle();
+        assert_eq!(ids(0..100).map(|id| office.standings(id).len()).min(), Some(4));
+    }
+}
+
+#[test]
+fn an_announcement_that_repeats_a_slot_costs_little_memory() {
+    let peak_mib = || {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let mut office = Office::of(2);
+    let directory = &mut office.machines.get_mut(&MachineId(1)).unwrap().directory;
+    let in_first_slot = ids(0..1000).map(|mut id| {
+        id.0[..2].fill(0);
+        id
+    });
+    directory.handle_announcement(MachineId(2), &telling(0, in_first_slot), office.now);
+    // 20 KB on the wire. A message may be 200 times as long.
+    let (whole_slots, before) = (vec![Slot::from(0); 20_000], peak_mib());
+    let repeats = Announcement { whole_slots, ..telling(0, ids(0..0)) };
+    directory.handle_announcement(MachineId(2), &repeats, office.now);
+    assert!(peak_mib() - before < 64, "one message took {} MiB", peak_mib() - before);
+}
+
+#[test]
+fn a_repair_that_ended_short_is_taken_up_as_machines_join_one_by_one() {
+    let mut office = Office::of(3);
+    office.write(1, 0..100, Class::Last.into());
+    office.lose(2);
+    office.lose(3);
+    for number in 4..=6 {
+        office.settle();
+        office.start(number, 1, BTreeMap::new());
+    }
+    office.settle();
+    office.assert_kept(0..100, &[Class::Third, Class::Second, Class::Last]);
+}
+
+#[test]
+fn older_news_that_an_orders_answer_has_overtaken_does_not_pass_for_archiving() {
+    let mut office = Office::of(6);
+    office.write(1, 0..1, PROTECTED);
+    let id = ids(0..1).next().unwrap();
+    let keeper = Roster::new(office.members.clone()).keeper(Slot::of(id)).unwrap().id;
+    let (now, latecomer) = (office.now, MachineId(7));
+    let directory = office.directory(keeper);
+    directory.set_copy(id, latecomer, Some(PROTECTED));
+    let copies = vec![(id, Some(Class::Read.into()), Cause::Routine)];
+    directory.handle_announcement(
+        latecomer,
+        &Announcement { copies, ..telling(0, ids(0..0)) },
+        now,
+    );
+    assert!(directory.situation(id).is_unarchived);
+}
+
+#[test]
+fn unarchived_copies_are_counted_by_computer() {
+    let mut office = Office::of(7);
+    office.members[..3].iter_mut().for_each(|member| member.disk = DiskId(1));
+    office.publish_roster();
+    office.write(2, 0..100, PROTECTED);
+    for number in 1..=4 {
+        office.machines.remove(&MachineId(number));
+    }
+    assert_eq!(ids(0..100).map(|id| office.standings(id).len()).min(), Some(2));
 }
