@@ -207,3 +207,15 @@ fn large_blocks_written_over_evicted_files_are_whole_and_leave_nothing_behind() 
     assert_eq!(files(dir.path()).len(), held.len());
     assert!(held.iter().all(|(id, _)| cache.confirm(*id).is_some()));
 }
+
+#[test]
+fn a_copy_that_cannot_be_renamed_is_released_all_the_same_and_can_be_protected_again() {
+    let (dir, cache) = cache_of(8);
+    cache.protect(&block(0), Class::Last).unwrap();
+    let name = files(dir.path())[0].display().to_string();
+    fs::create_dir(name.replace(".L.", ".l.")).unwrap();
+    cache.release(block(0).id());
+    assert_eq!((cache.protected(), cache.get(block(0).id())), (vec![], Some(block(0))));
+    cache.protect(&block(0), Class::Last).unwrap();
+    assert_eq!((cache.protected().len(), cache.get(block(0).id())), (1, Some(block(0))));
+}

@@ -306,3 +306,38 @@ async fn a_machine_that_becomes_the_keeper_during_its_search_stops_waiting_for_t
     // Waiting out each of the four would take eight seconds.
     assert_eq!(timeout(Duration::from_secs(3), fetch).await.unwrap().as_ref(), Ok(block));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_holder_that_claims_blocks_and_never_archives_them_is_passed_over() {
+    let mut rig = Rig::start().await;
+    let (holder, (identity, _, address)) = (rig.honest_machine(), rig.join_gossip());
+    let claim = |_, request: Message<Request>, responder: Responder<Peers>| {
+        let response = match request.head {
+            Request::Upkeep(upkeep::Request::Check(ids)) => {
+                let standing = rushes_cache::Standing { class: Class::Last, protected: true };
+                Response::Upkeep(upkeep::Response::Checked(upkeep::Checked {
+                    disk: DiskId(1),
+                    is_leaving: false,
+                    reaches_store: true,
+                    archived_count: 7,
+                    standings: vec![Some(standing); ids.len()],
+                }))
+            }
+            _ => Response::Upkeep(upkeep::Response::Noted),
+        };
+        responder.finish(response, Bytes::new(), Priority::Waiting);
+        ready(())
+    };
+    let _stuck = Server::bind(address, &identity).unwrap().serve(claim).start();
+    rig.wait_until_all_have_met().await;
+    let sealer = Sealer::new(StudioSecret([1; 32]));
+    let blocks = (0u32..64).flat_map(|number| sealer.seal_file(&number.to_le_bytes()).1).collect();
+    let block = kept_by(identity.id(), &holder, blocks);
+    holder.cache().protect(&block, Class::Last).unwrap();
+    let archived = async {
+        while holder.store().missing(&[block.id()]).await != Ok(Vec::new()) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), archived).await.expect("never archived");
+}

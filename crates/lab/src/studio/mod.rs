@@ -7,7 +7,7 @@ mod addresses;
 pub(crate) mod delay_line;
 pub mod dns;
 mod faults;
-pub(crate) mod folder_s3;
+pub mod folder_s3;
 mod mounts;
 mod network;
 pub(crate) mod process;

@@ -1,6 +1,7 @@
 //! The store over a local folder, through its client.
 
 mod faults;
+mod health;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

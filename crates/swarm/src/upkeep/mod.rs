@@ -36,11 +36,11 @@ use rushes_office::{Office, Slot};
 use tokio::sync::{Notify, broadcast, oneshot};
 use tokio::time::{Instant, timeout};
 
-#[cfg(test)]
-pub(crate) use archive::MAX_BLOCKS_PER_PASS;
 pub(crate) use messages::{Request, Response};
 pub use publish::{Publication, PublishError};
 pub use survey::WarmError;
+#[cfg(test)]
+pub(crate) use {archive::MAX_BLOCKS_PER_PASS, messages::Checked};
 
 use crate::Swarm;
 use crate::lane::Lane;

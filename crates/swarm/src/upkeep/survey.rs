@@ -11,7 +11,7 @@ use rushes_wire::Due;
 use serde::{Deserialize, Serialize};
 
 use super::messages::Questions;
-use super::placement::{self, Announcement, UNARCHIVED_COPIES};
+use super::placement::{self, Announcement, OFFICE_COPIES, UNARCHIVED_COPIES};
 use super::{Request, Response};
 use crate::{Cause, Swarm};
 
@@ -101,17 +101,21 @@ impl Swarm {
     }
 
     async fn warm_block(&self, id: BlockId, only_into_spare_room: bool) -> Result<(), WarmError> {
+        // A keeper whose disk is full, read-only or stuck gives way to the next in rank.
+        let (mut rank, mut refusal) = (0, None);
         for _ in 0..MAX_KEEPERS_TRIED {
-            let Some(keeper) = self.0.office.roster().keeper(Slot::of(id)).map(|keeper| keeper.id)
-            else {
-                break;
-            };
+            let keeper = self.0.office.roster().ranked(Slot::of(id)).nth(rank).map(|it| it.id);
+            let Some(keeper) = keeper.filter(|_| rank < OFFICE_COPIES) else { break };
             let reply = self.ask(keeper, Request::Warm { id, only_into_spare_room }).await;
-            if let Some(Response::Warmed(result)) = reply.map(|reply| reply.head) {
-                return result;
+            match reply.map(|reply| reply.head) {
+                Some(Response::Warmed(Err(error @ WarmError::NoRoom(_)))) => {
+                    (rank, refusal) = (rank + 1, Some(error));
+                }
+                Some(Response::Warmed(result)) => return result,
+                _ => tokio::time::sleep(KEEPER_RETRY_DELAY).await,
             }
-            tokio::time::sleep(KEEPER_RETRY_DELAY).await;
         }
+        refusal.map_or(Ok(()), Err)?;
         self.warm_as_keeper(id, only_into_spare_room).await
     }
 

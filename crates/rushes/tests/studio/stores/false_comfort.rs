@@ -1,0 +1,118 @@
+//! B3: nothing is called archived, ready or safe unless it is.
+
+use std::fs;
+
+use crate::support::*;
+
+const REEL: &str = "show/renders/reel.mov";
+
+/// An office of four, with a render that it has committed while the store is stopped.
+fn with_unarchived_render() -> (Studio, Workstation) {
+    let studio = Studio::with_offices(&[("soho", 4)]);
+    let author = studio.workstation("soho-1");
+    studio.stop(&["store-1"]).unwrap();
+    author.write(REEL, random_bytes(1, 12 * MIB));
+    author.sync();
+    (studio, author)
+}
+
+fn wait_for_readiness(workstation: &Workstation, list: &str, is_ready: bool) {
+    wait_until("status says so", || workstation.status()[list][0]["ready"] == is_ready);
+}
+
+#[test]
+fn an_author_may_shut_down_only_while_three_others_hold_its_render() {
+    let (studio, author) = with_unarchived_render();
+    author.wait_for_status("safe_to_shut_down", true);
+    studio.kill(&["soho-2"]).unwrap();
+    author.wait_for_status("safe_to_shut_down", false);
+    studio.start(&["soho-2"]).unwrap();
+    author.wait_for_status("safe_to_shut_down", true);
+
+    // A holder that runs on, with nothing on its disk and no way to put it back.
+    let blocks = studio.workstation("soho-3").data.join("cache/blocks");
+    fs::rename(&blocks, blocks.with_extension("lost")).unwrap();
+    fs::write(&blocks, "").unwrap();
+    author.wait_for_status("safe_to_shut_down", false);
+    studio.start(&["store-1"]).unwrap();
+    author.wait_for_status("safe_to_shut_down", true);
+}
+
+#[test]
+fn sync_waits_for_the_archiving_of_an_original_and_of_its_copy() {
+    let (studio, author) = with_unarchived_render();
+    author.shell(&format!("mkdir show/delivery show/other && cp {REEL} show/delivery"));
+    author.sync();
+    for _ in 0..2 {
+        for folder in ["show/renders", "show/delivery"] {
+            author.rushes_fails(&["sync", folder, "--archived", "--timeout", "1s"]);
+        }
+        author.rushes(&["sync", "show/other", "--archived"]);
+        studio.stop(&["soho-1"]).and_then(|()| studio.start(&["soho-1"])).unwrap();
+    }
+}
+
+#[test]
+fn a_pin_that_is_ready_survives_a_power_cut() {
+    let spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    let studio = Studio::up_after(&spec, |lab| {
+        give_own_disk(lab, "soho-1");
+        Ok(())
+    });
+    let (laptop, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let reel = random_bytes(1, 6 * MIB);
+    author.write(REEL, &reel);
+    sync(&author, &laptop);
+    laptop.rushes(&["pin", "show"]);
+    laptop.write("show/notes.txt", "off to the airport");
+    cut_power(&studio, &["soho-1"]);
+    studio.stop(&["store-1"]).unwrap();
+    studio.start(&["soho-1"]).unwrap();
+    assert!(laptop.read(REEL) == reel);
+}
+
+#[test]
+fn a_pin_whose_blocks_are_deleted_is_not_ready_until_they_are_back() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let (laptop, reel) = (studio.workstation("soho-1"), random_bytes(1, 24 * MIB));
+    laptop.write(REEL, &reel);
+    laptop.rushes(&["pin", "show"]);
+    studio.stop(&["store-1"]).unwrap();
+    wait_for_readiness(&laptop, "pins", true);
+    fs::remove_dir_all(laptop.data.join("cache/blocks")).unwrap();
+    wait_for_readiness(&laptop, "pins", false);
+    studio.start(&["store-1"]).unwrap();
+    laptop.wait_for_status("store_reachable", true);
+    laptop.rushes(&["pin", "show"]);
+    studio.stop(&["store-1"]).unwrap();
+    studio.crash_and_restart("soho-1");
+    assert!(laptop.read(REEL) == reel);
+}
+
+#[test]
+fn warming_more_than_the_office_holds_fails_and_unsettles_what_it_evicts() {
+    let spec = Spec { cache_bytes: 16 * MIB, ..Studio::spec(&[("soho", 2), ("leith", 1)]) };
+    let studio = Studio::up(&spec);
+    let (desk, author) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    author.write("small/reel.mov", random_bytes(1, 6 * MIB));
+    author.write("large/reel.mov", random_bytes(2, 64 * MIB));
+    sync(&author, &desk);
+    desk.rushes(&["warm", "small"]);
+    let complaint = desk.rushes_fails(&["warm", "large"]);
+    assert!(complaint.contains("on no running machine"), "{complaint}");
+    wait_until("neither is called ready", || {
+        let orders = desk.status()["warming"].as_array().unwrap().clone();
+        orders.len() == 2 && orders.iter().all(|order| order["ready"] == false)
+    });
+}
+
+#[test]
+fn a_second_mount_on_one_cache_folder_is_refused() {
+    let studio = Studio::with_offices(&[("soho", 2)]);
+    studio.stop(&["soho-2"]).unwrap();
+    let cache = studio.workstation("soho-1").data.join("cache");
+    studio.set_arguments("soho-2", &["--cache-folder", cache.to_str().unwrap()]).unwrap();
+    assert!(studio.start(&["soho-2"]).is_err());
+    let log = fs::read_to_string(studio.node("soho-2").unwrap().log).unwrap();
+    assert!(log.contains("another mount is using the cache"), "{log}");
+}

@@ -1,0 +1,143 @@
+//! B3: a bucket or a cache that loses what it held, or hangs, is passed over and gives no receipt.
+
+use std::fs;
+use std::io::Read;
+use std::path::Path;
+use std::process::Command;
+
+use rushes_lab::studio::folder_s3;
+
+use crate::support::*;
+
+const REEL: &str = "show/reel.mov";
+
+fn archive(author: &Workstation, name: &str, content: &[u8]) {
+    author.write(name, content);
+    author.rushes(&["sync", ".", "--archived"]);
+}
+
+fn copy(from: &Path, to: &Path) {
+    succeed(Command::new("cp").arg("-a").args([from, to]));
+}
+
+#[test]
+fn saving_a_file_again_sends_the_blocks_that_s3_has_lost() {
+    // An office of four commits on its own word, and archives afterwards.
+    for machine_count in [1, 4] {
+        let bucket = tempfile::tempdir().unwrap();
+        let s3 = folder_s3::serve(bucket.path().into()).unwrap();
+        let studio = Studio::up(&Studio::spec(&[("soho", machine_count)]).over_s3(s3));
+        let (author, reel) = (studio.workstation("soho-1"), random_bytes(1, 12 * MIB));
+        let blocks = bucket.path().join("v1/blocks");
+        let count =
+            || succeed(Command::new("find").arg(&blocks).args(["-type", "f"])).lines().count();
+        archive(&author, REEL, &reel);
+        let whole_count = count();
+        fs::remove_dir_all(&blocks).unwrap();
+        fs::create_dir(&blocks).unwrap();
+        archive(&author, "show/again.mov", &reel);
+        assert_eq!(count(), whole_count);
+    }
+}
+
+#[test]
+fn a_store_refuses_an_older_copy_of_its_bucket_unless_told_that_it_is_all_there_is() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let (author, node) = (studio.workstation("soho-1"), studio.node("store-1").unwrap());
+    let backup = studio.scratch().join("backup");
+    studio.stop(&["store-1"]).unwrap();
+    copy(&node.bucket(), &backup);
+    studio.start(&["store-1"]).unwrap();
+    archive(&author, REEL, &random_bytes(1, MIB));
+    wait_until("the store has left a stamp", || node.data.join("bucket-stamp").exists());
+    studio.stop(&["store-1"]).unwrap();
+
+    let store = || {
+        let mut store = rushes(&["store", "run", "--folder"]);
+        store.arg(&backup).arg("--data").arg(&node.data);
+        store
+    };
+    let complaint = fail(&mut store());
+    let (_, advice) = complaint.split_once("--new-bucket ").expect(&complaint);
+    let option = ["--new-bucket", advice.split(' ').next().unwrap()];
+    let mut accepted = studio.spawn_on(&node, store().args(option), "on-the-backup").unwrap();
+    archive(&author, "show/next.mov", &random_bytes(2, MIB));
+    accepted.kill().and_then(|()| accepted.wait()).unwrap();
+}
+
+#[test]
+fn a_store_over_a_copy_or_over_a_bucket_that_was_given_up_stops_serving() {
+    let studio = Studio::up(&Spec { stores: 2, ..Studio::spec(&[("soho", 1)]) });
+    let (author, node) = (studio.workstation("soho-1"), studio.node("store-2").unwrap());
+    let log = |path: &Path| fs::read_to_string(path).unwrap_or_default();
+    let store = |folder: &str| {
+        let mut store = rushes(&["store", "run", "--folder"]);
+        store.arg(studio.scratch().join(folder)).arg("--data").arg(&node.data);
+        store
+    };
+    studio.stop(&["store-2"]).unwrap();
+    let first = studio.node("store-1").unwrap();
+    studio.stop(&["store-1"]).unwrap();
+    copy(&first.bucket(), &studio.scratch().join("copy"));
+    studio.start(&["store-1"]).unwrap();
+    archive(&author, REEL, &random_bytes(1, MIB));
+    let mut over_copy = studio.spawn_on(&node, &mut store("copy"), "over-copy").unwrap();
+    let said = || log(&studio.logs().join("over-copy.log"));
+    wait_until("it knows that it has a copy", || said().contains("different copies"));
+    over_copy.kill().and_then(|()| over_copy.wait()).unwrap();
+    assert!(!log(&first.log).contains("different copies"));
+
+    let complaint = fail(&mut store("new"));
+    let (_, advice) = complaint.split_once("--new-bucket ").expect(&complaint);
+    let option = ["--new-bucket", advice.split(' ').next().unwrap()];
+    let mut new = studio.spawn_on(&node, store("new").args(option), "over-new").unwrap();
+    wait_until("the other store stops", || log(&first.log).contains("cannot serve this bucket"));
+    new.kill().and_then(|()| new.wait()).unwrap();
+}
+
+#[test]
+fn r7_a_keeper_whose_disk_hangs_holds_up_neither_its_office_nor_itself() {
+    let studio = Studio::with_offices(&[("soho", 3), ("leith", 1)]);
+    let (stuck, reel) = (studio.workstation("soho-1"), random_bytes(1, 24 * MIB));
+    studio.stop(&["soho-2", "soho-3"]).unwrap();
+    stuck.wait_for_status("office_machines", 1);
+    archive(&stuck, REEL, &reel);
+    studio.crash_and_restart("soho-1");
+    // Opening a pipe that nobody writes to never returns.
+    let hang = r#"for it in "$0"/cache/blocks/*/*; do rm "$it"; mkfifo "$it"; done"#;
+    succeed(Command::new("sh").args(["-c", hang]).arg(&stuck.data));
+    studio.start(&["soho-2", "soho-3"]).unwrap();
+    studio.wait_for_offices().unwrap();
+    for name in ["soho-2", "soho-3", "soho-1"] {
+        let reader = studio.workstation(name);
+        reader.sync();
+        let (path, (sender, read)) = (reader.path(REEL), std::sync::mpsc::channel());
+        std::thread::spawn(move || sender.send(fs::read(path)));
+        let read = read.recv_timeout(PATIENCE).inspect_err(|_| _ = studio.kill(&["soho-1"]));
+        assert!(read.expect("it hangs").unwrap() == reel);
+    }
+    studio.kill(&["soho-1"]).unwrap();
+}
+
+#[test]
+fn r11_a_stream_of_an_unarchived_render_waits_while_its_authors_office_is_silent() {
+    let mut spec = Studio::spec(&[("soho", 4), ("leith", 1)]);
+    spec.mount_arguments.push("--upload-limit=40mbit".into());
+    let studio = Studio::up(&spec);
+    let (author, reader) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let (reel, office) = (random_bytes(1, 160 * MIB), studio.workstations("soho").unwrap());
+    author.write(REEL, &reel);
+    sync(&author, &reader);
+    let (mut file, mut read) = (fs::File::open(reader.path(REEL)).unwrap(), vec![0; MIB as usize]);
+    file.read_exact(&mut read).unwrap();
+    studio.pause(&office).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // The fault itself: longer than the store waits, twice over, as the kernel asks twice.
+            std::thread::sleep(std::time::Duration::from_secs(19));
+            studio.resume(&office).unwrap();
+        });
+        file.read_to_end(&mut read).unwrap();
+    });
+    assert!(read == reel);
+}
