@@ -320,6 +320,7 @@ async fn a_holder_that_claims_blocks_and_never_archives_them_is_passed_over() {
                     is_leaving: false,
                     reaches_store: true,
                     archived_count: 7,
+                    is_paced: false,
                     standings: vec![Some(standing); ids.len()],
                 }))
             }

@@ -6,6 +6,7 @@
 //! is not getting on with it is passed over: see `deferring`.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -55,11 +56,17 @@ pub(super) struct Archive {
     has_protected: Notify,
     uploads: Mutex<HashMap<BlockId, watch::Sender<Due>>>,
     deferring: Mutex<Deferring>,
+    /// Each upload that is waiting for the upload limit holds a clone.
+    paced: Arc<()>,
     /// Since this process started.
     pub archived_count: AtomicU64,
 }
 
 impl Archive {
+    pub fn is_paced(&self) -> bool {
+        Arc::strong_count(&self.paced) > 1
+    }
+
     pub fn handle_protected(&self) {
         self.has_protected.notify_one();
     }
@@ -85,6 +92,7 @@ impl Swarm {
         if bytes <= SMALL_BLOCK_BYTES && !is_likely_stored {
             pace.admit(bytes, Due::NOW).await;
         } else if pace.is_limited() && !self.0.store.missing(&[block.id()]).await?.is_empty() {
+            let _paced = self.0.upkeep.archive.paced.clone();
             // A block that the store has is offered but not sent, so it costs none of the limit.
             loop {
                 let due = *urgency.borrow_and_update();
@@ -150,8 +158,8 @@ impl Swarm {
                 let is_begun = uploads.lock().get(&id).is_some_and(|due| *due.borrow() == WANTED);
                 !is_begun && self.protects(id)
             });
-            let overdue = self.0.upkeep.archive.deferring.lock().take_overdue(&mut ids);
-            for id in overdue.into_iter().chain(self.mine_to_archive(ids, WANTED_PATIENCE).await) {
+            self.0.upkeep.archive.deferring.lock().handle_wanted(&ids);
+            for id in self.mine_to_archive(ids, WANTED_PATIENCE).await {
                 if let Some(upload) = self.begin_upload(id, WANTED) {
                     self.spawn(upload);
                 }
@@ -184,9 +192,8 @@ impl Swarm {
         let mut theirs = BTreeSet::new();
         let asking = self.check(questions, |id, standing, machine, checked| {
             let mut deferring = self.0.upkeep.archive.deferring.lock();
-            let is_able = standing.protected && checked.reaches_store;
             theirs.extend(
-                (is_able && deferring.trusts(machine, checked.archived_count)).then_some(id),
+                (standing.protected && deferring.trusts(machine, checked, id)).then_some(id),
             );
         });
         let _ = timeout(patience, asking).await;

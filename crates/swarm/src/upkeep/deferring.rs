@@ -7,9 +7,11 @@ use std::time::Duration;
 use rushes_format::{BlockId, MachineId};
 use tokio::time::Instant;
 
+use super::messages::Checked;
+
 /// A machine that has been left blocks, and has archived none for this long, is passed over.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(4);
-/// A block that a reader waits for is left to others for no longer, whatever else they are doing.
+/// A block that a reader waits for is left for no longer to a machine that is busy with others.
 const MAX_WANTED_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -20,20 +22,23 @@ pub(super) struct Deferring {
 }
 
 impl Deferring {
-    /// Whether to count on a machine that protects a block, and has archived this many so far.
-    pub fn trusts(&mut self, machine: MachineId, archived_count: u64) -> bool {
+    /// Whether to leave a block to a machine that protects it.
+    pub fn trusts(&mut self, machine: MachineId, checked: &Checked, id: BlockId) -> bool {
         let (count, since) =
-            self.tallies.entry(machine).or_insert((archived_count, Instant::now()));
-        if std::mem::replace(count, archived_count) != archived_count {
+            self.tallies.entry(machine).or_insert((checked.archived_count, Instant::now()));
+        // Waiting for its upload limit is progress. Taking over would only spend two machines' limits.
+        if std::mem::replace(count, checked.archived_count) != *count || checked.is_paced {
             *since = Instant::now();
         }
-        since.elapsed() < MAX_IDLE_TIME
+        let is_overdue =
+            self.wanted_since.get(&id).is_some_and(|at| at.elapsed() >= MAX_WANTED_TIME);
+        checked.reaches_store
+            && (checked.is_paced || since.elapsed() < MAX_IDLE_TIME && !is_overdue)
     }
 
-    /// Takes those that have been wanted for too long out of `wanted`, which is the whole list.
-    pub fn take_overdue(&mut self, wanted: &mut Vec<BlockId>) -> Vec<BlockId> {
+    /// `wanted` is the whole list.
+    pub fn handle_wanted(&mut self, wanted: &[BlockId]) {
         let since = |id: &BlockId| self.wanted_since.get(id).copied().unwrap_or_else(Instant::now);
         self.wanted_since = wanted.iter().map(|id| (*id, since(id))).collect();
-        wanted.extract_if(.., |id| self.wanted_since[id].elapsed() >= MAX_WANTED_TIME).collect()
     }
 }

@@ -65,6 +65,8 @@ pub(crate) struct Checked {
     pub reaches_store: bool,
     /// Rises while it is archiving.
     pub archived_count: u64,
+    /// It has blocks in hand, and is waiting for its upload limit.
+    pub is_paced: bool,
     /// One for each id asked about, or none if its disk is stuck.
     pub standings: Vec<Option<Standing>>,
 }
@@ -202,6 +204,7 @@ impl Swarm {
                     disk: self.cache().disk_id(),
                     is_leaving: self.0.upkeep.is_leaving.load(Relaxed),
                     reaches_store: self.0.store.is_reachable(),
+                    is_paced: self.0.upkeep.archive.is_paced(),
                     archived_count: self.0.upkeep.archive.archived_count.load(Relaxed),
                     standings: self.confirm_copies(ids).await.unwrap_or_default(),
                 }),
