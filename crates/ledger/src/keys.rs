@@ -20,6 +20,7 @@ pub const RESERVATIONS: &[u8] = b"R";
 pub const USERS: &[u8] = b"U";
 pub const WARM_ORDERS: &[u8] = b"W";
 pub const UNARCHIVED: &[u8] = b"X";
+pub const RECOVERY: &[u8] = b"Z";
 
 pub fn position(index: u64) -> Key {
     [b"p", &index.to_be_bytes()[..]].concat()
@@ -29,6 +30,35 @@ pub fn position(index: u64) -> Key {
 pub fn verdict(sender: MachineId, op: OpId) -> Key {
     let parts = [sender.0, op.incarnation, op.sequence].map(u64::to_be_bytes);
     [b"v", parts.as_flattened()].concat()
+}
+
+/// Beside the verdict, which is written with it.
+pub fn trace(sender: MachineId, op: OpId) -> Key {
+    [&verdict(sender, op)[..], b"t"].concat()
+}
+
+/// The last operation at a name.
+pub fn mark(folder: FileId, name: &Name) -> Key {
+    [RECOVERY, b"n", &folder.0[..], &name.key().0].concat()
+}
+
+pub fn removal_marks(folder: FileId) -> Key {
+    [RECOVERY, b"f", &folder.0[..]].concat()
+}
+
+/// A machine's last operation to take something out of a folder.
+pub fn removal_mark(folder: FileId, machine: MachineId) -> Key {
+    [&removal_marks(folder)[..], &machine.0.to_be_bytes()].concat()
+}
+
+/// When a machine last sent a change again.
+pub fn resending(machine: MachineId) -> Key {
+    [RECOVERY, b"m", &machine.0.to_be_bytes()].concat()
+}
+
+/// The time up to which a reservation is known to have ended.
+pub fn ended_reservation(id: ReservationId) -> Key {
+    [RECOVERY, b"r", &id.0.to_be_bytes()].concat()
 }
 
 pub fn file(id: FileId) -> Key {

@@ -143,6 +143,7 @@ pub fn requests() -> Vec<Request> {
         after: vec![op(1)],
         taken_back: vec![op(0)],
         outdated_base: Some(op(1)),
+        resent: None,
         path_from: Some(FileId::ROOT),
         ancestors: vec![FileId::ROOT],
         attributes_seen: Some(Default::default()),

@@ -11,10 +11,12 @@ mod invitations;
 mod locks;
 mod members;
 mod moves;
+mod order;
 mod orders;
 mod people;
 mod put;
 mod read_ahead;
+mod recovery;
 mod removals;
 mod replacing;
 mod reservations;
@@ -62,6 +64,7 @@ struct Step<'a, T> {
     lineages: BTreeMap<FileId, Rc<Lineage>>,
     /// Folders that the operation in hand has brought back from the trash.
     revived: Vec<FileId>,
+    footprint: Option<order::Footprint>,
 }
 
 /// A reply that still lacks its updates, which must show the state at the end of the entry.
@@ -120,6 +123,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
             touched,
             lineages,
             revived: Vec::new(),
+            footprint: None,
         };
         step.expire_reservations();
         step
@@ -165,6 +169,8 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Action::BreakReservation(id) => self.break_reservation(caller, *id),
             Action::ClaimBucket { id, replace } => self.claim_bucket(caller, id, *replace),
             Action::Warm { office, scope, at } => self.warm(caller, office.as_deref(), *scope, *at),
+            Action::BeginRecovery => self.begin_recovery(caller),
+            Action::GiveUpRecovery => self.give_up_recovery(caller),
             Action::Unwarm { office, scope } => self.unwarm(caller, office.as_deref(), *scope),
         }
     }
@@ -231,7 +237,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
             let notice = Notice {
                 number: self.head.totals.last_notice,
                 user: user.to_owned(),
-                time: self.now(),
+                time: self.op_time(),
                 file: entry.id,
                 path: self.path(entry),
                 by: by.clone(),

@@ -47,7 +47,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    fn reservation(&self, id: ReservationId) -> Option<Reservation> {
+    pub(super) fn reservation(&self, id: ReservationId) -> Option<Reservation> {
         self.tables.row(&keys::reservation(id))
     }
 
@@ -67,13 +67,14 @@ impl<T: TablesMut> Step<'_, T> {
         &self,
         ids: impl IntoIterator<Item = FileId>,
     ) -> impl Iterator<Item = Reservation> {
-        ids.into_iter().filter_map(|id| self.reservation_at(&keys::scope(id)))
+        let over = ids.into_iter().filter_map(|id| self.reservation_at(&keys::scope(id)));
+        over.filter(|it| self.binds(it))
     }
 
     /// The one whose scope had this name, and is in the trash.
     pub(super) fn vacated_reservation(&self, folder: FileId, name: &Name) -> Option<Reservation> {
         let named = self.reservation_at(&keys::scope_named(folder, name));
-        named.filter(|reservation| !self.scope_node(reservation).is_live())
+        named.filter(|it| self.binds(it) && !self.scope_node(it).is_live())
     }
 
     /// Those whose scopes were below another folder of this name, if `arriving` is a folder.
@@ -88,7 +89,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let ids = self.tables.all(&keys::scopes_through(folder, name));
         let through = ids.into_iter().filter_map(|id| self.reservation(id));
-        through.filter(|it| !it.ancestors.contains(&arriving.id)).collect()
+        through.filter(|it| self.binds(it) && !it.ancestors.contains(&arriving.id)).collect()
     }
 
     /// Those on `id` itself or below it.
@@ -137,7 +138,8 @@ impl<T: TablesMut> Step<'_, T> {
         caller: &Caller,
         folder: FileId,
     ) -> Result<(), Refusal> {
-        require_own(caller, self.reservations_within(folder)).map_err(Refusal::Reserved)
+        let within = self.reservations_within(folder).into_iter();
+        require_own(caller, within.filter(|it| self.binds(it))).map_err(Refusal::Reserved)
     }
 
     pub(super) fn reserve(
@@ -192,6 +194,9 @@ impl<T: TablesMut> Step<'_, T> {
         if let Some(reservation) = self.reservation(id).filter(|_| self.holds(caller, id)) {
             self.audit(&caller.author, "release", reservation.path.to_string());
             self.end_reservation(reservation);
+        } else if self.reservation(id).is_none() && id.0 < self.recovery().first_new_reservation {
+            // The hub has lost its grant, which others may still honour.
+            self.note_end_of(id, Time::NEVER);
         }
         Verdict::Done
     }
@@ -301,13 +306,16 @@ impl<T: TablesMut> Step<'_, T> {
         project_of(&reservation.ancestors, reservation.scope, is_folder)
     }
 
-    fn end_reservation(&mut self, reservation: Reservation) {
+    pub(super) fn end_reservation(&mut self, reservation: Reservation) {
         self.unindex(&reservation);
+        // One that has only run out may have had an extension, which the hub has lost.
+        let has_run_out = reservation.until <= self.now();
+        self.note_end_of(reservation.id, if has_run_out { reservation.until } else { Time::NEVER });
         let audience = Audience::Project(self.project_of(&reservation));
         self.announce(audience, News::ReservationEnded(Box::new(reservation)));
     }
 
-    fn index(&mut self, reservation: &Reservation) {
+    pub(super) fn index(&mut self, reservation: &Reservation) {
         self.tables.put_row(&keys::reservation(reservation.id), reservation);
         index_keys(reservation).for_each(|key| self.tables.put_row(&key, &reservation.id));
         self.head.totals.reservations += 1;
@@ -315,7 +323,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.announce(audience, News::Reserved(Box::new(reservation.clone())));
     }
 
-    fn unindex(&mut self, reservation: &Reservation) {
+    pub(super) fn unindex(&mut self, reservation: &Reservation) {
         self.tables.delete(&keys::reservation(reservation.id));
         index_keys(reservation).for_each(|key| self.tables.delete(&key));
         self.head.totals.reservations -= 1;

@@ -33,10 +33,11 @@ impl<T: TablesMut> Step<'_, T> {
             version: 0,
             made_by: OpId::NONE,
             author: op.caller.author.clone(),
-            committed: self.now(),
+            committed: self.op_time(),
             sides: Vec::new(),
             purpose: Purpose::Edit,
             saved: Time::ZERO,
+            changed: None,
         };
         Stored { entry, history_length: 0, deleted: None, merged_into: None }
     }
@@ -49,7 +50,7 @@ impl<T: TablesMut> Step<'_, T> {
         content: Option<Content>,
         attributes: &Attributes,
     ) -> Version {
-        let (author, committed) = (op.caller.author.clone(), self.now());
+        let (author, committed) = (op.caller.author.clone(), self.op_time());
         let (attributes, purpose, saved) = (attributes.clone(), Purpose::Edit, op.made);
         Version {
             number: 0,
@@ -66,7 +67,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     pub(super) fn record(&mut self, stored: &mut Stored, item: Version) -> Version {
         stored.history_length += 1;
-        let item = Version { number: stored.history_length, committed: self.now(), ..item };
+        let item = Version { number: stored.history_length, committed: self.op_time(), ..item };
         self.tables.put_row(&keys::history(stored.entry.id, item.number), &item);
         item
     }
@@ -159,6 +160,7 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// Replaces `old`, which must be what is stored now, with `new`.
     pub(super) fn store(&mut self, old: Option<&Stored>, new: &Stored) {
+        let new = &self.stamped(old, new);
         let entry = &new.entry;
         let has_moved =
             old.is_some_and(|old| old.entry.parent != entry.parent || old.entry.name != entry.name);

@@ -5,10 +5,13 @@ use super::{Op, Step, Stop, invalid};
 use crate::access::Caller;
 use crate::limits::{MAX_ANCESTORS, MAX_LISTED_IDS, MAX_SUBMISSIONS};
 use crate::rows::{Rows, RowsMut};
-use crate::{Change, DrivePath, FileId, Hold, Refusal, Seen, Submission, TablesMut, Verdict, keys};
+use crate::{
+    Change, Deed, DrivePath, FileId, Hold, Operation, Refusal, Seen, Submission, TablesMut,
+    Verdict, keys,
+};
 
 pub(super) struct Judged<'a> {
-    pub change: &'a Change,
+    pub operation: &'a Operation,
     pub result: Result<Verdict, Hold>,
     pub revived: Vec<FileId>,
 }
@@ -22,7 +25,11 @@ impl<T: TablesMut> Step<'_, T> {
         if submissions.len() > MAX_SUBMISSIONS {
             return Err(invalid(format!("a batch may have {MAX_SUBMISSIONS} operations at most")));
         }
-        if submissions.iter().any(|it| it.after.len() + it.taken_back.len() > MAX_LISTED_IDS) {
+        let is_too_long = |it: &Submission| {
+            let follows = it.resent.as_ref().map_or(0, |resent| resent.trace.follows.len());
+            follows.max(it.after.len() + it.taken_back.len()) > MAX_LISTED_IDS
+        };
+        if submissions.iter().any(is_too_long) {
             return Err(invalid(format!(
                 "an operation may follow {MAX_LISTED_IDS} others at most"
             )));
@@ -37,7 +44,8 @@ impl<T: TablesMut> Step<'_, T> {
                 waiting.add(self.tables, &submission.operation);
             }
             let revived = std::mem::take(&mut self.revived);
-            Judged { change: &submission.operation.change, result, revived }
+            self.footprint = None;
+            Judged { operation: &submission.operation, result, revived }
         };
         Ok(submissions.iter().map(judge).collect())
     }
@@ -60,14 +68,25 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Hold::Behind(earlier));
         }
 
-        let is_late = operation.reservation.is_some_and(|id| !self.holds(caller, id));
+        let is_late = match &submission.resent {
+            Some(resent) => {
+                self.await_predecessors(caller, resent).map(|()| resent.trace.was_late)?
+            }
+            None => operation.reservation.is_some_and(|id| !self.holds(caller, id)),
+        };
+        if operation.change.lasts(&Verdict::Done) {
+            self.begin_footprint(Deed { machine: sender, op: operation.id }, submission);
+        }
         let op = Op { id: operation.id, caller, is_late, made: operation.made };
         let verdict = match self.permitted_change(&op, submission) {
             Ok(verdict) => verdict,
             Err(Stop::Refused(refusal)) => Verdict::Refused(refusal),
             Err(Stop::Held(hold)) => return Err(hold),
         };
-        if !matches!(operation.change, Change::RenewLocks { .. }) {
+        if operation.change.lasts(&verdict) {
+            self.leave_marks(caller, submission, is_late);
+        }
+        if !matches!(operation.change, Change::RenewLocks { .. } | Change::Recall(_)) {
             self.tables.put_row(&key, &verdict);
             self.hasher.update(&key);
             self.head.totals.operations += 1;
@@ -141,6 +160,7 @@ impl<T: TablesMut> Step<'_, T> {
             Change::Release { reservation } => Ok(self.release(op.caller, *reservation)),
             Change::Lock { file, mode, base } => Ok(self.lock(op.caller, *file, *mode, *base)?),
             Change::Unlock { file } => Ok(self.unlock(op.caller, *file)),
+            Change::Recall(all) => Ok(self.recall(op.caller, all)?),
             Change::RenewLocks { files } => Ok(self.renew_locks(op.caller, files)?),
         }
     }

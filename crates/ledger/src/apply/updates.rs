@@ -53,11 +53,11 @@ impl<T: TablesMut> Step<'_, T> {
             Err(hold) => return Outcome::Held(hold),
         };
         let mut named: Vec<_> = judged.revived.iter().map(|&folder| (folder, None)).collect();
-        if let Some(id) = subject(judged.change) {
+        if let Some(id) = subject(&judged.operation.change) {
             named.push((id, None));
-            named.extend(places(judged.change).map(|place| (id, Some(place.folder))));
+            named.extend(places(&judged.operation.change).map(|place| (id, Some(place.folder))));
         }
-        for place in places(judged.change) {
+        for place in places(&judged.operation.change) {
             let Ok(site) = self.site(place.folder) else { continue };
             let occupant = self.occupant(&site, &place.name);
             let stored = occupant.or_else(|| Some(self.last_at(&site, place)?.file));

@@ -86,6 +86,10 @@ pub enum Action {
         office: Option<String>,
         scope: FileId,
     },
+    /// For hubs: the first thing that a restored or overridden one does.
+    BeginRecovery,
+    /// Nothing waits any longer for the changes that the hub has lost.
+    GiveUpRecovery,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::limits::{MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES};
-use crate::{FileId, KeptSide, Name, OpId, Place, Time};
+use crate::{FileId, KeptSide, Name, OpId, Place, Stamp, Time};
 
 /// All that a workstation needs to show and open one file or folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,9 @@ pub struct Entry {
     /// See [`Version::saved`].
     #[serde(default)]
     pub saved: Time,
+    /// The last change of any kind. Earlier releases recorded none.
+    #[serde(default)]
+    pub changed: Option<Stamp>,
 }
 
 /// What a version is for, as its author's workstation judged.

@@ -73,6 +73,7 @@ pub struct Time(pub u64);
 
 impl Time {
     pub const ZERO: Self = Self(0);
+    pub const NEVER: Self = Self(u64::MAX);
 
     /// Zero if `earlier` is later.
     pub fn since(self, earlier: Self) -> Duration {

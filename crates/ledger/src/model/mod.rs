@@ -8,6 +8,7 @@ mod name;
 mod operation;
 mod outcome;
 mod query;
+mod recovery;
 mod studio;
 
 pub use command::*;
@@ -18,5 +19,6 @@ pub use name::*;
 pub use operation::*;
 pub use outcome::*;
 pub use query::*;
+pub use recovery::*;
 pub use serde_bytes::ByteBuf;
 pub use studio::*;

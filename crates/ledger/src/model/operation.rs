@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttributePatch, Attributes, Content, DrivePath, FileId, Name, OpId, Place, Purpose,
-    ReservationId, Time,
+    Recollection, Resent, ReservationId, Time,
 };
 
 /// Once it may have been sent it is never altered: the hub answers a repeat with the first verdict.
@@ -47,6 +47,9 @@ pub struct Submission {
     /// the hub's restore, the log need not have the two in the order in which they were seen.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outdated_base: Option<OpId>,
+    /// Set if a hub has decided it before, and may have lost that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resent: Option<Box<Resent>>,
     /// Where `folder_path` starts, if not at the root: a folder that the sender is moving itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub path_from: Option<FileId>,
@@ -70,6 +73,7 @@ impl From<Operation> for Submission {
             taken_back: Vec::new(),
             folder_path: None,
             outdated_base: None,
+            resent: None,
             path_from: None,
             ancestors: Vec::new(),
             attributes_seen: None,
@@ -164,6 +168,8 @@ pub enum Change {
     RenewLocks {
         files: Vec<FileId>,
     },
+    /// Asks a hub that has lost history what has become of these. Its verdict is not recorded.
+    Recall(Vec<Recollection>),
 }
 
 /// A name, and the version that the sender saw there, queued or committed.

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Author, ConflictReason, DrivePath, FileId, Name, OpId, ReservationId, Time, Update};
+use crate::{
+    Author, ConflictReason, DrivePath, Fate, FileId, Name, OpId, ReservationId, Time, Update,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -40,6 +42,8 @@ pub enum Verdict {
     },
     /// Nothing changed. An ordinary save within the limits is never refused.
     Refused(Refusal),
+    /// One for each recollection.
+    Recalled(Vec<Fate>),
 }
 
 impl Verdict {
@@ -69,6 +73,8 @@ pub enum Hold {
     UnknownFolder(FileId),
     #[error("the file's conflict has too many sides; resolve it first")]
     TooManySides,
+    #[error("it follows a change that the hub has lost, and waits for {0} to send that again")]
+    Awaits(String),
 }
 
 /// Why an operation, an action or a query was turned down.

@@ -37,6 +37,7 @@ impl<T: TablesMut> Step<'_, T> {
             sides: Vec::new(),
             purpose: Purpose::Edit,
             saved: Time::ZERO,
+            changed: None,
         };
         Stored { entry, history_length: 0, deleted: None, merged_into: None }
     }

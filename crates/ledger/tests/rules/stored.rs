@@ -57,7 +57,12 @@ fn stored_tables_and_log_entries_keep_their_meaning() {
         Query::Knows(position(&fresh.tables)),
         Query::Totals,
     ] {
-        assert_eq!(stored.ask(HUB, question.clone()), fresh.ask(HUB, question));
+        let mut expected = fresh.ask(HUB, question.clone());
+        // That release kept no stamps.
+        if let Ok(Answer::Files(page)) = &mut expected {
+            page.items.iter_mut().for_each(|it| it.entry.changed = None);
+        }
+        assert_eq!(stored.ask(HUB, question), expected);
     }
     assert_eq!(stored.notices(A), fresh.notices(A));
     let index = position(&stored.tables).index + 1;

@@ -83,6 +83,7 @@ impl Queue {
             taken_back,
             folder_path,
             outdated_base: op.outdated_base,
+            resent: None,
             path_from: op.put().and_then(|put| put.path_from),
             ancestors: op.ancestors.clone(),
             attributes_seen: op.put().and_then(|put| put.attributes_seen.clone()),

@@ -1,0 +1,188 @@
+//! The order of operations across workstations, kept so that it can be repeated.
+//!
+//! Each name has a mark: the last operation there. A verdict tells its author which marks the
+//! operation met. After the hub has lost history the author sends that back, and the operation waits
+//! until those have returned. It then counts at its old time, so that it ends exactly as it did.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Step;
+use super::waiting::{places, subject};
+use crate::access::{Caller, member};
+use crate::limits::MAX_LISTED_IDS;
+use crate::rows::{Rows, RowsMut};
+use crate::tree::{Stored, Tree};
+use crate::{
+    Change, Deed, FileId, Hold, Name, Patience, Resent, Reservation, Stamp, Submission, TablesMut,
+    Time, Trace, keys,
+};
+
+/// A machine that is sending its changes again is heard from far more often than this.
+const PRESENCE: Duration = Duration::from_secs(60);
+
+/// The operation in hand.
+pub(super) struct Footprint {
+    stamp: Stamp,
+    /// The marks that it takes over.
+    changes: BTreeSet<keys::Key>,
+    /// The marks that it only depends on.
+    meets: BTreeSet<Deed>,
+    has_given_up: bool,
+    /// Colleagues' reservations with lower numbers do not bind it.
+    first_binding: u64,
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    /// Holds an operation that is sent again before one that it followed.
+    pub(super) fn await_predecessors(
+        &mut self,
+        caller: &Caller,
+        resent: &Resent,
+    ) -> Result<(), Hold> {
+        let (sender, now) = (caller.author.machine, self.now());
+        self.tables.put_row(&keys::resending(sender), &now);
+        if self.recovery().is_given_up {
+            return Ok(());
+        }
+        for earlier in resent.trace.follows.iter().filter(|it| !self.has_decided(**it)) {
+            let author = member(self.tables, earlier.machine);
+            let heard: Option<Time> = self.tables.row(&keys::resending(earlier.machine));
+            let is_awaited = match resent.waits_for {
+                Patience::Everyone => true,
+                Patience::ThoseBack => {
+                    earlier.machine != sender && heard.is_some_and(|at| now.since(at) < PRESENCE)
+                }
+                Patience::Nobody => false,
+            };
+            if is_awaited && author.as_ref().is_none_or(|it| it.revoked.is_none()) {
+                let name = author.map_or("a machine that must join again".into(), |it| it.name);
+                return Err(Hold::Awaits(name));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_decided(&self, deed: Deed) -> bool {
+        self.tables.get(&keys::verdict(deed.machine, deed.op)).is_some()
+    }
+
+    /// Call it before the operation changes anything.
+    pub(super) fn begin_footprint(&mut self, by: Deed, submission: &Submission) {
+        let change = &submission.operation.change;
+        let (mut changes, mut folders) = (BTreeSet::new(), BTreeSet::new());
+        let own = subject(change).and_then(|id| self.tables.stored(id)).map(|it| it.entry.place());
+        for place in places(change).chain(&own) {
+            changes.insert(self.mark_at(place.folder, &place.name));
+            folders.insert(place.folder);
+        }
+        let mut meets = Vec::new();
+        match change {
+            Change::Put(put) => {
+                changes.extend(put.replaced.map(|old| self.mark_at(old, &put.at.name)));
+                folders.extend(put.replaced);
+                changes
+                    .extend(put.backup_of.iter().map(|it| self.mark_at(it.at.folder, &it.at.name)));
+            }
+            Change::Succeed { at, replaced, .. } => {
+                changes.insert(self.mark_at(*replaced, &at.name));
+                folders.insert(*replaced);
+            }
+            // Two moves of folders can each be legal only after the other.
+            Change::MoveFolder { to, .. } => folders.extend(&self.lineage(to.folder).ids),
+            Change::DeleteFolder { folder, .. } => {
+                let folder = self.lineage(*folder).ids.last().copied().unwrap_or(*folder);
+                meets.extend(self.tables.all::<Stamp>(&keys::removal_marks(folder)));
+            }
+            _ => {}
+        }
+        for folder in folders {
+            let lineage = self.lineage(folder);
+            let above = lineage.ids.iter().rev().nth(1).copied().unwrap_or(FileId::ROOT);
+            let key = lineage.names.last().map(|name| keys::mark(above, name));
+            meets.extend(key.and_then(|key| self.tables.row::<Stamp>(&key)));
+        }
+
+        let (mut time, mut has_given_up) = (self.now(), false);
+        if let Some(Resent { trace, .. }) = submission.resent.as_deref() {
+            has_given_up = trace.follows.iter().any(|it| !self.has_decided(*it));
+            let marks = self.marks(&changes);
+            if !has_given_up && marks.iter().all(|it| trace.follows.contains(&it.by)) {
+                time = marks.iter().map(|it| it.time).fold(trace.time, Time::max).min(time);
+            }
+        }
+        let meets = meets.into_iter().map(|it| it.by).collect();
+        let first_binding =
+            submission.resent.as_ref().map_or(0, |_| self.recovery().first_new_reservation);
+        let stamp = Stamp { time, by };
+        self.footprint = Some(Footprint { stamp, changes, meets, has_given_up, first_binding });
+    }
+
+    /// The log time at which the operation in hand counts.
+    pub(super) fn op_time(&self) -> Time {
+        self.footprint.as_ref().map_or(self.now(), |it| it.stamp.time)
+    }
+
+    /// An operation that the lost history had decided came before each of that history's
+    /// reservations, or after its end, though the hub may now have them in another order.
+    pub(super) fn binds(&self, reservation: &Reservation) -> bool {
+        self.footprint.as_ref().is_none_or(|it| {
+            reservation.id.0 >= it.first_binding
+                || reservation.holder.machine == it.stamp.by.machine
+        })
+    }
+
+    /// Leaves the operation's marks, and records what it followed.
+    pub(super) fn leave_marks(&mut self, caller: &Caller, submission: &Submission, was_late: bool) {
+        let Some(Footprint { stamp, changes, meets, has_given_up, .. }) = self.footprint.take()
+        else {
+            return;
+        };
+        // What is done through a hub is in no workstation's memory, so nothing may wait for it.
+        if member(self.tables, caller.author.machine).is_none_or(|it| it.user.is_none()) {
+            return;
+        }
+        let replaced = BTreeSet::from_iter(self.marks(&changes).into_iter().map(|it| it.by));
+        let is_overtaken =
+            |first: &Resent| replaced.iter().any(|it| !first.trace.follows.contains(it));
+        let is_out_of_order =
+            has_given_up || submission.resent.as_deref().is_some_and(is_overtaken);
+        let follows = replaced.union(&meets).copied().take(MAX_LISTED_IDS).collect();
+        let trace = Trace { time: stamp.time, follows, was_late, is_out_of_order };
+        self.tables.put_row(&keys::trace(stamp.by.machine, stamp.by.op), &trace);
+        changes.iter().for_each(|key| self.tables.put_row(key, &stamp));
+    }
+
+    /// `new` as it is to be stored in place of `old`.
+    pub(super) fn stamped(&mut self, old: Option<&Stored>, new: &Stored) -> Stored {
+        let (mut new, earlier) =
+            (new.clone(), old.and_then(|old| self.tables.stored(old.entry.id)));
+        let Some(footprint) = &mut self.footprint else { return new };
+        let (entry, stamp) = (&new.entry, footprint.stamp);
+        footprint.changes.insert(keys::mark(entry.parent, &entry.name));
+        if let Some(old) = old.filter(|old| old.is_live()).map(|old| &old.entry) {
+            footprint.changes.insert(keys::mark(old.parent, &old.name));
+            // The folder's deletion must follow everything that emptied it.
+            if !new.is_live() || old.parent != entry.parent {
+                footprint.changes.insert(keys::removal_mark(old.parent, stamp.by.machine));
+            }
+        }
+        let last = earlier.as_ref().and_then(|it| it.entry.changed);
+        new.entry.changed = last;
+        let is_same = earlier.is_some_and(|it| it.entry == new.entry && it.deleted == new.deleted);
+        if !is_same && last.is_none_or(|last| last.by != stamp.by) {
+            let least = last.map_or(Time::ZERO, |last| last.time + Duration::from_millis(1));
+            new.entry.changed = Some(Stamp { time: stamp.time.max(least), ..stamp });
+        }
+        new
+    }
+
+    fn marks(&self, keys: &BTreeSet<keys::Key>) -> Vec<Stamp> {
+        keys.iter().filter_map(|key| self.tables.row(key)).collect()
+    }
+
+    /// The id of a folder that has merged leads to the same marks.
+    fn mark_at(&mut self, folder: FileId, name: &Name) -> keys::Key {
+        keys::mark(self.lineage(folder).ids.last().copied().unwrap_or(folder), name)
+    }
+}

@@ -1,0 +1,180 @@
+//! A hub that has lost history: its numbers, its reservations, and what it tells workstations of the
+//! things that they remember.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Step, invalid};
+use crate::access::{Caller, member};
+use crate::limits::{MAX_LISTED_IDS, MAX_RESERVATION_TERM, MAX_RESERVATIONS};
+use crate::rows::{Rows, RowsMut};
+use crate::tree::{Stored, Tree};
+use crate::{
+    Access, Age, Deed, Fate, FileId, Invitation, Recollection, Refusal, Reservation, ReservationId,
+    TablesMut, Time, Verdict, keys,
+};
+
+/// More than any hub grants, so numbers that start from the time are above every earlier one.
+const RESERVATIONS_PER_MS: u64 = 1000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Recovery {
+    /// Reservations with lower numbers were granted before history was last lost.
+    pub first_new_reservation: u64,
+    pub is_given_up: bool,
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn recovery(&self) -> Recovery {
+        self.tables.row(keys::RECOVERY).unwrap_or_default()
+    }
+
+    pub(super) fn note_end_of(&mut self, id: ReservationId, until: Time) {
+        self.tables.put_row(&keys::ended_reservation(id), &until);
+    }
+
+    fn highest_number(&self) -> u64 {
+        self.head.last_reservation.max(self.now().0.saturating_mul(RESERVATIONS_PER_MS))
+    }
+
+    pub(super) fn begin_recovery(&mut self, caller: &Caller) -> Result<(), Refusal> {
+        if member(self.tables, caller.author.machine).is_none_or(|it| it.user.is_some()) {
+            return Err(Refusal::Forbidden);
+        }
+        caller.require_admin()?;
+        self.head.last_reservation = self.highest_number();
+        let first_new_reservation = self.head.last_reservation + 1;
+        self.tables
+            .put_row(keys::RECOVERY, &Recovery { first_new_reservation, is_given_up: false });
+        // The lost history may have withdrawn any of them, or revoked a machine that knows one.
+        for invitation in self.tables.all::<Invitation>(keys::INVITATIONS) {
+            if invitation.uses_left > 0 && invitation.expires > self.now() {
+                self.cancel_invitation(caller, invitation.id)?;
+            }
+        }
+        self.audit(&caller.author, "recover", "what came after the last record was lost".into());
+        Ok(())
+    }
+
+    pub(super) fn give_up_recovery(&mut self, caller: &Caller) -> Result<(), Refusal> {
+        caller.require_admin()?;
+        self.tables.put_row(keys::RECOVERY, &Recovery { is_given_up: true, ..self.recovery() });
+        self.audit(&caller.author, "give-up", "on the changes that have not come back".into());
+        Ok(())
+    }
+
+    pub(super) fn recall(
+        &mut self,
+        caller: &Caller,
+        all: &[Recollection],
+    ) -> Result<Verdict, Refusal> {
+        if all.len() > MAX_LISTED_IDS {
+            return Err(invalid(format!("{MAX_LISTED_IDS} things can be recalled at once")));
+        }
+        let is_given_up = self.recovery().is_given_up;
+        let fate = |it| match self.fate(caller, it) {
+            Fate::Missing if is_given_up => Fate::Over,
+            fate => fate,
+        };
+        Ok(Verdict::Recalled(all.iter().map(fate).collect()))
+    }
+
+    fn fate(&mut self, caller: &Caller, recollection: &Recollection) -> Fate {
+        match *recollection {
+            Recollection::File { file, age } => match self.visible(caller, file) {
+                Some(stored) if !stored.entry.age().is_behind(age) => Fate::Back,
+                _ => age.changed.map_or(Fate::Missing, |stamp| self.fate_of(stamp.by)),
+            },
+            Recollection::Departure { file, age, ref from } => {
+                let is_still_there = |it: &Stored| {
+                    it.is_live() && it.entry.place() == *from && !is_later(it.entry.age(), age)
+                };
+                match age.changed.map_or(Fate::Back, |stamp| self.fate_of(stamp.by)) {
+                    Fate::Back
+                        if self.visible(caller, file).is_some_and(|it| is_still_there(&it)) =>
+                    {
+                        Fate::Missing
+                    }
+                    fate => fate,
+                }
+            }
+            Recollection::Reservation { id, scope, granted, until, is_own } => {
+                let ended: Option<Time> = self.tables.row(&keys::ended_reservation(id));
+                if self.reservation(id).is_some_and(|it| it.until >= until) {
+                    Fate::Back
+                } else if until <= self.now() || ended >= Some(until) {
+                    Fate::Over
+                } else if is_own {
+                    self.grant_again(caller, id, scope, granted, until)
+                } else {
+                    Fate::Missing
+                }
+            }
+            Recollection::Operation(op) => {
+                let is_known = self.has_decided(Deed { machine: caller.author.machine, op });
+                if is_known { Fate::Back } else { Fate::Over }
+            }
+        }
+    }
+
+    fn fate_of(&self, deed: Deed) -> Fate {
+        match member(self.tables, deed.machine) {
+            _ if self.has_decided(deed) => Fate::Back,
+            Some(author) if author.revoked.is_some() || author.user.is_none() => Fate::Over,
+            _ => Fate::Missing,
+        }
+    }
+
+    fn visible(&mut self, caller: &Caller, file: FileId) -> Option<Stored> {
+        self.tables.stored(file).filter(|it| caller.may(Access::Viewer, self.project(&it.entry)))
+    }
+
+    fn grant_again(
+        &mut self,
+        caller: &Caller,
+        id: ReservationId,
+        scope: FileId,
+        granted: Time,
+        until: Time,
+    ) -> Fate {
+        let Some(Stored { entry, .. }) = self.tables.stored(scope) else { return Fate::Missing };
+        let lineage = self.lineage(entry.parent);
+        let mut others = self.reservations_within(entry.id);
+        others.extend(self.reservations_over(lineage.ids.iter().copied()));
+        others.retain(|it| it.id != id);
+        let shorter = self.reservation(id);
+        let is_possible = caller.may(Access::Editor, lineage.project_of(&entry))
+            && id.0 <= self.highest_number()
+            && until <= self.now() + MAX_RESERVATION_TERM
+            && self.head.totals.reservations < MAX_RESERVATIONS
+            && shorter.as_ref().is_none_or(|it| it.holder.machine == caller.author.machine);
+        if !is_possible {
+            return Fate::Over;
+        }
+        // Two never overlapped, so one with a lower number had ended before this one was granted.
+        let first_new = self.recovery().first_new_reservation;
+        if others.iter().any(|other| other.id > id || id.0 >= first_new) {
+            self.note_end_of(id, Time::NEVER);
+            return Fate::Over;
+        }
+        others.into_iter().for_each(|other| self.end_reservation(other));
+        shorter.iter().for_each(|shorter| self.unindex(shorter));
+        self.head.last_reservation = self.head.last_reservation.max(id.0);
+        let reservation = Reservation {
+            id,
+            scope: entry.id,
+            ancestors: lineage.ids.clone(),
+            path: lineage.path_of(&entry),
+            holder: caller.author.clone(),
+            granted_index: self.head.position.index,
+            granted,
+            until,
+        };
+        self.index(&reservation);
+        self.audit(&caller.author, "reserve", format!("{} until {until}", reservation.path));
+        Fate::Back
+    }
+}
+
+fn is_later(age: Age, other: Age) -> bool {
+    age.time() > other.time()
+}

@@ -1,0 +1,144 @@
+//! What lets a hub that has lost history get it back from the workstations, in its old order.
+
+use rushes_format::MachineId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Entry, FileId, OpId, Place, Refusal, ReservationId, Time, Verdict};
+
+/// An operation of any machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "(MachineId, OpId)", into = "(MachineId, OpId)")]
+pub struct Deed {
+    pub machine: MachineId,
+    pub op: OpId,
+}
+
+impl From<(MachineId, OpId)> for Deed {
+    fn from((machine, op): (MachineId, OpId)) -> Self {
+        Self { machine, op }
+    }
+}
+
+impl From<Deed> for (MachineId, OpId) {
+    fn from(deed: Deed) -> Self {
+        (deed.machine, deed.op)
+    }
+}
+
+/// The last operation to change something. Each change of one file has a later time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub time: Time,
+    pub by: Deed,
+}
+
+/// Where an operation stood in the hub's order. Its author keeps this, to give it back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// The log time at which it counts.
+    pub time: Time,
+    /// The last earlier operation at each name that it depended on.
+    pub follows: Vec<Deed>,
+    /// Its reservation had ended.
+    pub was_late: bool,
+    /// It was sent again, and did not meet what it had followed the first time.
+    pub is_out_of_order: bool,
+}
+
+/// Goes with an operation that a hub has decided before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resent {
+    pub trace: Trace,
+    pub waits_for: Patience,
+}
+
+/// Whose earlier operations one that is sent again still waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Patience {
+    Everyone,
+    /// Those of machines that are sending theirs again now.
+    ThoseBack,
+    Nobody,
+}
+
+/// How far a file had got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Age {
+    pub changed: Option<Stamp>,
+    /// Of its content.
+    pub committed: Time,
+}
+
+impl Age {
+    pub fn time(self) -> Time {
+        self.changed.map_or(self.committed, |stamp| stamp.time)
+    }
+
+    /// A new change to old content is behind too.
+    pub fn is_behind(self, other: Self) -> bool {
+        self.time() < other.time() || self.committed < other.committed
+    }
+}
+
+impl Entry {
+    pub fn age(&self) -> Age {
+        Age { changed: self.changed, committed: self.committed }
+    }
+}
+
+/// Something that a workstation knew before the hub lost history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recollection {
+    File {
+        file: FileId,
+        age: Age,
+    },
+    /// The file, which had got as far as `age`, then left this name.
+    Departure {
+        file: FileId,
+        age: Age,
+        from: Place,
+    },
+    /// The sender's own is granted again, under its number and until its time.
+    Reservation {
+        id: ReservationId,
+        scope: FileId,
+        granted: Time,
+        until: Time,
+        is_own: bool,
+    },
+    /// One of the sender's own.
+    Operation(OpId),
+}
+
+/// What has become of a [`Recollection`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// The hub has it, or something later.
+    Back,
+    /// Its author may still bring it.
+    Missing,
+    /// Nobody will bring it. A reservation has ended.
+    Over,
+}
+
+impl Change {
+    /// Whether, with this verdict, it is something that a restored hub must be sent again.
+    /// Reservations return by [`Change::Recall`], and locks are taken again as they are renewed.
+    pub fn lasts(&self, verdict: &Verdict) -> bool {
+        match (self, verdict) {
+            (
+                Self::Reserve { .. }
+                | Self::Lock { .. }
+                | Self::Unlock { .. }
+                | Self::RenewLocks { .. }
+                | Self::Recall(_),
+                _,
+            ) => false,
+            (_, Verdict::Refused(Refusal::Invalid(_))) => false,
+            // It leads its author's later saves to the file.
+            (Self::Move { .. }, _) => true,
+            _ => !matches!(verdict, Verdict::Refused(_)),
+        }
+    }
+}
