@@ -52,6 +52,8 @@ pub(crate) struct Inode {
     pub attributes: FileAttr,
     /// Kept while the inode is in use, as the drive forgets a version that has been replaced.
     pub body: Option<Body>,
+    /// Its name was removed or replaced on this workstation.
+    pub is_unlinked: bool,
     lookups: u64,
     handles: u32,
     /// By threads whose second lookup gave it.
@@ -146,12 +148,14 @@ impl Inodes {
                 shows,
                 attributes,
                 body: None,
+                is_unlinked: false,
                 lookups: 0,
                 handles: 0,
                 awaited: 0,
             })
         });
         inode.lookups += 1;
+        inode.is_unlinked = false;
         inode.attributes = attributes;
         number
     }
@@ -176,6 +180,12 @@ impl Inodes {
     pub fn bury_folder(&mut self, node: NodeId) {
         self.by_node.remove(&node);
         self.cached_names.remove(&node);
+    }
+
+    pub fn note_unlinked(&mut self, node: NodeId) {
+        for number in self.of_node(node).to_vec() {
+            self.update(number, |inode| inode.is_unlinked = true);
+        }
     }
 
     /// Whether a writer may turn the inode into its draft without anyone else noticing.

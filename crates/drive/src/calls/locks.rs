@@ -2,6 +2,8 @@
 //!
 //! A crash forgets them all, and the hub lets their leases lapse.
 
+mod names;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -38,7 +40,8 @@ pub(crate) struct Locks {
     /// Nodes that no program has locked any more, with when their shared lock is given back.
     lingering: BTreeMap<NodeId, Duration>,
     next_renewal: Option<Duration>,
-    renewal: Option<OpId>,
+    /// The last one, and when it was made.
+    renewal: Option<(OpId, Duration)>,
     /// Locks and lock files whose grant has overtaken the feed, with its log index.
     pub ahead_of_feed: BTreeMap<OpId, u64>,
     pub feed_index: u64,
@@ -55,12 +58,17 @@ struct Lock {
     asking: Option<OpId>,
     granted_by: Option<OpId>,
     granted_at: Duration,
+    asked_at: Duration,
+    /// The hub has promised the lease until then at least.
+    sure_until: Duration,
     /// The last renewal made since the grant. An earlier one may have reached the hub before it.
     renewed_by: Option<OpId>,
     /// The hub's answer, until the caller comes back for it.
     refusal: Option<Stop>,
     /// The lease is renewed until this is decided, since it may wait long for uploads.
     unlocking: Option<OpId>,
+    /// What that gives up, unless it has been lost since.
+    given_up: Option<LockMode>,
 }
 
 impl Locks {
@@ -118,8 +126,8 @@ impl Drive {
             return Err(refusal);
         }
         let Some(shown) = self.shown_as(node) else {
-            // Nobody else can reach a file that was unlinked here. One that a colleague moved, they can.
-            return if self.drafts.of(node).next().is_some() { Err(stale()) } else { Ok(()) };
+            // Old versions and sides never change. Any other may be in use where it has gone.
+            return if self.read_only_stat(node).is_some() { Ok(()) } else { Err(stale()) };
         };
         let version = match seen {
             Locker::Version(version) => Some(version),
@@ -164,6 +172,7 @@ impl Drive {
 
     fn lock_on_hub(&mut self, now: Now, shown: &Shown, mode: LockMode) -> Result<(), Stop> {
         let (node, file, spot) = (shown.node, shown.file, shown.place.spot());
+        self.take_back_unlock(now, file, mode);
         let lock = self.locks.files.get(&file);
         let (held, asking) = lock.map_or((None, None), |lock| (lock.held, lock.asking));
         if let Some(grant) =
@@ -188,9 +197,41 @@ impl Drive {
         }
         let base = (!shown.is_folder()).then_some(version);
         let id = self.queue_request(now, file, Change::Lock { file, mode, base }, None);
-        self.locks.files.entry(file).or_default().asking = Some(id);
+        let lock = self.locks.files.entry(file).or_default();
+        (lock.asking, lock.asked_at) = (Some(id), now.steady);
         self.locks.nodes.insert(node, file);
         Err(Need::Decision(id).into())
+    }
+
+    /// Until its release has left, a lock is still this workstation's. That may be long, as it
+    /// waits for the store.
+    fn take_back_unlock(&mut self, now: Now, file: FileId, mode: LockMode) {
+        let Some(lock) = self.locks.files.get_mut(&file) else { return };
+        let unsent = lock.unlocking.and_then(|id| self.queue.turn_of(id));
+        let unsent = unsent.filter(|turn| self.queue.ops[turn].progress.never_sent);
+        let is_ours = lock.given_up >= Some(mode) && now.steady < lock.sure_until;
+        if let Some(turn) = unsent.filter(|_| is_ours && lock.asking.is_none()) {
+            self.queue.remove(turn);
+            (lock.held, lock.unlocking) = (lock.given_up.take(), None);
+        }
+    }
+
+    /// Whether [`Self::lock`] is waiting for more than the hub's answer.
+    pub fn lock_awaits_saves(&self, node: NodeId) -> bool {
+        let Some(shown) = self.shown_as(node) else { return false };
+        let mut turns = self.queue.index.files.all(&shown.file);
+        turns.any(|turn| !self.queue.ops[&turn].progress.in_flight)
+    }
+
+    /// The file to ask the hub about, for whether another machine has locked it.
+    pub fn lockable(&self, node: NodeId) -> Option<FileId> {
+        self.shown_as(node).filter(|it| self.online && !it.is_local).map(|it| it.file)
+    }
+
+    /// Has the hub read its clock, which it does only when it is sent something.
+    pub fn prompt_hub(&mut self, now: Now) -> Need {
+        let (renewal, nobody) = (Change::RenewLocks { files: Vec::new() }, self.new_file_id());
+        Need::Decision(self.queue_request(now, nobody, renewal, None))
     }
 
     fn wait_to_lock(&self, op: OpId) -> Stop {
@@ -273,7 +314,9 @@ impl Drive {
                 self.drain_folder(now, folder);
             }
             let id = self.queue_request(now, file, Change::Unlock { file }, drains);
-            self.locks.files.entry(file).or_default().unlocking = Some(id);
+            let lock = self.locks.files.entry(file).or_default();
+            // An answer that is still to come may change what the hub has.
+            (lock.unlocking, lock.given_up) = (Some(id), held.filter(|_| asking.is_none()));
         }
         self.forget_idle_lock(file);
     }
@@ -307,12 +350,12 @@ impl Drive {
             self.locks.files.iter().filter(|(_, it)| it.held.is_some() || it.unlocking.is_some());
         let leased: Vec<_> = leased.map(|(file, _)| *file).collect();
         self.locks.next_renewal = (!leased.is_empty()).then(|| now.steady + RENEWAL_INTERVAL);
-        if self.online && self.locks.renewal.and_then(|id| self.queue.turn_of(id)).is_none() {
+        if self.online && self.locks.renewal.and_then(|(id, _)| self.queue.turn_of(id)).is_none() {
             for files in leased.chunks(MAX_LISTED_IDS) {
                 let (renewal, nobody) =
                     (Change::RenewLocks { files: files.to_vec() }, self.new_file_id());
                 let id = self.queue_request(now, nobody, renewal, None);
-                self.locks.renewal = Some(id);
+                self.locks.renewal = Some((id, now.steady));
                 for file in files {
                     self.locks.files.entry(*file).or_default().renewed_by = Some(id);
                 }
@@ -333,6 +376,10 @@ impl Drive {
             _ => None,
         };
         if let Some(Verdict::Renewed { lost }) = verdict {
+            if let Some((_, made)) = self.locks.renewal.filter(|(last, _)| *last == id) {
+                let renewed = self.locks.files.values_mut().filter(|it| it.renewed_by == Some(id));
+                renewed.for_each(|lock| lock.sure_until = made + LOCK_LEASE);
+            }
             return lost.iter().for_each(|file| self.lose_lock(now, *file, id));
         }
         let (Change::Lock { file, .. } | Change::Unlock { file }) = change else { return };
@@ -352,7 +399,10 @@ impl Drive {
                 }
                 Some(_) => {
                     (lock.held, lock.granted_by, lock.renewed_by) = (Some(*mode), Some(id), None);
-                    lock.granted_at = now.steady;
+                    (lock.granted_at, lock.sure_until) = (now.steady, lock.asked_at + LOCK_LEASE);
+                    if *mode == LockMode::Exclusive {
+                        self.queue.locked_since.insert(*file, self.queue.next_turn);
+                    }
                     self.locks.next_renewal.get_or_insert(now.steady + RENEWAL_INTERVAL);
                 }
                 None if outcome.is_some() => {
@@ -366,9 +416,12 @@ impl Drive {
 
     fn lose_lock(&mut self, now: Now, file: FileId, renewal: OpId) {
         let lock = self.locks.files.get_mut(&file).filter(|it| it.renewed_by == Some(renewal));
-        if lock.and_then(|lock| lock.held.take()).is_some() {
+        let Some(lock) = lock else { return };
+        lock.given_up = None;
+        if lock.held.take().is_some() {
             self.forget_idle_lock(file);
-            let text = "is no longer locked: the lock lapsed while the hub was out of reach";
+            let text = "is no longer locked: the lock lapsed while the hub was out of reach, or \
+                        the right to it was withdrawn";
             self.tell(now, self.path_of(file), text);
         }
     }
@@ -380,6 +433,7 @@ impl Drive {
         };
         if self.locks.files.get(&file).is_some_and(is_idle) {
             self.locks.files.remove(&file);
+            self.queue.locked_since.remove(&file);
             self.locks.nodes.retain(|_, locked| *locked != file);
         }
     }

@@ -7,7 +7,7 @@ use super::joining::is_delayed;
 use super::reading::not_found;
 use super::renaming::{put_over, unread_basis};
 
-use crate::state::queue::{Action, Filling, Turn};
+use crate::state::queue::{Action, Filling, Op, Turn};
 use crate::state::start_of;
 use crate::view::{Shown, same_spelling};
 use crate::{Caller, Content, Drive, Errno, NodeId, Now, Stat, Stop};
@@ -64,7 +64,10 @@ impl Drive {
         let attributes = new_attributes(now, 0o777);
         let filling = Filling { node: new.into(), content, attributes, purpose: Purpose::Edit };
         let is_local = replaced.is_none() && self.settings.is_local(name);
-        let put = put_over(&place, filling, unread_basis(replaced), replaced, is_local);
+        let mut put = put_over(&place, filling, unread_basis(replaced), replaced, is_local);
+        if replaced.is_none() && !is_local && self.is_contested_lock(&place) {
+            put.kind = Some(SaveKind::Exclusive);
+        }
         let op = self.new_op(now, replaced.map_or(new, |it| it.file), Action::Put(put));
         self.note_placed(caller, &place.spot(), Some(op.id));
         self.queue_put(now, op);
@@ -133,8 +136,10 @@ impl Drive {
         self.note_folder_left(&from.spot(), folder, Some(now.wall_ns));
         self.note_removal(now, caller, &from);
         let since = self.sweeps.finish(folder, caller.process).unwrap_or_else(|| self.new_op_id());
+        let drains = Some(from.folder).filter(|_| self.settings.is_lock(&from.name));
+        drains.inspect(|above| self.drain_folder(now, *above));
         let op = self.new_op(now, folder, Action::DeleteFolder { from, since });
-        self.queue.push(op);
+        self.queue.push(Op { drains, ..op });
         Ok(())
     }
 

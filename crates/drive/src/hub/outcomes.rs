@@ -112,7 +112,9 @@ impl Drive {
         let mut places = self.places_of(&updates);
         places.extend(op.places().cloned().chain(self.place_of(op.file)));
         let sealed = op.content().and_then(|content| self.queue.uploads.sealed(content));
-        if op.is_kind(SaveKind::Exclusive) && matches!(verdict, Verdict::Committed { .. }) {
+        let takes_lock = op.is_kind(SaveKind::Exclusive)
+            || matches!(&op.action, Action::MakeFolder { place, .. } if self.is_contested_lock(place));
+        if takes_lock && matches!(verdict, Verdict::Committed { .. }) {
             self.await_feed(op.id, at);
         }
         self.observing(now.wall_ns, places, |drive| {

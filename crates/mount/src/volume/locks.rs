@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::{Handle, Locked, Volume};
-use crate::failure::Result;
+use crate::failure::{Result, found};
 use crate::inodes::Shows;
 use crate::lock_table::{Family, Lock, LockTable, Owner};
 use crate::process::doomed;
@@ -193,6 +193,12 @@ impl Volume {
         }
         let mode = if lock.exclusive { LockMode::Exclusive } else { LockMode::Shared };
         let decide = |locked: &mut Locked| {
+            // Nobody else can reach a file that was unlinked here.
+            if locked.inodes.get(handle.inode)?.is_unlinked
+                && found(locked.drive.stat(locked.now, handle.node))?.is_none()
+            {
+                return Ok(());
+            }
             let seen = match locked.inodes.get(handle.inode)?.shows {
                 Shows::Version(version) => Locker::Version(version),
                 Shows::Draft(draft) => self.locker_of_draft(locked, draft),

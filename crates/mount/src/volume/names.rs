@@ -13,7 +13,7 @@ use super::attributes::check_permission;
 use super::{CACHE_TIME, Locked, Volume};
 use crate::failure::{Failure, Result, found};
 use crate::inodes::{Intent, Shows};
-use crate::process::Sender;
+use crate::process::{Sender, doomed};
 
 /// What the kernel is told of a name, and for how long it may rely on it.
 #[derive(Clone, Copy)]
@@ -132,12 +132,11 @@ impl Volume {
         name: &OsStr,
         mode: u32,
     ) -> Result<KernelName> {
-        self.change(|locked| {
+        let made = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
-            let stat = locked.drive.make_folder(locked.now, folder, &name, mode)?;
-            Ok(self.enter(locked, folder, &name, &stat, Shows::Folder))
-        })
-        .await
+            Ok(locked.drive.make_folder(locked.now, folder, &name, mode)?)
+        });
+        self.enter_made(sender, made.await?).await
     }
 
     pub async fn symlink(
@@ -148,11 +147,22 @@ impl Volume {
         target: &[u8],
     ) -> Result<KernelName> {
         let caller = self.callers.identify(sender).await;
-        self.change(|locked| {
+        let made = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
-            let stat = locked.drive.symlink(locked.now, &caller, folder, &name, target)?;
+            Ok(locked.drive.symlink(locked.now, &caller, folder, &name, target)?)
+        });
+        self.enter_made(sender, made.await?).await
+    }
+
+    /// For a new folder or symlink. If it has a lock's name, the hub decides whose it is.
+    async fn enter_made(&self, sender: Sender, made: Stat) -> Result<KernelName> {
+        self.ask_until(doomed(sender.thread), |locked| {
+            locked.drive.confirm_name(locked.now, &made)?;
+            let now_there = found(locked.drive.lookup(locked.now, made.parent, &made.name))?;
+            let is_same_kind = |it: &Stat| it.content() == made.content();
+            let stat = now_there.filter(is_same_kind).ok_or(Errno::EEXIST)?;
             let shows = Shows::last_save(&stat).ok_or(Errno::EIO)?;
-            Ok(self.enter(locked, folder, &name, &stat, shows))
+            Ok(self.enter(locked, made.parent, &made.name, &stat, shows))
         })
         .await
     }
@@ -163,6 +173,7 @@ impl Volume {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             let node = locked.drive.lookup(locked.now, folder, &name)?.node;
             locked.drive.unlink(locked.now, &caller, folder, &name)?;
+            locked.inodes.note_unlinked(node);
             locked.inodes.uncache_name(folder, &name);
             Ok(node)
         });
@@ -202,8 +213,10 @@ impl Volume {
             let replaced = found(locked.drive.lookup(locked.now, folder, &name))?;
             let (old, new) = ((old_folder, &old_name), (folder, &name));
             locked.drive.rename(locked.now, &caller, old, new, flags.is_empty())?;
-            if let Some(replaced) = replaced.filter(|it| it.is_folder() && it.node != moved.node) {
-                locked.inodes.bury_folder(replaced.node);
+            match replaced.filter(|it| it.node != moved.node) {
+                Some(folder) if folder.is_folder() => locked.inodes.bury_folder(folder.node),
+                Some(file) => locked.inodes.note_unlinked(file.node),
+                None => {}
             }
             // The kernel moves its cached entry to the new name.
             locked.inodes.uncache_name(old_folder, &old_name);

@@ -246,10 +246,11 @@ fn l9_a_program_whose_lock_waits_for_the_store_can_be_ended() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/f"]);
     studio.kill(&["store-1"]).unwrap();
-    // The next lock waits for the last release, and that for the saves before it.
+    // The last release waits for the saves before it, and the next lock for the file's own.
     a.shell("flock p/f sh -c 'echo one > p/saved'; echo two > p/f.lock; mv p/f.lock p/g; sleep 3");
-    assert_eq!(a.shell("flock -w 0.5 p/f true || echo $?"), "1\n");
-    for waits in ["flock p/f true", "flock -n p/f true", "touch p/f.lock"] {
+    assert_eq!(b.shell("flock -w 0.5 p/f true || echo $?"), "1\n");
+    assert_eq!(a.shell("flock -w 0.5 p/saved true || echo $?"), "1\n");
+    for waits in ["flock p/saved true", "flock -n p/saved true", "touch p/f.lock"] {
         assert_eq!(a.shell(&format!("timeout 0.5 {waits} || echo $?")), "124\n", "{waits}");
     }
     studio.start(&["store-1"]).unwrap();

@@ -51,6 +51,8 @@ pub(crate) struct Queue {
     timers: BTreeSet<(Duration, Turn)>,
     pub held: BTreeSet<Turn>,
     pub requests: BTreeSet<Turn>,
+    /// The first turn under each exclusive lock, until the hub has had its release.
+    pub locked_since: BTreeMap<FileId, Turn>,
 }
 
 impl Queue {

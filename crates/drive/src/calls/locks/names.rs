@@ -1,0 +1,44 @@
+//! Folders and symlinks that are made as locks, such as `job.lock`. As with a lock file, the hub
+//! gives the name to one workstation, and the call does not return until it has.
+
+use rushes_ledger::{OpId, Place};
+
+use crate::calls::names::exists;
+use crate::{Drive, Errno, Need, Now, Stat, Stop};
+
+impl Drive {
+    pub(crate) fn is_contested_lock(&self, place: &Place) -> bool {
+        self.online
+            && self.settings.is_lock(&place.name)
+            && self.own_reservation_over(&self.lineage(place.folder)).is_none()
+    }
+
+    /// Follow [`Self::make_folder`] and [`Self::symlink`] with this, before anything else happens at
+    /// that name. `Exists` if another workstation got there first.
+    pub fn confirm_name(&mut self, now: Now, made: &Stat) -> Result<(), Stop> {
+        let (Some(folder), Some(saved)) = (self.nodes.file(made.parent), &made.saved) else {
+            return Ok(());
+        };
+        let place = Place { folder, name: made.name.clone() };
+        if !self.is_contested_lock(&place) {
+            return Ok(());
+        }
+        self.await_name(now, &place, saved.version)
+    }
+
+    fn await_name(&mut self, now: Now, place: &Place, making: OpId) -> Result<(), Stop> {
+        let turn = self.queue.turn_of(making).filter(|it| !self.queue.ops[it].is_local());
+        if turn.is_some() && self.awaits_decision(making)
+            || self.locks.ahead_of_feed.contains_key(&making)
+        {
+            return Err(Need::Decision(making).into());
+        } else if let Some(turn) = turn {
+            self.observing(now.wall_ns, vec![place.clone()], |drive| _ = drive.queue.remove(turn));
+            return Err(
+                Errno::Busy.because("the hub is holding changes there; see `rushes status`")
+            );
+        }
+        let is_won = self.shown_at(&place.spot()).is_some_and(|it| it.version() == Some(making));
+        if is_won { Ok(()) } else { Err(exists()) }
+    }
+}
