@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use rushes_format::FileRef;
-use rushes_ledger::{Answer, Cursor, DrivePath, FileId, Located, Query, Version};
+use rushes_ledger::{Answer, Cursor, DrivePath, FileId, Located, Query, Time, Version};
 use rushes_store::{StoreClient, Walked};
 use rushes_terminal::{print_json, say};
 use serde::Serialize;
@@ -19,12 +19,15 @@ use crate::session::Session;
 
 const FILES_AT_ONCE: usize = 8;
 const MAX_LISTED_FAULTS: usize = 1000;
+/// An office whose holders have sent nothing for this long may not hold the version at all.
+const MAX_ARCHIVING_TIME: Duration = Duration::from_hours(24);
 
 #[derive(Default, Serialize)]
 struct Findings {
     versions: u64,
     bytes: u64,
-    /// Committed on an office's receipt and still on their way to the store, which is no fault.
+    /// Committed on an office's receipt and still on their way to the store, which is no
+    /// fault for [`MAX_ARCHIVING_TIME`].
     unarchived: u64,
     damaged: u64,
     faults: Vec<Fault>,
@@ -103,9 +106,12 @@ async fn check_file(session: &Session, store: &StoreClient, file: Located) -> Re
         // Asked first, so that a version archived meanwhile is not taken for damaged.
         let is_unarchived =
             session.query(Query::UnarchivedAmong(vec![root])).await? != Answer::Roots(Vec::new());
+        let age = Time::from(jiff::Timestamp::now()).since(version.committed);
         match store.verify(root).await.with_context(|| format!("cannot verify {}", file.path))? {
             Walked::Whole(_) => {}
-            Walked::Missing(_) if is_unarchived => findings.unarchived += 1,
+            Walked::Missing(_) if is_unarchived && age < MAX_ARCHIVING_TIME => {
+                findings.unarchived += 1
+            }
             Walked::Missing(blocks) => {
                 findings.damaged += 1;
                 let blocks = blocks.iter().map(ToString::to_string).collect();

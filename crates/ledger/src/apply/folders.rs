@@ -40,7 +40,8 @@ impl Site {
 }
 
 impl<T: TablesMut> Step<'_, T> {
-    /// A trashed folder whose name has gone to a new folder gives way to that one.
+    /// A trashed folder whose name has gone to a new folder gives way to that one. A project does
+    /// so only if the name was given by someone who may see every project.
     pub(super) fn site(&mut self, folder: FileId) -> Result<Site, Stop> {
         let (mut anchor, mut gone) = (folder, Vec::new());
         while anchor != FileId::ROOT {
@@ -58,6 +59,7 @@ impl<T: TablesMut> Step<'_, T> {
         while let Some(heir) =
             gone.last().and_then(|top| self.tables.child(anchor, &top.entry.name))
             && heir.entry.is_folder()
+            && (anchor != FileId::ROOT || !self.has_former_place(heir.entry.id))
         {
             anchor = heir.entry.id;
             gone.pop();
@@ -123,10 +125,17 @@ impl<T: TablesMut> Step<'_, T> {
         if id == FileId::ROOT || !attributes.is_within_limits() {
             return Err(invalid("the folder's id or attributes are not allowed").into());
         }
-        if let Some(known) = self.tables.stored(id) {
-            return Ok(Verdict::Committed { file: known.entry.id });
-        }
         let site = self.site(place.folder)?;
+        if let Some(known) = self.tables.stored(id) {
+            // Whatever is queued behind it would land there, so nobody else may have chosen where.
+            let maker = self.tables.version(id, 1).map(|first| first.author.machine);
+            let is_as_meant = maker == Some(op.caller.author.machine)
+                || self.project(&known.entry) == site.project(known.entry.id, true);
+            return match is_as_meant {
+                true => Ok(Verdict::Committed { file: known.entry.id }),
+                false => Err(Hold::Forbidden.into()),
+            };
+        }
         let is_allowed = match site.ancestors.first() {
             Some(&project) => op.caller.may(Access::Editor, project),
             None => op.caller.user.may_create_projects(),

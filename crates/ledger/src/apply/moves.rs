@@ -22,8 +22,10 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Result<Verdict, Stop> {
         let (start, site) = (self.site(from.at.folder)?, self.site(to.folder)?);
         op.caller.require(Access::Viewer, start.file_project())?;
-        let (stored, seen) =
-            self.find_seen(&start, &from.at, from.version).ok_or(Refusal::Moved)?;
+        let found = self.find_seen(&start, &from.at, from.version);
+        let found =
+            found.filter(|(stored, seen)| self.may_have_seen(op, &start, &from.at, stored, seen));
+        let (stored, seen) = found.ok_or(Refusal::Moved)?;
         // A claim's rename takes no frame along, and a deleted frame's takes no claim.
         let is_claim = |purpose| purpose == Purpose::Placeholder;
         if is_claim(seen.purpose) != is_claim(stored.entry.purpose) {
@@ -49,8 +51,10 @@ impl<T: TablesMut> Step<'_, T> {
                 self.move_stored(op, moved, &from.at, &site, &to.name)
             }
         };
-        // The mover's later saves are addressed to a name that the file never got.
+        // The mover's later saves are addressed to a name that the file never got. Anyone in
+        // that project could be shown the version, so it must be of that project.
         if matches!(result, Err(Stop::Refused(_)))
+            && start.file_project() == site.file_project()
             && op.caller.may(Access::Editor, site.file_project())
         {
             let to = Place { folder: site.folder(), name: to.name.clone() };
@@ -146,7 +150,9 @@ impl<T: TablesMut> Step<'_, T> {
         (stored.entry.parent, stored.entry.name) = (self.revive(op, site), name.clone());
         if !entry.is_folder() {
             self.vacate(op, &old);
-        } else if self.project(entry) != site.project(entry.id, true) {
+        } else if self.project(entry) != site.project(entry.id, true)
+            || (entry.parent == FileId::ROOT && !op.caller.user.may_create_projects())
+        {
             self.note_former_place(entry.id, entry.place());
         }
         self.store(Some(&old), &stored);

@@ -37,7 +37,11 @@ impl<T: TablesMut> Step<'_, T> {
         let machines: BTreeSet<_> = holders.iter().map(|holder| holder.machine).collect();
         let counted = machines.into_iter().filter(|&machine| {
             machine != caller.author.machine
-                && member(self.tables, machine).is_some_and(|it| it.revoked.is_none())
+                && member(self.tables, machine).is_some_and(|it| {
+                    it.revoked.is_none()
+                        && it.role == Role::Workstation
+                        && it.office == caller.office
+                })
         });
         holders.len() <= MAX_LISTED_IDS && counted.count() >= OFFICE_RECEIPT_HOLDERS
     }

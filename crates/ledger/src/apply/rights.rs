@@ -3,13 +3,14 @@
 //! If the sender has lost access, they are held until it returns. If a colleague has moved their
 //! folder there, no access is coming, so they land in a folder of the same name where it was.
 
+use super::folders::Site;
 use super::waiting::{places, subject};
 use super::{Op, Step, Stop};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
     Access, Attributes, Change, FileId, Hold, Name, NoticeKind, Place, Refusal, SaveKind, Seen,
-    Submission, TablesMut, Verdict, keys,
+    Submission, TablesMut, Verdict, Version, keys,
 };
 
 /// How many of a folder's moves between projects a queued change outlasts.
@@ -22,13 +23,47 @@ struct Former {
 }
 
 impl<T: TablesMut> Step<'_, T> {
-    /// `folder` has just moved from `from` to another project.
+    /// `folder` has just moved from `from` to another project, or is one that its own admin has renamed.
     pub(super) fn note_former_place(&mut self, folder: FileId, from: Place) {
         let key = keys::former_places(folder);
         let mut places: Vec<Place> = self.tables.row(&key).unwrap_or_default();
         places.insert(0, from);
         places.truncate(MAX_FORMER_PLACES);
         self.tables.put_row(&key, &places);
+    }
+
+    pub(super) fn has_former_place(&self, folder: FileId) -> bool {
+        self.tables.get(&keys::former_places(folder)).is_some()
+    }
+
+    /// Whether `seen`, a version of the file that has or had the name `at`, is any business of the
+    /// sender's. Operations' ids can be guessed, and the file may have left for a closed project.
+    pub(super) fn may_have_seen(
+        &mut self,
+        op: &Op,
+        site: &Site,
+        at: &Place,
+        file: &Stored,
+        seen: &Version,
+    ) -> bool {
+        op.caller.may(Access::Viewer, self.project(&file.entry))
+            || (self.last_at(site, at)).is_some_and(|last| {
+                last.origin == file.entry.id && seen.number <= last.version.number
+            })
+    }
+
+    /// A deleted project's folders lead into the one that has its name now, with their trash and
+    /// what their names last held. Only a member of both may go that way.
+    fn require_own_projects(&mut self, op: &Op, change: &Change) -> Result<(), Hold> {
+        for folder in places(change).map(|it| it.folder) {
+            if let Some(&project) = self.lineage(folder).ids.first()
+                && !op.caller.may(Access::Viewer, project)
+                && self.may_write_in(op, folder)
+            {
+                return Err(Hold::Forbidden);
+            }
+        }
+        Ok(())
     }
 
     /// The change to judge, if it is not the one that was sent. A command is refused by its own rule.
@@ -38,6 +73,7 @@ impl<T: TablesMut> Step<'_, T> {
         submission: &Submission,
     ) -> Result<Option<Change>, Stop> {
         let (sent, known) = (&submission.operation.change, &submission.ancestors[..]);
+        self.require_own_projects(op, sent)?;
         let is_claim = matches!(sent, Change::Put(put) if put.kind == SaveKind::Exclusive);
         if known.is_empty() || is_claim || self.is_allowed(op, sent) {
             return Ok(None);

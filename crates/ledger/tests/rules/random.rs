@@ -12,24 +12,28 @@ use crate::support::*;
 const SEEDS: u64 = 150;
 const BATCHES: usize = 150;
 
-struct Dice {
-    dice: SmallRng,
-    ids: Vec<FileId>,
+pub struct Dice {
+    pub dice: SmallRng,
+    pub ids: Vec<FileId>,
     /// The tree as the feed tells it.
     followed: BTreeMap<FileId, Entry>,
 }
 
 impl Dice {
+    pub fn new(seed: u64, ids: Vec<FileId>) -> Self {
+        Self { dice: SmallRng::seed_from_u64(seed), ids, followed: BTreeMap::new() }
+    }
+
     fn id(&mut self) -> FileId {
         *self.ids.choose(&mut self.dice).unwrap()
     }
 
-    fn place(&mut self) -> Place {
+    pub fn place(&mut self) -> Place {
         place(self.id(), ["a", "A", "b", "a (ann)"].choose(&mut self.dice).unwrap())
     }
 
     /// Mostly about a real file as it is, since pure noise is refused at the door.
-    fn change(&mut self, studio: &mut Studio) -> Change {
+    pub fn change(&mut self, studio: &mut Studio) -> Change {
         let (file, fresh) = (self.id(), studio.new_id());
         let new = if self.dice.random_bool(0.8) { fresh } else { file };
         let known = match studio.ask(HUB, Query::File(file)) {
@@ -131,7 +135,7 @@ fn the_tree_the_trash_the_feed_and_the_totals_agree_after_any_operations() {
     for seed in 0..SEEDS {
         let mut studio = Studio::new();
         let ids = vec![FileId::ROOT, studio.project];
-        let mut dice = Dice { dice: SmallRng::seed_from_u64(seed), ids, followed: BTreeMap::new() };
+        let mut dice = Dice::new(seed, ids);
         dice.follow(&studio.events);
         for _ in 0..BATCHES {
             studio.now = studio.now + Duration::from_millis(300);

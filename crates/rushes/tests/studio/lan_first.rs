@@ -288,3 +288,21 @@ fn a_reader_elsewhere_waits_for_a_slow_upload_instead_of_failing() {
     save(&author, RENDER);
     archive_and_play_elsewhere(&studio, RENDER);
 }
+
+#[test]
+fn a14_verify_fails_on_a_version_that_has_not_been_archived_for_a_day() {
+    let (studio, author) = without_store(&spec(4));
+    author.write(MOVIE, random_bytes(1, RENDER.size_bytes));
+    author.sync();
+    studio.kill(&["soho-1", "soho-2", "soho-3", "soho-4"]).unwrap();
+    studio.start(&["store-1"]).unwrap();
+    assert!(studio.administer(&["admin", "verify"]).unwrap().contains("1 not archived yet"));
+
+    let later = "LD_PRELOAD=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) FAKETIME=+2d \
+                 DONT_FAKE_MONOTONIC=1 exec \"$0\" admin verify --data \"$1\"";
+    let mut verify = std::process::Command::new("sh");
+    verify
+        .args(["-c", later, env!("CARGO_BIN_EXE_rushes")])
+        .arg(studio.node("hub-1").unwrap().data);
+    assert!(fail(&mut verify).contains("lacks sound blocks of 1 versions"));
+}
