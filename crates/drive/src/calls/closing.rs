@@ -201,6 +201,7 @@ impl Drive {
         let is_crossed = self.drafts.replacers(id).any(|it| it != by);
         let ground = draft.live.ground.as_ref();
         let of_ground = ground.filter(|it| it.change.is_some()).map(|it| (Part::Ground, it.bytes));
+        let is_own = handle.aside.is_some();
         let whole = Some((Part::Whole, id));
         let (occasion, parts) = if unsaved.is_cut_short() {
             let is_news = unsaved.is_written && unsaved.kept < unsaved.change;
@@ -226,8 +227,11 @@ impl Drive {
                 self.note_cut_short(now, id, handle.opener.process, "a write was refused");
             }
             // The draft may have been saved already, but it will differ from the last of these.
-            if parts[2].is_some() || !self.drafts.all[&id].dirty {
-                let draft = self.drafts.all.edit(&id)?;
+            if is_own || !self.drafts.all[&id].dirty {
+                let (opener, draft) =
+                    (&self.drafts.handles[&by].opener, self.drafts.all.edit(&id)?);
+                let is_author = draft.live.authors.iter().any(|it| it.process == opener.process);
+                draft.live.authors.extend((!is_author).then(|| opener.clone()));
                 (draft.dirty, draft.live.changes) = (true, draft.live.changes + 1);
             }
         }
