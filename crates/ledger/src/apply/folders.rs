@@ -6,7 +6,7 @@ use crate::rows::Rows;
 use crate::tree::{Stored, Tree, project_of};
 use crate::{
     Access, Attributes, Content, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Refusal,
-    TablesMut, Verdict, VersionKind, keys,
+    TablesMut, User, Verdict, VersionKind, keys,
 };
 
 /// How many of a kept folder's files are looked at to find whom to tell.
@@ -127,10 +127,12 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let site = self.site(place.folder)?;
         if let Some(known) = self.tables.stored(id) {
-            // Whatever is queued behind it would land there, so nobody else may have chosen where.
-            let maker = self.tables.version(id, 1).map(|first| first.author.machine);
-            let is_as_meant = maker == Some(op.caller.author.machine)
-                || self.project(&known.entry) == site.project(known.entry.id, true);
+            // Whatever is queued behind it would land there, so no outsider may have chosen where.
+            let meant = site.project(known.entry.id, true);
+            let maker = self.tables.version(id, 1).map(|first| keys::user(&first.author.user));
+            let maker = maker.and_then(|key| self.tables.row::<User>(&key));
+            let is_as_meant = self.project(&known.entry) == meant
+                || maker.is_some_and(|maker| maker.access(meant).is_some());
             return match is_as_meant {
                 true => Ok(Verdict::Committed { file: known.entry.id }),
                 false => Err(Hold::Forbidden.into()),
