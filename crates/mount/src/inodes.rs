@@ -54,6 +54,8 @@ pub(crate) struct Inode {
     pub body: Option<Body>,
     /// Its name was removed or replaced on this workstation.
     pub is_unlinked: bool,
+    /// It serves only the handles that are open already.
+    is_set_aside: bool,
     lookups: u64,
     handles: u32,
     /// By threads whose second lookup gave it.
@@ -149,6 +151,7 @@ impl Inodes {
                 attributes,
                 body: None,
                 is_unlinked: false,
+                is_set_aside: false,
                 lookups: 0,
                 handles: 0,
                 awaited: 0,
@@ -186,6 +189,11 @@ impl Inodes {
         for number in self.of_node(node).to_vec() {
             self.update(number, |inode| inode.is_unlinked = true);
         }
+    }
+
+    /// Its handles have moved on to other bytes, and its pages are right only when just dropped.
+    pub fn set_aside(&mut self, number: INodeNo, shows: Shows) {
+        self.update(number, |inode| (inode.shows, inode.is_set_aside) = (shows, true));
     }
 
     /// Whether a writer may turn the inode into its draft without anyone else noticing.
@@ -313,7 +321,8 @@ impl Inodes {
 
     /// Prefers an inode that is open, so that readers of one version share a page cache.
     fn find(&self, node: NodeId, shows: Shows) -> Option<INodeNo> {
-        let suitable = self.of_node(node).iter().filter(|it| self.by_number[it].shows == shows);
+        let suits = |inode: &Inode| inode.shows == shows && !inode.is_set_aside;
+        let suitable = self.of_node(node).iter().filter(|it| suits(&self.by_number[it]));
         suitable.min_by_key(|number| self.by_number[number].handles == 0).copied()
     }
 

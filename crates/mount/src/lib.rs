@@ -22,6 +22,7 @@ mod ranges;
 mod read_mode;
 mod requests;
 mod solo;
+mod sqlite;
 mod volume;
 
 use std::os::fd::AsFd;

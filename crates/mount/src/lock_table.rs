@@ -3,6 +3,8 @@
 //! The kernel would keep these per node, and a file has one node for each open version, so it
 //! would grant a second exclusive lock after every save.
 
+use std::ops::RangeInclusive;
+
 /// `fcntl` and `flock` locks never conflict with each other on Linux.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Family {
@@ -31,6 +33,13 @@ pub(crate) struct Lock {
 }
 
 impl Lock {
+    /// Whether it is an `fcntl` lock on some of these bytes, and on no others.
+    pub fn is_within(&self, bytes: RangeInclusive<u64>) -> bool {
+        self.owner.family == Family::Posix
+            && bytes.contains(&self.first)
+            && bytes.contains(&self.last)
+    }
+
     fn overlaps(&self, first: u64, last: u64) -> bool {
         self.first <= last && first <= self.last
     }
@@ -54,9 +63,17 @@ impl LockTable {
         self.locks.iter().any(|lock| lock.owner == owner)
     }
 
-    /// Another owner's lock that stands in the way of `wanted`.
+    pub fn all(&self) -> &[Lock] {
+        &self.locks
+    }
+
     pub fn obstacle(&self, wanted: &Lock) -> Option<Lock> {
-        self.locks.iter().copied().find(|held| {
+        self.obstacles(wanted).next()
+    }
+
+    /// Other owners' locks that stand in the way of `wanted`.
+    pub fn obstacles(&self, wanted: &Lock) -> impl Iterator<Item = Lock> {
+        self.locks.iter().copied().filter(|held| {
             held.owner != wanted.owner
                 && held.owner.family == wanted.owner.family
                 && held.overlaps(wanted.first, wanted.last)

@@ -71,6 +71,26 @@ impl Snapshot {
         slice.read()
     }
 
+    /// The same, cut or grown to `len`, with runs of `source` laid over it by reference. Each is
+    /// `run_bytes` long, and goes from an offset there to one here.
+    pub fn patched(
+        &self,
+        len: u64,
+        source: &Self,
+        runs: impl IntoIterator<Item = (u64, u64)>,
+        run_bytes: u64,
+    ) -> Self {
+        let mut extents = self.extents.as_ref().clone();
+        for (from, to) in runs {
+            extents.clear(to..to + run_bytes);
+            for extent in source.extents.slice(from, run_bytes).iter() {
+                extents.put(Extent { start: to + extent.start, ..extent.clone() });
+            }
+        }
+        extents.set_len(len.min(crate::MAX_FILE_BYTES));
+        Self::detached(extents)
+    }
+
     /// Copies the content into an empty file. Stored bytes that `source` cannot supply are left
     /// as zeros, and their number is returned. Damage is an error, once all that is left is copied.
     pub async fn write_to(&self, copy: &File, source: &impl BlockSource) -> io::Result<u64> {

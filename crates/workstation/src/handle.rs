@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use rushes_drive::{Content, DraftId, Drive, Need, NodeId, Now, Opened, SnapshotTicket, Stat};
+use rushes_ledger::{Answer, LockMode, Query};
 use rushes_reader::Readers;
 use rushes_staging::{Draft, Snapshot, Spooling};
 
 use crate::journal::Claim;
 use crate::neighbours::SmallRead;
-use crate::{Invalidations, Parts, space};
+use crate::{Invalidations, Parts, ask, space};
 
 /// A running workstation. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -107,6 +108,28 @@ impl Workstation {
     /// on a sync only for a large save.
     pub fn save(&self, ticket: SnapshotTicket) -> io::Result<Content> {
         self.0.local.save(ticket)
+    }
+
+    /// As [`Self::save`], with other bytes in place of the draft's.
+    pub fn save_as(&self, ticket: SnapshotTicket, bytes: &Snapshot) -> io::Result<Content> {
+        let staged = &self.0.local.staged;
+        let content = staged.record(&staged.staging.draft(ticket.draft.0, bytes).into());
+        let recorded = content.as_ref().ok().cloned();
+        self.with_drive(|drive, now| drive.handle_snapshot(now, ticket, recorded));
+        content
+    }
+
+    /// The strongest lock that another machine holds on a file. Offline, locks are local.
+    pub async fn lock_elsewhere(&self, node: NodeId) -> Option<LockMode> {
+        let file = self.0.local.peek(|drive| drive.lockable(node))?;
+        let ask = async || match ask::one(&self.0, Query::Lock(file)).await {
+            Ok(Answer::Lock(mode)) => mode,
+            _ => None,
+        };
+        ask().await?;
+        // An idle hub has not noticed that a dead machine's lock has lapsed.
+        self.satisfy(self.with_drive(|drive, now| drive.prompt_hub(now))).await;
+        ask().await
     }
 
     /// Does the work of [`Self::durable`] ahead of it, for a thread that may block.

@@ -71,7 +71,7 @@ impl Drive {
     }
 
     fn objection(&self, place: &Place, shown: Option<&Shown>) -> Option<Objection> {
-        if shown.map_or(self.settings.is_local(&place.name), |it| it.is_local) {
+        if shown.map_or_else(|| self.stays_here(place), |it| it.is_local) {
             return None;
         }
         // A conflict holds its name even if it has no version to show there.

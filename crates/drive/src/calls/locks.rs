@@ -12,6 +12,7 @@ use rushes_ledger::{
     Base, Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Verdict,
 };
 
+use super::databases::Databases;
 use crate::state::drafts::{Attachment, Mark};
 use crate::state::queue::Action;
 use crate::view::Shown;
@@ -35,6 +36,7 @@ pub(crate) struct Locks {
     /// The file that each locked node was showing when it was locked. A save by renaming gives
     /// a file another node, so several may share one lock.
     nodes: BTreeMap<NodeId, FileId>,
+    pub(super) databases: Databases,
     /// Lock files that a process has asked the hub for.
     pub(super) claims: BTreeMap<Spot, Claim>,
     /// Nodes that no program has locked any more, with when their shared lock is given back.

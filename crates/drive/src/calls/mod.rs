@@ -7,6 +7,7 @@ mod changing;
 mod checks;
 mod closing;
 mod cut_short;
+pub(crate) mod databases;
 mod guard;
 mod joining;
 mod loading;

@@ -152,7 +152,7 @@ impl Drive {
             attributes,
             purpose: basis.purpose,
             changed_ns: now.wall_ns,
-            is_local: target.is_none() && self.settings.is_local(name),
+            is_local: target.is_none() && self.stays_here(&place),
         };
         let mut draft = self.new_draft(now, caller, &blank);
         draft.basis = basis;

@@ -17,7 +17,7 @@ impl Drive {
     /// content; they are kept as unfinished.
     pub fn recover_drafts(&mut self, now: Now) -> Vec<SnapshotTicket> {
         self.resume_waits(now);
-        let mut tickets = Vec::new();
+        let (mut tickets, databases) = (Vec::new(), self.drop_interrupted_journals(now));
         for id in self.drafts.all.keys().copied().collect::<Vec<_>>() {
             self.send_mark(now, id);
             let draft = &self.drafts.all[&id];
@@ -25,7 +25,7 @@ impl Drive {
                 self.finish_draft(now, id);
                 continue;
             }
-            let is_blank = self.is_first_content(id);
+            let is_blank = self.is_first_content(id) && !databases.contains(&draft.place.spot());
             if is_blank {
                 self.tell_cut_short(now, id, "this workstation stopped");
             }

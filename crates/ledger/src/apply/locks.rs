@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Step, invalid};
+use super::{Op, Step, invalid};
 use crate::access::Caller;
 use crate::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use crate::rows::{Rows, RowsMut};
-use crate::tree::Tree;
+use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Audience, Author, FileId, LockMode, News, OpId, Refusal, TablesMut, Time, Verdict, keys,
+    Access, Audience, Author, Entry, FileId, LockMode, News, OpId, Refusal, Tables, TablesMut,
+    Time, Verdict, keys,
 };
 
 /// A lapsed lease stays until someone else wants the lock, so a hub outage costs nobody theirs.
@@ -17,46 +18,85 @@ struct Lease {
     holder: Author,
     mode: LockMode,
     until: Time,
+    /// The request that was last granted. The fourth edition did not record it.
+    #[serde(default)]
+    granted: Option<OpId>,
+}
+
+/// The strongest lock that a machine other than the asker's holds on a file, as of log time.
+pub(crate) fn lock_elsewhere(
+    tables: &impl Tables,
+    asker: &Caller,
+    file: FileId,
+) -> Option<LockMode> {
+    let leases: Vec<Lease> = tables.row(&keys::lock(file))?;
+    let now = tables.head().totals.time;
+    leases.iter().filter(|it| it.binds(asker, now)).map(|it| it.mode).max()
+}
+
+impl Lease {
+    fn is_held_by(&self, caller: &Caller) -> bool {
+        self.holder.machine == caller.author.machine
+    }
+
+    fn binds(&self, caller: &Caller, now: Time) -> bool {
+        self.until > now && !self.is_held_by(caller)
+    }
+
+    /// A release ends only what its own run of the workstation had asked for before it. Any other
+    /// lease is left to its own release, or to lapse.
+    fn is_ended_by(&self, release: OpId) -> bool {
+        let is_earlier =
+            |it: OpId| it.incarnation == release.incarnation && it.sequence < release.sequence;
+        self.granted.is_none_or(is_earlier)
+    }
+}
+
+fn access_for(mode: LockMode) -> Access {
+    if mode == LockMode::Exclusive { Access::Editor } else { Access::Viewer }
 }
 
 impl<T: TablesMut> Step<'_, T> {
     pub(super) fn lock(
         &mut self,
-        caller: &Caller,
+        op: &Op,
         file: FileId,
         mode: LockMode,
         base: Option<OpId>,
     ) -> Result<Verdict, Refusal> {
-        let access = if mode == LockMode::Exclusive { Access::Editor } else { Access::Viewer };
-        let entry = self.live(caller, file, access)?.entry;
+        let entry = self.live(op.caller, file, access_for(mode))?.entry;
         let mut leases = self.leases(entry.id);
-        leases.retain(|it| it.until > self.now() && it.holder.machine != caller.author.machine);
+        leases.retain(|it| it.binds(op.caller, self.now()));
         if let Some(rival) = leases.iter().find(|it| it.mode.max(mode) == LockMode::Exclusive) {
             return Err(Refusal::Locked(rival.holder.clone()));
         }
         if base.is_some_and(|base| base != entry.made_by) {
             return Err(Refusal::Stale);
         }
-        leases.push(Lease { holder: caller.author.clone(), mode, until: self.now() + LOCK_LEASE });
+        let (holder, until) = (op.caller.author.clone(), self.now() + LOCK_LEASE);
+        leases.push(Lease { holder, mode, until, granted: Some(op.id) });
         self.tables.put_row(&keys::lock(entry.id), &leases);
         Ok(Verdict::Done)
     }
 
-    pub(super) fn unlock(&mut self, caller: &Caller, file: FileId) -> Verdict {
-        let Some(entry) = self.tables.stored(file).map(|stored| stored.entry) else {
-            return Verdict::Done;
-        };
+    pub(super) fn unlock(&mut self, op: &Op, file: FileId) -> Verdict {
+        if let Some(stored) = self.tables.stored(file) {
+            self.end_lease(&stored.entry, |it| it.is_held_by(op.caller) && it.is_ended_by(op.id));
+        }
+        Verdict::Done
+    }
+
+    fn end_lease(&mut self, entry: &Entry, ends: impl Fn(&Lease) -> bool) {
         let mut leases = self.leases(entry.id);
-        if let Some(own) = leases.iter().position(|it| it.holder.machine == caller.author.machine) {
+        if let Some(own) = leases.iter().position(ends) {
             leases.remove(own);
             match leases.is_empty() {
                 true => self.tables.delete(&keys::lock(entry.id)),
                 false => self.tables.put_row(&keys::lock(entry.id), &leases),
             }
-            let audience = Audience::Project(self.project(&entry));
+            let audience = Audience::Project(self.project(entry));
             self.announce(audience, News::Unlocked(entry.id));
         }
-        Verdict::Done
     }
 
     pub(super) fn renew_locks(
@@ -69,17 +109,25 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let mut lost = Vec::new();
         for &file in files {
-            let id = self.tables.stored(file).map_or(file, |stored| stored.entry.id);
-            let mut leases = self.leases(id);
-            match leases.iter_mut().find(|it| it.holder.machine == caller.author.machine) {
-                Some(own) => {
-                    own.until = self.now() + LOCK_LEASE;
-                    self.tables.put_row(&keys::lock(id), &leases);
-                }
-                None => lost.push(file),
+            if !self.renew(caller, file) {
+                lost.push(file);
             }
         }
         Ok(Verdict::Renewed { lost })
+    }
+
+    /// A lease lasts only while its holder could be granted it.
+    fn renew(&mut self, caller: &Caller, file: FileId) -> bool {
+        let Some(Stored { entry, .. }) = self.tables.stored(file) else { return false };
+        let mut leases = self.leases(entry.id);
+        let Some(own) = leases.iter_mut().find(|it| it.is_held_by(caller)) else { return false };
+        if !caller.may(access_for(own.mode), self.project(&entry)) {
+            self.end_lease(&entry, |it| it.is_held_by(caller));
+            return false;
+        }
+        own.until = self.now() + LOCK_LEASE;
+        self.tables.put_row(&keys::lock(entry.id), &leases);
+        true
     }
 
     fn leases(&self, file: FileId) -> Vec<Lease> {

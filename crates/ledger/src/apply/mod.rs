@@ -28,6 +28,7 @@ mod unmoved;
 mod updates;
 mod waiting;
 
+pub(crate) use self::locks::lock_elsewhere;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 

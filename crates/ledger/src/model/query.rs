@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::{
-    Access, AuditRecord, Change, Deletion, DrivePath, Entry, FileId, Invitation, Member, Notice,
-    Position, Reservation, Time, Unarchived, User, Version, WarmOrder,
+    Access, AuditRecord, Change, Deletion, DrivePath, Entry, FileId, Invitation, LockMode, Member,
+    Notice, Position, Reservation, Time, Unarchived, User, Version, WarmOrder,
 };
 
 /// Where a paged answer goes on. Start with the default; its bytes mean nothing to the asker.
@@ -101,6 +101,8 @@ pub enum Query {
     /// [`Answer::Roots`]: those of these committed roots that are not archived yet.
     UnarchivedAmong(Vec<BlockId>),
     Totals,
+    /// The strongest lock that another machine holds on a file.
+    Lock(FileId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +125,7 @@ pub enum Answer {
     Unarchived(Page<Unarchived>),
     Roots(Vec<BlockId>),
     Totals(Totals),
+    Lock(Option<LockMode>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

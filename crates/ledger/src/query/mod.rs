@@ -95,6 +95,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             let is_marked = |&root: &_| tables.get(&keys::unarchived(root)).is_some();
             Answer::Roots(roots.iter().copied().filter(is_marked).collect())
         }
+        Query::Lock(file) => {
+            Answer::Lock(crate::apply::lock_elsewhere(tables, caller, view.start(*file)?))
+        }
         Query::Totals => Answer::Totals(tables.head().totals),
     })
 }

@@ -36,7 +36,9 @@ impl Volume {
         if let Some(reads) = handle.direct_reads.get() {
             self.read_modes.note_read(reads, len);
         }
-        handle.reader.read(self.workstation.readers(), offset, len.into()).await
+        let followed = handle.followed.lock().clone();
+        let reader = followed.as_deref().unwrap_or(&handle.reader);
+        reader.read(self.workstation.readers(), offset, len.into()).await
     }
 
     /// No `offset` appends. No `sender` is the kernel, writing mapped pages back. Once the program

@@ -13,16 +13,22 @@ use rushes_ledger::LockMode;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use super::deadlocks::Waits;
 use super::{Handle, Locked, Volume};
-use crate::failure::{Result, found};
+use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::lock_table::{Family, Lock, LockTable, Owner};
 use crate::process::doomed;
+use crate::sqlite;
 
 const MAX_LOCKS_PER_FILE: usize = 10_000;
 
 /// A dead machine's lock lapses without any news, so a waiter asks again this often.
 const REMOTE_LOCK_RETRY: Duration = Duration::from_millis(500);
+
+/// The hub locks a file only once it has its queued saves. A call that must not block gives them
+/// this long to be stored.
+const MAX_WAIT_FOR_SAVES: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub(crate) struct LockRequest {
@@ -40,12 +46,16 @@ pub(crate) struct Locks {
     files: Mutex<HashMap<NodeId, Weak<FileLocks>>>,
     /// Keeps a file's entry alive while its table is not empty.
     held: Mutex<HashMap<NodeId, Arc<FileLocks>>>,
+    pub(super) waits: Waits,
 }
 
 #[derive(Default)]
 struct FileLocks {
-    /// Held while the hub is asked, so that the table and the drive change together.
-    table: tokio::sync::Mutex<LockTable>,
+    /// It changes only under the drive's lock, so that the two cannot disagree.
+    table: Mutex<LockTable>,
+    /// One request at a time asks the hub, and gives back what it got if it has no use for it.
+    /// Nothing that gives up a lock waits for this.
+    asking: tokio::sync::Mutex<()>,
     freed: Notify,
 }
 
@@ -68,6 +78,16 @@ impl Locks {
         if let Some(file) = self.files.lock().get(&node).and_then(Weak::upgrade) {
             file.freed.notify_waiters();
         }
+    }
+
+    /// Every lock that is held on a file here.
+    pub(super) fn on(&self, node: NodeId) -> Vec<Lock> {
+        self.if_held(node).map(|file| file.table.lock().all().to_vec()).unwrap_or_default()
+    }
+
+    pub(super) fn obstacles(&self, node: NodeId, wanted: &Lock) -> Vec<Lock> {
+        let obstacles = |file: Arc<FileLocks>| file.table.lock().obstacles(wanted).collect();
+        self.if_held(node).map(obstacles).unwrap_or_default()
     }
 
     fn of_file(&self, node: NodeId) -> Arc<FileLocks> {
@@ -97,37 +117,56 @@ impl LockRequest {
 }
 
 impl Volume {
-    /// A lock on this machine that stands in the request's way.
+    /// A lock that stands in the request's way. Another machine's covers the file, and has no pid.
     pub async fn lock_obstacle(&self, request: LockRequest) -> Result<Option<Lock>> {
-        let Some(file) = self.locks.if_held(self.handle(request.handle)?.node) else {
-            return Ok(None);
-        };
-        Ok(file.table.lock().await.obstacle(&request.lock()))
+        let (node, wanted) = (self.handle(request.handle)?.node, request.lock());
+        let here = self.locks.obstacles(node, &wanted).pop();
+        // SQLite asks so whether a journal's writer is alive, and its journals are only here.
+        if here.is_some() || wanted.is_within(sqlite::LOCK_BYTES) {
+            return Ok(here);
+        }
+        let elsewhere = self.workstation.lock_elsewhere(node).await;
+        let exclusive = elsewhere.map(|mode| mode == LockMode::Exclusive);
+        let whole = |exclusive| Lock { first: 0, last: i64::MAX as u64, exclusive, ..wanted };
+        Ok(exclusive.filter(|exclusive| *exclusive || wanted.exclusive).map(whole))
     }
 
     /// With `interrupted`, waits for the lock until that is cancelled.
     pub async fn set_lock(
-        &self,
+        self: &Arc<Self>,
         thread: u32,
         request: LockRequest,
         interrupted: Option<CancellationToken>,
     ) -> Result<()> {
-        let handle = self.handle(request.handle)?;
+        let (handle, lock) = (self.handle(request.handle)?, request.lock());
         if request.kind == LockType::Unlock {
+            if lock.is_within(sqlite::WRITE_LOCK_BYTES) {
+                self.save_database_soon(handle.node);
+            }
             return self.unlock(&handle, request.owner, request.range(), Unlocking::Asked).await;
         }
+        if !lock.exclusive && lock.is_within(sqlite::READ_LOCK_BYTES) {
+            self.refresh_viewer(handle.node, lock.owner).await?;
+        }
         let file = self.locks.of_file(handle.node);
-        let mut has_awaited_release = false;
+        let (mut has_awaited_release, mut _waiting) = (false, None);
         loop {
             let freed = file.freed.notified();
-            // A call that does not wait for other holders is not expected to fail with EINTR.
             let given_up = async {
                 match &interrupted {
                     Some(interrupted) => interrupted.cancelled().await,
-                    None => doomed(thread).await,
+                    None => self.patience_ends(thread, handle.node).await,
                 }
             };
-            let attempt = self.try_lock(&handle, &file, request.lock(), given_up).await?;
+            let attempt = self.try_lock(&handle, &file, lock, given_up).await;
+            if !matches!(attempt, Ok(Attempt::Granted)) {
+                self.locked(|locked| self.leave_if_unlocked(locked, handle.node, &file));
+            }
+            let attempt = match attempt {
+                // A call that does not wait for other holders is not expected to fail with EINTR.
+                Err(Errno::EINTR) if interrupted.is_none() => Attempt::HeldElsewhere,
+                attempt => attempt?,
+            };
             if !matches!(attempt, Attempt::Granted) && request.owner.family == Family::Flock {
                 // As on a local disk. Two that kept their shared locks would wait for each other.
                 self.unlock(&handle, request.owner, request.range(), Unlocking::Implied).await?;
@@ -140,16 +179,33 @@ impl Volume {
                     has_awaited_release = true;
                     tokio::time::timeout(super::MAX_RELEASE_WAIT, freed).await.ok();
                 }
-                (_, None) => break,
-                (_, Some(interrupted)) => tokio::select! {
-                    () = freed => {}
-                    () = tokio::time::sleep(REMOTE_LOCK_RETRY), if matches!(attempt, Attempt::HeldElsewhere) => {}
-                    () = interrupted.cancelled() => break,
-                },
+                (_, None) => return Err(Errno::EAGAIN),
+                (_, Some(interrupted)) => {
+                    _waiting = Some(self.locks.begin_waiting(handle.node, lock)?);
+                    let is_remote = matches!(attempt, Attempt::HeldElsewhere);
+                    tokio::select! {
+                        () = freed => {}
+                        () = tokio::time::sleep(REMOTE_LOCK_RETRY), if is_remote => {}
+                        () = interrupted.cancelled() => return Err(Errno::EINTR),
+                    }
+                }
             }
         }
-        self.leave_if_unlocked(handle.node, &*file.table.lock().await);
-        Err(if interrupted.is_some() { Errno::EINTR } else { Errno::EAGAIN })
+    }
+
+    /// For a call that must not block. The hub's own answer is waited for: it comes, or the
+    /// workstation goes offline.
+    async fn patience_ends(&self, thread: u32, node: NodeId) {
+        let behind_saves = async {
+            tokio::time::sleep(MAX_WAIT_FOR_SAVES).await;
+            while !self.workstation.with_drive(|drive, _| drive.lock_awaits_saves(node)) {
+                tokio::time::sleep(REMOTE_LOCK_RETRY).await;
+            }
+        };
+        tokio::select! {
+            () = behind_saves => {}
+            () = doomed(thread) => {}
+        }
     }
 
     /// Closing any descriptor of a file ends all of that process's POSIX locks on it.
@@ -163,15 +219,22 @@ impl Volume {
         self.unlock(handle, Owner { family: Family::Posix, id: owner.0 }, (0, u64::MAX), how).await
     }
 
-    pub(super) async fn unlock_on_release(&self, node: NodeId, handle: FileHandle) {
-        if let Some(file) = self.locks.if_held(node) {
-            let mut table = file.table.lock().await;
-            table.release_handle(handle.0);
-            self.leave_if_unlocked(node, &table);
-            file.freed.notify_waiters();
+    pub(super) fn unlock_on_release(&self, node: NodeId, handle: FileHandle) {
+        let file = self.locks.if_held(node);
+        if file.is_none() && !self.may_be_database(node) {
+            return;
         }
+        self.locked(|locked| match self.locks.if_held(node) {
+            Some(file) => {
+                file.table.lock().release_handle(handle.0);
+                self.leave_if_unlocked(locked, node, &file);
+                file.freed.notify_waiters();
+            }
+            None => self.leave_database(locked, node),
+        });
     }
 
+    /// Follow any outcome but a grant with [`Self::leave_if_unlocked`].
     async fn try_lock(
         &self,
         handle: &Handle,
@@ -179,51 +242,76 @@ impl Volume {
         lock: Lock,
         given_up: impl Future<Output = ()>,
     ) -> Result<Attempt> {
-        let mut given_up = std::pin::pin!(given_up);
-        let mut table = tokio::select! {
-            biased;
-            table = file.table.lock() => table,
-            () = &mut given_up => return Err(Errno::EINTR),
-        };
-        if let Some(obstacle) = table.obstacle(&lock) {
+        if let Some(obstacle) = file.table.lock().obstacle(&lock) {
             return Ok(Attempt::HeldHere(obstacle));
         }
-        if table.len() >= MAX_LOCKS_PER_FILE {
-            return Err(Errno::ENOLCK);
-        }
-        let mode = if lock.exclusive { LockMode::Exclusive } else { LockMode::Shared };
-        let decide = |locked: &mut Locked| {
-            // Nobody else can reach a file that was unlinked here.
-            if locked.inodes.get(handle.inode)?.is_unlinked
-                && found(locked.drive.stat(locked.now, handle.node))?.is_none()
-            {
-                return Ok(());
-            }
-            let seen = match locked.inodes.get(handle.inode)?.shows {
-                Shows::Version(version) => Locker::Version(version),
-                Shows::Draft(draft) => self.locker_of_draft(locked, draft),
-                Shows::Folder => return Err(Errno::EISDIR.into()),
-            };
-            Ok(locked.drive.lock(locked.now, handle.node, seen, mode)?)
+        let is_connection = lock.is_within(sqlite::LOCK_BYTES);
+        let may_write = is_connection && handle.writer.is_some();
+        let has_shared_journal = may_write
+            && self.workstation.with_drive(|drive, _| drive.has_shared_journal(handle.node));
+        // A write-ahead log is written under a shared lock, and works through one machine's memory.
+        let is_exclusive = lock.exclusive
+            || has_shared_journal
+            || (may_write && sqlite::is_logged(&handle.reader, self.workstation.readers()).await);
+        let mode = if is_exclusive { LockMode::Exclusive } else { LockMode::Shared };
+
+        let mut given_up = std::pin::pin!(given_up);
+        let _asking = tokio::select! {
+            biased;
+            turn = file.asking.lock() => turn,
+            () = &mut given_up => return Err(Errno::EINTR),
         };
+        let decide = |locked: &mut Locked| self.decide(locked, handle, file, lock, mode);
         let mut decision = self.ask_until(&mut given_up, decide).await;
-        while decision == Err(Errno::ESTALE) && self.move_to_newest(handle).await {
+        while matches!(decision, Err(Errno::ESTALE)) && self.move_to_newest(handle).await {
             decision = self.ask_until(&mut given_up, decide).await;
         }
         match decision {
-            Ok(()) => {
-                table.grant(lock);
-                self.locks.held.lock().insert(handle.node, file.clone());
-                // The grant may have turned an exclusive lock into a shared one.
-                file.freed.notify_waiters();
-                Ok(Attempt::Granted)
+            Ok(Attempt::Granted) if has_shared_journal => {
+                let adopted = self.adopt_journals(handle).await;
+                adopted.map(|()| Attempt::Granted).inspect_err(|_| {
+                    self.locked(|_| file.table.lock().unlock(lock.owner, lock.first, lock.last))
+                })
             }
             Err(Errno::EAGAIN) => Ok(Attempt::HeldElsewhere),
-            Err(errno) => {
-                self.leave_if_unlocked(handle.node, &table);
-                Err(errno)
+            decision => decision,
+        }
+    }
+
+    fn decide(
+        &self,
+        locked: &mut Locked,
+        handle: &Handle,
+        file: &Arc<FileLocks>,
+        lock: Lock,
+        mode: LockMode,
+    ) -> Result<Attempt, Failure> {
+        let mut table = file.table.lock();
+        if let Some(obstacle) = table.obstacle(&lock) {
+            return Ok(Attempt::HeldHere(obstacle));
+        } else if table.len() >= MAX_LOCKS_PER_FILE {
+            return Err(Errno::ENOLCK.into());
+        }
+        let inode = locked.inodes.get(handle.inode)?;
+        let (shows, is_unlinked) = (inode.shows, inode.is_unlinked);
+        let seen = match shows {
+            Shows::Version(version) => Locker::Version(version),
+            Shows::Draft(draft) => self.locker_of_draft(locked, draft),
+            Shows::Folder => return Err(Errno::EISDIR.into()),
+        };
+        // Nobody else can reach a file that was unlinked here.
+        if !is_unlinked || found(locked.drive.stat(locked.now, handle.node))?.is_some() {
+            locked.drive.lock(locked.now, handle.node, seen, mode)?;
+            if lock.is_within(sqlite::LOCK_BYTES) {
+                self.enter_database(locked, handle.node, seen)?;
             }
         }
+        table.grant(lock);
+        drop(table);
+        self.locks.held.lock().insert(handle.node, file.clone());
+        // The grant may have turned an exclusive lock into a shared one.
+        file.freed.notify_waiters();
+        Ok(Attempt::Granted)
     }
 
     /// The drive lets a draft go a moment before its inode turns into that of its version.
@@ -243,27 +331,41 @@ impl Volume {
         how: Unlocking,
     ) -> Result<()> {
         let Some(file) = self.locks.if_held(handle.node) else { return Ok(()) };
-        let mut table = file.table.lock().await;
-        if !table.is_held_by(owner) {
+        if !file.table.lock().is_held_by(owner) {
             return Ok(());
         }
-        let published = if how == Unlocking::Killed { Ok(()) } else { self.publish(handle).await };
-        table.unlock(owner, first, last);
-        if how == Unlocking::Asked && table.is_empty() {
-            self.locks.held.lock().remove(&handle.node);
-            self.workstation.with_drive(|drive, now| drive.unlock_for_now(now, handle.node));
-        } else {
-            self.leave_if_unlocked(handle.node, &table);
-        }
+        let published = match how {
+            _ if self.is_database(handle) => self.save_database(handle).await,
+            Unlocking::Killed => Ok(()),
+            _ => self.publish(handle).await,
+        };
+        self.locked(|locked| {
+            file.table.lock().unlock(owner, first, last);
+            if self.is_left(locked, handle.node, &file) {
+                match how {
+                    Unlocking::Asked => locked.drive.unlock_for_now(locked.now, handle.node),
+                    _ => locked.drive.unlock(locked.now, handle.node),
+                }
+            }
+        });
         file.freed.notify_waiters();
         published
     }
 
-    fn leave_if_unlocked(&self, node: NodeId, table: &LockTable) {
-        if table.is_empty() {
-            self.locks.held.lock().remove(&node);
-            self.workstation.with_drive(|drive, now| drive.unlock(now, node));
+    fn leave_if_unlocked(&self, locked: &mut Locked, node: NodeId, file: &FileLocks) {
+        if self.is_left(locked, node, file) {
+            locked.drive.unlock(locked.now, node);
         }
+    }
+
+    /// Forgets a file that has no lock. Returns whether nobody is asking for one either.
+    fn is_left(&self, locked: &mut Locked, node: NodeId, file: &FileLocks) -> bool {
+        if !file.table.lock().is_empty() {
+            return false;
+        }
+        self.locks.held.lock().remove(&node);
+        self.leave_database(locked, node);
+        file.asking.try_lock().is_ok()
     }
 
     fn may_be_leaving(&self, lock: &Lock) -> bool {

@@ -7,6 +7,8 @@ mod asides;
 mod attributes;
 mod closers;
 mod data;
+mod databases;
+mod deadlocks;
 mod holes;
 mod listing;
 mod loading;
@@ -15,6 +17,7 @@ mod names;
 mod opening;
 mod saving;
 mod second_attempt;
+mod viewers;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -28,6 +31,7 @@ use rushes_workstation::Workstation;
 use tokio::sync::Notify;
 
 pub(crate) use self::attributes::Owner;
+use self::databases::Databases;
 use self::listing::Cursor;
 use self::loading::{Load, Remains};
 pub(crate) use self::locks::LockRequest;
@@ -58,6 +62,7 @@ pub(crate) struct Volume {
     pub read_modes: ReadModes,
     owner: Owner,
     callers: Callers,
+    databases: Databases,
     drafts: Mutex<HashMap<DraftId, Arc<OpenDraft>>>,
     handles: RwLock<HashMap<FileHandle, Arc<Handle>>>,
     cursors: Mutex<HashMap<FileHandle, Cursor>>,
@@ -70,6 +75,8 @@ struct Handle {
     inode: INodeNo,
     node: NodeId,
     reader: BodyReader,
+    /// What a database's viewer reads in place of that.
+    followed: Mutex<Option<Arc<BodyReader>>>,
     writer: Option<Writer>,
     /// Set if the handle bypasses the page cache.
     direct_reads: OnceLock<DirectReads>,
@@ -118,6 +125,7 @@ impl Volume {
             read_modes: ReadModes::default(),
             owner,
             callers: Callers::default(),
+            databases: Databases::default(),
             drafts: Mutex::default(),
             handles: RwLock::default(),
             cursors: Mutex::default(),

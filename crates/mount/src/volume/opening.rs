@@ -433,6 +433,7 @@ impl Volume {
             reader,
             writer,
             direct_reads: OnceLock::new(),
+            followed: Default::default(),
             load: Default::default(),
             unfinished_read: Default::default(),
             has_been_closed: false.into(),

@@ -46,7 +46,9 @@ impl Volume {
     pub async fn sync(&self, sender: Sender, number: FileHandle) -> Result<()> {
         let handle = self.handle(number)?;
         if let Some(writer) = &handle.writer {
-            self.publish(&handle).await?;
+            if self.sync_database(&handle).await? {
+                self.publish(&handle).await?;
+            }
             self.durable().await?;
             let is_unsaved = self.workstation.with_drive(|drive, _| drive.is_cut_short(writer.id));
             return if is_unsaved { Err(Errno::EIO) } else { Ok(()) };
@@ -89,7 +91,7 @@ impl Volume {
             self.save(&handle, |drive, now| drive.release(now, writer.id)).await.ok();
             self.locked(|locked| self.retire(locked, handle.inode, &writer.draft));
         }
-        self.unlock_on_release(handle.node, number).await;
+        self.unlock_on_release(handle.node, number);
         self.handle_released.notify_waiters();
     }
 
@@ -121,6 +123,7 @@ impl Volume {
     }
 
     async fn snapshot(&self, handle: &Handle, ticket: SnapshotTicket) -> Result<()> {
+        let Some(ticket) = self.snapshot_database(handle, ticket).await? else { return Ok(()) };
         let draft = &handle.writer()?.draft;
         let (workstation, revision) = (self.workstation.clone(), draft.bytes.revision());
         let is_aside = ticket.draft != draft.id;

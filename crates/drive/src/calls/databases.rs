@@ -1,0 +1,201 @@
+//! A SQLite database and its journals.
+//!
+//! A journal means something only beside the very bytes that it was written for. So it stays on
+//! this workstation, the mount folds it into each save of its database, and it goes when the draft
+//! that it belongs to does. Every version of a database is then whole, and needs no journal.
+
+use std::collections::BTreeMap;
+
+use rushes_ledger::{Name, OpId, Place, Spot};
+
+use crate::state::queue::{Action, Put};
+use crate::view::Shown;
+use crate::{Caller, DraftId, Drive, Errno, Locker, NodeId, Now, Stat, Stop};
+
+/// Those of a rollback journal and of a write-ahead log.
+const JOURNAL_SUFFIXES: [&[u8]; 2] = [b"-journal", b"-wal"];
+const INDEX_SUFFIX: &[u8] = b"-shm";
+
+/// The files that connections here have locked, until their last draft and lock have gone.
+pub(crate) type Databases = BTreeMap<NodeId, Database>;
+
+pub(crate) struct Database {
+    place: Place,
+    /// The draft that its journals belong to.
+    draft: Option<DraftId>,
+    /// The version that they amount to, for when readers outlast that draft.
+    version: Option<OpId>,
+    is_locked: bool,
+}
+
+/// The names that a database's journals have.
+pub(crate) fn journal_places(database: &Place) -> [Option<Place>; 2] {
+    JOURNAL_SUFFIXES.map(|suffix| {
+        let name = Name::new([database.name.as_bytes(), suffix].concat()).ok()?;
+        Some(Place { folder: database.folder, name })
+    })
+}
+
+fn stem_of(place: &Place, suffixes: &[&[u8]]) -> Option<Spot> {
+    let stem = suffixes.iter().find_map(|suffix| place.name.as_bytes().strip_suffix(*suffix))?;
+    Some(Place { folder: place.folder, name: Name::new(stem).ok()? }.spot())
+}
+
+impl Drive {
+    /// A connection has been granted [`Self::lock`]. Journals that were written for other bytes than
+    /// its own go now, or it is refused while their connections are still at work.
+    pub fn enter_database(&mut self, now: Now, node: NodeId, seen: Locker) -> Result<(), Stop> {
+        let Some(shown) = self.shown_as(node).filter(|it| !it.is_local) else { return Ok(()) };
+        let (version, spot) = (shown.version(), shown.place.spot());
+        let draft = match seen {
+            Locker::Draft(draft) => Some(draft),
+            Locker::Version(_) => None,
+        };
+        let known = self.locks.databases.contains_key(&node).then_some(node);
+        for other in known.into_iter().chain(self.database_at(&spot)) {
+            let Some(database) = self.locks.databases.get(&other) else { continue };
+            let is_same = other == node
+                && match database.draft.and_then(|id| self.drafts.all.get(&id)) {
+                    Some(_) if draft.is_some() => draft == database.draft,
+                    Some(owner) => owner.live.grown_from == version,
+                    None => database.version == version,
+                };
+            if !is_same && database.is_locked {
+                return Err(Errno::Locked.because("programs here are using an older version"));
+            } else if !is_same {
+                self.end_database(now, other);
+            }
+        }
+        let draft = draft.or_else(|| self.locks.databases.get(&node)?.draft);
+        let database = Database { place: shown.place, draft, version, is_locked: true };
+        self.locks.databases.insert(node, database);
+        Ok(())
+    }
+
+    /// No program here holds a lock on it. Returns whether it has ceased to count as a database.
+    pub fn leave_database(&mut self, now: Now, node: NodeId) -> bool {
+        let Some(database) = self.locks.databases.get_mut(&node) else { return true };
+        database.is_locked = false;
+        let has_ended = database.draft.is_none_or(|id| !self.drafts.all.contains_key(&id));
+        if has_ended {
+            self.end_database(now, node);
+        }
+        has_ended
+    }
+
+    /// Call it after each save of that draft.
+    pub fn note_database_saved(&mut self, node: NodeId, version: Option<OpId>) {
+        self.locks.databases.entry(node).and_modify(|database| database.version = version);
+    }
+
+    /// Whether the file's last save is the one that its journals amount to.
+    pub fn is_journals_version(&self, stat: &Stat) -> bool {
+        let version = stat.saved.as_ref().map(|saved| saved.version);
+        self.locks.databases.get(&stat.node).is_some_and(|database| database.version == version)
+    }
+
+    /// The draft that a database's journals belong to, while it is open.
+    pub fn draft_of_database(&self, node: NodeId) -> Option<DraftId> {
+        self.locks.databases.get(&node)?.draft.filter(|id| self.drafts.all.contains_key(id))
+    }
+
+    /// The rollback journal and the write-ahead log of a file that may be a database.
+    pub fn journals_of(&self, node: NodeId) -> [Option<Stat>; 2] {
+        self.shown_journals(node).map(|shown| shown.map(|it| self.stat_of(it)))
+    }
+
+    /// The open database that this is a journal of.
+    pub fn database_of_journal(&self, node: NodeId) -> Option<NodeId> {
+        self.database_beside(node, &JOURNAL_SUFFIXES)
+    }
+
+    /// The open database that this is the `-shm` file of.
+    pub fn database_of_index(&self, node: NodeId) -> Option<NodeId> {
+        self.database_beside(node, &[INDEX_SUFFIX])
+    }
+
+    /// Whether a journal came with the file, as when both were copied onto the drive.
+    pub fn has_shared_journal(&self, node: NodeId) -> bool {
+        self.shown_journals(node).iter().flatten().any(|it| !it.is_local && it.saved.is_some())
+    }
+
+    /// Takes such journals from the hub, and keeps them here. Save the whole database first.
+    pub fn adopt_journals(&mut self, now: Now, node: NodeId) {
+        for shown in self.shown_journals(node).into_iter().flatten().filter(|it| !it.is_local) {
+            self.send_marks(now, &shown.place.spot());
+            let (Some(seen), Some(filling)) = (shown.seen(), shown.filling()) else { continue };
+            let mut clear = self.new_op(now, shown.file, Action::Clear(seen));
+            clear.drains = Some(shown.place.folder);
+            let (file, put) = (self.new_file_id(), Put::creation(shown.place, filling, None));
+            let copy = self.new_op(now, file, Action::Put(put));
+            for id in self.drafts.ids_of(shown.node) {
+                self.drafts.relink(id, |draft| {
+                    (draft.is_local, draft.file, draft.live.grown_from) =
+                        (true, file, Some(copy.id))
+                });
+            }
+            self.queue.push(clear);
+            self.queue.push(copy);
+        }
+    }
+
+    /// Whether a new file there stays on this workstation.
+    pub(super) fn stays_here(&self, place: &Place) -> bool {
+        self.settings.is_local(&place.name)
+            || stem_of(place, &JOURNAL_SUFFIXES).is_some_and(|it| self.database_at(&it).is_some())
+    }
+
+    /// At the start, as no draft goes on. Returns the names of the databases that had journals.
+    pub(super) fn drop_interrupted_journals(&mut self, now: Now) -> Vec<Spot> {
+        let saved = self.queue.index.local.turns().filter_map(|turn| self.queue.ops[&turn].put());
+        let open = self.drafts.all.values().filter(|draft| draft.is_local);
+        let places = saved.map(|put| &put.at).chain(open.map(|draft| &draft.place));
+        let unlisted = places.filter(|place| !self.settings.is_local(&place.name));
+        let journals = unlisted.filter_map(|it| Some((it.spot(), stem_of(it, &JOURNAL_SUFFIXES)?)));
+        let (journals, databases): (Vec<_>, _) = journals.unzip();
+        for journal in journals {
+            if let Some(shown) = self.shown_at(&journal) {
+                self.drop_journal(now, &shown);
+            }
+        }
+        databases
+    }
+
+    fn end_database(&mut self, now: Now, node: NodeId) {
+        for journal in self.shown_journals(node).into_iter().flatten() {
+            self.drop_journal(now, &journal);
+        }
+        self.locks.databases.remove(&node);
+    }
+
+    fn drop_journal(&mut self, now: Now, journal: &Shown) {
+        if journal.is_local {
+            self.observing(now.wall_ns, vec![journal.place.clone()], |drive| {
+                drive.remove_file(now, &Caller::default(), journal)
+            });
+        }
+    }
+
+    fn shown_journals(&self, node: NodeId) -> [Option<Shown>; 2] {
+        let known = self.locks.databases.get(&node).map(|it| self.place_of_database(it).clone());
+        let place = known.or_else(|| Some(self.shown_as(node)?.place));
+        let places = place.map(|it| journal_places(&it)).unwrap_or_default();
+        places.map(|place| self.shown_at(&place?.spot()).filter(|it| !it.is_folder()))
+    }
+
+    /// Its connections go on using that name, even if a colleague has moved it.
+    fn place_of_database<'a>(&'a self, database: &'a Database) -> &'a Place {
+        let draft = database.draft.and_then(|id| self.drafts.all.get(&id));
+        draft.map_or(&database.place, |draft| &draft.place)
+    }
+
+    fn database_at(&self, spot: &Spot) -> Option<NodeId> {
+        let mut databases = self.locks.databases.iter();
+        databases.find(|(_, it)| self.place_of_database(it).spot() == *spot).map(|(node, _)| *node)
+    }
+
+    fn database_beside(&self, node: NodeId, suffixes: &[&[u8]]) -> Option<NodeId> {
+        let (_, draft) = self.drafts.of(node).next()?;
+        self.database_at(&stem_of(&draft.place, suffixes)?)
+    }
+}

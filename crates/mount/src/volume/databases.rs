@@ -1,0 +1,297 @@
+//! Makes every save of a SQLite database whole: without the pages of a transaction that has not
+//! ended, and with those that are committed only in its write-ahead log. The drive keeps the
+//! journals themselves on this workstation.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use fuser::{Errno, FileHandle};
+use parking_lot::Mutex;
+use rushes_drive::{DraftId, Locker, NodeId, ProcessId, SnapshotTicket, Stat};
+use rushes_staging::Snapshot;
+
+use super::{Handle, Locked, Volume};
+use crate::body::{Body, OpenDraft};
+use crate::failure::{Failure, Result, disk_errno};
+use crate::inodes::Shows;
+use crate::sqlite::{Journal, Log};
+
+/// A commit that SQLite does not sync is saved after this long.
+const UNSYNCED_COMMIT_DELAY: Duration = Duration::from_secs(1);
+
+/// A snapshot is taken again if it straddles two transactions.
+const MAX_SNAPSHOT_ATTEMPTS: usize = 100;
+
+#[derive(Default)]
+pub(super) struct Databases(Mutex<HashMap<NodeId, Arc<Database>>>);
+
+/// One draft of a database.
+struct Database {
+    draft: DraftId,
+    progress: tokio::sync::Mutex<Progress>,
+    is_save_due: AtomicBool,
+}
+
+#[derive(Default)]
+struct Progress {
+    log: Log,
+    /// What the journals added to the last save.
+    saved: Journalled,
+    /// The transaction whose `fsync` was left for its commit to save.
+    deferred: Option<u32>,
+}
+
+/// What the journals add to the draft's own bytes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Journalled {
+    #[default]
+    Nothing,
+    /// The undoing of this transaction.
+    Rollback(u32),
+    /// The commits up to the one with this checksum.
+    Commits([u32; 2]),
+}
+
+/// The journal that matters, at one instant.
+#[derive(Default)]
+struct Moment<'a> {
+    journal: Option<Journal<'a>>,
+    adds: Journalled,
+    /// While this stays, the journal only grows, and covers every page written to the database.
+    generation: Option<[u32; 2]>,
+}
+
+impl Databases {
+    fn get(&self, node: NodeId) -> Option<Arc<Database>> {
+        self.0.lock().get(&node).cloned()
+    }
+
+    fn written_by(&self, handle: &Handle) -> Option<Arc<Database>> {
+        let writer = handle.writer.as_ref()?;
+        self.get(handle.node).filter(|it| it.draft == writer.draft.id)
+    }
+}
+
+impl Volume {
+    /// A connection is about to be given a lock.
+    pub(super) fn enter_database(
+        &self,
+        locked: &mut Locked,
+        node: NodeId,
+        seen: Locker,
+    ) -> Result<(), Failure> {
+        locked.drive.enter_database(locked.now, node, seen)?;
+        let mut databases = self.databases.0.lock();
+        match locked.drive.draft_of_database(node) {
+            Some(draft) if databases.get(&node).is_some_and(|it| it.draft == draft) => {}
+            Some(draft) => {
+                let (progress, is_save_due) = Default::default();
+                databases.insert(node, Database { draft, progress, is_save_due }.into());
+            }
+            None => drop(databases.remove(&node)),
+        }
+        Ok(())
+    }
+
+    /// The file has no lock here.
+    pub(super) fn leave_database(&self, locked: &mut Locked, node: NodeId) {
+        if locked.drive.leave_database(locked.now, node) {
+            self.databases.0.lock().remove(&node);
+        }
+    }
+
+    /// Whether it has a draft whose end may be that of its journals.
+    pub(super) fn may_be_database(&self, node: NodeId) -> bool {
+        self.databases.get(node).is_some()
+    }
+
+    pub(super) fn is_database(&self, handle: &Handle) -> bool {
+        self.databases.written_by(handle).is_some()
+    }
+
+    /// For a connection that has found journals on the hub.
+    pub(super) async fn adopt_journals(&self, handle: &Handle) -> Result<()> {
+        self.save_database(handle).await?;
+        self.locked(|locked| locked.drive.adopt_journals(locked.now, handle.node));
+        Ok(())
+    }
+
+    /// Returns once all that has been committed is saved. A commit may change only a journal.
+    pub(super) async fn save_database(&self, handle: &Handle) -> Result<()> {
+        let Some(database) = self.databases.written_by(handle) else { return Ok(()) };
+        let (writer, mut progress) = (handle.writer()?, database.progress.lock().await);
+        let adds = self.moment(handle.node, &mut progress.log).await?.adds;
+        let is_behind = adds != progress.saved
+            && (matches!(adds, Journalled::Commits(_))
+                || matches!(progress.saved, Journalled::Rollback(_)));
+        drop(progress);
+        if is_behind {
+            let by = Some(writer.opener.process);
+            self.workstation.with_drive(|drive, now| drive.wrote(now, writer.id, by));
+        }
+        self.publish(handle).await?;
+        self.durable().await
+    }
+
+    /// Sees to the database's part in an `fsync`, and returns whether the file is still to be
+    /// saved. SQLite syncs a database just before it commits, and that would save nothing new.
+    pub(super) async fn sync_database(&self, handle: &Handle) -> Result<bool> {
+        if let Some(database) = self.databases.written_by(handle) {
+            let Some(transaction) = self.open_transaction(handle.node).await? else {
+                return self.save_database(handle).await.map(|()| false);
+            };
+            let deferred = &mut database.progress.lock().await.deferred;
+            return Ok(*deferred.get_or_insert(transaction) != transaction);
+        }
+        let of_journal = self.workstation.with_drive(|it, _| it.database_of_journal(handle.node));
+        if let Some(node) = of_journal
+            && self.open_transaction(node).await?.is_none()
+        {
+            self.save_commits(node, Some(handle.writer()?.opener.process)).await?;
+        }
+        Ok(true)
+    }
+
+    /// A writing transaction has ended, in a database whose `-shm` file this is.
+    pub(super) fn save_database_soon(self: &Arc<Self>, index: NodeId) {
+        let node = self.workstation.with_drive(|drive, _| drive.database_of_index(index));
+        let Some((node, database)) = node.and_then(|it| Some((it, self.databases.get(it)?))) else {
+            return;
+        };
+        if !database.is_save_due.swap(true, Ordering::Relaxed) {
+            let volume = self.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(UNSYNCED_COMMIT_DELAY).await;
+                database.is_save_due.store(false, Ordering::Relaxed);
+                // The next `fsync` or `close` meets the same failure, and reports it.
+                volume.save_commits(node, None).await.ok();
+            });
+        }
+    }
+
+    /// Takes the snapshot that the drive has asked for. It gives the ticket back for any other file.
+    pub(super) async fn snapshot_database(
+        &self,
+        handle: &Handle,
+        ticket: SnapshotTicket,
+    ) -> Result<Option<SnapshotTicket>> {
+        let Some(database) = self.databases.written_by(handle) else { return Ok(Some(ticket)) };
+        let writer = handle.writer()?;
+        // What another program copies over it has nothing to do with its journals.
+        let is_replaced = self.workstation.with_drive(|drive, _| drive.is_replacing(writer.id));
+        if is_replaced || ticket.draft != database.draft {
+            return Ok(Some(ticket));
+        }
+        let (draft, mut progress) = (&writer.draft, database.progress.lock().await);
+        let (whole, adds) = match self.whole(handle.node, draft, &mut progress.log).await {
+            Ok(whole) => whole,
+            Err(errno) => {
+                self.workstation.with_drive(|drive, now| drive.handle_snapshot(now, ticket, None));
+                return Err(errno);
+            }
+        };
+        let (workstation, revision) = (self.workstation.clone(), whole.revision());
+        let content = blocking(move || workstation.save_as(ticket, &whole)).await?;
+        (progress.saved, progress.deferred) = (adds, None);
+        self.workstation.with_drive(|drive, now| {
+            let saved = drive.stat(now, handle.node).ok().and_then(|stat| stat.saved);
+            let version = saved.filter(|it| it.content == content).map(|it| it.version);
+            drive.note_database_saved(handle.node, version);
+            if let (Some(version), Journalled::Nothing) = (version, adds) {
+                *draft.equal_to.lock() = Some((version, revision));
+            }
+        });
+        Ok(None)
+    }
+
+    /// Through a connection of `committer`'s, as that cannot go meanwhile; or else through any.
+    async fn save_commits(&self, node: NodeId, committer: Option<ProcessId>) -> Result<()> {
+        let locks = self.locks.on(node);
+        let handles = locks.iter().filter_map(|lock| self.handle(FileHandle(lock.handle)).ok());
+        let is_own = |it: &Arc<Handle>| it.writer.as_ref().map(|it| it.opener.process) == committer;
+        match handles.filter(|it| self.is_database(it)).max_by_key(is_own) {
+            Some(handle) => self.save_database(&handle).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn open_transaction(&self, node: NodeId) -> Result<Option<u32>> {
+        let [journal, _] = self.journals(node);
+        let Some(journal) = journal? else { return Ok(None) };
+        journal.open_transaction().await
+    }
+
+    async fn whole(
+        &self,
+        node: NodeId,
+        draft: &OpenDraft,
+        log: &mut Log,
+    ) -> Result<(Snapshot, Journalled)> {
+        let mut generation = self.moment(node, log).await?.generation;
+        for _ in 0..MAX_SNAPSHOT_ATTEMPTS {
+            let bytes = draft.bytes.clone();
+            let database = blocking(move || bytes.snapshot()).await?;
+            let moment = self.moment(node, log).await?;
+            let is_covered = generation.is_some() && generation == moment.generation;
+            if !is_covered && database.revision() != draft.bytes.revision() {
+                generation = moment.generation;
+                continue;
+            }
+            let whole = match (moment.journal, moment.adds) {
+                (Some(it), Journalled::Rollback(_)) => {
+                    it.rollback().await?.apply(&database, &it.bytes)
+                }
+                (Some(it), Journalled::Commits(_)) => log.patch.apply(&database, &it.bytes),
+                _ => database,
+            };
+            return Ok((whole, moment.adds));
+        }
+        tracing::warn!("a database changes too fast to be saved by a program that has no lock");
+        Err(Errno::EIO)
+    }
+
+    async fn moment(&self, node: NodeId, log: &mut Log) -> Result<Moment<'_>> {
+        let [rollback, ahead] = self.journals(node);
+        if let Some(journal) = rollback?
+            && let Some(transaction) = journal.open_transaction().await?
+        {
+            let (adds, generation) = (Journalled::Rollback(transaction), Some([transaction, 0]));
+            return Ok(Moment { journal: Some(journal), adds, generation });
+        }
+        let Some(journal) = ahead? else { return Ok(Moment::default()) };
+        Ok(match log.catch_up(&journal).await? {
+            Some(last) => {
+                let (adds, generation) = (Journalled::Commits(last), Some(log.salt()));
+                Moment { journal: Some(journal), adds, generation }
+            }
+            None => Moment::default(),
+        })
+    }
+
+    fn journals(&self, node: NodeId) -> [Result<Option<Journal<'_>>>; 2] {
+        self.locked(|locked| {
+            locked.drive.journals_of(node).map(|it| it.map(|it| self.journal(&it)).transpose())
+        })
+    }
+
+    /// As it is now, saved or not. Call it under the lock that gave `stat`.
+    fn journal(&self, stat: &Stat) -> Result<Journal<'_>> {
+        let shows = stat.draft.map(Shows::Draft).or(Shows::last_save(stat));
+        let body = shows.map(|shows| self.body(stat, shows)).transpose()?;
+        let bytes = match body {
+            Some(Body::Draft(draft)) => draft.bytes.excerpt(0, u64::MAX),
+            Some(Body::Version(bytes)) => bytes,
+            None => Snapshot::default(),
+        };
+        Ok(Journal::new(bytes, self.workstation.readers()))
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|_| Errno::EIO)?.map_err(disk_errno)
+}

@@ -1,0 +1,170 @@
+//! SQLite databases: every version is whole, and no journal is ever apart from its database.
+
+mod connection;
+
+use std::fs;
+use std::path::Path;
+
+use self::connection::{Connection, sql, sql_on_copy};
+use crate::support::*;
+
+const CHECK: &str = "pragma integrity_check; select group_concat(distinct who) from t";
+/// With so small a cache, the database is written long before the commit.
+const BEGIN_LARGE_UPDATE: &str = "pragma cache_size = 10; begin; update t set who = 'half'";
+
+fn insert(who: &str, rows: usize) -> String {
+    format!("insert into t select '{who}', randomblob(500) from generate_series(1, {rows})")
+}
+
+fn create(database: &Path, mode: &str) {
+    fs::create_dir_all(database.parent().unwrap()).unwrap();
+    let rows = insert("first", 400);
+    let script = format!("pragma journal_mode = {mode}; create table t(who, padding); {rows}");
+    assert_eq!(sql(database, &script), mode);
+}
+
+#[test]
+fn s17_a_crashed_machines_journal_is_never_replayed_over_a_colleagues_commit() {
+    let (studio, a, b) = Studio::pair();
+    create(&a.path("p/db"), "delete");
+    sync(&a, &b);
+    let mut ann = Connection::open(&a.path("p/db"));
+    assert_eq!(ann.run(BEGIN_LARGE_UPDATE), "");
+    studio.kill(&[&a.name]).unwrap();
+    drop(ann);
+    wait_until("the lock lapses", || sql(&b.path("p/db"), "update t set who = 'bob'").is_empty());
+    studio.start(&[&a.name]).unwrap();
+    converge(&b, &a);
+    converge(&a, &b);
+    for workstation in [&a, &b] {
+        assert_eq!(names_in(workstation.path("p")), ["db"]);
+        assert_eq!(sql(&workstation.path("p/db"), CHECK), "ok\nbob");
+    }
+}
+
+#[test]
+fn s17_a_killed_programs_transaction_is_in_no_version_and_spoils_no_later_one() {
+    let (_studio, a, b) = Studio::pair();
+    for mode in ["delete", "truncate", "persist"] {
+        let file = format!("p/{mode}");
+        create(&a.path(&file), mode);
+        let [mut idle, mut killed] = [(); 2].map(|()| Connection::open(&a.path(&file)));
+        assert_eq!(idle.run(CHECK), "ok\nfirst");
+        killed.run(&format!("pragma journal_mode = {mode}; {BEGIN_LARGE_UPDATE}"));
+        drop(killed);
+        sync(&a, &b);
+        assert_eq!(sql_on_copy(&b.path(&file), CHECK), "ok\nfirst", "{mode}");
+        assert_eq!(sql(&b.path(&file), "update t set who = 'bob'"), "");
+        sync(&b, &a);
+        assert_eq!(sql(&a.path(&file), CHECK), "ok\nbob", "{mode}");
+    }
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn s17_a_second_workstation_is_locked_out_of_a_logged_database_and_can_still_copy_it_whole() {
+    let (_studio, a, b) = Studio::pair();
+    create(&a.path("p/db"), "wal");
+    let mut ann = Connection::open(&a.path("p/db"));
+    assert_eq!(ann.run(&insert("ann", 1)), "");
+    sync(&a, &b);
+    let refusal = Connection::open(&b.path("p/db")).run(&insert("bob", 1));
+    assert!(refusal.contains("database is locked"), "{refusal}");
+    assert_eq!(sql_on_copy(&b.path("p/db"), CHECK), "ok\nfirst,ann");
+
+    assert_eq!(ann.run(&format!("pragma synchronous = off; {}", insert("unsynced", 1))), "");
+    wait_until("it is saved", || sql_on_copy(&b.path("p/db"), CHECK).ends_with("unsynced"));
+    assert_eq!(ann.run(&insert("last", 1)), "");
+    drop(ann);
+    sync(&a, &b);
+    assert_eq!(sql(&b.path("p/db"), CHECK), "ok\nfirst,ann,unsynced,last");
+}
+
+#[test]
+fn s17_logged_commits_made_offline_conflict_as_whole_databases() {
+    let (studio, a, b) = Studio::pair();
+    create(&a.path("p/db"), "wal");
+    sync(&a, &b);
+    assert_eq!(sql(&a.path("p/db"), CHECK), "ok\nfirst");
+    converge(&a, &b);
+    studio.go_offline(&a);
+    let mut ann = Connection::open(&a.path("p/db"));
+    assert_eq!(ann.run(&insert("ann", 1)), "");
+    assert_eq!(sql(&b.path("p/db"), &insert("bob", 1)), "");
+    b.sync();
+    studio.kill(&[&a.name]).unwrap();
+    drop(ann);
+    studio.start(&[&a.name]).unwrap();
+    studio.go_online(&a);
+    converge(&a, &b);
+    assert_eq!(sql_on_copy(&a.path("p/db"), CHECK), "ok\nfirst,bob");
+    let side = b.conflicts()[0]["sides"][0]["file"].take();
+    assert_eq!(sql_on_copy(side.as_str().unwrap().as_ref(), CHECK), "ok\nfirst,ann");
+}
+
+#[test]
+fn s17_a_read_only_connection_follows_commits_and_checkpoints() {
+    let (_studio, a, _b) = Studio::pair();
+    create(&a.path("p/db"), "wal");
+    let mut viewer = Connection::open_with("-readonly", &a.path("p/db"));
+    let count = "pragma integrity_check; select count(*) from t";
+    assert_eq!(viewer.run(count), "ok\n400");
+    for rows in [500, 600, 700] {
+        let mut writer = Connection::open(&a.path("p/db"));
+        writer.run(&insert("ann", 100));
+        assert_eq!(viewer.run(count), format!("ok\n{rows}"));
+        assert_eq!(writer.run("pragma wal_checkpoint(truncate)"), "0|0|0");
+        assert_eq!(viewer.run(count), format!("ok\n{rows}"));
+        writer.close();
+        assert_eq!(viewer.run(count), format!("ok\n{rows}"));
+    }
+}
+
+#[test]
+fn s17_a_journal_that_is_copied_in_with_its_database_is_used_once() {
+    let (studio, a, b) = Studio::pair();
+    let logged = insert("logged", 100);
+    for (mode, work, found) in
+        [("wal", &logged[..], "first,logged"), ("delete", BEGIN_LARGE_UPDATE, "first")]
+    {
+        let (folder, file) = (studio.scratch().join(mode), format!("{mode}/db"));
+        create(&folder.join("db"), mode);
+        Connection::open(&folder.join("db")).run(work);
+        a.shell(&format!("cp -r {} .; rm -f {file}-shm", folder.display()));
+        sync(&a, &b);
+        let mut bob = Connection::open(&b.path(&file));
+        assert_eq!(bob.run(CHECK), format!("ok\n{found}"));
+        assert_eq!(bob.run("update t set who = 'bob'"), "");
+        drop(bob);
+        sync(&b, &a);
+        assert_eq!(names_in(a.path(mode)), ["db"]);
+        assert_eq!(sql(&a.path(&file), CHECK), "ok\nbob");
+    }
+}
+
+#[test]
+fn l10_workstations_take_turns_in_every_journal_mode() {
+    let (_studio, a, b) = Studio::pair();
+    for mode in ["delete", "truncate", "persist", "wal", "memory", "off"] {
+        let file = format!("p/{mode}");
+        create(&a.path(&file), mode);
+        for (last, next) in [(&a, &b), (&b, &a), (&a, &b), (&b, &a)] {
+            sync(last, next);
+            let work = format!("pragma journal_mode = {mode}; {}", insert("more", 1));
+            assert_eq!(sql(&next.path(&file), &work), mode);
+        }
+        assert_eq!(sql(&a.path(&file), "select count(*) from t"), "404");
+    }
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+}
+
+#[test]
+fn files_that_are_only_named_like_journals_are_shared() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/travel"]);
+    a.shell("flock p/travel sh -c 'echo one > p/travel-journal; echo two > p/travel-wal'");
+    sync(&a, &b);
+    assert_eq!(b.shell("cat p/travel-*"), "one\ntwo\n");
+}

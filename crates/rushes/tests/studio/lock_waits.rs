@@ -1,0 +1,103 @@
+//! What a lock waits for, what it must not, and whom it keeps out.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+
+use nix::fcntl::{FcntlArg, fcntl};
+
+use crate::support::*;
+
+fn whole_file(kind: i32) -> libc::flock {
+    libc::flock { l_type: kind as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 }
+}
+
+#[test]
+fn l9_a_lock_that_must_not_block_is_answered_while_the_store_is_away() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f", "p/unlocked"]);
+    studio.kill(&["store-1"]).unwrap();
+    // The lock has yet to leave, so it is still this workstation's.
+    a.shell("for i in 1 2 3; do timeout 30 flock -n p/f sh -c \"echo $i >> p/f\"; done");
+    assert_eq!(b.shell("timeout 30 flock -n p/f true || echo $?"), "1\n");
+    assert_eq!(
+        a.shell("echo 2 > p/unlocked; timeout 30 flock -n p/unlocked true || echo $?"),
+        "1\n"
+    );
+    studio.start(&["store-1"]).unwrap();
+    converge(&a, &b);
+    assert_eq!(b.shell("flock -w 30 p/f cat p/f; flock -w 30 p/unlocked true"), "v11\n2\n3\n");
+}
+
+#[test]
+fn l9_of_two_programs_that_wait_for_each_other_one_gets_edeadlk() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f", "p/g"]);
+    let script = "import errno, fcntl, os
+f, g = open('p/f', 'r+'), open('p/g', 'r+')
+pipes = os.pipe(), os.pipe()
+me = int(os.fork() == 0)
+fcntl.lockf([f, g][me], fcntl.LOCK_EX)
+os.write(pipes[me][1], b'x'), os.read(pipes[1 - me][0], 1)
+try: fcntl.lockf([g, f][me], fcntl.LOCK_EX)
+except OSError as error: print(errno.errorcode[error.errno], flush=True)";
+    let found = a.shell(&format!("timeout 30 python3 -c \"{script}\""));
+    assert!(["EDEADLK\n", "EDEADLOCK\n"].contains(&&found[..]), "{found}");
+}
+
+#[test]
+fn l9_asking_about_a_lock_finds_a_colleagues() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let [anns, bobs] = [&a, &b].map(|it| File::open(it.path("p/f")).unwrap());
+    let obstacle = |wanted| {
+        let mut lock = whole_file(wanted);
+        fcntl(&bobs, FcntlArg::F_GETLK(&mut lock)).unwrap();
+        i32::from(lock.l_type)
+    };
+    let obstacles = || [libc::F_RDLCK, libc::F_WRLCK].map(obstacle);
+    assert_eq!(obstacles(), [libc::F_UNLCK; 2]);
+    anns.lock_shared().unwrap();
+    assert_eq!(obstacles(), [libc::F_UNLCK, libc::F_RDLCK]);
+    anns.lock().unwrap();
+    assert_eq!(obstacles(), [libc::F_WRLCK; 2]);
+    drop(anns);
+    wait_until("it is free", || obstacles() == [libc::F_UNLCK; 2]);
+}
+
+#[test]
+fn l9_a_file_that_has_moved_out_of_sight_cannot_be_locked_but_one_unlinked_here_can() {
+    let (_studio, a, b) = Studio::pair();
+    let files = ["p/moved", "p/unlinked", "p/replaced"];
+    share(&a, &b, files);
+    let [moved, unlinked, replaced] = files.map(|it| File::open(a.path(it)).unwrap());
+    b.shell("mkdir -p p/far/away; mv p/moved p/far/away");
+    a.shell("rm p/unlinked; echo v2 > p/new; mv p/new p/replaced");
+    converge(&b, &a);
+    assert_eq!(errno(moved.lock()), libc::ESTALE);
+    unlinked.lock().unwrap();
+    replaced.lock().unwrap();
+}
+
+#[test]
+fn l8_exactly_one_of_two_workstations_makes_a_folder_or_a_link_with_a_locks_name() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let kinds: [fn(&Path) -> io::Result<()>; 2] =
+        [|it| fs::create_dir(it), |it| symlink("pid", it)];
+    for (round, make) in kinds.into_iter().cycle().take(20).enumerate() {
+        let start = std::sync::Barrier::new(2);
+        let take = |workstation: &Workstation| {
+            start.wait();
+            make(&workstation.path(format!("p/{round}.lock"))).map_err(|error| error.kind())
+        };
+        let outcomes = std::thread::scope(|scope| {
+            [&a, &b].map(|it| scope.spawn(|| take(it))).map(|thread| thread.join().unwrap())
+        });
+        assert!(outcomes.contains(&Ok(())), "{round}: {outcomes:?}");
+        assert!(outcomes.contains(&Err(io::ErrorKind::AlreadyExists)), "{round}: {outcomes:?}");
+    }
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+}
