@@ -18,6 +18,12 @@ pub enum Bug {
     RefillsAlwaysWin,
     /// A workstation does not note that a program found no file.
     ForgetMisses,
+    /// A workstation takes a look at a file's first bytes for loading it.
+    PeeksAreLoads,
+    /// A workstation takes a lock for loading the file.
+    LocksAreLoads,
+    /// A workstation does not know whose child a program is.
+    ForgetAncestors,
     /// The hub takes a placeholder for an edit.
     NoPlaceholders,
     /// A workstation shows news from the hub before it has recorded it.
@@ -39,6 +45,13 @@ pub enum Bug {
 impl Bug {
     pub fn scenario(self) -> Scenario {
         match self.breaks() {
+            _ if matches!(
+                self,
+                Self::PeeksAreLoads | Self::LocksAreLoads | Self::ForgetAncestors
+            ) =>
+            {
+                Scenario::Calls
+            }
             Promise::TwoLosses | Promise::Progress => Scenario::Office,
             _ => Scenario::Editing,
         }
@@ -52,6 +65,9 @@ impl Bug {
             | Self::RefillsAlwaysWin
             | Self::ForgetMisses
             | Self::NoPlaceholders
+            | Self::PeeksAreLoads
+            | Self::LocksAreLoads
+            | Self::ForgetAncestors
             | Self::ForgetReads => Promise::OneOrder,
             Self::ShowBeforeSync => Promise::WholeReads,
             Self::VouchBeforeSync

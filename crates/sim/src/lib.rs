@@ -21,6 +21,9 @@ pub enum Scenario {
     Editing,
     /// As editing, with everyone on three names, and many slow saves, renames and restores.
     Crowded,
+    /// Programs, their children and shells make single calls at random, on a few like names.
+    #[value(skip)]
+    Calls,
     /// An office keeps its copies, and commits LAN-first, while its machines are lost.
     Office,
 }
@@ -44,7 +47,7 @@ impl Trial {
     pub fn run(self) -> Report {
         let thread = std::thread::Builder::new().name(format!("seed {}", self.seed));
         let run = move || match self.scenario {
-            Scenario::Editing | Scenario::Crowded => editing::run(self),
+            Scenario::Editing | Scenario::Crowded | Scenario::Calls => editing::run(self),
             Scenario::Office => office::run(self),
         };
         thread.spawn(run).expect("a thread can be started").join().unwrap_or_else(|_| {

@@ -9,6 +9,7 @@ mod commands;
 pub mod control;
 mod desktop;
 mod export;
+mod first_reads;
 mod follow;
 mod handle;
 mod journal;

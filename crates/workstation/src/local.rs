@@ -21,6 +21,7 @@ use rushes_staging::{Snapshot, Staging};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use crate::first_reads::FirstReads;
 use crate::journal::{Journal, Table, Write};
 use crate::staged::{Staged, is_damage};
 
@@ -42,6 +43,7 @@ pub(crate) struct Local {
     drive: Mutex<Drive>,
     pub journal: Arc<Journal>,
     pub staged: Staged,
+    first_reads: Arc<FirstReads>,
     started: Instant,
     /// The journal's mark of the last news from the hub.
     view_mark: AtomicU64,
@@ -68,13 +70,16 @@ impl Local {
             Staging::open(&folder).with_context(|| format!("cannot open {}", folder.display()))?;
         let staging = Arc::new(staging);
         let journal = Journal::open(data, staging.clone())?;
-        let drive = Drive::recover(settings, machine, rand::random(), journal.drive_rows())
+        let mut drive = Drive::recover(settings, machine, rand::random(), journal.drive_rows())
             .with_context(|| format!("cannot read the queue in {}", data.display()))?;
+        let first_reads = FirstReads::open(data, |it| drive.recover_first_read(it))
+            .with_context(|| format!("cannot read the last reads in {}", data.display()))?;
         let (tasks, task_receiver) = mpsc::unbounded_channel();
         let local = Self {
             drive: Mutex::new(drive),
             staged: Staged::load(staging, journal.clone())?,
             journal,
+            first_reads: first_reads.into(),
             started: Instant::now(),
             view_mark: 0.into(),
             queue_len: 0.into(),
@@ -117,6 +122,7 @@ impl Local {
         let queued = queued();
         self.staged.drop_all_but(|id| queued.contains(id) || also_kept.contains(id));
         self.journal.durable_blocking(self.journal.mark());
+        self.first_reads.forget(0);
         Ok(self.staged.staging.finish_recovery()?)
     }
 
@@ -141,6 +147,11 @@ impl Local {
                 key,
                 value,
             }));
+            if !writes.first_reads.is_empty() {
+                self.first_reads.add(&writes.first_reads, mark);
+                let first_reads = self.first_reads.clone();
+                self.journal.afterwards(move || first_reads.forget(mark));
+            }
             if writes.changes_view {
                 self.view_mark.store(mark, SeqCst);
             }

@@ -234,6 +234,8 @@ impl Drive {
         self.note_save_among_users(now, author, &saved.at);
         self.bases.update(&saved.at.spot(), &family, |memory| {
             memory.note_filled_for(Some(saved.version), |uid| uid == author.uid);
+            let is_saver = |it: Owner| matches!(it, Owner::Process(it) if family.contains(&it));
+            memory.behind.retain(|it| !(it.is_local && is_saver(it.owner)));
             let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
             let ancestors: Vec<_> = ancestors.filter(|it| memory.of(*it, now).is_some()).collect();
             owners.chain(ancestors).for_each(|it| memory.learn(author, it, base, Origin::Saving));

@@ -103,9 +103,24 @@ impl Drive {
     }
 
     /// Whether `version` is a save made here that can only become a side, as will any built on it.
-    fn is_outdated_save(&self, spot: &Spot, version: OpId) -> bool {
+    fn is_outdated_save(&self, spot: &Spot, version: OpId, knew: OpId) -> bool {
+        let marked = self
+            .drafts
+            .at(spot)
+            .filter_map(|(_, draft)| Some((draft.mark.as_ref()?.saved.version, draft.basis.base)));
+        let queued = self.queue.index.names.all(spot).rev().filter_map(|turn| {
+            let op = &self.queue.ops[&turn];
+            Some((op.id, op.put()?.base))
+        });
+        let mut built_on = version;
+        let goes_back = marked.chain(queued).any(|(save, base)| {
+            if save == built_on {
+                built_on = base.version().unwrap_or(OpId::NONE);
+            }
+            built_on == knew
+        });
         let entry = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
-        entry.is_some_and(|it| it.made_by != version && !self.is_built_on_here(it))
+        goes_back || entry.is_some_and(|it| it.made_by != version && !self.is_built_on_here(it))
     }
 
     pub(super) fn knowledge(&self, now: Now, caller: &Caller, place: &Place) -> Option<Knowledge> {
@@ -160,7 +175,10 @@ impl Drive {
                 // Anyone may break a lock, and take it.
                 let is_lock = self.settings.is_lock(&place.name)
                     && !(behind.is_reader && matches!(known.owner, Owner::Process(_)));
-                !behind.is_removed_here || is_lock || (is_render && behind.missed_render)
+                !behind.is_removed_here
+                    || behind.is_local
+                    || is_lock
+                    || (is_render && behind.missed_render)
             }
         };
         if is_exempt {
@@ -171,7 +189,9 @@ impl Drive {
             let replaced = known.replaced.or(basis.replaced);
             return Basis { base: Base::Refilled(behind.knew), replaced, ..basis };
         };
-        if basis.base.version() != Some(version) || self.is_outdated_save(&place.spot(), version) {
+        if basis.base.version() != Some(version)
+            || self.is_outdated_save(&place.spot(), version, behind.knew)
+        {
             basis
         } else if reach == Reach::Part && behind.has_peeked {
             known.told(target, reach, basis)

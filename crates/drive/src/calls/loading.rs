@@ -190,7 +190,7 @@ impl Memory {
             // A peek moves the base, which is enough for a change to a part, and leaves the guard to
             // refuse any other. A user is not held back by a version that was saved here.
             if let Some(old) = old.filter(|_| matches!(owner, Owner::Process(_))) {
-                self.put_behind(Behind::of(&old));
+                self.put_behind(Behind { is_local: true, ..Behind::of(&old) });
             }
             self.behind.iter_mut().filter(|it| it.owner == owner).for_each(|it| {
                 it.has_peeked = is_shown;

@@ -20,6 +20,9 @@ pub(crate) struct Behind {
     pub missed_render: bool,
     /// This workstation has taken the file from its name, so the empty name is no fresh start.
     pub is_removed_here: bool,
+    /// It has missed only its own user's saves, so its next save ends this.
+    #[serde(default)]
+    pub is_local: bool,
 }
 
 impl Behind {
@@ -32,6 +35,7 @@ impl Behind {
             has_peeked: false,
             missed_render: false,
             is_removed_here: false,
+            is_local: false,
         }
     }
 }
@@ -52,7 +56,7 @@ impl Memory {
     pub fn fall_behind(&mut self, behind: Behind) {
         self.put_behind(behind);
         let own = self.behind.iter_mut().filter(|it| it.owner == behind.owner);
-        own.for_each(|it| it.has_peeked = false);
+        own.for_each(|it| (it.has_peeked, it.is_local) = (false, false));
     }
 
     /// Returns whether it was behind.

@@ -1,6 +1,7 @@
 //! One checker for each promise. Each returns what went wrong, in words.
 
 pub mod exclusive_reservations;
+pub mod guard;
 pub mod names;
 pub mod never_dropped;
 pub mod never_quiet;

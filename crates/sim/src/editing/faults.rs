@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use super::World;
 use super::workstation::Machine;
+use crate::Scenario;
 use crate::executor::{Executor, trace};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -33,7 +34,10 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub fn draw(dice: &Executor, is_crowded: bool) -> Self {
+    pub fn draw(dice: &Executor, scenario: Scenario) -> Self {
+        let is_crowded = scenario == Scenario::Crowded;
+        // The guard's checker goes by one history, on one set of disks.
+        let rewinds = if scenario == Scenario::Calls { 0.0 } else { 0.2 };
         let sometimes = |share, most: f64| match dice.chance(share) {
             true => most * dice.between(1..11) as f64 / 10.0,
             false => 0.0,
@@ -54,9 +58,9 @@ impl Faults {
             crash: harsh(0.4, 0.3),
             cut: harsh(0.7, 0.5),
             clock_jump: sometimes(0.3, 0.3),
-            old_disk: harsh(0.1, 0.2),
+            old_disk: harsh(0.1, rewinds),
             hub_outage: harsh(0.3, 0.2),
-            hub_restored: harsh(if is_crowded { 0.25 } else { 0.1 }, 0.2),
+            hub_restored: harsh(if is_crowded { 0.25 } else { 0.1 }, rewinds),
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::checkers::never_quiet::Notices;
 use crate::checkers::one_order::Order;
 use crate::checkers::{one_order, whole_reads};
 use crate::executor::trace;
-use crate::{Bug, Promise};
+use crate::{Bug, Promise, Scenario};
 
 const HUB: MachineId = MachineId(100);
 /// The true time at which every run starts.
@@ -242,6 +242,9 @@ pub fn submit(
 }
 
 fn judge(world: &World, hub: &mut Hub, step: &Step, knows_of_hold: bool) {
+    if world.scenario == Scenario::Calls {
+        return world.check(Promise::OneOrder, world.guard.borrow_mut().check_step(step));
+    }
     let mut record = world.record.borrow_mut();
     record.decided.insert(step.op);
     whole_reads::note_superseded(&mut record, step);

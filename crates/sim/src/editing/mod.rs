@@ -4,6 +4,7 @@
 //! and each workstation's disk, runtime and mount.
 
 mod artist;
+mod calls;
 mod clerk;
 mod faults;
 pub mod hub;
@@ -31,6 +32,7 @@ use self::hub::Hub;
 use self::mount::Process;
 use self::record::{Bytes, Record, Store};
 use self::workstation::Machine;
+use crate::checkers::guard::Guard;
 use crate::checkers::whole_reads::Gap;
 use crate::checkers::{never_dropped, one_order, whole_reads};
 use crate::executor::{Executor, Life, trace};
@@ -41,6 +43,7 @@ const SETTLING_TIME: Duration = Duration::from_secs(120);
 
 pub struct World {
     executor: Executor,
+    scenario: Scenario,
     bug: Option<Bug>,
     faults: Faults,
     /// Set for the end of the run: no new fault starts, and programs finish.
@@ -48,6 +51,7 @@ pub struct World {
     hub: RefCell<Hub>,
     store: RefCell<Store>,
     record: RefCell<Record>,
+    guard: RefCell<Guard>,
     gaps: RefCell<Vec<Gap>>,
     last_number: Cell<u32>,
     /// For tasks that belong to no workstation.
@@ -76,17 +80,19 @@ impl World {
 
 pub fn run(trial: Trial) -> Report {
     let executor = Executor::new(trial.seed, trial.is_tracing);
-    let faults = Faults::draw(&executor, trial.scenario == Scenario::Crowded);
+    let faults = Faults::draw(&executor, trial.scenario);
     let machines: Vec<_> = (1..=executor.between(2..5)).map(MachineId).collect();
     trace!(executor, "{} workstations, {faults:?}", machines.len());
     let world = Rc::new(World {
         executor,
+        scenario: trial.scenario,
         bug: trial.bug,
         faults,
         is_calm: Cell::new(false),
         hub: RefCell::new(Hub::found(&machines)),
         store: RefCell::default(),
         record: RefCell::default(),
+        guard: RefCell::default(),
         gaps: RefCell::default(),
         last_number: Cell::new(0),
         life: Life::default(),
@@ -125,6 +131,9 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     for machine in &machines {
         let shown = Process::new(machine.running().expect("it has settled"), "find").tree().await;
         world.check(Promise::WholeReads, whole_reads::check_view(machine.id, &shown, &files));
+    }
+    if world.scenario == Scenario::Calls {
+        return;
     }
     let record = world.record.borrow();
     world.check(Promise::NeverDropped, never_dropped::check(&record, &files));

@@ -185,7 +185,7 @@ impl Process {
     }
 
     /// `None` for a folder.
-    fn bytes(&self, content: &Content) -> Option<Bytes> {
+    pub fn bytes(&self, content: &Content) -> Option<Bytes> {
         match content {
             Content::Folder => None,
             Content::Empty | Content::Symlink(_) => Some(Bytes::new()),

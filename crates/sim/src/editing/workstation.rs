@@ -20,7 +20,8 @@ use super::link::Link;
 use super::memory::Memory;
 use super::record::{Bytes, Tick};
 use super::witness::{Draft, OpenFile};
-use super::{World, artist, clerk, previewer, renderer, solo};
+use super::{World, artist, calls, clerk, previewer, renderer, solo};
+use crate::Scenario;
 use crate::executor::{Life, trace};
 
 #[derive(Clone, Default)]
@@ -97,6 +98,9 @@ impl Machine {
         self.run.replace(Rc::downgrade(&run));
         run.recover();
         run.spawn(Run::stay_connected);
+        if world.scenario == Scenario::Calls {
+            return run.launch(calls::work);
+        }
         run.launch(previewer::look_around);
         run.launch(solo::work);
         if world.faults.is_fair_weather || world.chance(0.3) {
@@ -286,7 +290,9 @@ impl Run {
                 self.user.take();
                 self.answers.borrow_mut().insert(request, outcome);
             }
-            Task::Invalidate(Invalidation::Name { folder, name }) if self.world.fault(0.3) => {
+            Task::Invalidate(Invalidation::Name { folder, name })
+                if self.world.scenario != Scenario::Calls && self.world.fault(0.3) =>
+            {
                 self.spawn(|run| previewer::look_at(run, folder, name));
             }
             Task::Notify(notice) => {

@@ -1,0 +1,201 @@
+//! one-order, in one sentence: nobody replaces or deletes a colleague's version of a file that they
+//! knew, without having loaded it.
+//!
+//! It goes by reads and colleagues' commits alone. Every write leaves a mark of its own, so a version
+//! has been loaded by whoever has read its mark, and replaced if the next one lacks that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushes_drive::{Caller, ProcessId};
+use rushes_format::MachineId;
+use rushes_ledger::{NameKey, NoticeKind, OpId};
+
+use super::names::{Step, Turn};
+use super::require;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Who {
+    Process(ProcessId),
+    User(MachineId),
+}
+
+/// How someone knows a name.
+#[derive(Clone, Copy, Debug, Default)]
+struct Acquaintance {
+    has_read: bool,
+    /// It has had all of a version, so a peek at the next is no load.
+    has_had_all: bool,
+}
+
+/// Who made a change, if they knew its name, and the marks that they had loaded by then.
+#[derive(Clone, Debug)]
+struct Grounds {
+    by: Who,
+    /// The program that made it had read the file itself.
+    is_own_read: bool,
+    loaded: BTreeSet<u32>,
+}
+
+/// A change that may take a version away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Deed {
+    /// Content that begins with this mark.
+    Save(u32),
+    Deletion(OpId),
+}
+
+#[derive(Default)]
+pub struct Guard {
+    known: BTreeMap<(Who, NameKey), Acquaintance>,
+    loaded: BTreeMap<Who, BTreeSet<u32>>,
+    /// One deed may be done several times, with `None` for someone who knew nothing.
+    deeds: BTreeMap<(MachineId, NameKey, Deed), Vec<Option<Grounds>>>,
+    /// Whose commit first showed each mark at each name.
+    authors: BTreeMap<(NameKey, u32), MachineId>,
+    told_of_deletion: BTreeSet<String>,
+}
+
+/// A program on a workstation.
+#[derive(Clone, Copy)]
+pub struct Actor<'a> {
+    pub machine: MachineId,
+    pub caller: &'a Caller,
+    pub is_shell: bool,
+}
+
+impl Actor<'_> {
+    fn selves(self) -> impl Iterator<Item = Who> {
+        let own = (!self.is_shell).then_some(Who::Process(self.caller.process));
+        own.into_iter().chain([Who::User(self.machine)])
+    }
+
+    fn family(self) -> Vec<Who> {
+        let mut family = Vec::from_iter(self.selves());
+        let user = family.pop();
+        family.extend(self.caller.ancestors.iter().map(|it| Who::Process(*it)).chain(user));
+        family
+    }
+}
+
+impl Guard {
+    pub fn note_read(&mut self, by: Actor, name: &NameKey, marks: &[u32], is_whole: bool) {
+        for who in by.selves() {
+            let known = self.known.entry((who, name.clone())).or_default();
+            if is_whole || !known.has_had_all {
+                self.loaded.entry(who).or_default().extend(marks);
+            }
+            *known = Acquaintance { has_read: true, has_had_all: known.has_had_all || is_whole };
+        }
+    }
+
+    /// It may or may not count as a read.
+    pub fn note_doubtful_read(&mut self, by: Actor, name: &NameKey, marks: &[u32]) {
+        for who in by.selves() {
+            self.loaded.entry(who).or_default().extend(marks);
+            self.known.entry((who, name.clone())).and_modify(|it| it.has_had_all = false);
+        }
+    }
+
+    /// Whoever takes away a file of which they have missed nothing has finished with its name.
+    pub fn note_taken(&mut self, by: Actor, name: &NameKey, marks: &[u32]) {
+        let is_colleagues = |mark: &&u32| {
+            self.authors.get(&(name.clone(), **mark)).is_some_and(|it| *it != by.machine)
+        };
+        let last = marks.iter().rfind(is_colleagues);
+        for who in by.family() {
+            if last.is_none_or(|mark| self.loaded.get(&who).is_some_and(|it| it.contains(mark))) {
+                self.known.remove(&(who, name.clone()));
+            }
+        }
+    }
+
+    pub fn note_saved(&mut self, by: Actor, name: &NameKey) {
+        for who in by.selves() {
+            self.known.entry((who, name.clone())).or_default().has_had_all = true;
+        }
+    }
+
+    /// They know whatever has the name from now on no better than any other file.
+    pub fn note_fresh_start(&mut self, by: Actor, name: &NameKey) {
+        by.family().into_iter().for_each(|who| _ = self.known.remove(&(who, name.clone())));
+    }
+
+    /// Those that have only ever written a file may take turns at it under a lock.
+    pub fn note_lock(&mut self, name: &NameKey) {
+        self.known.retain(|(_, at), known| at != name || known.has_read);
+    }
+
+    /// A power cut may lose a read.
+    pub fn note_start(&mut self, machine: MachineId) {
+        self.known.retain(|(who, _), _| *who != Who::User(machine));
+    }
+
+    pub fn note_deed(&mut self, by: Actor, name: &NameKey, deed: Deed) {
+        let mut loaded = BTreeSet::new();
+        let grounds = by.family().into_iter().find_map(|who| {
+            loaded.extend(self.loaded.get(&who).into_iter().flatten());
+            let known = self.known.get(&(who, name.clone()))?;
+            let is_own_read = known.has_read && who == Who::Process(by.caller.process);
+            Some(Grounds { by: who, is_own_read, loaded: loaded.clone() })
+        });
+        self.deeds.entry((by.machine, name.clone(), deed)).or_default().push(grounds);
+    }
+
+    pub fn check_step(&mut self, step: &Step) -> Result<(), String> {
+        let deletions = step.notices.iter().filter(|it| it.kind == NoticeKind::Rerendered);
+        self.told_of_deletion.extend(deletions.map(|it| it.user.clone()));
+        for turn in &step.turns {
+            if step.choice.is_none() && step.conflict.is_none() {
+                self.check_turn(step, turn)
+                    .map_err(|it| format!("{step}, at {}: {it}", turn.label))?;
+            }
+            if step.choice.is_some() {
+                self.note_choice(step, turn);
+            }
+            for mark in turn.after.iter().flat_map(|it| &it.bytes) {
+                self.authors.entry((turn.name.clone(), *mark)).or_insert(step.machine);
+            }
+        }
+        Ok(())
+    }
+
+    /// A side that is chosen has missed nothing that still counts, nor has whoever wrote it.
+    fn note_choice(&mut self, step: &Step, turn: &Turn) {
+        if let Some(new) = &turn.after {
+            self.authors.extend(new.bytes.iter().map(|it| ((turn.name.clone(), *it), new.author)));
+            if new.author == step.machine {
+                self.known.remove(&(Who::User(step.machine), turn.name.clone()));
+            }
+        }
+    }
+
+    fn check_turn(&self, step: &Step, turn: &Turn) -> Result<(), String> {
+        let [before, after] =
+            [&turn.before, &turn.after].map(|it| it.as_ref().filter(|it| !it.is_placeholder));
+        // A save in two slow steps replaces what its first step took away.
+        let is_emptied_here = turn.emptied.is_some_and(|it| it.by == step.machine && !it.is_chosen);
+        let old = before.map(|it| &it.bytes).or(turn.last.first().filter(|_| is_emptied_here));
+        let is_colleagues = |mark: &&u32| {
+            self.authors.get(&(turn.name.clone(), **mark)).is_some_and(|it| *it != step.machine)
+        };
+        let Some(mark) = old.into_iter().flatten().rfind(is_colleagues) else { return Ok(()) };
+        let deed = match (after, before) {
+            (Some(new), _) if new.bytes.contains(mark) || new.bytes.is_empty() => return Ok(()),
+            (Some(new), _) => Deed::Save(new.bytes[0]),
+            (None, Some(old)) if !step.shown.contains(&old.bytes) => Deed::Deletion(old.op),
+            (None, _) => return Ok(()),
+        };
+        let Some(all) = self.deeds.get(&(step.machine, turn.name.clone(), deed)) else {
+            return Ok(());
+        };
+        let is_allowed = |grounds: &Option<Grounds>| {
+            grounds.as_ref().is_none_or(|it| {
+                let is_told = !it.is_own_read && !self.told_of_deletion.is_empty();
+                it.loaded.contains(mark) || (after.is_none() && is_told)
+            })
+        };
+        let by = all.iter().flatten().map(|it| it.by).next();
+        require!(all.iter().any(is_allowed), "{deed:?} of {by:?} took {mark} away, unloaded");
+        Ok(())
+    }
+}

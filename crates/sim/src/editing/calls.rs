@@ -1,0 +1,358 @@
+//! Programs, their children and their shells, making single calls at random on a few like names.
+//!
+//! They follow no style of saving, so only the guard's sentence judges what they replace.
+
+use std::rc::Rc;
+
+use rushes_drive::{
+    BytesRead, Caller, Drive, Errno, Locker, NodeId, Now, OpenFlags, Opened, ProcessId, Stop,
+};
+use rushes_ledger::{Answer, Change, Keep, LockMode, Name, Query};
+
+use super::mount::{Process, name};
+use super::record::Bytes;
+use super::workstation::Run;
+use crate::Bug;
+use crate::checkers::guard::{Actor, Deed, Guard};
+use crate::executor::trace;
+
+const NAMES: [&str; 9] = ["f.a", "f.a", "f.a", "f.a", "g", "f.new", "f.a~", "f.tmp", "f.lock"];
+const MAX_OPEN_FILES: usize = 3;
+/// A call that still needs the hub after this many is given up.
+const MAX_ATTEMPTS: usize = 20;
+const SHELL: &str = "bash";
+
+struct File {
+    by: Caller,
+    opened: Opened,
+    /// `None` once it has been renamed or removed here.
+    name: Option<Name>,
+    appends: bool,
+    is_locked: bool,
+    is_changed: bool,
+}
+
+struct Desk {
+    /// For looking and asking; it never saves.
+    person: Process,
+    run: Rc<Run>,
+    folder: NodeId,
+    editors: [Caller; 2],
+    files: Vec<File>,
+}
+
+pub async fn work(run: Rc<Run>) {
+    let (world, person) = (run.world.clone(), Process::new(run.clone(), "rushes"));
+    world.guard.borrow_mut().note_start(run.machine.id);
+    let folder = loop {
+        match person.locate("/mixed/f").await {
+            Ok(at) => break at.folder,
+            Err(_) if world.is_calm.get() => return,
+            Err(_) => world.pause_ms(50..200).await,
+        }
+    };
+    let editors = [(); 2].map(|()| Process::new(run.clone(), "editor").caller);
+    let mut desk = Desk { person, run, folder, editors, files: Vec::new() };
+    while !world.is_calm.get() {
+        world.pause_ms(if world.chance(0.08) { 0..3_000 } else { 0..120 }).await;
+        // Refusals are part of the story.
+        _ = desk.act().await;
+        world.count("single calls");
+    }
+    while !desk.files.is_empty() {
+        desk.close(0);
+    }
+}
+
+impl Desk {
+    async fn act(&mut self) -> Result<(), Errno> {
+        let world = self.run.world.clone();
+        let (by, at) = (self.anyone(), name(world.pick::<&str>(&NAMES)));
+        let file = world.between(0..self.files.len().max(1) as u64) as usize;
+        let has_file = file < self.files.len();
+        match world.between(0..100) {
+            0..14 => self.read(&by, &at, BytesRead::ALL).await?,
+            14..19 => {
+                self.read(&by, &at, BytesRead { bytes: 1, file_bytes: 9, is_exact: true }).await?
+            }
+            19..40 => {
+                // A whole save, or a whole append.
+                let append = world.chance(0.4);
+                self.open(by, at, OpenFlags { truncate: !append, append }).await?;
+                self.write(self.files.len() - 1);
+                self.close(self.files.len() - 1);
+            }
+            40..50 if self.files.len() < MAX_OPEN_FILES => {
+                self.open(by, at, OpenFlags { truncate: false, append: world.chance(0.5) }).await?
+            }
+            50..54 if has_file => self.write(file),
+            54..60 if has_file => self.rewrite(file),
+            60..64 if has_file => self.lock(file).await?,
+            64..66 if has_file => {
+                let handle = self.files[file].opened.handle;
+                self.run.snapshot(self.run.with_drive(|drive, now| drive.sync(now, handle)));
+            }
+            66..76 if has_file => self.close(file),
+            76..83 => self.rename(&by, &at, &name(world.pick::<&str>(&NAMES))).await?,
+            83..87 => self.unlink(&by, &at).await?,
+            _ => self.resolve().await?,
+        }
+        self.run.all_synced().await;
+        self.run.tempt_fate();
+        Ok(())
+    }
+
+    /// An editor, one of its children, a command, or a shell.
+    fn anyone(&self) -> Caller {
+        let world = &self.run.world;
+        let editor = world.pick(&self.editors).clone();
+        let process = ProcessId { pid: world.next_number(), started: 0 };
+        match world.between(0..10) {
+            0..6 => editor,
+            6..8 => Caller { process, ancestors: vec![editor.process], ..editor },
+            8 => Caller { process, program: "cp".into(), ..editor },
+            _ => Caller { process, program: SHELL.into(), ..editor },
+        }
+    }
+
+    fn note(&self, by: &Caller, note: impl FnOnce(&mut Guard, Actor)) {
+        let (machine, is_shell) = (self.run.machine.id, by.program == SHELL);
+        note(&mut self.run.world.guard.borrow_mut(), Actor { machine, caller: by, is_shell });
+    }
+
+    /// The caller as the drive is told of it.
+    fn as_told(&self, by: &Caller) -> Caller {
+        match self.run.world.bug {
+            Some(Bug::ForgetAncestors) => Caller { ancestors: Vec::new(), ..by.clone() },
+            _ => by.clone(),
+        }
+    }
+
+    async fn call<T>(
+        &self,
+        by: &Caller,
+        what: std::fmt::Arguments<'_>,
+        mut call: impl FnMut(&mut Drive, Now, &Caller) -> Result<T, Stop>,
+    ) -> Result<T, Errno> {
+        for _ in 0..MAX_ATTEMPTS {
+            let result = match self.run.with_drive(|drive, now| call(drive, now, &self.as_told(by)))
+            {
+                Ok(value) => Ok(value),
+                Err(Stop::Refused(refusal)) => Err(refusal.errno),
+                Err(Stop::Need(_)) => {
+                    self.run.world.pause_ms(1..50).await;
+                    continue;
+                }
+            };
+            let (machine, refusal) = (self.run.machine.id.0, result.as_ref().err());
+            trace!(self.run.world, "{machine} {} {what}: {refusal:?}", describe(by));
+            return result;
+        }
+        Err(Errno::Busy)
+    }
+
+    /// The kernel's, which comes before every call that takes a path.
+    fn lookup(&self, drive: &mut Drive, now: Now, by: &Caller, at: &Name) -> Result<Found, Stop> {
+        let stat = drive.lookup(now, self.folder, at).inspect_err(|stop| {
+            if matches!(stop, Stop::Refused(it) if it.errno == Errno::NotFound) {
+                drive.note_missing(now, by, self.folder, at);
+            }
+        })?;
+        let saved = stat.saved.map(|it| (it.version, self.bytes(&it.content)));
+        Ok(Found { node: stat.node, saved, is_open: stat.draft.is_some() })
+    }
+
+    fn bytes(&self, content: &rushes_drive::Content) -> Bytes {
+        self.person.bytes(content).unwrap_or_default()
+    }
+
+    async fn read(&self, by: &Caller, at: &Name, read: BytesRead) -> Result<(), Errno> {
+        self.call(by, format_args!("reads {at}, {read:?}"), |drive, now, told| {
+            let found = self.lookup(drive, now, told, at)?;
+            let Some((version, marks)) = found.saved.filter(|it| !it.1.is_empty()) else {
+                return Ok(());
+            };
+            let is_whole = read.is_most();
+            let read =
+                if self.run.world.bug == Some(Bug::PeeksAreLoads) { BytesRead::ALL } else { read };
+            if let Some(reading) = drive.reading(found.node, version) {
+                drive.note_read(now, told, &reading, read);
+            }
+            // It may be copying the file to a backup, which is no load.
+            let has_backup = self.files.iter().any(|it| it.by.process == by.process);
+            self.note(by, |guard, by| match has_backup {
+                true => guard.note_doubtful_read(by, &at.key(), &marks),
+                false => guard.note_read(by, &at.key(), &marks, is_whole),
+            });
+            Ok(())
+        })
+        .await
+    }
+
+    async fn open(&mut self, by: Caller, at: Name, flags: OpenFlags) -> Result<(), Errno> {
+        let open = |drive: &mut Drive, now, told: &Caller| match self.lookup(drive, now, told, &at)
+        {
+            Ok(found) => Ok((drive.open_write(now, told, found.node, flags)?, false)),
+            Err(_) => Ok((drive.create(now, told, self.folder, &at, 0o644)?, true)),
+        };
+        let (opened, is_new) = self.call(&by, format_args!("opens {at}, {flags:?}"), open).await?;
+        let start = opened.starts_as.as_ref().map(|it| self.bytes(it));
+        if let Some(start) = start.or(flags.truncate.then(Bytes::new)) {
+            self.run.machine.disk.borrow_mut().drafts.insert(opened.draft, start);
+        }
+        let (name, appends) = (Some(at), flags.append);
+        self.files.push(File { by, opened, name, appends, is_locked: false, is_changed: false });
+        if is_new {
+            self.write(self.files.len() - 1);
+        }
+        Ok(())
+    }
+
+    fn rewrite(&mut self, file: usize) {
+        let Opened { draft, handle, .. } = self.files[file].opened;
+        self.run.machine.disk.borrow_mut().drafts.insert(draft, Bytes::new());
+        self.run.with_drive(|drive, now| drive.truncated(now, handle, None, 0));
+        self.write(file);
+    }
+
+    fn write(&mut self, file: usize) {
+        let File { by, opened, name, appends, .. } = &self.files[file];
+        let mark = self.run.world.next_number();
+        let mut disk = self.run.machine.disk.borrow_mut();
+        let bytes = disk.drafts.entry(opened.draft).or_default();
+        bytes.push(mark);
+        let (machine, is_first) = (self.run.machine.id.0, bytes.len() == 1);
+        trace!(
+            self.run.world,
+            "{machine} {} writes {bytes:?} to {name:?}, {appends}",
+            describe(by)
+        );
+        drop(disk);
+        if let Some(at) = name.as_ref().filter(|_| is_first) {
+            self.note_deed(by, at, Deed::Save(mark));
+        }
+        self.run.with_drive(|drive, now| drive.wrote(now, opened.handle, Some(by.process)));
+        self.files[file].is_changed = true;
+    }
+
+    fn note_deed(&self, by: &Caller, at: &Name, deed: Deed) {
+        // Locks are broken, and backups replaced, by whoever comes next.
+        let is_exempt = [".lock", "~"].iter().any(|it| at.as_bytes().ends_with(it.as_bytes()));
+        let is_locked = self.files.iter().any(|it| it.is_locked);
+        self.note(by, |guard, by| {
+            if is_locked {
+                guard.note_lock(&at.key());
+            }
+            if !is_exempt {
+                guard.note_deed(by, &at.key(), deed);
+            }
+        });
+    }
+
+    async fn lock(&mut self, file: usize) -> Result<(), Errno> {
+        let File { by, opened, name, .. } = &self.files[file];
+        self.files.iter().all(|it| !it.is_locked).then_some(()).ok_or(Errno::Busy)?;
+        if let Some(at) = name {
+            self.note(by, |guard, _| guard.note_lock(&at.key()));
+        }
+        let locker = Locker::Draft(opened.draft);
+        let locked = self
+            .call(by, format_args!("locks {name:?}"), |drive, now, _| {
+                drive.lock(now, opened.node, locker, LockMode::Exclusive)?;
+                if self.run.world.bug == Some(Bug::LocksAreLoads) {
+                    drive.read_through(now, opened.handle);
+                }
+                Ok(())
+            })
+            .await;
+        // One that was given up may still be granted.
+        self.files[file].is_locked = true;
+        locked
+    }
+
+    fn close(&mut self, file: usize) {
+        let File { by, opened, name, is_locked, is_changed, .. } = self.files.remove(file);
+        trace!(self.run.world, "{} {} closes {name:?}", self.run.machine.id.0, describe(&by));
+        self.run.snapshot(self.run.with_drive(|drive, now| drive.sync(now, opened.handle)));
+        self.run.snapshot(self.run.with_drive(|drive, now| drive.release(now, opened.handle)));
+        if is_locked {
+            self.run.with_drive(|drive, now| drive.unlock(now, opened.node));
+        }
+        let is_plain = |at: &Name| !at.as_bytes().ends_with(b".tmp");
+        if let Some(at) = name.filter(|it| is_changed && !is_locked && is_plain(it)) {
+            self.note(&by, |guard, by| guard.note_saved(by, &at.key()));
+        }
+    }
+
+    fn note_gone(&mut self, at: &Name) {
+        self.files.iter_mut().for_each(|file| _ = file.name.take_if(|it| it == at));
+    }
+
+    async fn unlink(&mut self, by: &Caller, at: &Name) -> Result<(), Errno> {
+        self.call(by, format_args!("unlinks {at}"), |drive, now, told| {
+            let found = self.lookup(drive, now, told, at)?;
+            drive.unlink(now, told, self.folder, at)?;
+            self.note_taken(by, at, &found);
+            Ok(())
+        })
+        .await?;
+        self.note_gone(at);
+        Ok(())
+    }
+
+    fn note_taken(&self, by: &Caller, at: &Name, found: &Found) {
+        if let Some((version, _)) = found.saved {
+            self.note_deed(by, at, Deed::Deletion(version));
+        }
+        let marks = found.saved.as_ref().map_or(&[][..], |it| &it.1);
+        self.note(by, |guard, by| guard.note_taken(by, &at.key(), marks));
+    }
+
+    async fn rename(&mut self, by: &Caller, from: &Name, to: &Name) -> Result<(), Errno> {
+        (from != to).then_some(()).ok_or(Errno::Invalid)?;
+        self.call(by, format_args!("renames {from} to {to}"), |drive, now, told| {
+            let moved = self.lookup(drive, now, told, from)?;
+            let is_free = self.lookup(drive, now, told, to).is_err();
+            drive.rename(now, told, (self.folder, from), (self.folder, to), true)?;
+            let marks = moved.saved.as_ref().map_or(&[][..], |it| &it.1);
+            if let Some(&first) = marks.first().filter(|_| !moved.is_open) {
+                self.note_deed(by, to, Deed::Save(first));
+            }
+            self.note(by, |guard, by| {
+                guard.note_taken(by, &from.key(), marks);
+                if is_free {
+                    guard.note_fresh_start(by, &to.key());
+                }
+            });
+            Ok(())
+        })
+        .await?;
+        [from, to].into_iter().for_each(|it| self.note_gone(it));
+        Ok(())
+    }
+
+    async fn resolve(&self) -> Result<(), Errno> {
+        let (world, machine) = (&self.run.world, self.run.machine.id);
+        let under = rushes_ledger::FileId::ROOT;
+        let answer =
+            world.hub.borrow().ask(machine, &Query::Conflicts { under, from: Default::default() });
+        let Ok(Answer::Files(mut page)) = answer else { return Err(Errno::NotFound) };
+        let entry = page.items.pop().ok_or(Errno::NotFound)?.entry;
+        let seen = Vec::from_iter(entry.sides.iter().map(|side| side.op));
+        let keep = if world.chance(0.6) { Keep::Current } else { Keep::Side(*world.pick(&seen)) };
+        let (file, current) = (entry.id, entry.made_by);
+        self.person.request(Change::Resolve { file, current, seen, keep }).await;
+        Ok(())
+    }
+}
+
+struct Found {
+    node: NodeId,
+    saved: Option<(rushes_ledger::OpId, Bytes)>,
+    is_open: bool,
+}
+
+fn describe(caller: &Caller) -> String {
+    let parent = caller.ancestors.first().map(|it| format!(" of {}", it.pid));
+    format!("{} {}{}", caller.program, caller.process.pid, parent.unwrap_or_default())
+}
