@@ -71,7 +71,7 @@ impl FileReader {
         }
         let (began, (mut reading, due)) = (Instant::now(), self.begin(&range));
         let (bytes, was_pulled) =
-            self.stream.ride_out(&self.blocks, || self.gather(&range, due)).await?;
+            self.stream.ride_out(&self.blocks, self.file.root, || self.gather(&range, due)).await?;
         tracing::trace!(file = ?self.file.root, ?range, ?due, took = ?began.elapsed(), "read");
         reading.served = Served { bytes: range.end - range.start, was_pulled };
         if let Some(tally) = &self.tally {

@@ -87,6 +87,7 @@ struct Blocks {
     measured: Mutex<Option<(Instant, Duration)>>,
     hole_bytes: Mutex<Recent<BlockId, u64>>,
     activity: Activity,
+    awaited: outage::Awaited,
 }
 
 impl Readers {
@@ -101,6 +102,7 @@ impl Readers {
             measured: Mutex::default(),
             hole_bytes: Mutex::new(Recent::new(SPARSE_FILES_REMEMBERED_BYTES)),
             activity: Activity::default(),
+            awaited: Default::default(),
         });
         Self { blocks, subjects: Arc::new(Subjects::new()), streams: Arc::new(Streams::new()) }
     }
@@ -110,10 +112,23 @@ impl Readers {
     pub async fn open(&self, file: FileRef, place: Option<Place>) -> Result<FileReader, ReadError> {
         let sequence = place.as_ref().and_then(|place| self.subjects.sequence(place));
         let name = sequence.as_ref().map(|(name, _)| name);
-        let stream = self.streams.join(&self.blocks, file.root, place.as_ref(), name);
+        let (stream, is_broken_off) =
+            self.streams.join(&self.blocks, file.root, place.as_ref(), name);
         if file.size > 0 && !self.blocks.swarm.store().is_reachable() {
             let root = || self.blocks.index(IndexRef::Root(file), Due::NOW);
-            stream.ride_out(&self.blocks, root).await?;
+            stream.ride_out(&self.blocks, file.root, root).await?;
+            // A player that may no longer wait stops between frames, and never inside one.
+            let mut needed =
+                if is_broken_off { self.blocks(file, Due::NOW).await? } else { Vec::new() };
+            // A read that is waiting keeps its pages locked, and the kernel would queue this
+            // program's reads behind it, unseen from here.
+            needed.extend(
+                self.blocks.awaited.in_file(file.root).filter(|_| !(self.blocks.hub_answers)()),
+            );
+            for id in needed.into_iter().filter(|id| !self.blocks.swarm.has(*id)) {
+                let fetch = || async { Ok(self.blocks.swarm.fetch(id, Due::NOW).await?) };
+                stream.ride_out(&self.blocks, file.root, fetch).await?;
+            }
         }
         let tally = place.as_ref().map(|place| Tally::new(place, file.size));
         Ok(FileReader::new(

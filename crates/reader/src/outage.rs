@@ -8,7 +8,6 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -26,6 +25,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(1);
 const NOTICE_TIME: Duration = Duration::from_secs(1);
 /// The same for the hub, whose link is probed less often.
 const HUB_NOTICE_TIME: Duration = Duration::from_secs(2);
+/// A machine that has heard nobody for this long is offline.
+const OFFLINE_SILENCE: Duration = Duration::from_secs(2);
 /// A peer with the block may come back before the store does.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(10);
@@ -54,42 +55,60 @@ enum Subject {
 
 pub(crate) struct Streams {
     recent: Mutex<Recent<(u32, Subject), Arc<Stream>>>,
-    /// The hub was out of reach while others were still heard.
-    hub_went_first: AtomicBool,
+}
+
+/// The blocks for which reads are waiting out an outage, each with the root of its file.
+#[derive(Default)]
+pub(crate) struct Awaited(Mutex<Vec<(BlockId, BlockId)>>);
+
+struct Awaiting<'a>(&'a Awaited, (BlockId, BlockId));
+
+impl Awaited {
+    pub fn in_file(&self, root: BlockId) -> Option<BlockId> {
+        self.0.lock().iter().find(|(file, _)| *file == root).map(|(_, id)| *id)
+    }
+
+    fn add(&self, root: BlockId, id: BlockId) -> Awaiting<'_> {
+        self.0.lock().push((root, id));
+        Awaiting(self, (root, id))
+    }
+}
+
+impl Drop for Awaiting<'_> {
+    fn drop(&mut self) {
+        let mut awaited = self.0.0.lock();
+        let place = awaited.iter().position(|it| *it == self.1);
+        awaited.swap_remove(place.expect("it was added"));
+    }
 }
 
 impl Streams {
     pub fn new() -> Self {
-        Self { recent: Mutex::new(Recent::new(REMEMBERED_BYTES)), hub_went_first: false.into() }
-    }
-
-    /// Whether nobody has been heard for [`HUB_NOTICE_TIME`]. Losing the hub in the same silence
-    /// shows that, so opens fail at once from the moment that `status` says offline.
-    fn is_offline(&self, blocks: &Blocks) -> bool {
-        let hub_answers = (blocks.hub_answers)();
-        let Some(silence) = blocks.swarm.silence().filter(|_| !hub_answers) else {
-            self.hub_went_first.store(!hub_answers, Relaxed);
-            return false;
-        };
-        silence >= HUB_NOTICE_TIME || !self.hub_went_first.load(Relaxed)
+        Self { recent: Mutex::new(Recent::new(REMEMBERED_BYTES)) }
     }
 
     /// The stream that an open continues. On a machine that hears nobody, every open is a new one.
+    /// Also says whether that has broken off a sequence that was playing.
     pub fn join(
         &self,
         blocks: &Blocks,
         root: BlockId,
         place: Option<&Place>,
         name: Option<&FrameName>,
-    ) -> Arc<Stream> {
-        let Some(place) = place.filter(|_| !self.is_offline(blocks)) else { return Arc::default() };
+    ) -> (Arc<Stream>, bool) {
+        let Some(place) = place else { return Default::default() };
         let subject = name.map_or(Subject::File(root), |name| {
             Subject::Sequence(place.folder, name.pattern.clone())
         });
         let (key, mut streams) = ((place.process, subject), self.recent.lock());
         let stream = streams.get(&key).cloned().unwrap_or_default();
+        let silence = blocks.swarm.silence().filter(|silence| *silence >= OFFLINE_SILENCE);
+        if let Some(silence) = silence.filter(|_| !(blocks.hub_answers)()) {
+            let was_playing = stream.0.lock().was_reading_at(Instant::now() - silence);
+            return (Arc::default(), name.is_some() && was_playing && silence < PATIENCE);
+        }
         streams.insert(key, stream.clone(), 0);
-        stream
+        (stream, false)
     }
 }
 
@@ -98,12 +117,16 @@ impl Stream {
     pub async fn ride_out<T, F: Future<Output = Result<T, ReadError>>>(
         &self,
         blocks: &Blocks,
+        root: BlockId,
         attempt: impl Fn() -> F,
     ) -> Result<T, ReadError> {
-        let began = Instant::now();
+        let (began, mut _awaiting) = (Instant::now(), None);
         loop {
             let error = match attempt().await {
-                Err(error @ ReadError::Fetch(FetchError { cause: Cause::Offline, .. })) => error,
+                Err(error @ ReadError::Fetch(FetchError { cause: Cause::Offline, id })) => {
+                    _awaiting = Some(blocks.awaited.add(root, id));
+                    error
+                }
                 Err(ReadError::Fetch(FetchError { cause: Cause::Missing, .. }))
                     if began.elapsed() < PATIENCE && self.0.lock().was_reading_at(began) =>
                 {

@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 use crate::Swarm;
 use crate::protocol::{Contact, Request};
 use crate::rules::search::OVERDUE_SILENCE;
+use crate::stragglers::MAX_STRAGGLER_SILENCE;
 
 const PEERS_PROBED: usize = 12;
 const PROBE_SPACING: Duration = Duration::from_millis(20);
@@ -177,12 +178,12 @@ impl Swarm {
     }
 
     async fn listen_for_peers(&self, unheard_since: &mut Option<Instant>) {
-        let mut has_heard = false;
+        let (mut has_heard, mut peer_heard_at) = (false, None);
         loop {
             let (had_peers, probed_at) = (self.has_peers(), Instant::now());
             // Behind a full switch, answers are late while the bytes before them trickle in.
             if self.hears_a_peer().await || self.0.links.has_heard_since(probed_at + MIN_CUT) {
-                has_heard = true;
+                (has_heard, peer_heard_at) = (true, Some(Instant::now()));
                 *self.0.absence.heard_at.lock() = Instant::now();
                 self.handle_heard(unheard_since);
             } else {
@@ -192,7 +193,9 @@ impl Swarm {
                 }
                 let _ = self.0.store.reach().wait_for(|reach| *reach != Reach::Doubtful).await;
                 // With no peers to try, a search fails by itself, and sees a newcomer at once.
-                self.0.absence.set_isolated(had_peers && !self.0.store.is_reachable());
+                // One that has answered since the store went may only be busy.
+                let are_gone = peer_heard_at.is_none_or(|at| at.elapsed() >= MAX_STRAGGLER_SILENCE);
+                self.0.absence.set_isolated(had_peers && are_gone && !self.0.store.is_reachable());
             }
             sleep(PROBE_INTERVAL).await;
         }

@@ -468,6 +468,10 @@ async fn ask(
             Finding::Source(Contact { id: source, address })
         }
         Ok(Response::Unobtainable(cause)) => Finding::Unobtainable(cause),
+        Err(_) => {
+            swarm.0.links.handle_late(keeper.id);
+            Finding::Nothing
+        }
         _ => Finding::Nothing,
     }
 }

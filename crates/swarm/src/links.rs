@@ -37,6 +37,8 @@ pub struct Links {
     office: Office,
     links: Mutex<HashMap<MachineId, Link>>,
     shunned: Mutex<HashMap<MachineId, Instant>>,
+    /// When each last left a request unanswered. Unlike shunning, its return does not undo this.
+    late: Mutex<HashMap<MachineId, Instant>>,
 }
 
 struct Link {
@@ -62,7 +64,8 @@ impl Link {
 
 impl Links {
     pub fn new(identity: Identity, office: Office) -> Self {
-        Self { identity, office, links: Mutex::default(), shunned: Mutex::default() }
+        let (links, shunned, late) = Default::default();
+        Self { identity, office, links, shunned, late }
     }
 
     pub fn office_name(&self) -> &str {
@@ -81,7 +84,8 @@ impl Links {
         payload: Bytes,
         priority: Priority,
     ) -> Result<Message<Response>, Error> {
-        self.connect(peer).await?.ask(request, payload, priority).await
+        let asking = async { self.connect(peer).await?.ask(request, payload, priority).await };
+        asking.await.inspect_err(|_| self.handle_late(peer.id))
     }
 
     /// Sends a hint, if a connection is open.
@@ -137,6 +141,18 @@ impl Links {
 
     pub fn shun(&self, peer: MachineId) {
         self.shunned.lock().insert(peer, Instant::now());
+        self.handle_late(peer);
+    }
+
+    pub fn handle_late(&self, peer: MachineId) {
+        self.late.lock().insert(peer, Instant::now());
+    }
+
+    /// Peers whose silence in a search just now must not be taken for a no.
+    pub fn stragglers(&self) -> Vec<MachineId> {
+        let (shunned, mut late) = (self.shunned(), self.late.lock());
+        late.retain(|_, at| at.elapsed() < SHUN_TIME);
+        late.keys().copied().chain(shunned).collect()
     }
 
     /// Peers that have lately been slow, silent or wrong, here or by the office's gossip.
@@ -161,10 +177,11 @@ impl Links {
         })
     }
 
-    /// A peer is back. If its connection is silent, that is only TCP waiting to retry.
-    pub fn forgive(&self, peer: MachineId) {
+    /// A peer is back. After a cut, a silent connection is only TCP waiting to retry. After a
+    /// stall, the answers are just about to come.
+    pub fn forgive(&self, peer: MachineId, was_cut: bool) {
         self.shunned.lock().remove(&peer);
-        if self.silence(peer, None) > SLOW_SILENCE {
+        if was_cut && self.silence(peer, None) > SLOW_SILENCE {
             self.links.lock().remove(&peer);
         }
     }
@@ -182,7 +199,8 @@ impl Links {
         for peer in peers.into_iter().take(MAX_TOLD_OF_RETURN) {
             let dialling = self.dial(peer);
             tokio::spawn(async move {
-                dialling.await?.notify(Request::Back, Bytes::new(), Priority::Waiting)
+                let back = Request::Back { was_cut: cut_at.is_some() };
+                dialling.await?.notify(back, Bytes::new(), Priority::Waiting)
             });
         }
     }
@@ -190,6 +208,7 @@ impl Links {
     /// Closes the connections to machines that have left.
     pub fn keep_only(&self, roster: &Roster) {
         self.links.lock().retain(|peer, _| roster.member(*peer).is_some());
+        self.late.lock().retain(|peer, _| roster.member(*peer).is_some());
     }
 
     fn dial(&self, peer: Contact) -> Dialling {

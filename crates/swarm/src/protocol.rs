@@ -56,7 +56,9 @@ pub(crate) enum Request {
     Ping,
     Upkeep(upkeep::Request),
     /// The sender has been cut off or stalled, and can be counted on again.
-    Back,
+    Back {
+        was_cut: bool,
+    },
     /// How fast is your port? Any payload is there only to be timed.
     PortRate,
 }

@@ -41,8 +41,8 @@ impl Swarm {
             Request::PortRate => {
                 answer(responder, Response::PortRate { bytes_per_s: self.0.port.bytes_per_s() });
             }
-            Request::Back => {
-                self.0.links.forgive(peer.id);
+            Request::Back { was_cut } => {
+                self.0.links.forgive(peer.id, was_cut);
                 self.0.transfers.forgive(peer.id);
             }
         }

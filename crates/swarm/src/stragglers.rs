@@ -18,6 +18,10 @@ use crate::rules::search::FAILED_SILENCE;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// With no store, a peer is waited for until it is this silent. Any longer would not be "at once".
+pub(crate) const MAX_STRAGGLER_SILENCE: Duration = Duration::from_millis(1800);
+/// A connection may be replaced under a call, when either machine thinks that it has been away.
+const MAX_TRIES: usize = 3;
 /// As long as a program waits for a read.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -25,16 +29,16 @@ impl Swarm {
     /// Asks the peers that have lately been slow, and waits for each as long as it is heard at all.
     pub(crate) async fn ask_stragglers(&self, id: BlockId, due: Due) -> Option<VerifiedBlock> {
         let (links, roster) = (&self.0.links, self.0.office.roster());
-        let shunned = links.shunned();
-        let stragglers = self.peers(&roster).filter(|peer| shunned.contains(&peer.id));
+        let late = links.stragglers();
+        let stragglers = self.peers(&roster).filter(|peer| late.contains(&peer.id));
         let inquire = async |peer| {
-            let answer = self.ask_while_heard(peer, Request::Has { id }).await?;
+            let answer = self.ask_while_heard(peer, || Request::Has { id }).await?;
             matches!(answer.head, Response::Yes).then_some(peer)
         };
         let mut holders: FuturesUnordered<_> = stragglers.map(inquire).collect();
         while let Some(holder) = holders.next().await {
             let Some(holder) = holder else { continue };
-            let answer = self.ask_while_heard(holder, Request::Get { id, due }).await;
+            let answer = self.ask_while_heard(holder, || Request::Get { id, due }).await;
             if let Some(Ok(block)) = answer.map(|it| VerifiedBlock::verify(id, it.payload)) {
                 self.0.shelf.keep(&block, self.0.upkeep.class_of_read(id));
                 self.0.traffic.received.add(block.bytes().len());
@@ -47,22 +51,32 @@ impl Swarm {
     async fn ask_while_heard(
         &self,
         peer: Contact,
-        request: Request,
+        request: impl Fn() -> Request,
     ) -> Option<rushes_wire::Message<Response>> {
         let (links, transfers) = (&self.0.links, &self.0.transfers);
         let mut patience = transfers.patience();
         let falls_silent = async {
             // Its evidence of a full LAN may lapse during the wait.
-            while links.silence(peer.id, Some(PROBE_INTERVAL)) <= FAILED_SILENCE * patience {
+            let limit = |patience| MAX_STRAGGLER_SILENCE.max(FAILED_SILENCE * patience);
+            while links.silence(peer.id, Some(PROBE_INTERVAL)) <= limit(patience) {
                 sleep(REVIEW_INTERVAL).await;
                 self.check_for_stall();
                 patience = patience.max(transfers.patience());
             }
         };
+        let asking = async {
+            for _ in 0..MAX_TRIES {
+                match links.ask(peer, request(), Bytes::new(), Priority::Waiting).await {
+                    Ok(answer) => return Some(answer),
+                    Err(_) => self.0.office.roster().member(peer.id).map(drop)?,
+                }
+            }
+            None
+        };
         tokio::select! {
             biased;
             () = falls_silent => None,
-            answer = links.ask(peer, request, Bytes::new(), Priority::Waiting) => answer.ok(),
+            answer = asking => answer,
             () = sleep(PATIENCE) => None,
         }
     }

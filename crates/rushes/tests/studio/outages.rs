@@ -1,5 +1,7 @@
 //! Interrupted is not offline: streams pause and go on, and the office pulls nothing twice for it.
 
+mod late_and_offline;
+
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};

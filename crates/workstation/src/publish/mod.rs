@@ -34,6 +34,8 @@ const MEDIUM_BYTES: u64 = 64 << 20;
 const MEDIUM_PLACES: usize = 32;
 const MAX_PLACES_EACH: u64 = 16;
 const LARGE_AT_ONCE: usize = 2;
+/// A receipt that takes longer is waiting for another office's blocks, and gives up its place.
+const USUAL_RECEIPT_TIME: Duration = Duration::from_millis(500);
 
 /// Frames count as one large save while this many bytes of them are waiting, however small each is.
 const MIN_RENDER_BYTES: u64 = 32 << 20;
@@ -55,6 +57,8 @@ pub(crate) type SharedPublication = Arc<tokio::sync::Mutex<Option<Publication>>>
 
 pub(crate) struct Publisher {
     sealer: Sealer,
+    /// Saves that are only references to other files' blocks. Thousands are made in an instant.
+    copies: Semaphore,
     small: Semaphore,
     medium: Semaphore,
     large: Semaphore,
@@ -101,6 +105,7 @@ impl Publisher {
     pub fn new(sealer: Sealer) -> Self {
         Self {
             sealer,
+            copies: Semaphore::new(SMALL_AT_ONCE),
             small: Semaphore::new(SMALL_AT_ONCE),
             medium: Semaphore::new(MEDIUM_PLACES),
             large: Semaphore::new(LARGE_AT_ONCE),
@@ -131,7 +136,8 @@ impl Publisher {
 
     async fn enter_lane(&self, bytes: u64) -> SemaphorePermit<'_> {
         let (lane, places) = match bytes {
-            ..=SMALL_BYTES => (&self.small, 1),
+            0 => (&self.copies, 1),
+            1..=SMALL_BYTES => (&self.small, 1),
             bytes if bytes <= MEDIUM_BYTES => {
                 (&self.medium, bytes.div_ceil(1 << 20).min(MAX_PLACES_EACH))
             }
@@ -252,7 +258,8 @@ async fn attempt(
     };
     let mut shared = shared.lock().await;
     // A small edit of a huge file is small work.
-    let work_bytes = if size <= SMALL_BYTES { size } else { load()?.bytes_to_seal().min(size) };
+    let is_small = size <= SMALL_BYTES && matches!(source, Source::Snapshot(_));
+    let work_bytes = if is_small { size } else { load()?.bytes_to_seal().min(size) };
     let lane = parts.publisher.enter_lane(work_bytes).await;
 
     let snapshot = load()?;
@@ -279,9 +286,14 @@ async fn seal(
     let mut sink = Sink { publication: &publication, publisher };
     let file = snapshot.seal_again(earlier_roots, &publisher.sealer, &fetcher, &mut sink).await?;
     // A receipt takes round trips and little memory, so the next frames move meanwhile.
-    if lane.num_permits() > 1 {
-        publication.drain().await;
-        drop(lane.split(lane.num_permits() - 1));
-    }
-    Ok((file, publication.finish(file.root).await.map_err(io::Error::other)?))
+    publication.drain().await;
+    drop(lane.split(lane.num_permits() - 1));
+    let mut finishing = std::pin::pin!(publication.finish(file.root));
+    let prompt = timeout(USUAL_RECEIPT_TIME, &mut finishing).await;
+    drop(lane);
+    let receipt = match prompt {
+        Ok(receipt) => receipt,
+        Err(_) => finishing.await,
+    };
+    Ok((file, receipt.map_err(io::Error::other)?))
 }

@@ -141,3 +141,19 @@ fn r11_a_stream_of_an_unarchived_render_waits_while_its_authors_office_is_silent
     });
     assert!(read == reel);
 }
+
+#[test]
+fn s9_a_small_save_does_not_wait_behind_copies_of_files_whose_blocks_are_out_of_reach() {
+    let studio = Studio::with_offices(&[("soho", 1), ("leith", 1)]);
+    let (author, editor) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    for frame in 0..600 {
+        author.write(format!("show/render/shot.{frame}.exr"), random_bytes(frame, 270 * KIB));
+    }
+    editor.write("other/cut.otio", "one");
+    sync(&author, &editor);
+    studio.kill(&["soho-1"]).unwrap();
+    fs::remove_dir_all(studio.node("store-1").unwrap().bucket().join("v1/blocks")).unwrap();
+    editor.shell("cp -r show/render show/delivery");
+    editor.write("other/cut.otio", random_bytes(1, 50 * KIB));
+    editor.rushes(&["sync", "other", "--timeout", "20s"]);
+}
