@@ -155,3 +155,24 @@ fn a_stale_save_over_smb_conflicts_with_another_users_or_a_workstations() {
         }
     }
 }
+
+#[test]
+fn w13_a_client_that_drops_in_mid_save_leaves_the_last_save() {
+    let (gateway, _studio, a, b) = Gateway::up();
+    a.write("p/cut", "whole");
+    let mut client = gateway.client(ANN, "put - p/cut");
+    let mut saving = client.stdin(std::process::Stdio::piped()).spawn().unwrap();
+    std::io::Write::write_all(saving.stdin.as_mut().unwrap(), &random_bytes(1, 20 * MIB)).unwrap();
+    wait_until("some of it has been written", || {
+        let draft = fs::File::options().write(true).open(a.path("p/cut"));
+        draft.is_ok_and(|it| it.metadata().unwrap().len() >= MIB)
+    });
+    saving.kill().unwrap();
+    saving.wait().unwrap();
+
+    a.wait_for_status("open_files", 0);
+    sync(&a, &b);
+    assert!(b.read("p/cut") == b"whole");
+    assert_eq!(b.history("p/cut")[1]["kind"], "unfinished");
+    assert_told(&a, "was left unfinished");
+}

@@ -112,10 +112,12 @@ impl Draft {
 
     /// Makes it a fresh draft of `base`, unless it has changed since `revision`. Returns the new one.
     pub fn start_over(&self, revision: u64, base: &Snapshot) -> Option<u64> {
-        let (_turn, state) = &mut self.lock_to_change().ok()?;
+        let (_turn, mut state) = (self.0.spooling.lock(), self.0.state.lock());
         if state.revision != revision {
             return None;
         }
+        // They need no room, which a full disk would not have.
+        state.held.clear();
         self.0.memo.forget(0..MAX_FILE_BYTES);
         state.leave_top();
         // The next change starts a log from these extents.

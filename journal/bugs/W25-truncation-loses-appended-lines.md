@@ -1,0 +1,12 @@
+# W25: Copying a log and truncating it lost an open appender's lines
+
+**How it showed.** `cp log log.1; truncate -s0 log`: the lines that the appender had not saved were nowhere.
+
+**Cause.** `cp` reads the last save (R2), and the truncation wiped the shared draft.
+
+**Fix.** Before a writer empties a draft, others' unsaved changes are kept in its ground (W4), and that is saved as a
+version before the emptying is.
+
+**Test.** `writers::w25_*`.
+
+**Cost.** The lines are in the log's history, and not in the copy, which R2 keeps at the last save.

@@ -1,0 +1,14 @@
+# W5: A copy that met a full disk published half a file
+
+**How it showed.** `cp` got ENOSPC and exited. Colleagues got what it had written, and nobody was told.
+
+**Cause.** The drive never heard of a refused write, and the `close` that followed was an ordinary one.
+
+**Fix.** Each writer keeps the ranges that were refused, for any reason, until a later write covers them or a
+truncation cuts them off. A replacement with such a gap is cut short, as by a kill. A new file is saved, and its
+author is told.
+
+**Test.** `cut_short::w5_*`.
+
+**Cost.** `close` still succeeds, as S8 asks; `fsync` fails with EIO. A refused `fallocate` does not count, as
+programs treat it as a hint.
