@@ -30,6 +30,24 @@ pub fn encode<T: Serialize + ?Sized>(record: &T) -> Vec<u8> {
     bytes
 }
 
+/// The length of what [`encode`] would give, without making it.
+pub fn encoded_bytes<T: Serialize + ?Sized>(record: &T) -> usize {
+    struct Counter(usize);
+    impl std::io::Write for Counter {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            self.0 += bytes.len();
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut counter = Counter(size_of_val(&RECORD_VERSION));
+    rmp_serde::encode::write_named(&mut counter, record).expect("records are plain data");
+    counter.0
+}
+
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     match bytes.split_first() {
         None => Err(DecodeError::Empty),

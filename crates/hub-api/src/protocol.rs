@@ -60,6 +60,8 @@ pub enum Request {
         feed: FeedId,
         after: Position,
         folders: Vec<FileId>,
+        /// Those of `folders` to list. They come with the request, which cannot overflow a queue.
+        unlisted: Vec<FileId>,
         /// Start with a `Reset` even if nothing was missed.
         reset: bool,
     },

@@ -138,7 +138,7 @@ impl<P: Protocol> Connection<P> {
         let packet = Packet::encode(Kind::Notification, 0, &request, payload, link.limits)?;
         let room = self.shared.notification_room.clone().try_acquire_owned();
         let room = room.map_err(|_| Error::Busy)?;
-        link.send(priority, Outgoing { packet, taken: None, _room: Some(room) })
+        link.send(priority, Outgoing { packet, taken: None, _room: vec![room] })
     }
 
     pub fn peer(&self) -> &Peer {

@@ -17,6 +17,7 @@ const STOCK_BUFFERED_BYTES: u64 = 3 << 20;
 
 // The 32-bit words of the kernel's `struct tcp_info`, a stable interface. The libc crate's copy of
 // it stops before `tcpi_min_rtt`.
+const STATE_WORD: usize = 0;
 const FLAGS_WORD: usize = 1;
 const SEGMENT_BYTES_WORD: usize = 4;
 const SILENT_MILLIS_WORD: usize = 13;
@@ -74,6 +75,12 @@ impl Gauge {
             *last_heard = Instant::now() - silence;
         }
         *last_heard
+    }
+
+    /// Whether the other end has closed or reset it, even behind bytes that have not been read.
+    pub fn has_hung_up(&self) -> bool {
+        const ESTABLISHED: u8 = 1;
+        self.tcp_info().is_none_or(|info| info[STATE_WORD].to_ne_bytes()[0] != ESTABLISHED)
     }
 
     pub fn remote_address(&self) -> Option<SocketAddr> {

@@ -15,13 +15,13 @@ pub(crate) struct Outgoing {
     pub packet: Packet,
     /// Fired when the last frame has been taken for writing.
     pub taken: Option<oneshot::Sender<()>>,
-    /// Room in whatever budget bounds this kind of message, given back when it has gone.
-    pub _room: Option<OwnedSemaphorePermit>,
+    /// Room in whatever budgets bound this kind of message, given back when it has gone.
+    pub _room: Vec<OwnedSemaphorePermit>,
 }
 
 impl From<Packet> for Outgoing {
     fn from(packet: Packet) -> Self {
-        Self { packet, taken: None, _room: None }
+        Self { packet, taken: None, _room: Vec::new() }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,6 +21,19 @@ const MAX_UNANSWERED_BYTES: usize = 128 << 20;
 /// What even an empty request counts for, which bounds their number. A caller's open calls can
 /// fill only half of the budget this way, so its cancellations are still read.
 const MIN_REQUEST_BYTES: usize = MAX_UNANSWERED_BYTES / MAX_OPEN_CALLS / 2;
+/// While the connection is not read, this is how often the kernel is asked whether it has ended.
+const HANG_UP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A caller that leaves more than this unread is dropped: a small request can have a large reply.
+const MAX_UNSENT_REPLY_BYTES: usize = 256 << 20;
+/// See [`Responder::take_turn`].
+const TURNS: usize = 8;
+
+/// What one connection may make the server hold.
+struct Budgets {
+    request_bytes: Arc<Semaphore>,
+    reply_bytes: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
+}
 
 /// What the caller can do to a call that is being answered.
 struct Control {
@@ -35,18 +48,38 @@ pub(crate) struct Dispatcher<P, H> {
     link: Arc<Link>,
     handler: H,
     controls: Controls,
-    room: Arc<Semaphore>,
+    budgets: Arc<Budgets>,
     protocol: PhantomData<fn() -> P>,
 }
 
 impl<P, H> Dispatcher<P, H> {
     pub fn new(link: Arc<Link>, handler: H) -> Self {
-        let room = Arc::new(Semaphore::new(MAX_UNANSWERED_BYTES));
-        Self { link, handler, controls: Controls::default(), room, protocol: PhantomData }
+        let [request_bytes, reply_bytes, turns] =
+            [MAX_UNANSWERED_BYTES, MAX_UNSENT_REPLY_BYTES, TURNS].map(Semaphore::new).map(Arc::new);
+        let budgets = Arc::new(Budgets { request_bytes, reply_bytes, turns });
+        Self { link, handler, controls: Controls::default(), budgets, protocol: PhantomData }
     }
 
     fn control(&self, call: CallId) -> Option<Arc<Control>> {
         self.controls.lock().get(&call).cloned()
+    }
+}
+
+/// The calls that fill the budget may be waiting for the very close that is not being read.
+async fn wait_for_room(
+    link: &Link,
+    budgets: &Budgets,
+    bytes: usize,
+) -> Result<OwnedSemaphorePermit> {
+    loop {
+        let room = budgets.request_bytes.clone().acquire_many_owned(bytes as u32);
+        match tokio::time::timeout(HANG_UP_CHECK_INTERVAL, room).await {
+            Ok(room) => return Ok(room.expect("budgets are never closed")),
+            Err(_) if link.gauge.has_hung_up() => {
+                return Err(Error::Lost("the other machine closed it".into()));
+            }
+            Err(_) => {}
+        }
     }
 }
 
@@ -60,7 +93,7 @@ where
         match packet.kind {
             Kind::Request | Kind::Notification => {
                 let bytes = packet.body_bytes().clamp(MIN_REQUEST_BYTES, MAX_UNANSWERED_BYTES);
-                let room = self.room.clone().acquire_many_owned(bytes as u32).await;
+                let room = wait_for_room(&self.link, &self.budgets, bytes).await?;
                 let control = Arc::new(Control {
                     cancelled: self.link.closed.child_token(),
                     credit: Semaphore::new(REPLY_WINDOW),
@@ -76,7 +109,8 @@ where
                     control,
                     call: wants_reply.then_some(call),
                     lane: Mutex::new(Priority::Waiting),
-                    room: room.ok(),
+                    budgets: self.budgets.clone(),
+                    room: vec![room],
                     protocol: PhantomData,
                 };
                 (self.handler)(request, responder);
@@ -108,11 +142,22 @@ pub struct Responder<P> {
     call: Option<CallId>,
     /// The lane of a reply that may still be queued, which the call's end must not overtake.
     lane: Mutex<Priority>,
-    room: Option<OwnedSemaphorePermit>,
+    budgets: Arc<Budgets>,
+    /// Given back when the last reply has gone.
+    room: Vec<OwnedSemaphorePermit>,
     protocol: PhantomData<fn() -> P>,
 }
 
 impl<P: Protocol> Responder<P> {
+    /// Waits until few other calls that took a turn are being answered, or have their reply unsent.
+    /// Call it before making a reply that may be large, so that a slow caller waits and is not dropped.
+    pub async fn take_turn(&mut self) -> Result<()> {
+        let turn = self.budgets.turns.clone().acquire_owned();
+        let turn = self.control.cancelled.run_until_cancelled(turn).await;
+        self.room.push(turn.and_then(|turn| turn.ok()).ok_or(Error::Cancelled)?);
+        Ok(())
+    }
+
     /// Sends one reply of possibly many. Returns when its last frame is on its way to the socket,
     /// so a slow link or a slow caller holds the sender back.
     pub async fn send(
@@ -127,7 +172,7 @@ impl<P: Protocol> Responder<P> {
             self.control.credit.acquire().await.ok()?.forget();
             let (taken, was_taken) = oneshot::channel();
             let earlier_lane = std::mem::replace(&mut *self.lane.lock(), priority);
-            self.link.send(priority, Outgoing { packet, taken: Some(taken), _room: None }).ok()?;
+            self.queue(priority, packet, Some(taken), Vec::new()).ok()?;
             was_taken.await.ok()?;
             *self.lane.lock() = earlier_lane;
             Some(())
@@ -172,13 +217,30 @@ impl<P: Protocol> Responder<P> {
 }
 
 impl<P> Responder<P> {
+    fn queue(
+        &self,
+        priority: Priority,
+        packet: Packet,
+        taken: Option<oneshot::Sender<()>>,
+        mut room: Vec<OwnedSemaphorePermit>,
+    ) -> Result<()> {
+        let bytes = packet.body_bytes().min(MAX_UNSENT_REPLY_BYTES) as u32;
+        let Ok(reply_room) = self.budgets.reply_bytes.clone().try_acquire_many_owned(bytes) else {
+            return Err(self
+                .link
+                .close(Error::Lost("the caller does not read its replies".into())));
+        };
+        room.push(reply_room);
+        self.link.send(priority, Outgoing { packet, taken, _room: room })
+    }
+
     fn end(&mut self, packet: Packet, priority: Priority) {
         self.call = None;
         self.controls.lock().remove(&packet.call);
         if !self.control.cancelled.is_cancelled() {
-            let message = Outgoing { packet, taken: None, _room: self.room.take() };
+            let (lane, room) = (priority.max(*self.lane.get_mut()), std::mem::take(&mut self.room));
             // This fails only if the connection has ended, which ends the call too.
-            let _ = self.link.send(priority.max(*self.lane.get_mut()), message);
+            let _ = self.queue(lane, packet, None, room);
         }
     }
 }

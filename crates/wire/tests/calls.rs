@@ -41,6 +41,7 @@ enum Ask {
     Echo,
     Count(u32),
     Hang,
+    Large,
     Record(String),
 }
 
@@ -67,6 +68,7 @@ async fn answer(
                     .unwrap();
             }
         }
+        Ask::Large => responder.finish(String::new(), vec![0; 32 << 20].into(), Priority::Save),
         Ask::Hang => {
             responder.send("hanging".into(), NOTHING, Priority::Waiting).await.unwrap();
             responder.cancelled().await;
@@ -314,4 +316,34 @@ async fn bad_messages_get_a_reason_and_the_server_carries_on() {
     let error = connection.ask(Ask::Echo, too_long, Priority::Waiting).await.unwrap_err();
     assert!(matches!(error, Error::TooLarge { .. }));
     connection.ask(Ask::Echo, NOTHING, Priority::Waiting).await.unwrap();
+}
+
+/// The store's `Wanted` and the hub's `Attach` and `Follow` wait as `Hang` does.
+#[tokio::test]
+async fn a_caller_that_goes_while_its_requests_fill_the_budget_is_noticed() {
+    let mut rig = Rig::new();
+    let connection = rig.connect::<Toy>().await;
+    let payload = Bytes::from(vec![0; (32 << 20) - 64]);
+    let mut calls = Vec::new();
+    for _ in 0..4 {
+        let mut call = connection.call(Ask::Hang, payload.clone(), Priority::Waiting);
+        call.next().await.unwrap();
+        calls.push(call);
+    }
+    calls.push(connection.call(Ask::Hang, NOTHING, Priority::Waiting));
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    connection.close();
+    let ended = tokio::time::timeout(Duration::from_secs(10), rig.events.recv()).await;
+    assert!(ended.is_ok(), "the server still holds the closed connection and its 128 MiB");
+}
+
+#[tokio::test]
+async fn a_caller_is_dropped_before_its_unread_replies_pass_the_budget() {
+    let rig = Rig::new();
+    let connection = rig.connect::<Toy>().await;
+    // On one thread, every handler runs before the first reply has gone.
+    let ask = |_| connection.call(Ask::Large, NOTHING, Priority::Waiting);
+    let mut calls: Vec<_> = (0..20).map(ask).collect();
+    let error = calls[19].next().await.expect_err("640 MiB of replies were queued");
+    assert!(matches!(error, Error::Lost(_)), "{error}");
 }

@@ -77,7 +77,8 @@ impl Feed {
     pub(super) fn start(hub: HubClient, position: Position) -> Self {
         let (sender, items) = mpsc::channel(MAX_UNREAD_ITEMS);
         let watcher = Watcher::default();
-        let follower = Follower { hub, watcher: watcher.clone(), position, items: sender };
+        let follower =
+            Follower { hub, watcher: watcher.clone(), position, must_reset: false, items: sender };
         Self { items, watcher, _task: AbortOnDropHandle::new(tokio::spawn(follower.run())) }
     }
 
@@ -191,6 +192,8 @@ struct Follower {
     hub: HubClient,
     watcher: Watcher,
     position: Position,
+    /// Resuming has failed in a way that it would fail again.
+    must_reset: bool,
     items: mpsc::Sender<FeedItem>,
 }
 
@@ -204,6 +207,10 @@ impl Follower {
                     if let Err(error) = error {
                         tracing::debug!(%error, "the feed was interrupted");
                         if !error.is_transient() {
+                            // Nobody may take a feed that does not move for one with no news.
+                            if !std::mem::replace(&mut self.must_reset, true) {
+                                self.deliver(FeedItem::Offline(error.clone())).await;
+                            }
                             self.fail_listings(&error).await;
                         }
                         sleep(RESUBSCRIBE_DELAY).await;
@@ -259,11 +266,12 @@ impl Follower {
             wishes.watched = wishes.unlisted.clone();
         }
         let (feed, folders) = (FeedId(rand::random()), wishes.watched.iter().copied().collect());
-        let request = Request::Follow { feed, after: self.position, folders, reset: has_too_many };
+        let (unlisted, reset) =
+            (wishes.unlisted.iter().copied().collect(), has_too_many || self.must_reset);
+        let request = Request::Follow { feed, after: self.position, folders, unlisted, reset };
         let call = connection.call(request, Bytes::new(), Priority::Waiting);
         wishes.subscription = Some((connection.clone(), feed));
-        let orders = wishes.unlisted.iter().copied().map(FeedOrder::List);
-        orders.chain(wishes.unreached.map(FeedOrder::Reach)).for_each(|order| wishes.send(order));
+        wishes.unreached.into_iter().for_each(|position| wishes.send(FeedOrder::Reach(position)));
         call
     }
 
@@ -306,7 +314,7 @@ impl Follower {
                 items.push(FeedItem::Changes { steps, position });
             }
             FeedMessage::Reset { position, history_lost } => {
-                self.position = position;
+                (self.position, self.must_reset) = (position, false);
                 wishes.drop_offers();
                 wishes.unreached.take_if(|_| history_lost);
                 items.push(FeedItem::Reset { position, history_lost });

@@ -8,13 +8,17 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rushes_format::codec;
 use rushes_hub_api::Step;
 use rushes_hub_api::protocol::{FeedMessage, MAX_REPLY_BYTES, MAX_WATCHED_FOLDERS};
-use rushes_ledger::{Entry, Event, FileId, News, Position, Update, User};
+use rushes_ledger::{Event, FileId, News, Position, User};
+use serde::Serialize;
 use tokio::sync::{Notify, watch};
 
 use crate::replica::Applied;
 
+/// What even a small record takes in memory.
+const MIN_RECORD_BYTES: usize = 512;
 const MAX_RECENT_BYTES: usize = 64 << 20;
 /// A message ends with the step that takes it past this.
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -28,6 +32,20 @@ pub(super) struct SubscriberId(u64);
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Dropped;
 
+/// Events are measured once, however many followers they go to.
+struct Measured {
+    applied: Arc<Applied>,
+    event_bytes: Vec<usize>,
+}
+
+impl std::ops::Deref for Measured {
+    type Target = Applied;
+
+    fn deref(&self) -> &Applied {
+        &self.applied
+    }
+}
+
 pub(super) struct Fanout {
     state: Mutex<State>,
     position: watch::Sender<Position>,
@@ -38,11 +56,11 @@ struct State {
     position: Position,
     /// Every event after this index is in `recent`.
     floor: u64,
-    recent: VecDeque<(Arc<Applied>, usize)>,
+    recent: VecDeque<(Arc<Measured>, usize)>,
     recent_bytes: usize,
     /// The events of `recent` by [`topic`]. When a leader dies every follower resumes at once, and
     /// none may have to read everyone else's news.
-    recent_by_topic: HashMap<Option<FileId>, VecDeque<(Arc<Applied>, usize)>>,
+    recent_by_topic: HashMap<Option<FileId>, VecDeque<(Arc<Measured>, usize)>>,
     subscribers: HashMap<SubscriberId, Subscriber>,
     watchers: HashMap<FileId, HashSet<SubscriberId>>,
     next_id: u64,
@@ -52,7 +70,7 @@ struct Subscriber {
     rights: User,
     watched: HashSet<FileId>,
     /// Each is a log entry, and the number of one of its events.
-    queue: VecDeque<(Arc<Applied>, usize)>,
+    queue: VecDeque<(Arc<Measured>, usize)>,
     wake: Arc<Notify>,
 }
 
@@ -81,6 +99,8 @@ impl Fanout {
     }
 
     pub fn publish(&self, applied: Arc<Applied>) {
+        let event_bytes = applied.events.iter().map(|event| record_bytes(&event.news)).collect();
+        let applied = Arc::new(Measured { applied, event_bytes });
         let mut state = self.state.lock();
         state.position = applied.position;
         if !applied.events.is_empty() {
@@ -158,7 +178,7 @@ impl Fanout {
     ) -> Result<(FeedMessage, Position), Dropped> {
         let mut state = self.state.lock();
         let queue = &mut state.subscribers.get_mut(&id).ok_or(Dropped)?.queue;
-        let (mut taken, mut bytes, mut position) = (Vec::<(Arc<Applied>, usize)>::new(), 0, goal);
+        let (mut taken, mut bytes, mut position) = (Vec::<(Arc<Measured>, usize)>::new(), 0, goal);
         while let Some((applied, number)) =
             queue.front().filter(|e| e.0.position.index <= goal.index)
         {
@@ -169,7 +189,7 @@ impl Fanout {
                 position = last.position;
                 break;
             }
-            bytes += estimated_bytes(&applied.events[*number]);
+            bytes += applied.event_bytes[*number];
             taken.extend(queue.pop_front());
         }
         drop(state);
@@ -186,8 +206,8 @@ impl Fanout {
 }
 
 impl State {
-    fn remember(&mut self, applied: Arc<Applied>) {
-        let bytes = applied.events.iter().map(estimated_bytes).sum();
+    fn remember(&mut self, applied: Arc<Measured>) {
+        let bytes = applied.event_bytes.iter().sum();
         self.recent_bytes += bytes;
         for (number, event) in applied.events.iter().enumerate() {
             self.recent_by_topic
@@ -211,7 +231,7 @@ impl State {
         }
     }
 
-    fn distribute(&mut self, applied: &Arc<Applied>) {
+    fn distribute(&mut self, applied: &Arc<Measured>) {
         let mut behind = Vec::new();
         for (number, event) in applied.events.iter().enumerate() {
             let mut offer = |id: SubscriberId, subscriber: &mut Subscriber| {
@@ -255,7 +275,7 @@ impl State {
 }
 
 impl Subscriber {
-    fn offer(&mut self, applied: &Arc<Applied>, number: usize) {
+    fn offer(&mut self, applied: &Arc<Measured>, number: usize) {
         let event = &applied.events[number];
         let is_wanted = topic(event).is_none_or(|folder| self.watched.contains(&folder));
         if is_wanted && self.rights.admits(&event.audience) {
@@ -265,8 +285,6 @@ impl Subscriber {
     }
 }
 
-const RECORD_BYTES: usize = 512;
-
 /// The folder whose watchers want the event, or `None` if it is for everyone.
 fn topic(event: &Event) -> Option<FileId> {
     match &event.news {
@@ -275,22 +293,14 @@ fn topic(event: &Event) -> Option<FileId> {
     }
 }
 
-/// Generous for an ordinary event, and growing with the only parts that can be large.
-fn estimated_bytes(event: &Event) -> usize {
-    match &event.news {
-        News::File(Update::Present(entry)) => entry_bytes(entry),
-        _ => RECORD_BYTES,
-    }
-}
-
-pub(super) fn entry_bytes(entry: &Entry) -> usize {
-    let xattrs = entry.attributes.xattrs.iter().map(|(name, value)| name.len() + value.len() + 8);
-    RECORD_BYTES * (1 + entry.sides.len()) + xattrs.sum::<usize>()
+/// What a record counts for in a message or a queue: never less than it takes when sent.
+pub(super) fn record_bytes(record: &impl Serialize) -> usize {
+    codec::encoded_bytes(record).max(MIN_RECORD_BYTES)
 }
 
 #[cfg(test)]
 mod tests {
-    use rushes_ledger::Audience;
+    use rushes_ledger::{Audience, Update};
 
     use super::*;
 
@@ -354,7 +364,7 @@ mod tests {
     fn a_follower_that_stops_reading_is_dropped_and_then_reset() {
         let fanout = Fanout::new(at(0));
         let (id, _) = follow(&fanout, 0);
-        for _ in 0..=MAX_RECENT_BYTES / estimated_bytes(&change_in(PROJECT)) {
+        for _ in 0..=MAX_RECENT_BYTES / record_bytes(&change_in(PROJECT).news) {
             publish(&fanout, vec![change_in(PROJECT)]);
         }
         assert_eq!(fanout.take(id, fanout.position()).err(), Some(Dropped));

@@ -14,7 +14,7 @@ use rushes_ledger::{self as ledger, Actor, Answer, Cursor, FileId, Position, Que
 use rushes_wire::{Priority, Responder};
 use tokio::sync::{Notify, mpsc};
 
-use super::fanout::{Dropped, SubscriberId, entry_bytes};
+use super::fanout::{Dropped, SubscriberId, record_bytes};
 use super::{Service, finish, send};
 use crate::replica::View;
 
@@ -23,7 +23,7 @@ use crate::replica::View;
 const IDLE_PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 const MAX_LISTED_TOGETHER: usize = 256;
-/// Before compression, and by a generous estimate. A message of pages ends with the one that passes it.
+/// Before compression. A message of pages ends with the one that passes it.
 const MESSAGE_BYTES: usize = 192 << 10;
 
 /// Where each open feed's orders go.
@@ -65,9 +65,13 @@ impl Follower {
         service: Arc<Service>,
         machine: MachineId,
         feed: FeedId,
+        unlisted: Vec<FileId>,
         responder: Responder<HubProtocol>,
     ) -> Self {
         let (sender, orders) = mpsc::channel(MAX_WATCHED_FOLDERS);
+        // These are among the folders that it follows, and too many of those end the feed.
+        let _too_many =
+            unlisted.into_iter().try_for_each(|it| sender.try_send(FeedOrder::List(it)));
         service.feeds.0.lock().insert((machine, feed), sender);
         let sent = Position::default();
         Self { service, machine, feed, orders, next_order: None, responder, subscriber: None, sent }
@@ -227,7 +231,7 @@ impl Follower {
         }
         let mut bytes = 0;
         listings.retain(|(folder, entries)| {
-            bytes += entries.iter().map(entry_bytes).sum::<usize>();
+            bytes += entries.iter().map(record_bytes).sum::<usize>();
             bytes <= MESSAGE_BYTES && unsent.remove(folder)
         });
         unsent.into_iter().for_each(|folder| service.fanout.unwatch(id, folder));
@@ -262,7 +266,7 @@ fn next_pages(
             Ok(other) => unreachable!("a listing was answered with {other:?}"),
             Err(refusal) => (Err(refusal), None),
         };
-        bytes += entries.iter().flatten().map(entry_bytes).sum::<usize>();
+        bytes += entries.iter().flatten().map(record_bytes).sum::<usize>();
         pages.push(ListingPage { folder, entries, is_last: next.is_none() });
         from = next.unwrap_or_else(|| {
             folders.pop_front();

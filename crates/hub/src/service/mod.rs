@@ -88,8 +88,9 @@ impl Service {
                 let service = service.clone();
                 // Orders for a feed are queued before this closure returns, to keep their order.
                 match message.head {
-                    Request::Follow { feed, after, folders, reset } => {
-                        let follower = feed::Follower::open(service, peer.id, feed, responder);
+                    Request::Follow { feed, after, folders, unlisted, reset } => {
+                        let follower =
+                            feed::Follower::open(service, peer.id, feed, unlisted, responder);
                         follower.run(after, folders, reset).boxed()
                     }
                     Request::Steer { feed, order } => {

@@ -25,8 +25,13 @@ impl Service {
         &self,
         peer: &Peer,
         request: Request,
-        responder: Responder<HubProtocol>,
+        mut responder: Responder<HubProtocol>,
     ) {
+        let may_be_large =
+            matches!(request, Request::Query { .. } | Request::Machines | Request::Activity { .. });
+        if may_be_large && responder.take_turn().await.is_err() {
+            return;
+        }
         let actor = |user| Actor { machine: peer.id, user };
         let reply = match request {
             Request::Submit { user: Some(_), .. }
