@@ -6,7 +6,7 @@ use crate::access::Caller;
 use crate::limits::{MAX_ANCESTORS, MAX_LISTED_IDS, MAX_SUBMISSIONS};
 use crate::rows::{Rows, RowsMut};
 use crate::{
-    Change, Deed, DrivePath, FileId, Hold, Operation, Refusal, Seen, Submission, TablesMut,
+    Change, Deed, DrivePath, FileId, Hold, Operation, Place, Refusal, Seen, Submission, TablesMut,
     Verdict, keys,
 };
 
@@ -111,15 +111,20 @@ impl<T: TablesMut> Step<'_, T> {
             Verdict::Kept { file, .. } => (file, " (only kept in history)"),
             _ => return,
         };
+        let mut coming_from = |from: &Place| {
+            let mut path = DrivePath(self.lineage(from.folder).names.clone());
+            path.0.push(from.name.clone());
+            format!(" from {path}{result}")
+        };
         let (action, detail) = match change {
-            Change::Put(_) => ("save", result.to_owned()),
+            Change::Put(put) => {
+                ("save", put.from.as_ref().map_or(result.to_owned(), |it| coming_from(&it.at)))
+            }
             Change::Succeed { .. } if !result.is_empty() => ("save", result.to_owned()),
             Change::Clear(_) | Change::DeleteFolder { .. } => ("delete", result.to_owned()),
             Change::MakeFolder { .. } => ("mkdir", String::new()),
             Change::Move { from: Seen { at: from, .. }, .. } | Change::MoveFolder { from, .. } => {
-                let mut path = DrivePath(self.lineage(from.folder).names.clone());
-                path.0.push(from.name.clone());
-                ("rename", format!(" from {path}{result}"))
+                ("rename", coming_from(from))
             }
             _ => return,
         };

@@ -152,3 +152,17 @@ fn a20_a_page_of_the_audit_log_is_bounded_with_its_paths() {
     let bytes: usize = log.iter().map(|it| it.detail.len()).sum();
     assert!((1..limits::MAX_PAGE_BYTES + 20_000).contains(&bytes), "{bytes}");
 }
+
+#[test]
+fn a17_the_audit_log_names_a_file_that_was_moved_over_another() {
+    let (mut studio, notes) = with_file();
+    let closed = studio.folder(A, FileId::ROOT, "closed").id;
+    let plate = studio.create(A, closed, "plate", 2);
+    studio.commit(B, Put { from: Some(seen(&plate)), ..save_of(&notes, 2) });
+    let Ok(Answer::Audit(log)) = studio.ask(HUB, Query::Audit { after: 0 }) else { panic!() };
+    let last = log.last().unwrap();
+    assert_eq!(
+        [&*last.by.user, &last.action, &last.detail],
+        ["bob", "save", "/film/f from /closed/plate"]
+    );
+}
