@@ -144,3 +144,28 @@ impl Drive {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rushes_ledger::{Name, Time};
+
+    use super::*;
+
+    fn notice(path: &str, text: String) -> Notice {
+        let path = DrivePath(path.split('/').map(|it| Name::new(it).unwrap()).collect());
+        Notice { time: Time::ZERO, path, text }
+    }
+
+    #[test]
+    fn o18_a_flood_pushes_out_only_its_like_and_their_folder_is_still_named() {
+        let mut notices = Notices::default();
+        notices.add(notice("q/f", "has lost its history".into()));
+        for it in 0..MAX_NOTICES_ALIKE + 50 {
+            notices.add(notice(&format!("p/shot/{}/f", it % 7), format!("is version {it}")));
+            notices.add(notice("p/f", format!("{REFUSAL}{it}")));
+        }
+        assert_eq!(notices.recent.len(), 2 + MAX_NOTICES_ALIKE + MAX_REFUSALS);
+        let first = notices.recent.values().take(2).map(|it| format!("{} {}", it.path, it.text));
+        assert!(first.eq(["/q/f has lost its history".into(), format!("/p/shot {OVERFLOW}")]));
+    }
+}

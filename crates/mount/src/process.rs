@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use fuser::Errno;
@@ -112,6 +112,22 @@ impl Callers {
     }
 }
 
+/// For a sender that could not be identified: the error, unless `/proc` really does not show it.
+pub(crate) fn lack_of_descriptors(sender: Sender) -> Option<Errno> {
+    let is_shown = fs::exists(format!("/proc/{}/stat", sender.thread)).unwrap_or(false);
+    (is_shown && has_own_proc()).then_some(Errno::EMFILE)
+}
+
+/// The kernel numbers senders as this process's PID namespace does. Another's `/proc` would take
+/// them for other programs.
+fn has_own_proc() -> bool {
+    static IS_OWN: LazyLock<bool> = LazyLock::new(|| {
+        let own = std::process::id().to_string();
+        fs::read_link("/proc/self").is_ok_and(|it| it.as_os_str() == own.as_str())
+    });
+    *IS_OWN
+}
+
 /// The process of a thread that is waiting for a write.
 pub(crate) fn process_of(thread: u32) -> Option<ProcessId> {
     let pid = pid_of(thread)?;
@@ -187,7 +203,7 @@ impl Closer {
 }
 
 fn inspect(sender: Sender) -> Option<Caller> {
-    let pid = pid_of(sender.thread)?;
+    let pid = pid_of(sender.thread).filter(|_| has_own_proc())?;
     let stat = Stat::of_process(pid)?;
     let mut ancestors = Vec::new();
     let mut parent = stat.parent;

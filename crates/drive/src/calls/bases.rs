@@ -317,6 +317,7 @@ impl Drive {
         };
         self.bases.update(&left.place.spot(), &family, |memory| {
             memory.outlast_file(now.wall_ns);
+            memory.behind.iter_mut().for_each(|it| it.moved = (!is_finished).then_some(version));
             if is_colleagues {
                 memory.mark_unread(version);
             }

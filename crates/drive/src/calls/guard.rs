@@ -168,9 +168,13 @@ impl Drive {
             return Basis { base, replaced: None, ..basis };
         }
         let Some(behind) = known.behind else { return known.told(target, reach, basis) };
+        if target.is_some_and(|it| it.version == behind.knew) {
+            self.bases.update(&place.spot(), &family(caller), |it| _ = it.catch_up(known.owner));
+            return known.told(target, reach, basis);
+        }
         let is_render = basis.purpose == Purpose::Render;
         let is_exempt = match target {
-            Some(it) => it.version == behind.knew || (is_render && it.purpose == Purpose::Render),
+            Some(it) => is_render && it.purpose == Purpose::Render,
             None => {
                 // Anyone may break a lock, and take it.
                 let is_lock = self.settings.is_lock(&place.name)
@@ -186,6 +190,13 @@ impl Drive {
             return basis;
         }
         let Some(Target { version, .. }) = target else {
+            // Long after a person has renamed a file, a new one at its name takes nothing away.
+            if let (Owner::User(_), None, None, Some(moved)) =
+                (known.owner, known.record, known.replaced, behind.moved)
+            {
+                self.start_afresh(caller, &place.spot());
+                return Basis { base: Base::RefilledUnread(moved), replaced: None, ..basis };
+            }
             let replaced = known.replaced.or(basis.replaced);
             return Basis { base: Base::Refilled(behind.knew), replaced, ..basis };
         };
@@ -298,9 +309,49 @@ impl Drive {
         };
         if size == Some(0) {
             self.guard_change(now, id, Reach::Whole);
-        } else if !handle.guarded.appends || size.is_some_and(cuts) {
-            self.guard_change(now, id, Reach::Part);
+        } else {
+            let authors = &self.drafts.all[&handle.draft].live.authors;
+            let is_first = authors.iter().all(|it| it.process != handle.opener.process);
+            if !handle.guarded.appends || size.is_some_and(cuts) {
+                self.guard_change(now, id, Reach::Part);
+            }
+            if is_first {
+                self.note_built_on_unloaded(now, id);
+            }
         }
+    }
+
+    /// An append, or a change to a part, gives its writer a base that holds content it never loaded.
+    fn note_built_on_unloaded(&mut self, now: Now, id: HandleId) {
+        let Some(handle) = self.drafts.handles.get(&id) else { return };
+        let (writer, draft) = (handle.opener.clone(), &self.drafts.all[&handle.draft]);
+        let Some(version) = draft.live.grown_from.filter(|_| handle.guarded.reach < Reach::Whole)
+        else {
+            return;
+        };
+        let (place, known) = (draft.place.clone(), self.knowledge(now, &writer, &draft.place));
+        let is_colleagues = draft.live.grew_from_content && self.is_colleagues(draft.file, version);
+        let behind = match known.map(|it| (it.behind, it.record)) {
+            Some((Some(behind), _)) => behind,
+            Some((None, Some(it))) if it.extent == Extent::Most => return,
+            _ if !is_colleagues => return,
+            known => {
+                let record =
+                    Record::new(Owner::User(writer.uid), Base::Edited(version), Origin::Saving);
+                Behind { has_peeked: known.is_some(), ..Behind::of(&record) }
+            }
+        };
+        let owners = self.owners(&writer);
+        self.bases.update(&place.spot(), &[writer.process], |memory| {
+            for owner in owners {
+                let has_loaded = memory.of(owner, now).is_some_and(|it| {
+                    it.extent == Extent::Most && it.base.version() == Some(version)
+                });
+                if !has_loaded && !behind.is_local {
+                    memory.put_behind(Behind { owner, is_reader: false, ..behind });
+                }
+            }
+        });
     }
 }
 

@@ -20,6 +20,9 @@ pub(crate) struct Behind {
     pub missed_render: bool,
     /// This workstation has taken the file from its name, so the empty name is no fresh start.
     pub is_removed_here: bool,
+    /// The version that it took, if that was by a rename.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved: Option<OpId>,
     /// It has missed only its own user's saves, so its next save ends this.
     #[serde(default)]
     pub is_local: bool,
@@ -35,6 +38,7 @@ impl Behind {
             has_peeked: false,
             missed_render: false,
             is_removed_here: false,
+            moved: None,
             is_local: false,
         }
     }

@@ -3,9 +3,12 @@
 
 use std::sync::Arc;
 
+use fuser::Errno;
 use rushes_drive::{BytesRead, Caller, Reach, Reading};
 
 use super::{Handle, Volume, Writer};
+use crate::failure::Result;
+use crate::process::{Sender, lack_of_descriptors};
 use crate::ranges::Ranges;
 
 /// The reads of one open, until they amount to most of its file.
@@ -58,6 +61,20 @@ pub(super) enum Overwrite {
 }
 
 impl Volume {
+    /// A save is checked against what its program has read, so a program that cannot be told from
+    /// others may change nothing.
+    pub(super) async fn identify_writer(&self, sender: Sender) -> Result<Arc<Caller>> {
+        let caller = self.callers.identify(sender).await;
+        if caller.process.pid != 0 {
+            return Ok(caller);
+        }
+        if let Some(errno) = lack_of_descriptors(sender) {
+            return Err(errno);
+        }
+        self.workstation.with_drive(|drive, now| drive.tell_of_unknown_program(now));
+        Err(Errno::EPERM)
+    }
+
     /// `is_call` is false where the kernel is filling its cache.
     pub(super) fn note_read(&self, handle: &Handle, offset: u64, len: u64, is_call: bool) {
         // A store into a mapped page fetches the page too, so that is at most a peek.

@@ -146,7 +146,7 @@ impl Volume {
         name: &OsStr,
         target: &[u8],
     ) -> Result<KernelName> {
-        let caller = self.callers.identify(sender).await;
+        let caller = self.identify_writer(sender).await?;
         let made = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             Ok(locked.drive.symlink(locked.now, &caller, folder, &name, target)?)
@@ -168,7 +168,7 @@ impl Volume {
     }
 
     pub async fn unlink(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {
-        let caller = self.callers.identify(sender).await;
+        let caller = self.identify_writer(sender).await?;
         let node = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             let node = locked.drive.lookup(locked.now, folder, &name)?.node;
@@ -183,7 +183,7 @@ impl Volume {
     }
 
     pub async fn remove_folder(&self, sender: Sender, folder: INodeNo, name: &OsStr) -> Result<()> {
-        let caller = self.callers.identify(sender).await;
+        let caller = self.identify_writer(sender).await?;
         self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
             let removed = locked.drive.lookup(locked.now, folder, &name)?.node;
@@ -205,7 +205,7 @@ impl Volume {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL);
         }
-        let caller = self.callers.identify(sender).await;
+        let caller = self.identify_writer(sender).await?;
         self.change(|locked| {
             let (old_folder, old_name) = locked.place_to_change(sender, from.0, from.1)?;
             let (folder, name) = locked.place_to_change(sender, to.0, to.1)?;

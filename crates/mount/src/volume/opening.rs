@@ -29,10 +29,11 @@ impl Volume {
         number: INodeNo,
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
-        let caller = self.callers.identify(sender).await;
         let opened = if flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDONLY {
+            let caller = self.callers.identify(sender).await;
             self.open_to_read(sender, &caller, number, flags).await
         } else {
+            let caller = self.identify_writer(sender).await?;
             self.open_to_write(sender, &caller, number, flags).await
         };
         if opened != Err(Errno::ESTALE) {
@@ -200,7 +201,7 @@ impl Volume {
         mode: u32,
         flags: i32,
     ) -> Result<(KernelName, FileHandle, FopenFlags)> {
-        let caller = self.callers.identify(sender).await;
+        let caller = self.identify_writer(sender).await?;
         // Once the hub has been asked for a lock file's name, only its answer counts.
         let mut was_free = false;
         let mut is_refill = false;

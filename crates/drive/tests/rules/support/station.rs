@@ -35,6 +35,8 @@ pub struct Station {
     pub is_lagging: bool,
     /// A request to list this folder is left for the test to answer.
     pub slow_listing: Option<FileId>,
+    /// How far its wall clock is ahead.
+    pub clock_error: Duration,
     pub(super) hub: Hub,
     machine: MachineId,
     online: bool,
@@ -65,6 +67,7 @@ impl Station {
             diverted: Vec::new(),
             is_lagging: false,
             slow_listing: None,
+            clock_error: Duration::ZERO,
             hub: hub.clone(),
             machine,
             online: true,
@@ -78,7 +81,10 @@ impl Station {
     }
 
     pub fn now(&self) -> Now {
-        Now { wall_ns: self.hub.time().0 as i64 * 1_000_000, steady: self.hub.0.borrow().elapsed }
+        Now {
+            wall_ns: (self.hub.time() + self.clock_error).0 as i64 * 1_000_000,
+            steady: self.hub.0.borrow().elapsed,
+        }
     }
 
     /// Crashes with everything so far on the disk, and starts again.
