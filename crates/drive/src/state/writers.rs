@@ -58,6 +58,7 @@ pub(crate) struct Unsaved {
     has_run_commands: bool,
     /// The others that have written since the opener did. `None` is the kernel, or one too many.
     children: BTreeSet<Option<ProcessId>>,
+    last_writer: Option<ProcessId>,
     /// What writes were refused, and no later one has covered.
     refused: Vec<Range<u64>>,
 }
@@ -98,6 +99,7 @@ impl Handle {
     pub fn note_writer(&mut self, by: Option<ProcessId>) {
         self.writers.extend(by.filter(|_| self.writers.len() < MAX_PROCESSES));
         let unsaved = &mut self.unsaved;
+        unsaved.last_writer = by;
         if by == Some(self.opener.process) {
             unsaved.has_opener_written = true;
             unsaved.children.clear();
@@ -158,11 +160,12 @@ impl Handle {
             });
         }
         let has_written = children.contains(&Some(process)) || (is_shell && has_stored);
+        let is_followed = self.unsaved.last_writer.is_some_and(|it| it != process);
         // An opener that is still there can finish what it began, and stop the helpers that it needs
         // no more. But a shell does not notice that one of its commands has failed.
         let is_finished_by_opener = !self.is_closed
             && match ending {
-                Ending::Stopped { is_fork } => is_fork || has_opener_written,
+                Ending::Stopped { is_fork } => is_fork || has_opener_written || is_followed,
                 _ => has_opener_written && !is_shell,
             };
         (has_written && !is_finished_by_opener).then_some(Cut::Child)

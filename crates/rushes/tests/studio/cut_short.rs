@@ -46,6 +46,12 @@ fn w2_stopping_a_helper_does_not_spoil_what_its_opener_finishes() {
     os.read(ready, 1); os.kill(worker, signal.SIGTERM); os.wait()",
     );
     assert_story(&a, "p/f", &["old", "job+", "worker"]);
+    // The script writes nothing itself.
+    a.shell(
+        "export READY=$(dirname $PWD)/ready
+         bash -c 'sh -c \"printf job; echo > $READY; exec sleep 60\" & read < $READY; env printf 2; kill $!; wait; true' > p/f",
+    );
+    assert_story(&a, "p/f", &["old", "job+", "worker", "job2"]);
 }
 
 #[test]
@@ -103,6 +109,17 @@ fn closing_one_of_a_programs_two_opens_is_a_save() {
     program.write_at(file, 0, "new").unwrap();
     program.close(file).unwrap();
     studio.crash_and_restart(&a.name);
+    assert_story(&a, "p/f", &["old", "new"]);
+}
+
+#[test]
+fn a_program_that_runs_another_in_its_place_has_closed_its_file() {
+    let (_studio, a) = alone_with_file();
+    // Asking `/proc` about it could wait for the `execve`, which is waiting for the answer.
+    python(
+        &a,
+        "file = open(path, 'w+b', buffering=0); file.write(b'new'); os.execvp('true', ['true'])",
+    );
     assert_story(&a, "p/f", &["old", "new"]);
 }
 
