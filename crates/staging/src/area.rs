@@ -15,6 +15,10 @@ use crate::spares::{self, Spares};
 use crate::spool::{Spool, SpoolName};
 use crate::{Draft, Retained, Snapshot};
 
+/// There from a failed sync until the next start has recovered the drafts. It matters only until a
+/// reboot, after which what was never written reads as zeros, so it need not reach the disk.
+const FAILED_SYNC_FILE: &str = "failed-sync";
+
 /// One workstation's staged bytes.
 ///
 /// Start-up is [`open`](Self::open); then [`decode`](Self::decode) and retain each recorded
@@ -60,8 +64,11 @@ impl Staging {
                     found => found?.len(),
                 };
                 // This gives back what a stream had set aside, so a failure loses only space.
-                let _ =
-                    File::options().write(true).open(entry.path()).and_then(|it| it.set_len(len));
+                let file = File::options().write(true).open(entry.path());
+                let file = file.inspect(|file| drop(file.set_len(len)));
+                if file.is_ok_and(|file| file.sync_data().is_err()) {
+                    folder.note_failed_sync();
+                }
                 rushes_disk::read_afresh(&entry.path())?;
                 let spool = Spool::existing(&folder, name, len);
                 folder.register(&spool);
@@ -91,7 +98,11 @@ impl Staging {
     /// What draft `id` held when the process died, as far as that reached the disk. The result
     /// is for taking a snapshot, not for writing.
     pub fn recover(&self, id: u64) -> io::Result<Option<Draft>> {
-        let recovered = change_log::replay(&self.folder, id)?;
+        let mut recovered = change_log::replay(&self.folder, id)?;
+        // It takes reading the whole draft, which an ordinary start does not wait for.
+        if self.folder.path.join(FAILED_SYNC_FILE).exists() {
+            recovered.iter_mut().for_each(|(extents, _)| extents.clear_unreadable());
+        }
         Ok(recovered.map(|(extents, revision)| Draft::new(&self.folder, id, extents, revision)))
     }
 
@@ -119,6 +130,7 @@ impl Staging {
     pub fn finish_recovery(&self) -> io::Result<()> {
         self.folder.may_delete.store(true, SeqCst);
         let found = std::mem::take(&mut *self.found.lock());
+        let _ = fs::remove_file(self.folder.path.join(FAILED_SYNC_FILE));
         found.others.iter().try_for_each(fs::remove_file)
     }
 
@@ -148,6 +160,10 @@ impl Folder {
 
     pub fn unregister(&self, name: SpoolName) {
         self.spools.lock().remove(&name);
+    }
+
+    pub fn note_failed_sync(&self) {
+        let _ = File::create(self.path.join(FAILED_SYNC_FILE));
     }
 
     pub fn may_delete(&self) -> bool {

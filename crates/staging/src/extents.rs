@@ -249,6 +249,20 @@ impl Extents {
         }
     }
 
+    /// Makes holes of the spooled bytes that the disk cannot read, as it may say of failed writes.
+    pub fn clear_unreadable(&mut self) {
+        const STEP_BYTES: u64 = 64 << 10;
+        let spooled = self.iter().filter(|extent| extent.spooled().is_some());
+        let parts = spooled.flat_map(|extent| {
+            let starts = (extent.start..extent.end()).step_by(STEP_BYTES as usize);
+            starts.map(|start| extent.clip(&(start..start + STEP_BYTES)))
+        });
+        let is_lost = |error: io::Error| error.raw_os_error() == Some(libc::EIO);
+        for part in Vec::from_iter(parts.filter(|part| part.read().is_err_and(is_lost))) {
+            self.clear(part.start..part.end());
+        }
+    }
+
     pub fn set_len(&mut self, len: u64) {
         self.clear(len..self.len);
         self.len = len;

@@ -276,6 +276,7 @@ impl Spool {
         if let Err(error) = result {
             let path = path_of(&self.folder, self.name);
             tracing::error!("cannot sync {}: {error}; check the disk", path.display());
+            self.folder.note_failed_sync();
             std::process::abort();
         }
     }
