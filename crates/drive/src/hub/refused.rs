@@ -3,7 +3,7 @@
 
 use rushes_ledger::Place;
 
-use crate::state::queue::{Action, Filling, Op, Progress, Put};
+use crate::state::queue::{Action, Filling, Op, Progress, Put, Turn};
 use crate::{Content, Drive, Now, Source};
 
 impl Drive {
@@ -11,20 +11,67 @@ impl Drive {
     /// later ones can go, and what is left of each stays here for its author to judge.
     pub fn handle_damaged(&mut self, now: Now, source: Source, problem: &str) {
         self.queue.uploads.abandon(source);
-        let is_damaged = |content: &Content| matches!(content, Content::Staged { snapshot, .. } if Source::Snapshot(*snapshot) == source);
-        let ops = self.queue.ops.iter().filter(|(_, op)| !op.is_local());
-        let damaged =
-            ops.filter(|(_, op)| op.put().is_some_and(|put| is_damaged(&put.filling.content)));
-        for turn in damaged.map(|(turn, _)| *turn).collect::<Vec<_>>() {
-            let op = &self.queue.ops[&turn];
-            let places = op.places().cloned().chain(self.place_of(op.file)).collect();
-            self.observing(now.wall_ns, places, |drive| {
-                let Some(op) = drive.queue.remove(turn) else { return };
-                let why =
-                    format!("was not sent: {problem}. Check the disk, and save the work again");
-                drive.keep_here(now, *op, "damaged", &why);
-            });
+        let why = format!("was not sent: {problem}. Check the disk, and save the work again");
+        for turn in self.saves_of(source) {
+            self.keep_as_damaged(now, turn, &why);
         }
+    }
+
+    /// Whether a deletion, or a save that could go, waits behind a save of `source`.
+    pub fn is_in_the_way(&self, source: Source) -> bool {
+        self.saves_of(source).into_iter().any(|turn| self.is_superseded(turn))
+    }
+
+    /// Ends a [`crate::Task::Publish`] that needs blocks which nobody has. They may yet come back,
+    /// so only the saves that are in the way are set aside, and the rest are published again.
+    pub fn handle_lost_blocks(&mut self, now: Now, source: Source) {
+        let why = "was not sent: it was made from a file whose blocks are neither in the store nor \
+                   in this office, and later changes were waiting for it";
+        let (in_the_way, others): (Vec<_>, Vec<_>) =
+            self.saves_of(source).into_iter().partition(|turn| self.is_superseded(*turn));
+        self.queue.uploads.abandon(source);
+        in_the_way.into_iter().for_each(|turn| self.keep_as_damaged(now, turn, why));
+        if let Some(content) = others.first().and_then(|turn| self.queue.ops[turn].content()) {
+            self.queue.uploads.start(&content.clone());
+        }
+    }
+
+    /// Whether a name that the save has had is since emptied, or has content that is not waiting too.
+    fn is_superseded(&self, turn: Turn) -> bool {
+        let mut spots = Vec::from_iter(self.queue.ops[&turn].places().map(Place::spot));
+        for (_, op) in self.queue.ops.range(turn + 1..) {
+            if op.is_local() || !op.places().any(|place| spots.contains(&place.spot())) {
+                continue;
+            }
+            match &op.action {
+                Action::Move { from, to, .. } if spots.contains(&from.at.spot()) => {
+                    spots.push(to.spot())
+                }
+                Action::Put(put) if self.queue.uploads.is_running(&put.filling.content) => {}
+                _ if op.is_shown() => return true,
+                _ => {}
+            }
+        }
+        false
+    }
+
+    fn saves_of(&self, source: Source) -> Vec<Turn> {
+        let is_of_source = |put: &Put| match put.filling.content {
+            Content::Staged { snapshot, .. } => source == Source::Snapshot(snapshot),
+            Content::Blocks(file) => matches!(source, Source::Blocks(it) if it.root == file.root),
+            _ => false,
+        };
+        let ops = self.queue.ops.iter().filter(|(_, op)| !op.is_local());
+        ops.filter(|(_, op)| op.put().is_some_and(is_of_source)).map(|(turn, _)| *turn).collect()
+    }
+
+    fn keep_as_damaged(&mut self, now: Now, turn: Turn, why: &str) {
+        let op = &self.queue.ops[&turn];
+        let places = op.places().cloned().chain(self.place_of(op.file)).collect();
+        self.observing(now.wall_ns, places, |drive| {
+            let Some(op) = drive.queue.remove(turn) else { return };
+            drive.keep_here(now, *op, "damaged", why);
+        });
     }
 
     /// Makes a save that has left the queue a file of this workstation only, with `note` in its name.

@@ -49,6 +49,7 @@ const FAULT_PATIENCE: Duration = Duration::from_secs(15);
 /// Why a save cannot be published.
 enum Failure {
     Damaged(io::Error),
+    LostBlocks,
 }
 
 /// The publication that a draft's blocks are going into. Whoever seals for that draft holds the
@@ -171,6 +172,7 @@ pub(crate) fn start(parts: &Arc<Parts>, source: Source, size: u64) {
             owner.local.with_drive(|drive, now| match published {
                 Ok((file, receipt)) => drive.handle_published(now, source, file, receipt),
                 Err(Failure::Damaged(why)) => drive.handle_damaged(now, source, &why.to_string()),
+                Err(Failure::LostBlocks) => drive.handle_lost_blocks(now, source),
             });
             if is_damaged && let Source::Snapshot(id) = source {
                 owner.local.staged.keep_as_remains(id);
@@ -212,6 +214,9 @@ async fn publish(parts: &Parts, source: Source, size: u64) -> Result<(FileRef, R
         let is_lasting = faulty_since.is_some_and(|since| since.elapsed() > FAULT_PATIENCE);
         if error.kind() == io::ErrorKind::InvalidData || (is_lasting && is_damage(&error)) {
             return Err(Failure::Damaged(error));
+        }
+        if is_lasting && parts.local.peek(|drive| drive.is_in_the_way(source)) {
+            return Err(Failure::LostBlocks);
         }
         parts.publisher.note_problem(error.to_string());
         sleep(FIRST_RETRY_DELAY).await;
