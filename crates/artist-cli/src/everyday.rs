@@ -1,18 +1,18 @@
 //! The commands that artists use. Each finds its workstation from a path in the drive.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use jiff::Timestamp;
 use rushes_terminal::{inert, print_json, typed};
-use rushes_workstation::control::reports::Resolved;
-use rushes_workstation::control::{Choice, Command as Call, RestorePoint};
+use rushes_workstation::control::reports::Conflict;
+use rushes_workstation::control::{Command as Call, RestorePoint};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::session::{self, Session};
+use crate::resolve::resolve;
+use crate::session::{Link, Session};
 use crate::show;
 
 #[derive(clap::Args)]
@@ -95,7 +95,7 @@ pub enum Command {
         version: Option<u64>,
         /// As it was at this time, as in 14:30 or "2h ago". Newer files go to the trash
         #[arg(long, value_name = "TIME", value_parser = typed::past_time)]
-        at: Option<Timestamp>,
+        at: Option<(Timestamp, bool)>,
     },
     /// List what was deleted under a path
     Trash(Target),
@@ -109,7 +109,12 @@ impl Command {
             Self::Status(target) => target.ask("report on", Call::Status, show::status),
             Self::Sync { target, archived, timeout } => target.with(
                 "sync",
-                |session| session.call_within(Call::Sync { archived }, timeout),
+                Link::Followed,
+                |session| {
+                    let sync =
+                        |it: &Session| it.call_within::<()>(Call::Sync { archived }, timeout);
+                    target.link_beside(session).iter().chain([session]).try_for_each(sync)
+                },
                 |()| Ok(()),
             ),
             Self::Pin(Named { target }) => target.ask("pin", Call::Pin, show::pinned),
@@ -125,17 +130,27 @@ impl Command {
             Self::Reservations(target) => {
                 target.ask("list the reservations of", Call::Reservations, show::reservations)
             }
-            Self::Conflicts(target) => {
-                target.ask("list the conflicts of", Call::Conflicts, show::conflicts)
-            }
-            Self::Resolve { named, keep } => {
-                named.target.with("resolve", |session| resolve(session, &keep), show::resolved)
-            }
+            Self::Conflicts(target) => target.with(
+                "list the conflicts of",
+                Link::Itself,
+                |session| target.conflicts(session),
+                show::conflicts,
+            ),
+            Self::Resolve { named, keep } => named.target.with(
+                "resolve",
+                Link::Itself,
+                |session| resolve(session, &keep),
+                show::resolved,
+            ),
             Self::History(Named { target }) => {
                 target.ask("show the history of", Call::History, show::history)
             }
             Self::Restore { named, version, at } => {
-                let point = version.map(RestorePoint::Version).or(at.map(RestorePoint::At));
+                let at = at.map(|(time, is_relative)| match is_relative {
+                    true => RestorePoint::Ago(time),
+                    false => RestorePoint::At(time),
+                });
+                let point = version.map(RestorePoint::Version).or(at);
                 named.target.ask(
                     "restore",
                     Call::Restore(point.unwrap_or(RestorePoint::Undeleted)),
@@ -155,54 +170,40 @@ impl Target {
         call: Call,
         for_people: impl FnOnce(T) -> Result<()>,
     ) -> Result<()> {
-        self.with(verb, |session| session.call(call), for_people)
+        let link = match call {
+            Call::Status | Call::History | Call::Restore(_) => Link::Itself,
+            _ => Link::Followed,
+        };
+        self.with(verb, link, |session| session.call(call), for_people)
+    }
+
+    /// The symlink that was followed to `session`, if it is in a drive.
+    fn link_beside(&self, session: &Session) -> Option<Session> {
+        Session::find(&self.path, Link::Itself).ok().filter(|link| link.path != session.path)
+    }
+
+    /// A symlink's own, or failing that those of what it leads to.
+    fn conflicts(&self, session: &Session) -> Result<Vec<Conflict>> {
+        let own: Vec<_> = session.call(Call::Conflicts)?;
+        match own.is_empty() && session.path.is_symlink() {
+            true => Session::find(&self.path, Link::Followed)?.call(Call::Conflicts),
+            false => Ok(own),
+        }
     }
 
     fn with<T: Serialize>(
         &self,
         verb: &str,
+        link: Link,
         work: impl FnOnce(&Session) -> Result<T>,
         for_people: impl FnOnce(T) -> Result<()>,
     ) -> Result<()> {
-        let report =
-            Session::find(&self.path).and_then(|session| work(&session)).map_err(|error| {
+        let report = Session::find(&self.path, link).and_then(|session| work(&session)).map_err(
+            |error| {
                 let path = std::path::absolute(&self.path).unwrap_or_else(|_| self.path.clone());
                 anyhow!(inert(&format!("cannot {verb} {}: {error:#}", path.display())))
-            })?;
+            },
+        )?;
         if self.json { print_json(&report) } else { for_people(report) }
     }
-}
-
-fn resolve(session: &Session, keep: &Path) -> Result<Vec<String>> {
-    let choice = match keep.to_string_lossy().to_lowercase().as_str() {
-        "current" => Choice::Current,
-        "mine" => Choice::Mine,
-        "both" => Choice::Both,
-        _ => {
-            let is_file = fs::symlink_metadata(keep).is_ok_and(|found| !found.is_dir());
-            ensure!(
-                is_file,
-                "{} is not a file; keep current, mine, both, or a file from `rushes conflicts`",
-                keep.display()
-            );
-            Choice::File(session::resolve(keep)?.into())
-        }
-    };
-    let resolved: Resolved = session.call(Call::Resolve(choice))?;
-    if resolved.copy_needed {
-        let copy = || {
-            let mut merged = File::open(keep)?;
-            // Loading the resolved version makes it the base of this save.
-            std::io::copy(&mut File::open(&session.path)?, &mut std::io::sink())?;
-            std::io::copy(&mut merged, &mut File::create(&session.path)?)
-        };
-        copy().with_context(|| {
-            format!(
-                "the conflict has ended, but {} was not copied over it; copy it yourself",
-                keep.display()
-            )
-        })?;
-        session.call::<()>(Call::Sync { archived: false })?;
-    }
-    Ok(resolved.paths)
 }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::ffi::OsStr;
+use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,6 +18,18 @@ use serde::de::DeserializeOwned;
 const UPLINK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PATH_BYTES: usize = 4096;
 
+/// As many as Linux follows.
+const MAX_LINKS: usize = 40;
+
+/// What a path means that ends in a symlink in the drive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Link {
+    /// What it leads to, which must be in a drive too.
+    Followed,
+    /// The link, which has versions and conflicts of its own. With a `/` after it, it is followed.
+    Itself,
+}
+
 /// One path in a mounted drive.
 pub struct Session {
     pub path: PathBuf,
@@ -25,8 +38,8 @@ pub struct Session {
 
 impl Session {
     /// `given` need not exist: it may have been deleted.
-    pub fn find(given: &Path) -> Result<Self> {
-        let path = resolve(given)?;
+    pub fn find(given: &Path, link: Link) -> Result<Self> {
+        let path = resolve(given, link)?;
         for folder in path.ancestors() {
             match socket_of(folder) {
                 Ok(socket) => return Ok(Self { path, socket }),
@@ -37,7 +50,15 @@ impl Session {
                 Err(_) => {}
             }
         }
+        if given.is_symlink() {
+            bail!("it is a symlink to {}, which is not in a Rushes drive", path.display());
+        }
         bail!("it is not in a Rushes drive; name a path in one, or run `rushes mount DIR` first")
+    }
+
+    /// Another path in the same drive.
+    pub fn at(&self, path: &Path) -> Self {
+        Self { path: path.into(), socket: self.socket.clone() }
     }
 
     pub fn call<T: DeserializeOwned>(&self, command: Command) -> Result<T> {
@@ -110,18 +131,35 @@ impl Session {
     }
 }
 
-/// Absolute, with no symlinks, except that a symlink in the drive stands for itself.
-pub fn resolve(given: &Path) -> Result<PathBuf> {
-    let absolute =
+/// Absolute, with no symlinks, except as `link` says. Its last names need not exist.
+pub fn resolve(given: &Path, link: Link) -> Result<PathBuf> {
+    let mut absolute =
         std::path::absolute(given).context("the current folder has gone; name a full path")?;
-    let is_drives_link = given.is_symlink()
-        && absolute.parent().is_some_and(|folder| socket_of(&folder.join(".")).is_ok());
-    let followed = absolute.ancestors().skip(is_drives_link.into());
-    let mut existing = followed
-        .filter_map(|path| Some((path.canonicalize().ok()?, absolute.strip_prefix(path).ok()?)));
-    let (mut resolved, rest) = existing.next().context("no part of the path exists")?;
-    resolved.extend(rest);
-    Ok(resolved)
+    for _ in 0..MAX_LINKS {
+        let mut existing = absolute.ancestors().skip(1).filter_map(|path| {
+            Some((path.canonicalize().ok()?, absolute.strip_prefix(path).ok()?.components()))
+        });
+        let Some((folder, mut rest)) = existing.next() else { return Ok(absolute) };
+        let next = folder.join(rest.next().context("no part of the path exists")?);
+        let is_last = rest.clone().next().is_none();
+        let is_itself = link == Link::Itself
+            && is_last
+            && absolute.is_symlink()
+            && socket_of(&folder.join(".")).is_ok();
+        // Link by link, since what one leads to may be deleted, or out of reach while offline.
+        let target = fs::read_link(&next).ok().filter(|_| !is_itself);
+        let mut path = match &target {
+            Some(target) => folder.join(target),
+            None if is_itself => next,
+            None => next.canonicalize().unwrap_or(next),
+        };
+        path.extend(rest);
+        match target {
+            Some(_) => absolute = path,
+            None => return Ok(path),
+        }
+    }
+    bail!("its symlinks lead round in a circle")
 }
 
 fn socket_of(path: &Path) -> Result<PathBuf, Errno> {

@@ -53,7 +53,9 @@ pub fn status(status: Status) -> Result<()> {
         let unlisted = status.queued.saturating_sub(status.changes.len().min(MAX_LINES) as u64);
         lines.extend((unlisted > 0).then(|| format!("  and {unlisted} more")));
     }
-    lines.push(match (status.unarchived, status.queued) {
+    let not_sent = status.not_sent.iter();
+    lines.extend(first_few(not_sent.map(|path| format!("Not sent, and only here: {path}"))));
+    lines.push(match (status.unarchived, status.queued + status.not_sent.len() as u64) {
         (0, 0) => "Everything saved here is committed and archived".into(),
         (0, _) => "Everything committed from here is archived".into(),
         (saves, _) => format!("Committed, not archived yet: {}", count(saves, "save")),

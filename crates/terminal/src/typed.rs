@@ -53,8 +53,11 @@ pub fn future_time(text: &str) -> Result<Timestamp, String> {
 }
 
 /// `14:30` is the last such time, and `2h` is two hours ago.
-pub fn past_time(text: &str) -> Result<Timestamp, String> {
-    time(text, &Zoned::now(), -1)
+/// With whether it was counted back from now, and so is as wrong as this machine's clock.
+pub fn past_time(text: &str) -> Result<(Timestamp, bool), String> {
+    let (now, step) = (Zoned::now(), jiff::SignedDuration::from_nanos(1));
+    let (meant, a_moment_later) = (time(text, &now, -1)?, time(text, &(&now + step), -1)?);
+    Ok((meant, a_moment_later.duration_since(meant) == step))
 }
 
 /// `direction` is 1 to look forwards from `now`, and -1 to look back.

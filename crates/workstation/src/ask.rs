@@ -3,7 +3,7 @@
 use rushes_format::BlockId;
 use rushes_hub_api::{HubError, Paged};
 use rushes_ledger::limits::MAX_LISTED_IDS;
-use rushes_ledger::{Answer, Cursor, Located, Query};
+use rushes_ledger::{Answer, Cursor, Located, Query, Time};
 
 use crate::Parts;
 
@@ -30,6 +30,17 @@ pub(crate) async fn pages<T: Paged>(
 pub(crate) async fn file(parts: &Parts, query: Query) -> Result<Located, HubError> {
     match one(parts, query).await? {
         Answer::File(located) => Ok(*located),
+        _ => Err(HubError::wrong_reply()),
+    }
+}
+
+/// Now, on the clock that versions are dated by.
+pub(crate) async fn log_time(parts: &Parts) -> Result<Time, HubError> {
+    // An idle log's time stands still, so it is given an entry that changes nothing.
+    parts.hub.archived(Vec::new()).await?;
+    crate::follow::catch_up(parts).await?;
+    match one(parts, Query::Totals).await? {
+        Answer::Totals(totals) => Ok(totals.time),
         _ => Err(HubError::wrong_reply()),
     }
 }

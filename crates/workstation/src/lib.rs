@@ -48,6 +48,7 @@ struct Parts {
     publisher: publish::Publisher,
     archive: publish::archive::Archive,
     scopes: scopes::Scopes,
+    shown_conflicts: commands::ShownConflicts,
     stopped: CancellationToken,
     _data_lock: std::fs::File,
 }

@@ -76,6 +76,7 @@ impl Workstation {
             publisher: Publisher::new(Sealer::new(enrolment.secrets.studio.clone())),
             archive,
             scopes: Scopes::new(config.auto_warm),
+            shown_conflicts: Default::default(),
             stopped: Default::default(),
             _data_lock: data_lock,
         });

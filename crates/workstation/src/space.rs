@@ -31,6 +31,17 @@ const SAVES_IN_HEADROOM: usize = 1024;
 /// With less than this free, the cache is asked to give way without waiting to be written to.
 const LOW_BELOW_BYTES: u64 = 1 << 30;
 
+/// With less than this free, all but small saves fail, though the journal still has its own room.
+const FULL_BELOW_BYTES: u64 = 4 << 20;
+
+/// Whether saves are being refused for want of room.
+pub(crate) fn is_full(parts: &Parts) -> bool {
+    let headroom = parts.local.journal.headroom();
+    headroom.free_bytes() < FULL_BELOW_BYTES
+        || !can_queue_more(parts)
+        || !headroom.allows(Claim::Change)
+}
+
 /// Whether the disk will have room left once the whole queue has been sent.
 pub(crate) fn can_queue_more(parts: &Parts) -> bool {
     let (saves, headroom) = (parts.local.backlog(), parts.local.journal.headroom());

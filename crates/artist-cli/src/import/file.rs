@@ -1,5 +1,6 @@
 //! One file's way into the drive: copied under a hidden name, then verified and named.
 
+use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
@@ -9,10 +10,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use blake3::{Hash, Hasher};
 use indicatif::ProgressBar;
+use rushes_workstation::control::Command;
 use rustix::fs::{Advice, CWD, RenameFlags, fadvise, renameat_with};
 use xattr::FileExt as _;
 
+use crate::session::Session;
+
 const CHUNK_BYTES: u64 = 1 << 20;
+
+const CHANGED: &str = "it changed while it was being copied";
 
 /// A regular file or a symlink.
 pub struct FileImport {
@@ -31,6 +37,16 @@ pub struct Copied {
 impl FileImport {
     pub fn len(&self) -> u64 {
         if self.found.is_file() { self.found.len() } else { 0 }
+    }
+
+    /// By its size and time, or a symlink's target.
+    pub fn is_there(&self) -> bool {
+        match self.found.is_symlink() {
+            true => fs::read_link(&self.destination)
+                .is_ok_and(|there| fs::read_link(&self.source).is_ok_and(|it| it == there)),
+            false => fs::symlink_metadata(&self.destination)
+                .is_ok_and(|there| looks_the_same(&self.found, &there)),
+        }
     }
 
     pub fn copy(self, bar: &ProgressBar) -> Result<Copied> {
@@ -73,18 +89,8 @@ impl FileImport {
         if written_to < offset {
             copy.set_len(offset)?;
         }
-        ensure!(
-            looks_the_same(&self.found, &source.metadata()?),
-            "it changed while it was being copied"
-        );
-        for name in source
-            .list_xattr()
-            .into_iter()
-            .flatten()
-            .filter(|name| name.as_bytes().starts_with(b"user."))
-        {
-            source.get_xattr(&name)?.map(|value| copy.set_xattr(&name, &value)).transpose()?;
-        }
+        ensure!(looks_the_same(&self.found, &source.metadata()?), CHANGED);
+        copy_user_attributes(source, copy)?;
         copy.set_permissions(self.found.permissions())?;
         copy.set_modified(self.found.modified()?)?;
         Ok(hasher.finalize())
@@ -99,7 +105,7 @@ impl FileImport {
 
 impl Copied {
     /// Call it once the copy is committed, so that the bytes read back come from sealed blocks.
-    pub fn verify_and_name(self) -> Result<()> {
+    pub fn verify_and_name(self, session: &Session) -> Result<FileImport> {
         let hidden = self.file.hidden_path();
         let finish = || {
             if let Some(expected) = self.hash {
@@ -109,21 +115,40 @@ impl Copied {
                     hash_of(&copy).context("it cannot be read back")? == expected,
                     "it read back differently"
                 );
+                // Writes through a mapping, for one, leave the source's time as it was.
+                let now = File::open(&self.file.source).and_then(hash_of);
+                ensure!(now.context("it cannot be read again")? == expected, CHANGED);
             }
             let flags =
                 if self.file.replaces { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
             if self.file.replaces {
-                // Opening the version that was asked to be replaced makes it this save's base.
-                drop(File::open(&self.file.destination));
+                session.at(&self.file.destination).call::<()>(Command::Overwrite)?;
             }
             renameat_with(CWD, &hidden, CWD, &self.file.destination, flags)
                 .map_err(|errno| explained(errno.into()))
         };
-        finish().inspect_err(|_| drop(fs::remove_file(&hidden)))
+        finish().inspect_err(|_| drop(fs::remove_file(&hidden)))?;
+        Ok(self.file)
     }
 }
 
-pub fn looks_the_same(a: &Metadata, b: &Metadata) -> bool {
+pub fn copy_user_attributes(source: &File, copy: &File) -> io::Result<()> {
+    for name in user_attributes(source) {
+        let value = source.get_xattr(&name)?;
+        if let Some(value) =
+            value.filter(|it| copy.get_xattr(&name).ok().flatten().as_ref() != Some(it))
+        {
+            copy.set_xattr(&name, &value)?;
+        }
+    }
+    Ok(())
+}
+
+pub fn user_attributes(file: &File) -> impl Iterator<Item = OsString> {
+    file.list_xattr().into_iter().flatten().filter(|name| name.as_bytes().starts_with(b"user."))
+}
+
+fn looks_the_same(a: &Metadata, b: &Metadata) -> bool {
     a.file_type() == b.file_type() && a.len() == b.len() && a.modified().ok() == b.modified().ok()
 }
 

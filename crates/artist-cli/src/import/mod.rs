@@ -1,16 +1,19 @@
 //! `rushes import`: copies an existing tree into the drive.
 //!
 //! Each file is written under a hidden name, sent to the store, read back and compared, and only
-//! then given its own name. So a name that exists has been verified, and running the import again
+//! then given its own name. It counts once the hub has taken that step too.
+//! So a name that exists has been verified, and running the import again
 //! resumes it with no record of its own.
 
 mod file;
+mod folder;
 
-use std::fs::{self, DirBuilder};
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs;
 use std::io::ErrorKind;
 use std::num::NonZero;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, mpsc};
 use std::thread;
@@ -19,15 +22,16 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use rushes_drive::Settings;
-use rushes_ledger::Name;
+use rushes_ledger::{Name, NameKey};
 use rushes_terminal::{inert, print_json};
 use rushes_workstation::control::reports::count;
 use rushes_workstation::control::{Command, Progress};
 use serde::Serialize;
 use walkdir::{DirEntry, WalkDir};
 
-use crate::session::{self, Session};
+use crate::session::{self, Link, Session};
 use crate::show;
+pub use file::copy_user_attributes;
 use file::{Copied, FileImport};
 
 /// Two batches at most are on this disk and not yet in the store, however large the tree.
@@ -76,6 +80,7 @@ struct Importer {
     jobs: usize,
     overwrite: bool,
     bar: ProgressBar,
+    unfinished: Mutex<Vec<folder::Unfinished>>,
     summary: Mutex<Summary>,
 }
 
@@ -110,12 +115,19 @@ impl Import {
     fn import(&self) -> Result<Summary> {
         let source = self.source.canonicalize().context("the source cannot be read")?;
         ensure!(source.is_dir(), "the source is not a folder; copy a single file with `cp`");
-        let session = Session::find(&self.destination).context("the destination is unusable")?;
+        let session = Session::find(&self.destination, Link::Followed)
+            .context("the destination is unusable")?;
         ensure!(
             !session.path.starts_with(&source),
             "the destination is inside the source; choose another"
         );
-        fs::create_dir_all(&session.path).context("the destination cannot be made")?;
+        let mut unfinished = Vec::new();
+        if !session.path.is_dir() {
+            let made = fs::create_dir_all(session.path.parent().unwrap_or(&session.path));
+            let made =
+                made.map_err(Into::into).and_then(|()| folder::make(&source, &session.path, false));
+            unfinished.extend(made.context("the destination cannot be made")?);
+        }
 
         let bar = ProgressBar::no_length();
         session::show(&bar, &Progress { doing: "counting files".into(), ..Progress::default() });
@@ -130,8 +142,16 @@ impl Import {
 
         let (jobs, overwrite) = (self.jobs.get().into(), self.overwrite);
         let settings = session.call(Command::Settings)?;
-        let importer =
-            Importer { source, session, settings, jobs, overwrite, bar, summary: Mutex::default() };
+        let importer = Importer {
+            source,
+            session,
+            settings,
+            jobs,
+            overwrite,
+            bar,
+            unfinished: unfinished.into(),
+            summary: Mutex::default(),
+        };
         let result = importer.run();
         importer.bar.finish_and_clear();
         result.map(|()| importer.summary.into_inner().expect("no worker panicked"))
@@ -142,16 +162,22 @@ impl Importer {
     /// One batch is copied while the one before it is sent and verified.
     fn run(&self) -> Result<()> {
         let (batches, copied) = mpsc::sync_channel(0);
-        thread::scope(|scope| {
+        let named = thread::scope(|scope| {
             scope.spawn(move || self.copy_tree(&batches));
-            copied.into_iter().try_for_each(|batch| self.finish_batch(batch))
+            copied
+                .into_iter()
+                .try_fold(Vec::new(), |named, batch| self.confirm(named).map(|()| self.name(batch)))
         })?;
-        self.wait_for_store()
+        for folder in self.unfinished.lock().expect("no worker panicked").iter().rev() {
+            self.or_problem(&folder.source, folder.finish());
+        }
+        self.confirm(named)?;
+        self.report_conflicts()
     }
 
     fn copy_tree(&self, batches: &mpsc::SyncSender<Vec<Copied>>) {
         let mut entries = WalkDir::new(&self.source).min_depth(1).sort_by_file_name().into_iter();
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        let (mut batch, mut batch_bytes, mut names) = (Vec::new(), 0, Vec::new());
         loop {
             let entry = entries.next();
             if entry.is_none() || batch.len() == BATCH_FILES || batch_bytes >= BATCH_BYTES {
@@ -170,41 +196,45 @@ impl Importer {
                     let path = error.path().unwrap_or(&self.source).to_owned();
                     self.or_problem::<()>(&path, Err(error.into()));
                 }
-                Some(Ok(entry)) => match self.or_problem(entry.path(), self.visit(&entry)) {
-                    Some(Some(file)) => {
-                        batch_bytes += file.len();
-                        batch.push(file);
+                Some(Ok(entry)) => {
+                    match self.or_problem(entry.path(), self.visit(&entry, &mut names)) {
+                        Some(Some(file)) => {
+                            batch_bytes += file.len();
+                            batch.push(file);
+                        }
+                        None if entry.file_type().is_dir() => entries.skip_current_dir(),
+                        _ => {}
                     }
-                    None if entry.file_type().is_dir() => entries.skip_current_dir(),
-                    _ => {}
-                },
+                }
             }
         }
     }
 
-    /// Makes a folder at once. Returns a file that has still to be copied.
-    fn visit(&self, entry: &DirEntry) -> Result<Option<FileImport>> {
+    /// Makes a folder at once. Returns a file that has still to be copied. `names` has those seen so
+    /// far in each folder on the way here, as the drive tells names apart.
+    fn visit(
+        &self,
+        entry: &DirEntry,
+        names: &mut Vec<BTreeSet<NameKey>>,
+    ) -> Result<Option<FileImport>> {
         let destination = self.session.path.join(entry.path().strip_prefix(&self.source)?);
+        let name = Name::new(entry.file_name().as_bytes())?;
+        names.resize_with(entry.depth(), BTreeSet::new);
+        ensure!(
+            names[entry.depth() - 1].insert(name.key()),
+            "another name beside it differs only in letter case or in how accents are encoded; \
+             rename one"
+        );
         let (source, found) = (entry.path(), entry.metadata()?);
-        let existing = match fs::symlink_metadata(&destination) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            existing => Some(existing?),
-        };
         if found.is_dir() {
-            match existing {
-                Some(existing) => ensure!(existing.is_dir(), "the drive has a file of that name"),
-                None => DirBuilder::new()
-                    .mode(found.mode() | 0o700)
-                    .create(&destination)
-                    .map_err(file::explained)?,
-            }
+            let unfinished = folder::make(source, &destination, self.overwrite)?;
+            self.unfinished.lock().expect("no worker panicked").extend(unfinished);
             return Ok(None);
         }
         ensure!(
             found.is_file() || found.is_symlink(),
             "the drive holds no devices, pipes or sockets"
         );
-        let name = Name::new(entry.file_name().as_bytes())?;
         if self.settings.is_local(&name) {
             self.bar.inc(if found.is_file() { found.len() } else { 0 });
             // Any other may hold someone's work, so the source must not be taken for safe to delete.
@@ -212,40 +242,61 @@ impl Importer {
             self.tally(|summary| summary.left_out.push(source.to_string_lossy().into()));
             return Ok(None);
         }
-        let is_there = match &existing {
-            None => false,
-            Some(_) if found.is_symlink() => {
-                fs::read_link(&destination).ok() == Some(fs::read_link(source)?)
-            }
-            Some(existing) => file::looks_the_same(&found, existing),
+        let replaces = match fs::symlink_metadata(&destination) {
+            Err(error) if error.kind() == ErrorKind::NotFound => false,
+            existing => existing.map(|_| true)?,
         };
-        if is_there {
-            self.bar.inc(if found.is_file() { found.len() } else { 0 });
+        let file = FileImport { source: source.into(), destination, found, replaces };
+        if replaces && file.is_there() {
+            self.bar.inc(file.len());
             self.tally(|summary| summary.already_there += 1);
             return Ok(None);
         }
-        if existing.is_some() && !self.overwrite {
+        if replaces && !self.overwrite {
             bail!("the drive has a different file there; keep that, or import with --overwrite");
         }
-        Ok(Some(FileImport {
-            source: source.into(),
-            destination,
-            found,
-            replaces: existing.is_some(),
-        }))
+        Ok(Some(file))
     }
 
-    fn finish_batch(&self, batch: Vec<Copied>) -> Result<()> {
-        self.wait_for_store()?;
+    /// Returns those that have been verified and named.
+    fn name(&self, batch: Vec<Copied>) -> Vec<FileImport> {
         self.in_parallel(batch, |copied: Copied| {
-            let (source, bytes) = (copied.file.source.clone(), copied.file.len());
-            self.or_problem(&source, copied.verify_and_name())?;
-            self.tally(|summary| {
-                summary.imported += 1;
-                summary.imported_bytes += bytes;
-            });
-            Some(())
-        });
+            let source = copied.file.source.clone();
+            self.or_problem(&source, copied.verify_and_name(&self.session))
+        })
+    }
+
+    /// Waits until all that has been written is archived, and counts the files that kept their names.
+    fn confirm(&self, named: Vec<FileImport>) -> Result<()> {
+        self.wait_for_store()?;
+        for file in named {
+            if file.is_there() {
+                self.tally(|summary| {
+                    summary.imported += 1;
+                    summary.imported_bytes += file.len();
+                });
+            } else {
+                let problem = anyhow!("someone else has changed that name; see `rushes conflicts`");
+                self.or_problem::<()>(&file.source, Err(problem));
+            }
+        }
+        Ok(())
+    }
+
+    /// A file that is there and has a conflict may yet be replaced by another side.
+    fn report_conflicts(&self) -> Result<()> {
+        let conflicted: Vec<OsString> = self.session.call(Command::Conflicted)?;
+        let summary = self.summary.lock().expect("no worker panicked");
+        let reported = BTreeSet::from_iter(summary.problems.iter().map(|it| it.path.clone()));
+        drop(summary);
+        for path in &conflicted {
+            let Ok(inside) = Path::new(path).strip_prefix(&self.session.path) else { continue };
+            let source = self.source.join(inside);
+            if source.symlink_metadata().is_ok() && !reported.contains(&*source.to_string_lossy()) {
+                let problem = anyhow!("it has a conflict in the drive; see `rushes conflicts`");
+                self.or_problem::<()>(&source, Err(problem));
+            }
+        }
         Ok(())
     }
 

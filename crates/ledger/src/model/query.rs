@@ -32,6 +32,9 @@ pub enum Query {
     File(FileId),
     /// [`Answer::File`] for a path; failing a live one, the last deleted at that path.
     Lookup(DrivePath),
+    /// [`Answer::Files`], in one page: all that has a path or was deleted from it, in any folder that
+    /// has or had the path above. The live one is first, and then the last deleted.
+    Occupants(DrivePath),
     /// Oldest first.
     History {
         file: FileId,

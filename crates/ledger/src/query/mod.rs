@@ -1,5 +1,6 @@
 //! Answering questions. Every name and key passes the asker's rights on its way out.
 
+mod occupants;
 mod outline;
 mod walk;
 
@@ -11,7 +12,7 @@ use crate::rows::{Rows, knows};
 use crate::tree::{Stored, Tree};
 use crate::{
     Access, Actor, Answer, AuditRecord, ByteBuf, Change, Cursor, DrivePath, Entry, FileId,
-    Invitation, Located, Name, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables, Time,
+    Invitation, Located, Page, Query, Refusal, Reservation, RestoreStep, Seen, Tables, Time,
     Unarchived, User, Version, WarmOrder, keys,
 };
 
@@ -22,7 +23,13 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
     Ok(match query {
         Query::List { folder, from } => Answer::List(view.list(*folder, from)?),
         Query::File(id) => Answer::File(Box::new(view.find(*id).ok_or(Refusal::NotFound)?)),
-        Query::Lookup(path) => Answer::File(Box::new(view.look_up(path).ok_or(Refusal::NotFound)?)),
+        Query::Lookup(path) => Answer::File(Box::new(
+            view.occupants(path).into_iter().next().ok_or(Refusal::NotFound)?,
+        )),
+        Query::Occupants(path) => {
+            let items = Some(view.occupants(path)).filter(|all| !all.is_empty());
+            Answer::Files(Page { items: items.ok_or(Refusal::NotFound)?, next: None })
+        }
         Query::History { file, from } => {
             Answer::History(tables.page(&keys::histories(view.start(*file)?), from))
         }
@@ -156,24 +163,6 @@ impl<T: Tables> View<'_, T> {
         let found = self.find(folder).filter(|it| it.deleted.is_none() && it.entry.is_folder());
         let children = keys::children(found.ok_or(Refusal::NotFound)?.entry.id);
         Ok(self.tables.page(&children, from).filter_map(|stored: Stored| Some(stored.entry)))
-    }
-
-    fn look_up(&self, path: &DrivePath) -> Option<Located> {
-        let mut found = None::<Stored>;
-        for name in &path.0 {
-            let folder = found.map_or(FileId::ROOT, |stored| stored.entry.id);
-            found =
-                Some(self.tables.child(folder, name).or_else(|| self.last_deleted(folder, name))?);
-        }
-        self.locate(found?)
-    }
-
-    fn last_deleted(&self, folder: FileId, name: &Name) -> Option<Stored> {
-        let marked = self.tables.all::<FileId>(&keys::trash_named(folder, name));
-        let nodes = marked.into_iter().filter_map(|id| self.tables.stored(id));
-        nodes
-            .filter(|stored| stored.entry.parent == folder && stored.entry.name.key() == name.key())
-            .max_by_key(|stored| stored.deleted.as_ref().map(|deletion| deletion.committed))
     }
 
     fn conflicts(&self, under: FileId, from: &Cursor) -> Result<Page<Located>, Refusal> {

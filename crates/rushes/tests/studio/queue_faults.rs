@@ -1,6 +1,7 @@
 //! A queue on a bad or full disk: damage is noticed and costs only its save, and the rest can be had.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -76,6 +77,34 @@ fn a_save_with_a_huge_record_outlasts_a_disk_too_full_to_fold_it() {
     studio.start(&[&a.name]).unwrap();
     let saved = a.read("p/scene.db");
     assert!(saved.len() as u64 > 16 * (WRITES - 1) && saved.chunks(16).all(|it| it[0] == b'w'));
+}
+
+#[test]
+fn a_mount_restarted_after_a_failed_sync_builds_only_on_what_its_disk_has() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/first"]);
+    studio.stop(&[&a.name, "store-1"]).unwrap();
+    let disk = ThinDisk::under(&studio, &a.name);
+    studio.start(&[&a.name]).unwrap();
+    let mut file = File::create(a.path("p/take.wav")).unwrap();
+    file.write_all(b"RIFF").unwrap();
+    // The queue knows of the draft before the disk fails.
+    a.write("p/first", "v2");
+    disk.fail();
+    assert!(file.write_all(&random_bytes(1, 900_000)).and_then(|()| file.sync_all()).is_err());
+    drop(file);
+    disk.mend();
+    studio.crash_and_restart(&a.name);
+
+    let mut file = File::options().append(true).open(a.path("p/take.wav")).unwrap();
+    file.write_all(&random_bytes(2, 100_000)).and_then(|()| file.sync_all()).unwrap();
+    drop(file);
+    let saved = a.read("p/take.wav");
+    studio.stop(&[&a.name]).unwrap();
+    disk.reboot();
+    studio.start(&[&a.name, "store-1"]).unwrap();
+    sync(&a, &b);
+    assert!(b.read("p/take.wav") == saved);
 }
 
 #[test]
@@ -235,4 +264,35 @@ fn a_workstation_runs_on_a_file_system_without_fallocate() {
     a.sync();
     assert!((0..30).all(|number| a.read(format!("p/{number}")) == bytes(number)));
     assert_eq!(a.status()["notices"], json!([]));
+}
+
+#[test]
+fn a_save_that_was_not_sent_is_counted_and_exported_until_it_is_deleted() {
+    let ((studio, a, _b), reel) = (offline_pair(), random_bytes(1, MIB));
+    a.write("p/reel", &reel);
+    studio.stop(&[&a.name]).unwrap();
+    alter(&a.data.join("staging"), &reel[5000..5032]);
+    studio.start(&[&a.name]).unwrap();
+    studio.go_online(&a);
+    assert_told(&a, "was not sent");
+    assert!(!a.rushes(&["status"]).contains("Everything saved here"));
+    assert!(a.rushes_fails(&["sync", "--archived"]).contains("on this workstation only"));
+    studio.stop(&[&a.name]).unwrap();
+    let (is_done, files) = export(&studio, &a);
+    assert_eq!((is_done, files.len()), (false, 1));
+
+    studio.start(&[&a.name]).unwrap();
+    let kept = a.status()["not_sent"][0].as_str().unwrap().to_owned();
+    assert_eq!(fs::read(&kept).unwrap().len(), reel.len());
+    fs::remove_file(kept).unwrap();
+    a.rushes(&["sync", "--archived"]);
+    assert!(a.rushes(&["status"]).contains("Everything saved here"));
+}
+
+#[test]
+fn status_says_when_another_program_has_filled_the_disk() {
+    let (_studio, a) = with_a_small_disk(64 * MIB, 4 * MIB);
+    leave_free(&a, 64 * KIB);
+    assert_eq!(errno(fs::write(a.path("p/cut"), random_bytes(1, 2 * MIB))), libc::ENOSPC);
+    assert_told(&a, "full disk");
 }

@@ -1,11 +1,14 @@
 //! `rushes conflicts` and `rushes resolve`.
 
+use std::ffi::{OsStr, OsString};
+
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use rushes_drive::side_name;
 use rushes_ledger::{self as ledger, Answer, Change, DrivePath, Entry, FileId, Keep, Query};
 
-use super::{Context, drive_path, sync};
+use super::settling::settle_or_fail;
+use super::{Context, drive_path};
 use crate::control::Choice;
 use crate::control::reports::{Conflict, Resolved, Side};
 use crate::{ask, follow};
@@ -44,7 +47,13 @@ pub(super) async fn count(context: &Context<'_>) -> anyhow::Result<u64> {
 
 pub(super) async fn list(context: &Context<'_>) -> anyhow::Result<Vec<Conflict>> {
     let conflicts = open_under(context, context.file_or_deleted().await?).await?;
+    conflicts.iter().for_each(|(_, entry)| context.parts.shown_conflicts.note(entry));
     Ok(conflicts.iter().map(|(path, entry)| describe(context, path, entry)).collect())
+}
+
+pub(super) async fn paths(context: &Context<'_>) -> anyhow::Result<Vec<OsString>> {
+    let conflicts = open_under(context, context.file_or_deleted().await?).await?;
+    Ok(conflicts.iter().map(|(path, _)| context.in_mount(path).into()).collect())
 }
 
 fn describe(context: &Context<'_>, path: &DrivePath, entry: &Entry) -> Conflict {
@@ -85,38 +94,77 @@ fn side_file(context: &Context<'_>, entry: &Entry, side: &ledger::Side) -> Strin
 
 pub(super) async fn resolve(context: &Context<'_>, choice: &Choice) -> anyhow::Result<Resolved> {
     // This machine's queued saves join the conflict first, so that `mine` means the latest.
-    sync::settle(context).await;
+    settle_or_fail(context, &context.path).await?;
     let under = context.file_or_deleted().await?;
     let conflicts = open_under(context, under).await?;
     ensure!(!conflicts.is_empty(), "it has no open conflict; see `rushes conflicts`");
     let is_one_file = conflicts.iter().all(|(_, entry)| entry.id == under);
     ensure!(
-        is_one_file || !matches!(choice, Choice::File(_)),
+        is_one_file || !matches!(choice, Choice::File(_) | Choice::Merged),
         "it is a folder; keep current, mine or both, or name one file"
     );
 
-    let mut copy_needed = false;
-    let mut changes = Vec::new();
-    for (path, entry) in &conflicts {
-        let keep = choose(context, path, entry, choice)
-            .with_context(|| format!("{path} was not resolved"));
-        copy_needed |= matches!(keep, Ok(None));
-        let seen = entry.sides.iter().map(|side| side.op).collect();
-        let resolve = |keep: Option<Keep>| Change::Resolve {
-            file: entry.id,
-            current: entry.made_by,
-            seen,
-            keep: keep.unwrap_or(Keep::Current),
-        };
-        changes.push((path.clone(), keep.map(resolve)));
+    if let (Choice::File(file), [(path, entry)]) = (choice, &conflicts[..])
+        && choose(context, path, entry, choice)?.is_none()
+    {
+        refuse_superseded_side(context, entry, file).await?;
+        choose(context, path, entry, &Choice::Merged)?;
+        context.parts.shown_conflicts.note(entry);
+        return Ok(Resolved { paths: Vec::new(), copy_needed: true, version: entry.version });
     }
-    let results = stream::iter(changes).map(|(path, change)| async move {
-        context.request(change?).await.with_context(|| format!("{path} was not resolved"))?;
-        Ok(context.absolute(&path))
+
+    let results = stream::iter(conflicts).map(|(path, entry)| async move {
+        let version = resolve_one(context, &path, &entry, choice).await;
+        Ok((context.absolute(&path), version.with_context(|| format!("{path} was not resolved"))?))
     });
     let results = results.buffered(RESOLVES_AT_ONCE).collect().await;
     let _ = follow::catch_up(context.parts).await;
-    Ok(Resolved { paths: super::all_or_first_error(results)?, copy_needed })
+    let (paths, versions): (_, Vec<_>) = super::all_or_first_error(results)?.into_iter().unzip();
+    Ok(Resolved { paths, copy_needed: false, version: versions.last().copied().unwrap_or(0) })
+}
+
+/// Returns the number of the version that it leaves.
+async fn resolve_one(
+    context: &Context<'_>,
+    path: &DrivePath,
+    entry: &Entry,
+    choice: &Choice,
+) -> anyhow::Result<u64> {
+    let keep =
+        choose(context, path, entry, choice)?.context("that file is not one of its sides")?;
+    let (file, seen) = (entry.id, entry.sides.iter().map(|side| side.op).collect());
+    let verdict = context.request(Change::Resolve { file, current: entry.made_by, seen, keep });
+    let file = verdict.await?.file().unwrap_or(file);
+    follow::catch_up(context.parts).await?;
+    let left = ask::file(context.parts, Query::File(file)).await?.entry;
+    ensure!(!left.is_conflicted(), "another side arrived meanwhile; see `rushes conflicts`");
+    context.parts.shown_conflicts.forget(entry.id);
+    Ok(left.version)
+}
+
+/// An earlier side would pass for a merged file, and so discard the one that carried it on.
+async fn refuse_superseded_side(
+    context: &Context<'_>,
+    entry: &Entry,
+    file: &OsStr,
+) -> anyhow::Result<()> {
+    let history = ask::pages(context.parts, |from| Query::History { file: entry.id, from }).await?;
+    let is_it = |item: ledger::Version| {
+        matches!(item.kind, ledger::VersionKind::Side(_))
+            && item.number > entry.version
+            && *file
+                == *context.openable(
+                    &entry.name,
+                    item.op,
+                    item.content.unwrap_or(ledger::Content::Empty),
+                    item.attributes.modified_ns,
+                )
+    };
+    ensure!(
+        !history.into_iter().any(is_it),
+        "that side has since been replaced by a later save; look at `rushes conflicts` again"
+    );
+    Ok(())
 }
 
 /// `None` if the choice is a file that is no part of the conflict.
@@ -127,6 +175,13 @@ fn choose(
     choice: &Choice,
 ) -> anyhow::Result<Option<Keep>> {
     let member = &context.parts.member;
+    let unseen = context.parts.shown_conflicts.unseen(entry);
+    if let Some(side) = unseen.iter().find(|side| side.author.machine != member.id) {
+        bail!(
+            "a side by {} has arrived since it was listed; look at `rushes conflicts` again",
+            side.author.user
+        );
+    }
     Ok(Some(match choice {
         Choice::Current => Keep::Current,
         Choice::Mine => {
@@ -143,6 +198,16 @@ fn choose(
             let all = sides.chain([(current, Keep::Current)]);
             let mine = all.filter(|(rank, _)| rank.is_some()).max_by_key(|(rank, _)| *rank);
             mine.context("none of its contents is yours; keep current, both or one of its files")?.1
+        }
+        Choice::Merged => {
+            let is_file =
+                |content: &ledger::Content| !matches!(content, ledger::Content::Symlink(_));
+            let side = entry.sides.iter().rfind(|side| side.content.as_ref().is_some_and(is_file));
+            match side {
+                _ if entry.has_version() && is_file(&entry.content) => Keep::Current,
+                Some(side) => Keep::Side(side.op),
+                None => bail!("none of its contents is an ordinary file; keep one of them"),
+            }
         }
         Choice::Both => {
             let new_id = || context.parts.local.with_drive(|drive, _| drive.new_file_id());

@@ -6,6 +6,7 @@ use anyhow::{Context as _, anyhow, bail, ensure};
 use jiff::Timestamp;
 use rushes_ledger::{self as ledger, Action, Change, Verdict};
 
+use super::settling::settle_or_fail;
 use super::{Context, is_within, sync};
 use crate::control::reports::{Kept, Reservation, Reserved};
 use crate::follow;
@@ -102,8 +103,10 @@ pub(super) async fn release(context: &Context<'_>) -> anyhow::Result<()> {
     if let Some(reason) = parts.hub.offline_reason() {
         bail!("{reason}; release it when you are online, or let it run out");
     }
-    for (reservation, scope, _) in inside {
+    for (reservation, scope, path) in inside {
         sync::drain(context, scope).await?;
+        // If the scope was deleted, whatever has been put at its name since is the scope.
+        settle_or_fail(context, &path).await?;
         context.request(Change::Release { reservation }).await?;
     }
     let _ = follow::catch_up(parts).await;

@@ -5,24 +5,28 @@ mod conflicts;
 mod copies;
 mod history;
 mod keeping;
+mod restore;
+mod settling;
+mod shown;
 mod status;
 mod sync;
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context as _, anyhow, bail};
 use rushes_drive::{Errno, Stat, Stop};
 use rushes_ledger::{
-    self as ledger, Change, DrivePath, FileId, Name, OpId, Outcome, Query, Verdict,
+    self as ledger, Change, DrivePath, FileId, Located, Name, OpId, Outcome, Query, Verdict,
 };
 use tokio::sync::{oneshot, watch};
 
 use crate::control::server::done;
 use crate::control::{Command, Progress, Request};
 use crate::{Parts, ask};
+pub(crate) use shown::ShownConflicts;
 
 /// One command under way.
 struct Context<'a> {
@@ -49,13 +53,21 @@ pub(crate) async fn run(
         Command::Release => keeping::release(context).await.map(done),
         Command::Reservations => Ok(done(keeping::reservations(context).await)),
         Command::Conflicts => conflicts::list(context).await.map(done),
+        Command::Conflicted => conflicts::paths(context).await.map(done),
+        Command::Overwrite => overwrite(context).await.map(done),
         Command::Resolve(choice) => conflicts::resolve(context, &choice).await.map(done),
         Command::History => history::history(context).await.map(done),
-        Command::Restore(point) => history::restore(context, point).await.map(done),
+        Command::Restore(point) => restore::restore(context, point).await.map(done),
         Command::Trash => history::trash(context).await.map(done),
         Command::Copies => copies::copies(context).await.map(done),
         Command::Settings => Ok(done(parts.local.peek(|drive| drive.settings().clone()))),
     }
+}
+
+async fn overwrite(context: &Context<'_>) -> anyhow::Result<()> {
+    let (file, uid) = (context.file().await?, rustix::process::geteuid().as_raw());
+    context.parts.local.with_drive(|drive, _| drive.forget_users_base(uid, file));
+    Ok(())
 }
 
 fn drive_path(parts: &Parts, absolute: &OsStr) -> anyhow::Result<DrivePath> {
@@ -71,9 +83,13 @@ impl Context<'_> {
     }
 
     fn absolute(&self, path: &DrivePath) -> String {
+        self.in_mount(path).to_string_lossy().into_owned()
+    }
+
+    fn in_mount(&self, path: &DrivePath) -> PathBuf {
         let mut absolute = self.parts.mount.clone();
         absolute.extend(path.0.iter().map(|name| OsStr::from_bytes(name.as_bytes())));
-        absolute.to_string_lossy().into_owned()
+        absolute
     }
 
     /// `None` if nothing is there.
@@ -98,8 +114,14 @@ impl Context<'_> {
     async fn file_or_deleted(&self) -> anyhow::Result<FileId> {
         match self.stat(&self.path).await? {
             Some((_, file)) => Ok(file),
-            None => Ok(ask::file(self.parts, Query::Lookup(self.path.clone())).await?.entry.id),
+            None => Ok(self.occupants().await?.remove(0).entry.id),
         }
+    }
+
+    /// All that has the path or was deleted from it, also in folders that have since been replaced.
+    /// What has it now comes first, and then the last deleted. There is at least one.
+    async fn occupants(&self) -> anyhow::Result<Vec<Located>> {
+        Ok(ask::pages(self.parts, |_| Query::Occupants(self.path.clone())).await?)
     }
 
     /// An absolute path that opens `content`. It is valid UTF-8, so that JSON can carry it.

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::{Context, activity, conflicts, keeping};
 use crate::control::reports::{Change, Notice, Scope, Status, count};
-use crate::journal::{Claim, set_aside};
+use crate::journal::set_aside;
 use crate::publish::archive;
 use crate::scopes::{Owner, Standing};
 use crate::{Parts, space};
@@ -48,6 +48,11 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
     if queue.queued > 0 {
         not_safe_because.push(format!("only this machine has {}", count(queue.queued, "change")));
     }
+    let not_sent = parts.local.peek(|drive| drive.saves_kept_here());
+    if !not_sent.is_empty() {
+        let saves = count(not_sent.len() as u64, "save");
+        not_safe_because.push(format!("only this machine has {saves} that could not be sent"));
+    }
     let protected_bytes = parts.swarm.bytes_protected_for_others();
     if protected_bytes > 0 {
         let bytes = ByteSize(protected_bytes);
@@ -79,6 +84,9 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
         queued: queue.queued,
         queued_bytes: queue.queued_bytes,
         held: queue.held,
+        not_sent: (not_sent.iter().map(|path| context.absolute(path)))
+            .chain(set_aside_notice(&parts.data).map(|notice| notice.path))
+            .collect(),
         unarchived,
         conflicts,
         open_files: queue.open_drafts,
@@ -109,8 +117,7 @@ pub(super) async fn status(context: &Context<'_>) -> Status {
 }
 
 fn full_disk_notice(parts: &Parts) -> Option<Notice> {
-    let headroom = parts.local.journal.headroom();
-    (!space::can_queue_more(parts) || !headroom.allows(Claim::Change)).then(|| Notice {
+    space::is_full(parts).then(|| Notice {
         time: jiff::Timestamp::now(),
         path: parts.data.to_string_lossy().into_owned(),
         text: "is on a full disk, so saves are refused, and this machine may go offline. Free some space".into(),

@@ -19,13 +19,21 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Result<()> {
-    let under = nearest_existing(context).await;
+    let (local, mut under) = (&context.parts.local, nearest_existing(context).await);
+    let mark = local.with_drive(|drive, now| drive.hurry(now, under));
     loop {
         let drained = drain(context, under).await;
         match follow::catch_up(context.parts).await {
             // A hub that has lost history makes the drive queue its recent commits again.
             Ok(follow::CaughtUp::AfterLostHistory) => {}
-            Ok(follow::CaughtUp::Plainly) if drained.is_ok() => break,
+            Ok(follow::CaughtUp::Plainly) if drained.is_ok() => {
+                // A colleague's move, only now heard of, may have brought queued saves under the path.
+                under = nearest_existing(context).await;
+                local.with_drive(|drive, _| drive.note_moved_under(under));
+                if local.peek(|drive| drive.progress(under, mark)) == Ok(true) {
+                    break;
+                }
+            }
             // Only now is it certain that whatever held a change has not just ended.
             Ok(follow::CaughtUp::Plainly) => drain(context, under).await?,
             Err(_) if drained.is_err() => return drained,
@@ -40,6 +48,10 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
     }
     if archived {
         wait_for_archive(context).await;
+        let kept = local.peek(|drive| drive.saves_kept_here());
+        if let Some(path) = kept.iter().find(|path| is_within(path, &context.path)) {
+            bail!("{path} was not sent, and is on this workstation only; rename or delete it");
+        }
     }
     Ok(())
 }

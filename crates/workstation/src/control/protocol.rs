@@ -42,6 +42,11 @@ pub enum Command {
     Reservations,
     /// `Vec<Conflict>`.
     Conflicts,
+    /// `Vec<OsString>`: the absolute paths of the open conflicts, with no side shown to anyone.
+    Conflicted,
+    /// Nothing. The user has ordered the file replaced, whatever it holds, so their next save of it
+    /// is no conflict. It counts as unread, and its author is told.
+    Overwrite,
     /// `Resolved`.
     Resolve(Choice),
     /// `Vec<Version>`.
@@ -61,14 +66,19 @@ pub enum Choice {
     Current,
     Mine,
     Both,
-    /// Absolute. A side, the file itself, or else any file, which the caller then copies over it.
+    /// Absolute. A side or the file itself. For any other file nothing is changed, and the caller
+    /// copies it into the drive, and chooses [`Self::Merged`].
     File(OsString),
+    /// Any content that is an ordinary file's, which the caller then replaces with its copy.
+    Merged,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum RestorePoint {
     Version(u64),
     At(Timestamp),
+    /// A time that was typed as so long ago. It is on this machine's clock, which may be wrong.
+    Ago(Timestamp),
     /// Out of the trash, as it was when it was deleted.
     Undeleted,
 }

@@ -21,6 +21,9 @@ pub struct Status {
     pub queued: u64,
     pub queued_bytes: u64,
     pub held: u64,
+    /// Saves that were refused or damaged, and are on this machine only until someone deletes them.
+    #[serde(default)]
+    pub not_sent: Vec<String>,
     /// This machine's saves that are committed and not yet in the store.
     pub unarchived: u64,
     /// Open conflicts that this user can see; offline, those in the folders visited.
@@ -140,6 +143,8 @@ pub struct Resolved {
     pub paths: Vec<String>,
     /// The file to keep was not part of the conflict, so the caller has still to copy it over.
     pub copy_needed: bool,
+    /// The number of the version that the last of them was left at.
+    pub version: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,176 @@
+//! `rushes restore`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context as _, bail, ensure};
+use futures::{StreamExt, stream};
+use jiff::{SignedDuration, Timestamp};
+use rushes_ledger::{self as ledger, Change, FileId, Located, Query, RestoreStep, Time, Verdict};
+
+use super::Context;
+use super::history::deleted_under;
+use super::settling::settle_or_fail;
+use crate::control::RestorePoint;
+use crate::control::reports::Restored;
+use crate::{ask, follow};
+
+const RESTORES_AT_ONCE: usize = 256;
+
+/// Clocks that differ by less than this cannot be told from a slow answer.
+const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(1);
+
+const WHOLE_DRIVE: &str = "restore the whole drive with --at TIME";
+
+pub(super) async fn restore(
+    context: &Context<'_>,
+    point: RestorePoint,
+) -> anyhow::Result<Vec<Restored>> {
+    settle_or_fail(context, &context.path).await?;
+    let steps = match point {
+        RestorePoint::At(time) => plan(context, on_hubs_clock(context, time, false).await?).await?,
+        RestorePoint::Ago(time) => plan(context, on_hubs_clock(context, time, true).await?).await?,
+        RestorePoint::Version(version) => {
+            let located = located(context, context.file_or_deleted().await?).await?;
+            ensure!(!located.entry.is_folder(), "it is a folder; restore it with --at TIME");
+            vec![step(located, version)]
+        }
+        RestorePoint::Undeleted => undelete(context).await?,
+    };
+    context.report(format!("restoring {} files", steps.len()));
+    // Names are freed before they are filled again.
+    let (clears, restores): (Vec<_>, _) =
+        steps.into_iter().partition(|step| matches!(step.change, Change::Clear(_)));
+    let mut decided = Vec::new();
+    for steps in [clears, restores] {
+        let results = stream::iter(steps).map(|step| request(context, step));
+        decided.extend(results.buffered(RESTORES_AT_ONCE).collect::<Vec<_>>().await);
+    }
+    follow::catch_up(context.parts).await.context("what was restored cannot be checked")?;
+    let results = stream::iter(decided).map(|step| async { check(context, step?).await });
+    super::all_or_first_error(results.buffered(RESTORES_AT_ONCE).collect().await)
+}
+
+async fn request(
+    context: &Context<'_>,
+    step: RestoreStep,
+) -> anyhow::Result<(RestoreStep, Verdict)> {
+    let (path, verdict) = (&step.path, context.request(step.change.clone()).await);
+    match verdict.with_context(|| format!("{path} was not restored"))? {
+        Verdict::Conflict { reason, .. } => {
+            bail!("{path} now has a conflict: {reason}; see `rushes conflicts`")
+        }
+        verdict => Ok((step, verdict)),
+    }
+}
+
+/// Finds where it went: the hub gives a spare name if its own is taken.
+async fn check(
+    context: &Context<'_>,
+    (step, verdict): (RestoreStep, Verdict),
+) -> anyhow::Result<Restored> {
+    let Change::Restore { file, version, .. } = step.change else {
+        return Ok(Restored { path: context.absolute(&step.path), version: None });
+    };
+    let Located { path, deleted, .. } = located(context, verdict.file().unwrap_or(file)).await?;
+    ensure!(deleted.is_none(), "{path} was restored, and has been deleted again");
+    Ok(Restored { path: context.absolute(&path), version: Some(version) })
+}
+
+async fn on_hubs_clock(
+    context: &Context<'_>,
+    mut time: Timestamp,
+    is_relative: bool,
+) -> anyhow::Result<Time> {
+    let asked = Timestamp::now();
+    let now = ask::log_time(context.parts).await?.timestamp();
+    let error = now.duration_since(now.clamp(asked, Timestamp::now().max(asked)));
+    if is_relative && error.abs() > CLOCK_TOLERANCE {
+        time = time.checked_add(error)?;
+    }
+    ensure!(
+        time.duration_since(now) <= CLOCK_TOLERANCE,
+        "{} has not come yet: the hub's time is {}. Check the time, and this machine's clock",
+        Time::from(time),
+        Time::from(now)
+    );
+    Ok(time.into())
+}
+
+/// The path stands for everything that has had it: newer files go, and older ones come back.
+async fn plan(context: &Context<'_>, at: Time) -> anyhow::Result<Vec<RestoreStep>> {
+    let all: Vec<_> = match context.path.0.is_empty() {
+        true => vec![FileId::ROOT],
+        false => context.occupants().await?.iter().map(|it| it.entry.id).collect(),
+    };
+    let (mut steps, mut was_there) = (Vec::new(), false);
+    for under in all {
+        was_there = was_there || existed(context, under, at).await?;
+        steps.extend(
+            ask::pages(context.parts, |from| Query::RestorePlan { under, at, from }).await?,
+        );
+    }
+    // Far more often a mistyped date than a wish to delete the very thing named, or all that it holds.
+    ensure!(
+        was_there,
+        "it did not exist at {at}; choose a later time. If what had this path then has since been \
+         renamed, restore that under its new name"
+    );
+    Ok(steps)
+}
+
+/// The top of the drive is as old as the studio.
+async fn existed(context: &Context<'_>, file: FileId, at: Time) -> anyhow::Result<bool> {
+    if file == FileId::ROOT {
+        let members = ask::pages(context.parts, |from| Query::Members { from }).await?;
+        return Ok(members.iter().any(|member: &ledger::Member| member.joined <= at));
+    }
+    let history = ask::pages(context.parts, |from| Query::History { file, from }).await?;
+    let is_then = |item: &&ledger::Version| item.committed <= at && item.kind.took_effect();
+    Ok(history.iter().rfind(is_then).is_some_and(|item| item.content.is_some()))
+}
+
+/// A deleted folder comes back with what was deleted along with it.
+async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
+    ensure!(!context.path.0.is_empty(), WHOLE_DRIVE);
+    let located = context.occupants().await?.into_iter().find(|it| it.deleted.is_some());
+    let located =
+        located.context("it is not in the trash; choose what to restore with --version or --at")?;
+    let file = located.entry.id;
+    let mut all = match located.entry.is_folder() {
+        true => deleted_under(context, file).await?,
+        false => Vec::new(),
+    };
+    // Parents first, so that each file is judged by a folder that is coming back.
+    all.sort_by_key(|inside| inside.path.0.len());
+    let mut folders = BTreeMap::from([(file, located.deleted.clone())]);
+    all.retain(|Located { entry, deleted, .. }| {
+        let above = folders.get(&entry.parent).and_then(Option::as_ref);
+        let is_back = above.zip(deleted.as_ref()).is_some_and(|(above, it)| above.covers(it));
+        if is_back && entry.is_folder() {
+            folders.insert(entry.id, deleted.clone());
+        }
+        is_back
+    });
+    // Of several deleted at one path, the last.
+    all.reverse();
+    let mut paths = BTreeSet::new();
+    all.retain(|inside| paths.insert(inside.path.clone()));
+    all.insert(0, located);
+    Ok(all
+        .into_iter()
+        .map(|located| {
+            let version = located.entry.version;
+            step(located, version)
+        })
+        .collect())
+}
+
+fn step(Located { entry, path, deleted }: Located, version: u64) -> RestoreStep {
+    let base = deleted.is_none().then_some(entry.made_by);
+    RestoreStep { path, change: Change::Restore { file: entry.id, version, base } }
+}
+
+async fn located(context: &Context<'_>, file: FileId) -> anyhow::Result<Located> {
+    ensure!(file != FileId::ROOT, WHOLE_DRIVE);
+    Ok(ask::file(context.parts, Query::File(file)).await?)
+}
