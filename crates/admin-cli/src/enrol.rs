@@ -219,6 +219,12 @@ impl Join {
             Role::Workstation => "rushes mount DIR",
         };
         say!("Next: {}", with_data(next, &self.data))?;
+        if member.role == Role::Workstation {
+            say!(
+                "Or, to serve the office with no mount: {}",
+                with_data("rushes peer", &self.data)
+            )?;
+        }
         Ok(())
     }
 }

@@ -55,7 +55,7 @@ impl PageError {
         let content = html! {
             section.card.notice.bad role="alert" { div {
                 h1 { @if is_passing { "The hub does not answer" } @else { "That cannot be done" } }
-                p.sentence { (self.reason) "." }
+                p { "Reason: " (self.reason) "." }
                 @if is_passing && was_form {
                     p { "The change may or may not have been made. Go back, and look again." }
                 }

@@ -51,8 +51,12 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         | Command::Lab(rushes_lab::Command::Bench(_)) => allocator::suit_small_records(),
         _ => {}
     }
-    // An artist's other commands print what they have found, and a node's news would clutter that.
-    let is_quiet = matches!(&arguments.command, Command::Artist(command) if !command.runs_a_node());
+    // Other commands print what they have found, and a node's news would clutter that.
+    let is_quiet = match &arguments.command {
+        Command::Artist(command) => !command.runs_a_node(),
+        Command::Admin(command) => matches!(command, rushes_admin_cli::Command::Admin(_)),
+        _ => false,
+    };
     arguments.observation.start(if is_quiet { LevelFilter::WARN } else { LevelFilter::INFO })?;
     match arguments.command {
         Command::Artist(command) => rushes_artist_cli::run(command),

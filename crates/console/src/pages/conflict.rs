@@ -9,7 +9,15 @@ use crate::sessions::Visitor;
 use crate::view::layout::{form_nonce, form_token};
 use crate::view::parts::{author, exact_moment, file_url, size_of_content};
 
-pub fn form(visitor: &Visitor, entry: &Entry) -> Markup {
+/// In a reserved scope only the holder may resolve it, on their workstation.
+pub fn form(visitor: &Visitor, entry: &Entry, is_reserved: bool) -> Markup {
+    let keep = |choice: &str, has_content: bool| {
+        html! {
+            button.primary name="keep" value=(choice) disabled[is_reserved] {
+                @if has_content { "Keep this one" } @else { "Delete the file" }
+            }
+        }
+    };
     html! {
         form method="post" action={ (file_url(entry.id)) "/resolve" } {
             (form_token(&visitor.session)) (form_nonce())
@@ -19,7 +27,7 @@ pub fn form(visitor: &Visitor, entry: &Entry) -> Markup {
                     "Nobody can write to this file until its conflict is resolved. Each side \
                      opens in the same folder on any workstation, and stays in the history."
                 }
-                button name="keep" value="both" { "Keep all, as separate files" }
+                button name="keep" value="both" disabled[is_reserved] { "Keep all, as separate files" }
             }
             div.sides {
                 section.card {
@@ -51,14 +59,6 @@ fn facts(version: u64, content: Option<&Content>, by: &Author, saved: Time, file
             dt { "Size" } dd { (size_of_content(content)) }
             dt { "Version" } dd { (version) }
             @if content.is_some() { dt { "Opens as" } dd.name { bdi { (file.to_string()) } } }
-        }
-    }
-}
-
-fn keep(choice: &str, has_content: bool) -> Markup {
-    html! {
-        button.primary name="keep" value=(choice) {
-            @if has_content { "Keep this one" } @else { "Delete the file" }
         }
     }
 }

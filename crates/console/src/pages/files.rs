@@ -1,9 +1,10 @@
 //! One folder or file: its entries or history, and what can be done about it.
 
 use axum::extract::{Path, Query as Parameters};
-use maud::html;
+use maud::{Markup, html};
 use rushes_ledger::{
-    Access, Entry, FileId, Located, Query, Refusal, Reservation, Version, VersionKind, WarmOrder,
+    Access, DrivePath, Entry, FileId, Located, Query, Refusal, Reservation, Version, VersionKind,
+    WarmOrder,
 };
 use serde::Deserialize;
 
@@ -50,18 +51,19 @@ pub async fn show(
         return show_root(visitor, Parameters(paging)).await;
     }
     let Located { entry, mut path, deleted } = locate(&visitor, file).await?;
+    let reserved = reservation_over(&visitor, entry.id, &path).await?;
     path.0.pop();
     let content = html! {
         p.dim { "In " (file_link(entry.parent, &path)) }
         h1.name { bdi { (entry.name.to_string()) } }
-        (reservation(&visitor, entry.id).await?)
+        @if let Some(reserved) = &reserved { (reservation(&visitor, entry.id, reserved)) }
         @if let Some(deletion) = &deleted {
             div.card.notice.off {
                 p { "Deleted by " (author(&deletion.author)) ", " (moment(deletion.committed)) }
             }
             (warming(&visitor, entry.id, false).await?)
         } @else {
-            @if entry.is_conflicted() { (conflict::form(&visitor, &entry)) }
+            @if entry.is_conflicted() { (conflict::form(&visitor, &entry, reserved.is_some())) }
             (warming(&visitor, entry.id, true).await?)
             @if entry.parent == FileId::ROOT && entry.is_folder() && visitor.rights.access(entry.id) == Some(Access::Admin) {
                 @if done.granted { p.card.notice.good role="status" { "Their access has been set." } }
@@ -135,21 +137,30 @@ fn describe(kind: VersionKind) -> String {
     }
 }
 
-async fn reservation(visitor: &Visitor, file: FileId) -> PageResult {
+/// Its own, or else that of a folder above it.
+async fn reservation_over(
+    visitor: &Visitor,
+    file: FileId,
+    path: &DrivePath,
+) -> PageResult<Option<Reservation>> {
     let query = |from| Query::Reservations { from };
-    let active: Vec<Reservation> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
-    Ok(html! {
-        @if let Some(reservation) = active.iter().find(|reservation| reservation.scope == file) {
-            form.card.notice.warn method="post" action={ (file_url(file)) "/break" } {
-                p {
-                    "Reserved by " (author(&reservation.holder)) " until " (moment(reservation.until))
-                    ". If it is broken, saves still to come under it become conflicts."
-                }
-                (form_token(&visitor.session))
-                button name="reservation" value=(reservation.id.0) { "Break the reservation" }
+    let mut active: Vec<Reservation> = visitor.hub.query_pages(MAX_RECORDS_READ, query).await?;
+    active.retain(|it| it.scope == file || path.0.starts_with(&it.path.0));
+    Ok(active.into_iter().max_by_key(|it| it.path.0.len()))
+}
+
+fn reservation(visitor: &Visitor, file: FileId, reservation: &Reservation) -> Markup {
+    html! {
+        form.card.notice.warn method="post" action={ (file_url(file)) "/break" } {
+            p {
+                "Reserved by " (author(&reservation.holder)) " until " (moment(reservation.until))
+                @if reservation.scope != file { ", with all of " (file_link(reservation.scope, &reservation.path)) }
+                ". If it is broken, saves still to come under it become conflicts."
             }
+            (form_token(&visitor.session))
+            button name="reservation" value=(reservation.id.0) { "Break the reservation" }
         }
-    })
+    }
 }
 
 async fn warming(visitor: &Visitor, file: FileId, is_live: bool) -> PageResult {

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use axum::extract::Query as Parameters;
 use maud::{Markup, html};
 use rushes_hub_api::Token;
-use rushes_ledger::{Invitation, Query, User};
+use rushes_ledger::{Invitation, Query, User, is_same_label};
 
 use super::machines::offices;
-use super::people::rights_boxes;
+use super::people::{rights_boxes, users};
 use crate::error::PageResult;
 use crate::paging::Paging;
 use crate::sessions::Visitor;
@@ -21,7 +21,10 @@ const USUAL_HOURS: u16 = 24;
 pub async fn list(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> PageResult {
     let (open, links) =
         paging.fetch::<Invitation>(&visitor, |from| Query::Invitations { from }).await?;
+    let users = users(&visitor).await?;
     let rows = open.iter().map(|invitation| {
+        let is_named = |user: &&User| invitation.user.as_ref().is_some_and(|it| is_same_label(it, &user.name));
+        let user = users.iter().find(is_named).cloned().unwrap_or_default();
         let id = hex::encode(invitation.id.0);
         row(
             &id,
@@ -30,8 +33,8 @@ pub async fn list(visitor: Visitor, Parameters(paging): Parameters<Paging>) -> P
                 html! { bdi { (invitation.office.as_deref().unwrap_or_default()) } },
                 html! {
                     bdi { (invitation.user.as_deref().unwrap_or_default()) }
-                    @if invitation.admin { span.badge.warn { "runs the studio" } }
-                    @if invitation.all_projects { span.badge.good { "all projects" } }
+                    @if invitation.admin || user.admin { span.badge.warn { "runs the studio" } }
+                    @if invitation.all_projects || user.all_projects { span.badge.good { "all projects" } }
                 },
                 moment(invitation.expires),
                 html! {

@@ -86,7 +86,9 @@ fn unsent_tile(machines: &[MachineStatus]) -> Markup {
         (Some((age, machine)), _) => {
             let doubt = if machine.online { "" } else { ", which is offline" };
             let tint = if age > USUAL_UNSENT_AGE || !machine.online { "warn" } else { "" };
-            (span(age), format!("on {}{doubt}", machine.member.name), tint, Some(machine))
+            let is_in_doubt = silent().any(|it| it.member.id != machine.member.id);
+            let figure = if is_in_doubt { format!("{} or more", span(age)) } else { span(age) };
+            (figure, format!("on {}{doubt}", machine.member.name), tint, Some(machine))
         }
         (None, Some(machine)) => {
             let note = format!("{} offline", count(silent().count() as u64, "workstation"));

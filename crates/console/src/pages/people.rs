@@ -34,7 +34,7 @@ pub fn person_url(name: &str) -> String {
     format!("/person?{}", query.expect("plain data"))
 }
 
-async fn users(visitor: &Visitor) -> PageResult<Vec<User>> {
+pub async fn users(visitor: &Visitor) -> PageResult<Vec<User>> {
     Ok(visitor.hub.query_pages(MAX_RECORDS_READ, |from| Query::Users { from }).await?)
 }
 

@@ -127,7 +127,7 @@ impl Activity {
             machines: job.machines.values().filter(|at| is_recent(now, **at)).count() as u64,
             done_bytes: job.covered.done_bytes(job.total_bytes),
             total_bytes: job.total_bytes,
-            bytes_per_s: job.done.rate(now),
+            bytes_per_s: if job.done.has_stopped(now) { 0 } else { job.done.rate(now) },
         };
         let mut pulls: Vec<_> =
             pulling.map(describe).filter(|pull| pull.done_bytes < pull.total_bytes).collect();
@@ -195,6 +195,14 @@ impl Counter {
         self.0.back().is_some_and(|(at, _)| is_recent(now, *at))
     }
 
+    /// Its pace of a while ago then says nothing of when it will end.
+    fn has_stopped(&self, now: Instant) -> bool {
+        let unchanged = |(at, total): &(Instant, u64)| {
+            !is_recent(now, *at) && self.0.back().is_some_and(|(_, last)| last == total)
+        };
+        self.0.iter().any(unchanged)
+    }
+
     fn rate(&self, now: Instant) -> u64 {
         let ends = self.0.front().zip(self.0.back()).filter(|_| self.is_current(now));
         let ends = ends.filter(|(first, last)| last.0 - first.0 >= REPORT_INTERVAL / 2);
@@ -239,6 +247,17 @@ mod tests {
         assert_eq!((pull.machines, pull.done_bytes), (80, TOTAL / 2 + 100_000));
         assert_eq!(activity.pulls(now, "leith"), []);
         assert_eq!(activity.pulls(now + MAX_SILENCE + SECOND, "soho"), []);
+    }
+
+    #[test]
+    fn t26_a_read_that_has_stopped_has_no_time_left() {
+        let (mut activity, start) = (Activity::default(), Instant::now());
+        let rates = Vec::from_iter((0..=9).map(|second| {
+            let (now, read) = (start + SECOND * second, u64::from(second.min(5)) * 10_000);
+            activity.handle_workstation(now, MachineId(1), "soho", 0, job(0..read, true));
+            activity.pulls(now, "soho")[0].bytes_per_s
+        }));
+        assert_eq!([rates[5], rates[9]], [10_000, 0]);
     }
 
     #[test]

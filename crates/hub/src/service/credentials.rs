@@ -61,7 +61,12 @@ impl Service {
             return Err(Refusal::Invalid("a sign-in code may last a day at most".into()).into());
         }
         let actor = Actor { machine: asker.id, user };
-        let rights = ledger::rights(&self.replica.catch_up().await?, &actor)?;
+        let rights = match (ledger::rights(&self.replica.catch_up().await?, &actor), &actor.user) {
+            (Err(Refusal::Forbidden), Some(name)) => {
+                Err(Refusal::Invalid(format!("nobody is called {name}; check the spelling")))
+            }
+            (rights, _) => rights,
+        }?;
         let user = match asker.role {
             Role::Hub => actor.user,
             Role::Workstation => Some(rights.name),

@@ -155,3 +155,22 @@ fn t21_t22_revoking_warns_of_the_last_store_and_confirms_the_consoles_own_replic
     visit.click(&format!("Revoke {follower}"));
     visit.wait_for_text("It can join again only");
 }
+
+#[test]
+fn t26_pages_show_inherited_reservations_and_rights_and_name_an_unknown_user() {
+    let visit = Visit::with_film();
+    visit.a.rushes(&["reserve", "film", "--for", "1h"]);
+    visit.open_film("shots");
+    visit.click("shots");
+    visit.wait_for_text("with all of /film");
+
+    visit.admin(&["user", "maya", "--admin", "on"]);
+    visit.studio.administer(&["invite", "--office", "soho", "--user", "maya"]).unwrap();
+    visit.open("/invitations", "maya");
+    let badge =
+        "[...document.querySelectorAll('tr')].find(it => it.innerText.includes('maya')).innerText";
+    assert!(visit.evaluate(badge).unwrap().to_string().contains("runs the studio"));
+
+    let refused = visit.studio.administer(&["admin", "sign-in", "--user", "mya"]).unwrap_err();
+    assert!(format!("{refused:#}").contains("nobody is called mya"), "{refused:#}");
+}
