@@ -41,7 +41,14 @@ impl Drive {
         }
         status.held = held.len() as u64;
         let shown = held.into_iter().chain(moving).take(MAX_CHANGES_SHOWN);
-        status.changes = shown.map(|turn| self.describe(turn, &stuck)).collect();
+        let (count, unsent) = self.unsent(under);
+        status.changes = unsent.collect();
+        let is_held = |it: &QueuedChange| matches!(it.state, QueuedState::Held(_));
+        status.queued += count;
+        status.held += status.changes.iter().filter(|it| is_held(it)).count() as u64;
+        status.changes.extend(shown.map(|turn| self.describe(turn, &stuck)));
+        status.changes.sort_by_key(|it| !is_held(it));
+        status.changes.truncate(MAX_CHANGES_SHOWN);
         for draft in self.drafts.all.values().filter(|it| self.is_draft_under(it, under)) {
             status.queued += u64::from(draft.mark.is_some());
             status.open_drafts += u64::from(draft.dirty);
@@ -102,6 +109,7 @@ impl Drive {
     pub fn hurry(&mut self, now: Now, under: FileId) -> u64 {
         self.send_marks_under(now, under);
         self.note_moved_under(under);
+        self.hurry_recovery(now);
         self.give_back_lingering_locks(now, Duration::MAX);
         // Only here: a hurried delay can split a slow program's save in two.
         self.queue.hurry(|op| op.file == under || op.ancestors.contains(&under));
@@ -146,6 +154,9 @@ impl Drive {
     /// `true` once everything queued before `mark` is decided. The error says why one is held.
     pub fn progress(&self, under: FileId, mark: u64) -> Result<bool, String> {
         let under = self.nodes.merged_into(under);
+        if !self.recovery_progress(under)? {
+            return Ok(false);
+        }
         let mut waiting = self.queue.index.under.before(&under, mark).peekable();
         if waiting.peek().is_none() || self.queue.held.is_empty() {
             return Ok(waiting.peek().is_none());
@@ -202,6 +213,14 @@ impl Drive {
             }
             _ => return Err(Errno::Invalid.because("only programs make that kind of change")),
         };
+        if let Change::Reserve { scope, .. } = change {
+            let lineage = self.lineage(scope);
+            let overlaps =
+                |it: &&Reservation| lineage.contains(&it.scope) || it.ancestors.contains(&scope);
+            if let Some(lost) = self.lost_reservations().find(overlaps) {
+                return Err(Errno::Busy.because(lost.to_string()));
+            }
+        }
         // Delays are waited out: cutting one short could split a slow program's save in two.
         self.send_marks_under(now, file);
         if let Some((turn, _)) = self.queue.last_of(file)

@@ -13,6 +13,7 @@ use crate::calls::locks::Locks;
 use crate::hub::listings::Listings;
 use crate::hub::walks::Walks;
 use crate::notices::Notices;
+use crate::recovery::Recovery;
 use crate::state::bases::Bases;
 use crate::state::drafts::Drafts;
 use crate::state::mirror::Mirror;
@@ -51,6 +52,7 @@ pub struct Drive {
     pub(crate) bases: Bases,
     pub(crate) reservations: Reservations,
     pub(crate) notices: Notices,
+    pub(crate) recovery: Recovery,
 
     pub(crate) nodes: Nodes,
     pub(crate) locks: Locks,
@@ -108,6 +110,7 @@ impl Drive {
             bases: Bases::new(&disk),
             reservations: Reservations::default(),
             notices: Notices::default(),
+            recovery: Recovery::load(&disk)?,
             nodes: Nodes::default(),
             locks: Locks::default(),
             sweeps: Sweeps::default(),
@@ -124,13 +127,12 @@ impl Drive {
         drive.mirror.entries.load(&*disk)?;
         drive.mirror.listings.load(&*disk)?;
         drive.queue.ops.load(&*disk)?;
-        drive.queue.recent.load(&*disk)?;
         drive.queue.taken_back.load(&*disk)?;
         drive.drafts.all.load(&*disk)?;
         drive.reservations.active.load(&*disk)?;
         drive.notices.recent.load(&*disk)?;
-        drive.converted = drive.convert_released_rows(&*disk)?;
         drive.standing = drive.recorded.get(&()).cloned().unwrap_or_default();
+        drive.converted = drive.convert_released_rows(&*disk)?;
         drive.listings.floor = drive.standing.position.index;
         drive.mirror.rebuild();
         drive.queue.rebuild();
@@ -163,7 +165,7 @@ impl Drive {
         self.mirror.entries.take_rows(&mut rows);
         self.mirror.listings.take_rows(&mut rows);
         self.queue.ops.take_rows(&mut rows);
-        self.queue.recent.take_rows(&mut rows);
+        self.recovery.take_rows(&mut rows);
         self.queue.taken_back.take_rows(&mut rows);
         self.drafts.all.take_rows(&mut rows);
         self.bases.take_rows(&mut rows);
@@ -193,12 +195,15 @@ impl Drive {
     /// On the steady clock. It may be in the past.
     pub fn next_timer(&self) -> Option<Duration> {
         let timers = [self.queue.next_timer(), self.locks.next_timer(), self.next_warning_check];
-        timers.into_iter().flatten().chain(self.listings.next_retry()).min()
+        let timers =
+            timers.into_iter().chain([self.listings.next_retry(), self.recovery.next_timer()]);
+        timers.flatten().min()
     }
 
     pub fn handle_timer(&mut self, now: Now) {
         self.bases.steps.observe(now);
         self.queue.run_timers(now.steady);
+        self.recovery.run_timers(now.steady);
         self.end_failures(now);
         self.run_lock_timers(now);
         if self.next_warning_check.is_some_and(|time| time <= now.steady) {
@@ -209,7 +214,7 @@ impl Drive {
     /// Going offline meets every need that depends on the hub.
     pub fn is_met(&self, now: Now, need: Need) -> bool {
         match need {
-            Need::Listing(folder) => !self.listings.is_asked(folder),
+            Need::Listing(folder) => !self.listings.is_asked(folder) && !self.is_recalling(),
             Need::Decision(op) => !self.awaits_decision(op),
             Need::Release { draft, until } => {
                 let closing = self.drafts.all.get(&draft).and_then(|it| it.live.closing_until);

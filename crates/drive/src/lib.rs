@@ -21,6 +21,7 @@ mod drive;
 mod hub;
 mod notices;
 mod pruning;
+mod recovery;
 mod released;
 mod settings;
 mod state;

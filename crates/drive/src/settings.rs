@@ -29,6 +29,8 @@ pub struct Settings {
     pub media_names: Vec<String>,
     /// Past this many entries, the folders used longest ago are forgotten.
     pub max_view_entries: usize,
+    /// After the hub has lost history, how long a change waits for a colleague's earlier one.
+    pub resend_wait_seconds: u64,
 }
 
 impl Default for Settings {
@@ -62,6 +64,7 @@ impl Default for Settings {
                  *.aiff *.flac *.mp3 *.m4a *.aac *.ogg",
             ),
             max_view_entries: 1_000_000,
+            resend_wait_seconds: 10 * 60,
         }
     }
 }

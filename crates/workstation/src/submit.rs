@@ -127,7 +127,7 @@ mod tests {
     async fn a_batch_that_is_too_large_goes_in_order_and_nothing_overtakes_a_held_operation() {
         let outcome = |&number: &u8| match number {
             7 => Outcome::Held(Hold::NoReceipt),
-            _ => Outcome::Decided { verdict: Verdict::Done, updates: Vec::new() },
+            _ => Outcome::Decided { verdict: Verdict::Done, updates: Vec::new(), trace: None },
         };
         let submit = |part: &[u8]| {
             let answered = Answered {

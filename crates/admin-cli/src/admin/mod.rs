@@ -10,8 +10,8 @@ mod verify;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use rushes_ledger::DrivePath;
+use anyhow::{Context, Result};
+use rushes_ledger::{Action, DrivePath};
 
 use self::output::Output;
 use crate::enrol::{Addresses, readdress};
@@ -65,6 +65,9 @@ enum Task {
         #[arg(value_parser = parse_drive_path)]
         path: DrivePath,
     },
+    /// After a restore or an override, stop waiting for the workstations that are not back. Files
+    /// that only they could bring go back to what the hub has
+    GiveUp,
     /// Print who did what, oldest first
     Audit(audit::Audit),
     /// Have the store read and check every block of every version
@@ -92,8 +95,17 @@ impl Admin {
             Task::SignIn(sign_in) => sign_in.run(&session.await?).await,
             Task::Reservations => reservations::list(&session.await?, output).await,
             Task::Break { path } => reservations::end(&session.await?, &path).await,
+            Task::GiveUp => give_up(&session.await?).await,
             Task::Audit(audit) => audit.run(&session.await?, output).await,
             Task::Verify { path } => verify::run(&session.await?, &path, output).await,
         }
     }
+}
+
+async fn give_up(session: &Session) -> Result<()> {
+    session.hub.manage(Action::GiveUpRecovery).await.context("cannot give up")?;
+    println!(
+        "Nothing waits for lost changes now. Each workstation names what it loses, within a minute."
+    );
+    Ok(())
 }

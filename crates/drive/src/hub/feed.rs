@@ -1,10 +1,7 @@
 //! The link to the hub, and the news that it brings.
 
-use rushes_ledger::{
-    self as ledger, DrivePath, Hold, News, Position, Reservation, ReservationId, User,
-};
+use rushes_ledger::{self as ledger, Hold, News, Position, Reservation, ReservationId, User};
 
-use crate::state::queue::Turn;
 use crate::{Drive, Invalidation, Now, Task};
 
 impl Drive {
@@ -22,12 +19,14 @@ impl Drive {
             self.distrust_folders();
             self.queue.retry_held(|_| true);
         }
+        self.resume_recovery(now);
         self.ask_for_cut_off_folders();
         self.renew_locks(now);
     }
 
     pub fn handle_offline(&mut self, now: Now) {
         self.online = false;
+        self.recovery.note_offline(now.steady);
         self.locks.ahead_of_feed.clear();
         self.abandon_listings();
         self.drop_requests(now);
@@ -35,9 +34,6 @@ impl Drive {
 
     /// The hub does not know [`Self::position`]: it was restored from a backup, or overridden.
     /// Call this before `handle_online(now, false)`.
-    ///
-    /// Recent changes are sent again. The hub answers those that it still has as repeats, and
-    /// judges the rest by their bases.
     pub fn handle_history_lost(&mut self, now: Now) {
         self.standing.position = Position::default();
         self.standing.last_notice = 0;
@@ -46,26 +42,7 @@ impl Drive {
         self.remember_folder_places();
         self.mirror.forget_indexes();
         self.reservations.forget_indexes();
-        self.renew_recent_nodes();
-        let count = self.queue.requeue_recent();
-        let text = format!(
-            "may have gone back in time: the hub has lost part of its history. This workstation is \
-             sending its last {count} changes again; tell an administrator"
-        );
-        self.tell(now, DrivePath::default(), text);
-    }
-
-    /// The nodes that decided changes once showed may have gone to other names since.
-    fn renew_recent_nodes(&mut self) {
-        for turn in Vec::from_iter(self.queue.recent.keys().copied()) {
-            let Some((at, version, _)) = self.queue.recent[&turn].filling() else { continue };
-            let shown =
-                self.shown_before(&at.spot(), Turn::MAX).filter(|it| it.version() == Some(version));
-            let node = shown.map_or_else(|| self.new_file_id().into(), |it| it.node);
-            if let Some(op) = self.queue.recent.edit_volatile(&turn) {
-                op.show_as(node);
-            }
-        }
+        self.begin_recovery(now);
     }
 
     /// All of one position's news, in the feed's order.
@@ -77,6 +54,7 @@ impl Drive {
     ) {
         let mut updates = Vec::new();
         for item in news {
+            self.retry_resending(now);
             match item {
                 News::File(update) if position.index >= self.listings.floor => updates.push(update),
                 News::Reserved(reservation) => self.note_reservation(now, *reservation, position),
@@ -124,7 +102,9 @@ impl Drive {
         if notice.number > self.standing.last_notice {
             self.standing.last_notice = notice.number;
             let (time, path, text) = (notice.time, notice.path, notice.kind.to_string());
-            self.announce(crate::Notice { time, path, text });
+            if self.is_new_notice(time) {
+                self.announce(crate::Notice { time, path, text });
+            }
         }
     }
 
@@ -133,6 +113,9 @@ impl Drive {
     }
 
     pub(super) fn note_reservation(&mut self, now: Now, reservation: Reservation, at: Position) {
+        if !self.believes_of_reservation(now, reservation.id, Some(&reservation)) {
+            return;
+        }
         if reservation.holder.machine == self.machine {
             // The hub repeats a grant to its holder at any later position, even after the end.
             if self.reservations.has_ended(reservation.id) {
@@ -143,7 +126,10 @@ impl Drive {
         self.reservations.grant(reservation, at.index);
     }
 
-    pub(super) fn end_reservation(&mut self, now: Now, id: ReservationId, at: Position) {
+    pub(crate) fn end_reservation(&mut self, now: Now, id: ReservationId, at: Position) {
+        if !self.believes_of_reservation(now, id, None) {
+            return;
+        }
         let was_given_back = self.reservations.releasing.contains(&id);
         if let Some(ended) = self.reservations.end(id, at.index)
             && ended.holder.machine == self.machine

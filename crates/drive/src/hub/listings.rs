@@ -92,6 +92,15 @@ impl Drive {
         }
     }
 
+    /// Lists a folder of the view again, before its next use.
+    pub(crate) fn list_again(&mut self, folder: FileId) {
+        if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
+            listing.freshness = Freshness::Stale;
+            self.listings.failed.remove(&folder);
+            self.ask_for(folder);
+        }
+    }
+
     /// A folder made here is known to be empty, so programs need not wait for its first listing.
     pub(super) fn adopt_folder(&mut self, now: Now, folder: FileId) {
         if !self.mirror.listings.contains_key(&folder) {
@@ -152,6 +161,7 @@ impl Drive {
         }
         self.listings.forget(folder);
         self.listings.failed.remove(&folder);
+        self.stop_doubting(folder);
         self.continue_walks(folder);
         self.evict_folders(folder);
     }
@@ -164,6 +174,7 @@ impl Drive {
         if is_gone && self.mirror.is_known_since(folder, asked.at_least) {
             return self.ask_for(folder);
         }
+        let is_gone = is_gone && !self.doubts_absence_of(now, folder);
         self.listings.failed.insert(folder, Failure { until: now.steady + RETRY_AFTER, is_gone });
         self.walks.give_up(folder);
         if is_gone {
@@ -193,9 +204,14 @@ impl Drive {
         }
     }
 
-    pub(super) fn show_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
+    pub(crate) fn show_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let places = self.places_of(&updates);
-        self.observing(now.wall_ns, places, |drive| drive.apply_updates(now, index, updates));
+        self.observing(now.wall_ns, places, |drive| drive.take_updates(now, index, updates));
+    }
+
+    pub(super) fn take_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
+        let updates = self.believable(now, updates);
+        self.noting_departures(updates, |drive, updates| drive.apply_updates(now, index, updates));
     }
 
     pub(super) fn abandon_listings(&mut self) {
@@ -270,6 +286,7 @@ impl Drive {
                 break;
             }
             self.leave_folder(folder);
+            self.stop_doubting(folder);
             self.invalidate_folder(folder);
         }
         self.listings.next_eviction_size = self.mirror.size() + limit / 10;

@@ -28,23 +28,33 @@ impl Drive {
     ) {
         let waiting = self.queue.uploads.finish(source, content, receipt, now.steady);
         self.queue.wake(waiting);
+        self.retry_resending(now);
     }
 
     /// Whether `poll_batch` has anything to look at. It may still find nothing ready.
     pub fn has_batch(&self) -> bool {
-        self.online && self.queue.has_candidates()
+        self.online && (self.queue.has_candidates() || self.recovery.has_batch())
     }
 
     /// Several batches may be in flight. Each ends in `handle_outcomes` or `handle_unanswered`.
     /// Send it only to a hub that knows the [`Self::position`] of this moment.
     pub fn poll_batch(&mut self, now: Now) -> Vec<Submission> {
-        if self.online { self.queue.take_batch(now.steady) } else { Vec::new() }
+        if !self.online {
+            return Vec::new();
+        }
+        let batch = self.recovery_batch(now);
+        if !batch.is_empty() {
+            return batch;
+        }
+        let batch = self.queue.take_batch(now.steady);
+        self.let_through(now, batch)
     }
 
     pub fn handle_unanswered(&mut self, now: Now, operations: impl IntoIterator<Item = OpId>) {
         for id in operations {
-            if let Some(turn) = self.in_flight(id) {
-                self.queue.put_back(turn, None, Some(now.steady + RESEND_AFTER));
+            match self.in_flight(id) {
+                Some(turn) => self.queue.put_back(turn, None, Some(now.steady + RESEND_AFTER)),
+                None => self.handle_recovery_outcome(now, id, None),
             }
         }
     }
@@ -57,14 +67,18 @@ impl Drive {
     ) {
         self.reach(position);
         for (id, outcome) in outcomes {
-            let Some(turn) = self.queue.turn_of(id) else { continue };
+            let Some(turn) = self.queue.turn_of(id) else {
+                self.handle_recovery_outcome(now, id, Some((position, outcome)));
+                continue;
+            };
+            self.remember_decided(turn, position.index, &outcome);
             match outcome {
                 outcome if self.queue.ops[&turn].is_request() => {
                     self.answer(now, position, turn, outcome)
                 }
                 Outcome::Held(hold) if self.in_flight(id).is_some() => self.hold(now, turn, hold),
                 Outcome::Held(_) => {}
-                Outcome::Decided { verdict, updates } => {
+                Outcome::Decided { verdict, updates, .. } => {
                     self.decide(now, position, turn, verdict, updates)
                 }
             }
@@ -131,13 +145,14 @@ impl Drive {
                     drive.adopt_folder(now, landed);
                 } else if drive.nodes.merged_into(landed) != op.file {
                     drive.merge_folder(op.file, landed);
-                    // If it is sent again, it must show the folder that later work has gone to.
                     op.file = landed;
                 }
             }
             let named: Vec<_> = updates.iter().map(Update::file).collect();
             let emptied = emptied_spots(&op, &updates);
-            drive.apply_updates(now, at.index, updates);
+            // Its author must see how it ended, though that may be on an older version.
+            [op.file, landed].into_iter().for_each(|file| drive.stop_awaiting(file));
+            drive.take_updates(now, at.index, updates);
             emptied.into_iter().for_each(|spot| drive.mirror.empty(spot, at.index));
             // Programs here have known the folder at that path, even if the hub never had it there.
             if let Some(place) = op.placement().flatten() {
@@ -154,35 +169,10 @@ impl Drive {
                 }
             }
             drive.keep_looks(&op, landed);
-            if let (
-                Action::Put(Put { filling, .. }) | Action::Move { filling, .. },
-                Some(content),
-            ) = (&mut op.action, sealed)
-            {
-                filling.content = Content::Blocks(content);
-            }
             if let Some(content) = sealed.filter(|_| op.put().is_some()) {
                 drive.tasks.push_back(Task::Committed { file: landed, content });
             }
-            // A restart forgets what a moved save was sealed as, and the move must still be kept.
-            if let Action::Move { from, filling, .. } = &mut op.action
-                && matches!(filling.content, Content::Staged { .. })
-                && let Some(content) = drive.sealed_as(landed, from.version)
-            {
-                filling.content = content;
-            }
-            if !matches!(op.content(), Some(Content::Staged { .. })) {
-                drive.queue.remember(turn, op, now.wall());
-            }
         });
-    }
-
-    /// The content of a version of `file` that was saved here, and has been decided.
-    fn sealed_as(&self, file: FileId, version: OpId) -> Option<Content> {
-        match self.mirror.entry(file).filter(|it| it.made_by == version) {
-            Some(entry) => Some(entry.content.clone().into()),
-            None => self.queue.recent.values().rfind(|op| op.id == version)?.content().cloned(),
-        }
     }
 
     /// A file's inode and ctime must not change when its save commits, or tar and git see a change.
@@ -251,7 +241,7 @@ impl Drive {
     fn answer(&mut self, now: Now, position: Position, turn: Turn, outcome: Outcome) {
         let Some(op) = self.queue.remove(turn) else { return };
         let Action::Request(change) = op.action else { return };
-        if let Outcome::Decided { verdict, updates } = &outcome {
+        if let Outcome::Decided { verdict, updates, .. } = &outcome {
             self.show_updates(now, position.index, updates.clone());
             match (&change, verdict) {
                 (Change::Lock { file, .. }, Verdict::Done) if !self.locks.is_held(*file) => {
@@ -301,6 +291,17 @@ impl Drive {
     pub(super) fn remember_folder_places(&mut self) {
         let folders = self.mirror.entries.values().map(|it| &it.entry).filter(|it| it.is_folder());
         self.listings.former_places = folders.map(|entry| (entry.id, entry.place())).collect();
+    }
+
+    /// `way` says where it was, and the folders above it.
+    pub(crate) fn remake_lost_folder(
+        &mut self,
+        now: Now,
+        folder: FileId,
+        way: Vec<(FileId, Place)>,
+    ) {
+        self.listings.former_places.extend(way);
+        self.remake_folder(now, folder);
     }
 
     fn remake_folder(&mut self, now: Now, folder: FileId) {

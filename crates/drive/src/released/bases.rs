@@ -7,14 +7,15 @@ use rushes_ledger::{Base, NameKey, Place, Spot};
 use super::rows as old;
 use crate::Drive;
 use crate::state::bases::{Departure, Memory, Origin, Owner, Record};
+use crate::state::queue::Op;
 
 impl Drive {
     /// Call it once the queue and the drafts are converted.
-    pub(super) fn convert_bases(&mut self, rows: Vec<(Spot, old::Memory)>) {
+    pub(super) fn convert_bases(&mut self, rows: Vec<(Spot, old::Memory)>, recent: &[Op]) {
         if rows.is_empty() {
             return;
         }
-        let respelt = self.respelt_spots();
+        let respelt = self.respelt_spots(recent);
         for (spot, old) in rows {
             let memory = self.converted(old);
             for spot in respelt.get(&spot).into_iter().flatten().chain([&spot]) {
@@ -52,8 +53,8 @@ impl Drive {
 
     /// The key of a name that is not UTF-8 used to have its ASCII letters in lower case. That cannot
     /// be undone, so this gives, for each old key, the known names that had it.
-    fn respelt_spots(&self) -> BTreeMap<Spot, BTreeSet<Spot>> {
-        let ops = self.queue.ops.values().chain(self.queue.recent.values());
+    fn respelt_spots(&self, recent: &[Op]) -> BTreeMap<Spot, BTreeSet<Spot>> {
+        let ops = self.queue.ops.values().map(Box::as_ref).chain(recent);
         let changed = ops.flat_map(|op| op.places());
         let open = self.drafts.all.values().map(|draft| &draft.place);
         let listed = self.mirror.entries.values().map(|known| known.entry.place());

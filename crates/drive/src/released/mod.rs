@@ -1,10 +1,11 @@
-//! Converts what earlier releases stored in queue formats 1 and 2. No live rule knows of them.
+//! Converts what earlier releases stored in queue formats 1 to 3. No live rule knows of them.
 //!
 //! The old tables have tags of their own. Their rows are deleted in the same transaction that writes
 //! the new ones, so a crash leaves either all of one or all of the other.
 
 mod bases;
 mod queue;
+mod recent;
 mod rows;
 
 use std::io;
@@ -13,7 +14,7 @@ use rushes_ledger::Spot;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::state::queue::Turn;
+use crate::state::queue::{Op, Turn};
 use crate::state::table::Table;
 use crate::{DraftId, Drive, Row, StoredRows};
 use queue::Walk;
@@ -25,11 +26,11 @@ impl Drive {
         let mut deletions = Vec::new();
         let recent = take_table::<b'c', Turn, rows::Op>(disk, &mut deletions)?;
         let mut walk = Walk::new(&self.mirror, &recent);
-        for (turn, op) in recent {
-            walk.operation(turn, op)
-                .into_iter()
-                .for_each(|op| self.queue.recent.insert(turn, op.into()));
-        }
+        let converted = recent.into_iter().filter_map(|(turn, op)| walk.operation(turn, op));
+        let mut recent = Vec::from_iter(converted);
+        let later = take_table::<b'C', Turn, Op>(disk, &mut deletions)?;
+        recent.extend(later.into_iter().map(|(_, op)| op));
+        self.convert_recent(&recent);
 
         let queued = take_table::<b'q', Turn, rows::Op>(disk, &mut deletions)?;
         let mut walk = Walk::new(&self.mirror, &queued);
@@ -42,7 +43,7 @@ impl Drive {
             self.drafts.all.insert(id, walk.draft(&self.settings, draft));
         }
 
-        self.convert_bases(take_table::<b'b', Spot, rows::Memory>(disk, &mut deletions)?);
+        self.convert_bases(take_table::<b'b', Spot, rows::Memory>(disk, &mut deletions)?, &recent);
         Ok(deletions)
     }
 }

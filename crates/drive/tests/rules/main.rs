@@ -18,6 +18,8 @@ mod rendering;
 mod resending;
 mod reservations;
 mod restarting;
+mod restored;
+mod restored_in_any_order;
 mod reviving;
 mod saving;
 mod scale;

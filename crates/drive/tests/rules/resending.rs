@@ -1,7 +1,7 @@
 //! Changes that are sent again after the hub's restore, and verdicts that come out of order.
 
 use rushes_drive::OpenFlags;
-use rushes_ledger::{Command, Reply};
+use rushes_ledger::{Action, Command, Reply};
 
 use crate::support::*;
 
@@ -114,6 +114,7 @@ fn c22_a_save_into_a_shared_draft_does_not_borrow_the_other_writers_base() {
     sync(&mut b, &mut a);
     a.read(&first, "p/f");
     hub.0.borrow_mut().log = backup;
+    hub.manage(Action::GiveUpRecovery);
     a.connect();
     a.sync();
     assert_eq!(a.read(&second, "p/f"), "v1");
@@ -193,6 +194,7 @@ fn c22_an_appender_does_not_borrow_the_base_of_an_outdated_draft() {
     a.close(&appender, &second);
     a.close(&outdated, &first);
     hub.0.borrow_mut().log = backup;
+    hub.manage(Action::GiveUpRecovery);
     a.connect();
     a.sync();
     assert_eq!(hub.history("p/f"), ["v1", "side:from v1, for v2"]);

@@ -79,9 +79,11 @@ fn a_damaged_row_is_an_error() {
         let Ok(mut drive) = Drive::recover(Settings::default(), MachineId(1), 1, rows) else {
             continue;
         };
-        // A base is read only when it is needed, and then the drive must not carry on without it.
-        let read_all =
-            AssertUnwindSafe(|| drive.prune_bases(Now::default(), &mut Pruning::default()));
+        // A base or a commit is read only when it is needed, and then the drive must not carry on without it.
+        let read_all = AssertUnwindSafe(|| {
+            drive.prune_bases(Now::default(), &mut Pruning::default());
+            drive.committed_saves(true).count()
+        });
         assert!(catch_unwind(read_all).is_err());
     }
 }

@@ -44,7 +44,7 @@ impl Replica {
             "{} holds none of the hub's data",
             dir.display()
         );
-        let revocations = revoke_other_replicas(&state.view(), id);
+        let revocations = leave_old_history(&state.view(), id);
         begin_generation(log, &state, id, seat, &revocations)
     }
 
@@ -62,7 +62,7 @@ impl Replica {
         let seat = Seat { name: applicant.name.clone(), address, replaces: None };
         let exported = state::import(&files::state(dir), chunks)?;
         let commands =
-            [enrol_replica(&exported, applicant)?, revoke_other_replicas(&exported, id)].concat();
+            [enrol_replica(&exported, applicant)?, leave_old_history(&exported, id)].concat();
         drop(exported);
         let (log, state) = open_files(dir, id)?;
         begin_generation(log, &state, id, seat, &commands)?;
@@ -153,10 +153,12 @@ fn enrol_replica(view: &View, applicant: Applicant) -> Result<Vec<Command>> {
     Ok(vec![Command::Manage { actor: sponsor.into(), action: Action::Invite(invitation) }, join])
 }
 
-fn revoke_other_replicas(view: &View, id: MachineId) -> Vec<Command> {
+/// Revokes the other replicas, and tells the ledger that it may have lost history.
+fn leave_old_history(view: &View, id: MachineId) -> Vec<Command> {
     let others = view.progress.membership.nodes().map(|(&other, _)| MachineId(other));
     let revoke = |other| Command::Manage { actor: id.into(), action: Action::Revoke(other) };
-    others.filter(|&other| other != id).map(revoke).collect()
+    let recover = Command::Manage { actor: id.into(), action: Action::BeginRecovery };
+    others.filter(|&other| other != id).map(revoke).chain([recover]).collect()
 }
 
 /// Applies a membership of one and `commands` under a new term, and empties the log behind them.

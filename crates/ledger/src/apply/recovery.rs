@@ -1,6 +1,7 @@
 //! A hub that has lost history: its numbers, its reservations, and what it tells workstations of the
 //! things that they remember.
 
+use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
 
 use super::{Step, invalid};
@@ -28,8 +29,8 @@ impl<T: TablesMut> Step<'_, T> {
         self.tables.row(keys::RECOVERY).unwrap_or_default()
     }
 
-    pub(super) fn note_end_of(&mut self, id: ReservationId, until: Time) {
-        self.tables.put_row(&keys::ended_reservation(id), &until);
+    pub(super) fn note_end_of(&mut self, id: ReservationId, holder: MachineId, until: Time) {
+        self.tables.put_row(&keys::ended_reservation(id), &(holder, until));
     }
 
     fn highest_number(&self) -> u64 {
@@ -97,13 +98,16 @@ impl<T: TablesMut> Step<'_, T> {
                     fate => fate,
                 }
             }
-            Recollection::Reservation { id, scope, granted, until, is_own } => {
-                let ended: Option<Time> = self.tables.row(&keys::ended_reservation(id));
+            Recollection::Reservation { id, scope, granted, until, holder } => {
+                let ended: Option<(MachineId, Time)> =
+                    self.tables.row(&keys::ended_reservation(id));
                 if self.reservation(id).is_some_and(|it| it.until >= until) {
                     Fate::Back
-                } else if until <= self.now() || ended >= Some(until) {
+                } else if until <= self.now()
+                    || ended.is_some_and(|it| it.0 == holder && it.1 >= until)
+                {
                     Fate::Over
-                } else if is_own {
+                } else if holder == caller.author.machine {
                     self.grant_again(caller, id, scope, granted, until)
                 } else {
                     Fate::Missing
@@ -153,7 +157,7 @@ impl<T: TablesMut> Step<'_, T> {
         // Two never overlapped, so one with a lower number had ended before this one was granted.
         let first_new = self.recovery().first_new_reservation;
         if others.iter().any(|other| other.id > id || id.0 >= first_new) {
-            self.note_end_of(id, Time::NEVER);
+            self.note_end_of(id, caller.author.machine, Time::NEVER);
             return Fate::Over;
         }
         others.into_iter().for_each(|other| self.end_reservation(other));

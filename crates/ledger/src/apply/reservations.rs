@@ -196,7 +196,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.end_reservation(reservation);
         } else if self.reservation(id).is_none() && id.0 < self.recovery().first_new_reservation {
             // The hub has lost its grant, which others may still honour.
-            self.note_end_of(id, Time::NEVER);
+            self.note_end_of(id, caller.author.machine, Time::NEVER);
         }
         Verdict::Done
     }
@@ -310,7 +310,8 @@ impl<T: TablesMut> Step<'_, T> {
         self.unindex(&reservation);
         // One that has only run out may have had an extension, which the hub has lost.
         let has_run_out = reservation.until <= self.now();
-        self.note_end_of(reservation.id, if has_run_out { reservation.until } else { Time::NEVER });
+        let until = if has_run_out { reservation.until } else { Time::NEVER };
+        self.note_end_of(reservation.id, reservation.holder.machine, until);
         let audience = Audience::Project(self.project_of(&reservation));
         self.announce(audience, News::ReservationEnded(Box::new(reservation)));
     }

@@ -6,8 +6,9 @@ use super::Step;
 use super::submit::Judged;
 use super::waiting::{places, subject};
 use crate::access::Caller;
+use crate::rows::Rows;
 use crate::tree::{Stored, Tree};
-use crate::{Access, Audience, Entry, Event, FileId, News, Outcome, TablesMut, Update};
+use crate::{Access, Audience, Entry, Event, FileId, News, Outcome, TablesMut, Update, keys};
 
 /// A file that this log entry has changed.
 pub(super) struct Touched {
@@ -80,7 +81,8 @@ impl<T: TablesMut> Step<'_, T> {
         }
         updates.sort_by_key(|it| (matches!(it, Update::Present(_)), it.file(), it.folder()));
         updates.dedup();
-        Outcome::Decided { verdict, updates }
+        let trace = self.tables.row(&keys::trace(caller.author.machine, judged.operation.id));
+        Outcome::Decided { verdict, updates, trace }
     }
 
     /// Corrects the belief that `file` is in the folder `seen_in`.

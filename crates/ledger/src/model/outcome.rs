@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Author, ConflictReason, DrivePath, Fate, FileId, Name, OpId, ReservationId, Time, Update,
+    Author, ConflictReason, DrivePath, Fate, FileId, Name, OpId, ReservationId, Time, Trace, Update,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,7 +11,8 @@ pub enum Outcome {
     /// Final. `updates` is the state of everything that the operation touched or named, at the
     /// reply's position even for a repeat: apply them in order, and drop the operation's overlay.
     /// The files that a resolve makes of sides come only by the feed, as they may fit no reply.
-    Decided { verdict: Verdict, updates: Vec<Update> },
+    /// `trace` is for a change that [`crate::Change::lasts`].
+    Decided { verdict: Verdict, updates: Vec<Update>, trace: Option<Trace> },
     /// Nothing happened and nothing was recorded. Keep the operation, and send it again later.
     Held(Hold),
 }

@@ -105,7 +105,7 @@ pub enum Recollection {
         scope: FileId,
         granted: Time,
         until: Time,
-        is_own: bool,
+        holder: MachineId,
     },
     /// One of the sender's own.
     Operation(OpId),

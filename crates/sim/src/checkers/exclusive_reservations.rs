@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, FileId, News, OpId, Outcome, Reply, Reservation, ReservationId, SaveKind,
-    Submission, Time, Update, Verdict,
+    Applied, Change, Fate, FileId, News, OpId, Outcome, Recollection, Reply, Reservation,
+    ReservationId, SaveKind, Submission, Time, Update, Verdict,
 };
 
 use super::names::Step;
@@ -24,9 +24,23 @@ pub struct Scopes {
     /// Contents that have been a version or a side.
     heard: BTreeSet<Bytes>,
     decided: BTreeSet<OpId>,
+    /// When the hub was last restored. What is sent again came before or after each earlier grant.
+    restored: Time,
+    /// The operations that the last entry decided for a second time, each with its first time.
+    resent: BTreeMap<OpId, Time>,
 }
 
 impl Scopes {
+    pub fn note_restore(&mut self, time: Time) {
+        self.restored = time;
+    }
+
+    /// Before the operations of an entry are checked.
+    pub fn note_sent(&mut self, sent: &[Submission]) {
+        let first_time = |it: &Submission| Some((it.operation.id, it.resent.as_ref()?.trace.time));
+        self.resent = sent.iter().filter_map(first_time).collect();
+    }
+
     pub fn observe(
         &mut self,
         machine: MachineId,
@@ -37,7 +51,7 @@ impl Scopes {
         if let [Reply::Outcomes(outcomes)] = &applied.replies[..] {
             for (submission, outcome) in sent.iter().zip(outcomes) {
                 if let Outcome::Decided { verdict, .. } = outcome {
-                    self.observe_verdict(machine, submission, verdict)?;
+                    self.observe_verdict(machine, submission, verdict, applied)?;
                 }
             }
         }
@@ -81,8 +95,14 @@ impl Scopes {
         machine: MachineId,
         sent: &Submission,
         verdict: &Verdict,
+        applied: &Applied,
     ) -> Result<(), String> {
         let operation = &sent.operation;
+        if let (Change::Recall(all), Verdict::Recalled(fates)) = (&operation.change, verdict) {
+            all.iter()
+                .zip(fates)
+                .for_each(|(it, fate)| self.observe_recall(machine, it, *fate, applied));
+        }
         if !self.decided.insert(operation.id) {
             return Ok(());
         }
@@ -96,7 +116,10 @@ impl Scopes {
             }
             (Change::Put(save), Verdict::Committed { .. }) if save.kind == SaveKind::Ordinary => {
                 require!(
-                    operation.reservation.is_none_or(|id| self.is_held_by(machine, id)),
+                    sent.resent.as_ref().map_or_else(
+                        || operation.reservation.is_none_or(|id| self.is_held_by(machine, id)),
+                        |it| !it.trace.was_late
+                    ),
                     "{:?} committed after its reservation had ended",
                     operation.id
                 )
@@ -104,6 +127,33 @@ impl Scopes {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A holder takes its own grant back as it was, which shows that those before it had ended.
+    fn observe_recall(
+        &mut self,
+        sender: MachineId,
+        asked: &Recollection,
+        fate: Fate,
+        applied: &Applied,
+    ) {
+        let (&Recollection::Reservation { id, granted, until, holder, .. }, Fate::Back) =
+            (asked, fate)
+        else {
+            return;
+        };
+        for event in applied.events.iter().filter(|_| holder == sender) {
+            match &event.news {
+                News::ReservationEnded(it) if it.granted <= granted && it.id != id => {
+                    drop(self.active.remove(&it.id))
+                }
+                News::Reserved(it) if (it.id, it.granted, it.until) == (id, granted, until) => {
+                    self.ends.insert(grant(it), until);
+                    self.active.insert(id, (**it).clone());
+                }
+                _ => {}
+            }
+        }
     }
 
     fn observe_update(&mut self, machine: MachineId, update: &Update) -> Result<(), String> {
@@ -115,7 +165,9 @@ impl Scopes {
             }
             Update::Absent { .. } => true,
         };
-        let other = self.over(file).find(|it| it.holder.machine != machine);
+        let other = self.over(file).find(|it| {
+            it.holder.machine != machine && (self.resent.is_empty() || it.granted > self.restored)
+        });
         require!(
             !is_change || other.is_none(),
             "workstation {} changed {file:?} inside {other:?}",
@@ -139,6 +191,7 @@ impl Scopes {
     /// From the program's side: what it wrote under a reservation, and the hub first hears of after
     /// that has expired, is no version.
     pub fn check_lateness(&mut self, record: &Record, step: &Step) -> Result<(), String> {
+        let time = self.resent.get(&step.op).copied().unwrap_or(step.time);
         // A restore is a person's new choice of something that history already had.
         for turn in step.turns.iter().filter(|_| step.choice.is_none()) {
             let Some(new) = turn.after.as_ref().filter(|it| !self.heard.contains(&it.bytes)) else {
@@ -147,7 +200,7 @@ impl Scopes {
             let is_late = |writing: &&Writing| {
                 writing.reservation.is_some_and(|it| {
                     !record.released.contains(&it)
-                        && self.ends.get(&it).is_some_and(|end| *end <= step.time)
+                        && self.ends.get(&it).is_some_and(|end| *end <= time)
                 })
             };
             let writings = step.writings(record, &new.bytes, turn);

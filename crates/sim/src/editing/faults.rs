@@ -113,7 +113,7 @@ pub async fn trouble_the_hub(world: Rc<World>) {
             };
             trace!(world, "hub restored");
             world.count("hubs restored from a backup");
-            world.hub.borrow_mut().restore(earlier);
+            world.hub.borrow_mut().restore(earlier, world.now());
             let record = &mut *world.record.borrow_mut();
             record.seen.forget_all(&record.decided);
         }

@@ -94,8 +94,16 @@ impl Hub {
         hub
     }
 
-    pub fn restore(&mut self, backup: Self) {
+    pub fn restore(&mut self, backup: Self, now: Duration) {
         *self = Self { era: self.era + 1, ..backup };
+        self.manage(Action::BeginRecovery, now);
+        self.scopes.note_restore(EPOCH + now);
+    }
+
+    pub fn manage(&mut self, action: Action, now: Duration) {
+        let commands = vec![Command::Manage { actor: HUB.into(), action }];
+        apply(&mut self.stepping, self.log.len() as u64 + 1, EPOCH + now, &commands);
+        self.append(now, commands);
     }
 
     pub fn position(&self) -> Position {
@@ -211,6 +219,7 @@ pub fn submit(
     let [Reply::Outcomes(outcomes)] = &entry.applied.replies[..] else {
         panic!("the hub turned down a whole batch: {:?}", entry.applied.replies)
     };
+    hub.scopes.note_sent(sent);
     let mut steps = Vec::new();
     for (submission, outcome) in submissions.iter().zip(outcomes) {
         let operation = &submission.operation;

@@ -40,6 +40,8 @@ use crate::{Bug, Promise, Report, Scenario, Trial};
 
 /// Longer than any reservation, lease or retry here.
 const SETTLING_TIME: Duration = Duration::from_secs(120);
+/// Longer than a workstation takes to ask the hub again about what it has lost.
+const GIVING_UP_TIME: Duration = Duration::from_secs(70);
 
 pub struct World {
     executor: Executor,
@@ -113,6 +115,12 @@ async fn story(world: Rc<World>, machines: Vec<Rc<Machine>>) {
     trace!(world, "calm");
     world.is_calm.set(true);
     world.sleep(link::LONGEST_DELAY).await;
+    // What the hub has lost, and its author's disk too, nobody can bring back.
+    if world.hub.borrow().era > 0 && machines.iter().any(|machine| machine.disks.get() > 1) {
+        world.sleep(GIVING_UP_TIME).await;
+        world.hub.borrow_mut().manage(rushes_ledger::Action::GiveUpRecovery, world.now());
+        world.sleep(GIVING_UP_TIME).await;
+    }
     let deadline = world.now() + SETTLING_TIME;
     let is_settled = || machines.iter().all(|machine| machine.is_settled());
     // The log must stand still for a while, since the last commit takes a moment to be heard of.

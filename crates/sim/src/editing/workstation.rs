@@ -79,7 +79,9 @@ impl Machine {
         let incarnation = self.id.0 << 16 | u64::from(world.next_number());
         trace!(world, "{} starts as {incarnation:x}", self.id.0);
         let rows = rushes_drive::RowsInMemory::holding(self.disk.borrow().rows.clone());
-        let drive = Drive::recover(Settings::default(), self.id, incarnation, rows);
+        // A disk that is put back forgets commits, and a run is too short to wait minutes for those.
+        let settings = Settings { resend_wait_seconds: 15, ..Settings::default() };
+        let drive = Drive::recover(settings, self.id, incarnation, rows);
         let run = Rc::new(Run {
             machine: self.clone(),
             world: world.clone(),

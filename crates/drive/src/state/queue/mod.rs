@@ -18,7 +18,7 @@ use std::time::Duration;
 use index::{Index, Indexes};
 pub(crate) use markers::Marker;
 pub(crate) use op::{Action, Filling, Op, Progress, Put};
-use rushes_ledger::{FileId, OpId, Spot, Time};
+use rushes_ledger::{FileId, OpId, Spot};
 use uploads::Uploads;
 
 use super::table::Table;
@@ -27,16 +27,9 @@ use crate::Content;
 /// An operation's place in the order.
 pub(crate) type Turn = u64;
 
-/// Decided changes are kept for a hub that is restored from a backup: this many always, and more
-/// while they are so new that no backup need have them yet.
-const MIN_RECENT: usize = 10_000;
-const MAX_RECENT: usize = 100_000;
-const RECENT_SPAN: Duration = Duration::from_secs(20 * 60);
-
 #[derive(Default)]
 pub(crate) struct Queue {
     pub ops: Table<b'Q', Turn, Box<Op>>,
-    pub recent: Table<b'C', Turn, Box<Op>>,
     /// Steps that were taken back, each with the name whose next change will say so.
     pub taken_back: Table<b'T', OpId, Spot>,
     pub index: Indexes,
@@ -58,8 +51,7 @@ pub(crate) struct Queue {
 impl Queue {
     pub fn rebuild(&mut self) {
         let turns: Vec<_> = self.ops.keys().copied().collect();
-        let last = turns.last().max(self.recent.keys().next_back());
-        self.next_turn = last.map_or(0, |last| last + 1);
+        self.next_turn = turns.last().map_or(0, |last| last + 1);
         turns.into_iter().for_each(|turn| self.admit(turn));
     }
 
@@ -128,36 +120,6 @@ impl Queue {
 
     pub fn local_files_in(&self, folder: FileId) -> Vec<Turn> {
         self.index.local.all(&folder).collect()
-    }
-
-    pub fn remember(&mut self, turn: Turn, mut op: Box<Op>, now: Time) {
-        (op.progress, op.decided) = (Progress::default(), now);
-        self.recent.insert(turn, op);
-        while let Some((&oldest, op)) = self.recent.first_key_value()
-            && self.recent.len() > MIN_RECENT
-            && (self.recent.len() > MAX_RECENT || now.since(op.decided) > RECENT_SPAN)
-        {
-            self.recent.remove(&oldest);
-        }
-    }
-
-    /// Queues the recent changes again, in their old turns. Returns how many.
-    pub fn requeue_recent(&mut self) -> usize {
-        let turns: Vec<_> = self.recent.keys().copied().collect();
-        for &turn in &turns {
-            if let Some(op) = self.recent.remove(&turn) {
-                self.insert(turn, op);
-            }
-        }
-        // A save can now overtake the moves that gave its folder its path.
-        for turn in Vec::from_iter(self.ops.keys().copied()) {
-            if self.ops[&turn].folder_path.is_some()
-                && let Some(op) = self.ops.edit(&turn)
-            {
-                op.folder_path = None;
-            }
-        }
-        turns.len()
     }
 
     pub fn insert(&mut self, turn: Turn, op: Box<Op>) {

@@ -16,6 +16,15 @@ pub struct Log {
     pub feed: Vec<(Position, Vec<Event>)>,
 }
 
+#[derive(Clone)]
+pub struct Backup(Log);
+
+impl Backup {
+    pub fn position(&self) -> Position {
+        position(&self.0.tables)
+    }
+}
+
 #[derive(Default)]
 pub struct Shared {
     pub log: Log,
@@ -57,6 +66,32 @@ impl Hub {
             let applicant = applicant(MachineId(id), name);
             self.run(Command::Join { invitation: invitation.id, applicant });
         }
+    }
+
+    pub fn back_up(&self) -> Backup {
+        Backup(self.0.borrow().log.clone())
+    }
+
+    pub fn restore(&self, backup: Backup) {
+        self.0.borrow_mut().log = backup.0;
+        self.pass(Duration::from_secs(1));
+        self.manage(Action::BeginRecovery);
+    }
+
+    /// Every file and folder that has had each path, in the trash or not, with its whole history.
+    pub fn everything(&self) -> BTreeMap<String, Vec<(Located, Vec<Version>)>> {
+        let (under, from, mut all) = (FileId::ROOT, Cursor::default, BTreeMap::<_, Vec<_>>::new());
+        for walk in [Query::Tree { under, from: from() }, Query::Trash { under, from: from() }] {
+            let Ok(Answer::Files(files)) = self.query(HUB, walk) else { panic!("no files") };
+            for file in files.items {
+                let question = Query::History { file: file.entry.id, from: from() };
+                let Ok(Answer::History(page)) = self.query(HUB, question) else {
+                    panic!("no history")
+                };
+                all.entry(file.path.to_string()).or_default().push((file, page.items));
+            }
+        }
+        all
     }
 
     pub fn time(&self) -> Time {

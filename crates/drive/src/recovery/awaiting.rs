@@ -1,0 +1,163 @@
+//! Keeps the view from going back: the hub's word is not taken where it is older than what was seen.
+
+use rushes_ledger::{Entry, FileId, Reservation, ReservationId, Update};
+
+use super::doubts::Sighting;
+use crate::{Drive, Now};
+
+impl Drive {
+    pub(super) fn doubt_everything(&mut self) {
+        let doubts = &mut self.recovery.doubts;
+        doubts.explained.clear();
+        doubts.at_hub.clear();
+        let listed = self.mirror.listings.iter().filter(|(_, listing)| listing.complete);
+        listed.for_each(|(folder, _)| doubts.folders.insert(*folder, ()));
+        self.reservations.active.keys().for_each(|id| doubts.reservations.insert(*id, ()));
+        // A folder's first listing can have brought one back.
+        let departures = doubts.departures.iter().filter(|it| self.mirror.entry(*it.0).is_none());
+        let departures = departures.map(|(file, (_, seen))| (*file, seen.clone()));
+        for (file, seen) in Vec::from_iter(departures) {
+            doubts.await_file(file, seen);
+        }
+    }
+
+    /// The updates that are not from before something that was seen here.
+    pub(crate) fn believable(&mut self, now: Now, mut updates: Vec<Update>) -> Vec<Update> {
+        if !self.recovery.doubts.is_empty() {
+            updates.retain(|update| {
+                let Some((file, seen)) = self.contradiction(update) else { return true };
+                self.disbelieve(now, update.folder(), file, seen);
+                if let Update::Present(entry) = update
+                    && entry.id == file
+                {
+                    self.recovery.doubts.at_hub.insert(file, entry.age());
+                }
+                false
+            });
+        }
+        updates
+    }
+
+    fn contradiction(&mut self, update: &Update) -> Option<(FileId, Sighting)> {
+        let entry = match *update {
+            Update::Present(ref entry) => entry,
+            Update::Absent { folder, file } => {
+                let seen = self.doubted(file, folder).filter(|it| it.place.folder == folder);
+                return seen.filter(|it| !it.has_left).map(|seen| (file, seen));
+            }
+        };
+        if let Some(seen) = self.doubted(entry.id, entry.parent).filter(|it| it.is_ahead_of(entry))
+        {
+            return Some((entry.id, seen));
+        }
+        if let Some(other) = self.mirror.at(&entry.place().spot()).filter(|it| *it != entry.id)
+            && let Some(seen) = self.doubted(other, entry.parent)
+        {
+            if seen.age.time() > entry.age().time() {
+                return Some((other, seen));
+            }
+            self.stop_awaiting(other);
+        }
+        self.stop_awaiting(entry.id);
+        None
+    }
+
+    /// What was seen of a file that the hub speaks of in `folder`, if the hub may be behind that.
+    fn doubted(&self, file: FileId, folder: FileId) -> Option<Sighting> {
+        let doubts = &self.recovery.doubts;
+        let is_doubted =
+            |it: &&Entry| [it.parent, folder].iter().any(|it| doubts.folders.contains_key(it));
+        let known = || self.mirror.entry(file).filter(is_doubted).map(Sighting::of);
+        doubts.files.get(&file).cloned().or_else(known)
+    }
+
+    fn disbelieve(&mut self, now: Now, folder: FileId, file: FileId, seen: Sighting) {
+        self.recovery.doubts.disbelieved.insert(folder);
+        match self.recovery.doubts.await_file(file, seen) {
+            true => self.recall_now(),
+            false => self.recall_soon(now),
+        }
+    }
+
+    /// From now on the hub's word on the file is taken.
+    pub(crate) fn stop_awaiting(&mut self, file: FileId) {
+        if self.recovery.doubts.stop_awaiting(file).is_some() {
+            self.reopen_gate();
+        }
+    }
+
+    /// Runs what takes in `updates`, and notes the files that it removes.
+    pub(crate) fn noting_departures(
+        &mut self,
+        updates: Vec<Update>,
+        apply: impl FnOnce(&mut Self, Vec<Update>),
+    ) {
+        let occupants = updates.iter().filter_map(|update| match update {
+            Update::Present(entry) => self.mirror.at(&entry.place().spot()),
+            Update::Absent { .. } => None,
+        });
+        let files = Vec::from_iter(updates.iter().map(Update::file).chain(occupants));
+        // A project also leaves the view with its user's access, and comes back unchanged.
+        let is_project = |it: &Entry| it.parent == FileId::ROOT && it.is_folder();
+        let seen = |file| self.mirror.entry(file).filter(|it| !is_project(it)).map(Sighting::of);
+        let before = Vec::from_iter(files.into_iter().map(|file| (file, seen(file))));
+        apply(self, updates);
+        for (file, seen) in before {
+            match (seen, self.mirror.entry(file)) {
+                (_, Some(_)) => self.recovery.doubts.forget_departure(file),
+                (Some(seen), None) => self.recovery.doubts.note_departure(file, seen),
+                (None, None) => {}
+            }
+        }
+    }
+
+    /// The hub says that there is no such folder. Returns whether it may only have lost it.
+    pub(crate) fn doubts_absence_of(&mut self, now: Now, folder: FileId) -> bool {
+        let doubts = &self.recovery.doubts;
+        let is_open = doubts.files.contains_key(&folder)
+            || (doubts.folders.contains_key(&folder) && !doubts.explained.contains(&folder));
+        let Some(seen) = self.mirror.entry(folder).filter(|_| is_open).map(Sighting::of) else {
+            self.stop_doubting(folder);
+            return false;
+        };
+        self.disbelieve(now, folder, folder, seen);
+        true
+    }
+
+    /// The hub has listed it, or it has left the view.
+    pub(crate) fn stop_doubting(&mut self, folder: FileId) {
+        self.recovery.doubts.explained.remove(&folder);
+        if self.recovery.doubts.folders.remove(&folder).is_some() {
+            self.reopen_gate();
+        }
+    }
+
+    /// Whether the hub's word on a reservation is taken: that it is `active`, or that it has ended.
+    pub(crate) fn believes_of_reservation(
+        &mut self,
+        now: Now,
+        id: ReservationId,
+        active: Option<&Reservation>,
+    ) -> bool {
+        if !self.recovery.doubts.reservations.contains_key(&id) {
+            return true;
+        }
+        let seen = self.reservations.active.get(&id);
+        let is_believed = self.reservations.releasing.contains(&id)
+            || seen.is_none_or(|seen| active.is_some_and(|it| it.until >= seen.until));
+        if is_believed {
+            self.recovery.doubts.reservations.remove(&id);
+            self.reopen_gate();
+        } else {
+            self.recall_soon(now);
+        }
+        is_believed
+    }
+
+    /// Colleagues' reservations that the hub has lost. It cannot defend them, so this machine does.
+    pub(crate) fn lost_reservations(&self) -> impl Iterator<Item = &Reservation> {
+        let lost = self.recovery.doubts.reservations.keys();
+        let lost = lost.filter_map(|id| self.reservations.active.get(id));
+        lost.filter(|it| it.holder.machine != self.machine)
+    }
+}

@@ -1,0 +1,333 @@
+//! This workstation's decided changes, in the order in which it heard of them.
+//!
+//! They stay on the disk until a backup covers them, however many there are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use rushes_format::FileRef;
+use rushes_ledger::limits::MAX_FOLDER_DEPTH;
+use rushes_ledger::{
+    self as ledger, Change, DrivePath, FileId, OpId, Outcome, Place, Position, Spot, Submission,
+    Time, Trace, Update, Verdict,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::state::disk_table::DiskTable;
+use crate::state::queue::{Op, Turn};
+use crate::state::table::Table;
+use crate::{Drive, QueuedChange, QueuedState, Row, StoredRows};
+
+/// Kept even when the newest backup has them, as an earlier one may be restored.
+const MIN_REMEMBERED: u64 = 10_000;
+/// A step holds the drive's lock, so it must be too short for playback to notice.
+const PAGE_ROWS: usize = 256;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Commit {
+    /// With no receipt.
+    pub submission: Submission,
+    /// `None` if the answer was lost. Earlier releases kept neither this nor the trace.
+    pub verdict: Option<Verdict>,
+    pub trace: Option<Trace>,
+    /// A log index that includes it.
+    pub index: u64,
+    pub file: FileId,
+    pub spots: Vec<Spot>,
+    pub path: DrivePath,
+    /// The folder of each name in `path`.
+    pub folders: Vec<FileId>,
+    /// It must not show before the earlier work in its folder, and one below.
+    pub is_marker: bool,
+    /// What a restore or a resolve left there.
+    pub chosen: Option<ledger::Content>,
+}
+
+impl Commit {
+    pub fn id(&self) -> OpId {
+        self.submission.operation.id
+    }
+
+    pub fn is_under(&self, under: FileId) -> bool {
+        [FileId::ROOT, self.file].contains(&under) || self.folders.contains(&under)
+    }
+
+    /// What needs a receipt.
+    pub fn blocks(&self) -> Option<FileRef> {
+        let Change::Put(put) = &self.submission.operation.change else { return None };
+        put.content.blocks()
+    }
+
+    /// Where each folder above it was.
+    pub fn way(&self) -> impl Iterator<Item = (FileId, Place)> {
+        let places = self.folders.iter().zip(&self.path.0);
+        let places = places.map(|(&folder, name)| Place { folder, name: name.clone() });
+        self.folders.iter().skip(1).copied().zip(places)
+    }
+
+    pub fn describe(&self, state: QueuedState) -> QueuedChange {
+        let operation = &self.submission.operation;
+        let (action, content) = match &operation.change {
+            Change::Put(put) => ("save", Some(put.content.clone())),
+            Change::Restore { .. } | Change::Resolve { .. } => ("save", self.chosen.clone()),
+            Change::MakeFolder { .. } => ("mkdir", None),
+            Change::Move { .. } | Change::MoveFolder { .. } => ("rename", None),
+            Change::Clear(_) | Change::DeleteFolder { .. } => ("delete", None),
+            Change::Succeed { .. } => ("replace", None),
+            Change::SetAttributes { .. } | Change::SetFolderAttributes { .. } => {
+                ("attributes", None)
+            }
+            _ => ("request", None),
+        };
+        QueuedChange {
+            id: operation.id,
+            path: self.path.clone(),
+            action,
+            content: content.filter(|it| *it != ledger::Content::Folder).map(Into::into),
+            queued: operation.made,
+            state,
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Span {
+    kept: Range<u64>,
+    /// Those that the hub may have lost, from the first that it has not answered since.
+    unsent: Range<u64>,
+    last_forgotten: Option<OpId>,
+    /// The hub has not said yet whether it still has that one.
+    is_forgotten_in_doubt: bool,
+    /// The time of the latest notice from the hub, and of the latest before it lost history.
+    last_notice: Time,
+    last_lost_notice: Time,
+}
+
+pub(super) struct Commits {
+    all: DiskTable<b'K', (), u64, Commit>,
+    span: Table<b'k', (), Span>,
+    /// Requests that are on their way.
+    pub provisional: BTreeMap<OpId, u64>,
+}
+
+impl Commits {
+    pub fn load(disk: &Arc<dyn StoredRows>) -> io::Result<Self> {
+        let mut commits = Self {
+            all: DiskTable::new(disk.clone()),
+            span: Table::default(),
+            provisional: BTreeMap::new(),
+        };
+        commits.span.load(&**disk)?;
+        if commits.span.is_empty() {
+            commits.span.insert_volatile((), Span::default());
+        }
+        Ok(commits)
+    }
+
+    pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        self.all.take_rows(out);
+        self.span.take_rows(out);
+    }
+
+    /// A damaged disk can leave gaps.
+    pub fn among(&self, numbers: Range<u64>) -> impl Iterator<Item = (u64, Commit)> {
+        let page = |after: Option<u64>| self.all.page(after.map(|it| ((), it)).as_ref(), PAGE_ROWS);
+        let first = Some(page(numbers.start.checked_sub(1)));
+        let pages = std::iter::successors(first, move |last| Some(page(Some(last.last()?.0.1))));
+        pages
+            .flatten()
+            .map(|(((), number), it)| (number, it))
+            .take_while(move |it| it.0 < numbers.end)
+    }
+
+    pub fn oldest(&self) -> Option<Commit> {
+        self.among(self.span[&()].kept.clone()).next().map(|(_, commit)| commit)
+    }
+
+    pub fn set(&mut self, number: u64, commit: Commit) {
+        self.all.insert(((), number), commit);
+    }
+
+    fn push(&mut self, commit: Commit) {
+        let kept = &mut self.edit().kept;
+        let number = kept.end;
+        kept.end += 1;
+        self.set(number, commit);
+    }
+
+    pub fn unsent(&self) -> Range<u64> {
+        self.span[&()].unsent.clone()
+    }
+
+    pub fn note_answered_before(&mut self, number: u64) {
+        self.edit().unsent.start = number;
+    }
+
+    pub fn forget_hub(&mut self) {
+        let span = self.edit();
+        (span.unsent, span.is_forgotten_in_doubt) = (span.kept.clone(), true);
+        span.last_lost_notice = span.last_notice;
+    }
+
+    pub fn forgotten_in_doubt(&self) -> Option<OpId> {
+        let span = &self.span[&()];
+        span.last_forgotten.filter(|_| span.is_forgotten_in_doubt)
+    }
+
+    pub fn settle_forgotten(&mut self) {
+        self.edit().is_forgotten_in_doubt = false;
+    }
+
+    fn edit(&mut self) -> &mut Span {
+        self.span.edit(&()).expect("it is there from the start")
+    }
+}
+
+impl Drive {
+    /// Call it before anything else is done with the outcome of the operation at `turn`.
+    pub(crate) fn remember_decided(&mut self, turn: Turn, index: u64, outcome: &Outcome) {
+        let id = self.queue.ops[&turn].id;
+        self.recovery.unanswered.remove(&id);
+        if let Some(number) = self.recovery.commits.provisional.remove(&id) {
+            self.recovery.commits.all.remove(&((), number));
+        }
+        if let Outcome::Decided { .. } = outcome {
+            let op = &self.queue.ops[&turn];
+            let sealed = op.content().and_then(|content| self.queue.uploads.sealed(content));
+            let commit = self.commit_of(op, sealed, index, Some(outcome));
+            commit.into_iter().for_each(|commit| self.recovery.commits.push(commit));
+        }
+    }
+
+    /// A request leaves the queue if its answer is lost, though the hub may have carried it out.
+    pub(super) fn remember_request(&mut self, turn: Turn) {
+        let op = &self.queue.ops[&turn];
+        let commit = self.commit_of(op, None, self.standing.position.index, None);
+        let commit = commit.filter(|it| it.submission.operation.change.lasts(&Verdict::Done));
+        let commits = &mut self.recovery.commits;
+        if let Some(commit) = commit.filter(|_| !commits.provisional.contains_key(&op.id)) {
+            let last = self.mirror.entry(op.file).and_then(|entry| entry.changed);
+            let follows = Vec::from_iter(last.map(|stamp| stamp.by));
+            let trace =
+                Trace { time: Time::NEVER, follows, was_late: false, is_out_of_order: false };
+            commits.provisional.insert(op.id, commits.span[&()].kept.end);
+            commits.push(Commit { trace: Some(trace), ..commit });
+        }
+    }
+
+    /// For an operation that an earlier release kept.
+    pub(crate) fn remember_untraced(&mut self, op: &Op, sealed: Option<FileRef>) {
+        let commit = self.commit_of(op, sealed, self.standing.position.index, None);
+        commit.into_iter().for_each(|commit| self.recovery.commits.push(commit));
+    }
+
+    /// `sealed` is what a put's content was sent as.
+    fn commit_of(
+        &self,
+        op: &Op,
+        sealed: Option<FileRef>,
+        index: u64,
+        outcome: Option<&Outcome>,
+    ) -> Option<Commit> {
+        let (verdict, updates, trace) = match outcome {
+            Some(Outcome::Decided { verdict, updates, trace }) => {
+                (Some(verdict), &updates[..], trace.clone())
+            }
+            _ => (None, &[][..], None),
+        };
+        let mut submission = Submission {
+            operation: op.operation(sealed)?,
+            receipt: None,
+            after: Vec::new(),
+            taken_back: op.taken_back.clone(),
+            folder_path: op.folder_path.clone(),
+            outdated_base: op.outdated_base,
+            resent: None,
+            path_from: op.put().and_then(|put| put.path_from),
+            ancestors: op.ancestors.clone(),
+            attributes_seen: op.put().and_then(|put| put.attributes_seen.clone()),
+        };
+        if verdict.is_some_and(|it| !submission.operation.change.lasts(it)) {
+            return None;
+        }
+        let file = verdict.and_then(Verdict::file).unwrap_or(op.file);
+        let landed = updates.iter().find_map(|update| match update {
+            Update::Present(entry) if entry.id == file => Some(entry),
+            _ => None,
+        });
+        let place = op.places().last().cloned().or_else(|| landed.map(|entry| entry.place()));
+        let place = place.or_else(|| self.place_on_hub(op.file));
+        let above = |place: &Place| self.place_on_hub(place.folder);
+        let mut way =
+            Vec::from_iter(std::iter::successors(place.clone(), above).take(MAX_FOLDER_DEPTH + 1));
+        way.reverse();
+        let (folders, names): (Vec<_>, _) = way.into_iter().map(|it| (it.folder, it.name)).unzip();
+        // Sent again, a save can come after later moves of its folder, which must not mislead it.
+        let has_stayed = landed.is_none_or(|entry| folders.last() == Some(&entry.parent));
+        submission.folder_path.take_if(|_| has_stayed);
+        Some(Commit {
+            submission,
+            verdict: verdict.cloned(),
+            trace,
+            index,
+            file,
+            spots: op
+                .places()
+                .chain(&place)
+                .map(Place::spot)
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect(),
+            path: DrivePath(names),
+            folders,
+            is_marker: op.marker.is_some() || op.drains.is_some(),
+            chosen: landed.filter(|_| op.is_request()).map(|entry| entry.content.clone()),
+        })
+    }
+
+    fn place_on_hub(&self, file: FileId) -> Option<Place> {
+        self.mirror.entry(file).map(|entry| entry.place()).or_else(|| self.place_of(file))
+    }
+
+    /// Whether [`Self::handle_backed_up`] could forget anything.
+    pub fn remembers_much(&self) -> bool {
+        let Span { kept, unsent, .. } = &self.recovery.commits.span[&()];
+        unsent.is_empty() && kept.end - kept.start > MIN_REMEMBERED
+    }
+
+    /// A backup has the hub's history up to `covered`, and that is the history of
+    /// [`Self::position`]. Call it again while it returns `true`.
+    pub fn handle_backed_up(&mut self, covered: Position) -> bool {
+        if !self.remembers_much() {
+            return false;
+        }
+        let commits = &mut self.recovery.commits;
+        let kept = commits.span[&()].kept.clone();
+        let oldest = commits.among(kept.start..kept.end - MIN_REMEMBERED).take(PAGE_ROWS);
+        let spare = Vec::from_iter(oldest.take_while(|(_, it)| it.index <= covered.index));
+        for (number, commit) in &spare {
+            commits.all.remove(&((), *number));
+            let span = commits.edit();
+            (span.kept.start, span.last_forgotten) = (number + 1, Some(commit.id()));
+        }
+        !spare.is_empty()
+    }
+
+    /// The committed saves that are remembered here, oldest first: all, or only those that the hub
+    /// may have lost.
+    pub fn committed_saves(&self, all: bool) -> impl Iterator<Item = QueuedChange> {
+        let commits = &self.recovery.commits;
+        let numbers = if all { 0..u64::MAX } else { commits.unsent() };
+        let changes = commits.among(numbers).map(|(_, it)| it.describe(QueuedState::Waiting));
+        changes.filter(|change| change.content.is_some())
+    }
+
+    /// A hub that has lost history numbers its notices again, and what is sent again repeats them.
+    pub(crate) fn is_new_notice(&mut self, time: Time) -> bool {
+        let span = self.recovery.commits.edit();
+        span.last_notice = span.last_notice.max(time);
+        time > span.last_lost_notice
+    }
+}

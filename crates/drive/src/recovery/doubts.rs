@@ -1,0 +1,119 @@
+//! What this workstation has seen that the hub may no longer have. All of it survives a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use rushes_ledger::{Age, Entry, FileId, Place, ReservationId, Spot};
+use serde::{Deserialize, Serialize};
+
+use crate::state::table::Table;
+use crate::{Row, StoredRows};
+
+/// An earlier deletion than these can show undone until its author has sent it again.
+const MAX_DEPARTURES: usize = 65_536;
+
+/// The last that was seen of a file.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Sighting {
+    pub age: Age,
+    pub place: Place,
+    /// It was then deleted, or moved out of sight.
+    pub has_left: bool,
+    /// Its user has been told that it is not back.
+    pub is_told: bool,
+}
+
+impl Sighting {
+    pub fn of(entry: &Entry) -> Self {
+        Self { age: entry.age(), place: entry.place(), has_left: false, is_told: false }
+    }
+
+    pub fn is_ahead_of(&self, entry: &Entry) -> bool {
+        let is_unchanged = entry.age().time() <= self.age.time() && entry.place() == self.place;
+        entry.age().is_behind(self.age) || (self.has_left && is_unchanged)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// Folders that the hub has not listed since it lost history.
+    pub folders: Table<b'u', FileId, ()>,
+    /// Files that the hub has contradicted.
+    pub files: Table<b'w', FileId, Sighting>,
+    spots: BTreeSet<(Spot, FileId)>,
+    /// How far the hub has got with them, as last heard.
+    pub at_hub: BTreeMap<FileId, Age>,
+    /// Those of the active ones that the hub has not confirmed since.
+    pub reservations: Table<b'v', ReservationId, ()>,
+    /// Kept at all times, each with its number in the order.
+    pub departures: Table<b'g', FileId, (u64, Sighting)>,
+    departure_order: BTreeMap<u64, FileId>,
+    /// Folders of which the hub has said something that was not believed.
+    pub disbelieved: BTreeSet<FileId>,
+    /// Folders in doubt whose own fate is known, so that the hub's word on them counts.
+    pub explained: BTreeSet<FileId>,
+}
+
+impl Doubts {
+    pub fn load(disk: &dyn StoredRows) -> io::Result<Self> {
+        let mut doubts = Self::default();
+        doubts.folders.load(disk)?;
+        doubts.files.load(disk)?;
+        doubts.reservations.load(disk)?;
+        doubts.departures.load(disk)?;
+        doubts.spots = doubts.files.iter().map(|(file, it)| (it.place.spot(), *file)).collect();
+        doubts.departure_order = doubts.departures.iter().map(|(file, it)| (it.0, *file)).collect();
+        Ok(doubts)
+    }
+
+    pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        self.folders.take_rows(out);
+        self.files.take_rows(out);
+        self.reservations.take_rows(out);
+        self.departures.take_rows(out);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.folders.is_empty() && self.files.is_empty() && self.reservations.is_empty()
+    }
+
+    /// Returns whether it was not awaited yet.
+    pub fn await_file(&mut self, file: FileId, seen: Sighting) -> bool {
+        let is_new = !self.files.contains_key(&file);
+        if is_new {
+            self.spots.insert((seen.place.spot(), file));
+            self.files.insert(file, seen);
+        }
+        is_new
+    }
+
+    pub fn stop_awaiting(&mut self, file: FileId) -> Option<Sighting> {
+        let seen = self.files.remove(&file)?;
+        self.at_hub.remove(&file);
+        self.spots.remove(&(seen.place.spot(), file));
+        Some(seen)
+    }
+
+    pub fn awaits_at(&self, spot: &Spot) -> bool {
+        let next = self.spots.range((spot.clone(), FileId::ROOT)..).next();
+        next.is_some_and(|(next, _)| next == spot)
+    }
+
+    pub fn note_departure(&mut self, file: FileId, seen: Sighting) {
+        self.forget_departure(file);
+        let number = self.departure_order.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.departure_order.insert(number, file);
+        self.departures.insert(file, (number, Sighting { has_left: true, ..seen }));
+        if self.departures.len() > MAX_DEPARTURES
+            && let Some((_, oldest)) = self.departure_order.pop_first()
+        {
+            self.departures.remove(&oldest);
+        }
+    }
+
+    pub fn forget_departure(&mut self, file: FileId) {
+        if let Some((number, _)) = self.departures.remove(&file) {
+            self.departure_order.remove(&number);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Keeps new work behind the lost changes that it was built on.
+
+use std::time::Duration;
+
+use rushes_ledger::{Age, FileId, Hold, Patience, Submission};
+
+use crate::state::queue::Op;
+use crate::{Drive, Now};
+
+/// Most waits end with some news, and this is for those that end with time.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+enum Obstacle {
+    /// This machine's own changes are going again.
+    Resending,
+    /// Only a listing shows what the hub lacks in this folder.
+    Unlisted(FileId),
+    Lost,
+    Held(Hold),
+}
+
+impl Drive {
+    /// Puts back the operations of `batch` that must wait, and those that follow them.
+    pub(crate) fn let_through(&mut self, now: Now, mut batch: Vec<Submission>) -> Vec<Submission> {
+        if !self.recovery.doubts.is_empty() || !self.recovery.resending.is_over() {
+            self.hold_back(now, &mut batch);
+        }
+        for id in batch.iter().map(|submission| submission.operation.id) {
+            let turn = self.queue.turn_of(id).expect("it was just taken");
+            let op = &self.queue.ops[&turn];
+            if op.is_request() {
+                self.remember_request(turn);
+                continue;
+            }
+            let files = op.places().filter_map(|it| self.mirror.entry(self.mirror.at(&it.spot())?));
+            let met = || files.map(|entry| (entry.id, entry.age())).collect();
+            self.recovery.unanswered.entry(id).or_insert_with(met);
+        }
+        batch
+    }
+
+    fn hold_back(&mut self, now: Now, batch: &mut Vec<Submission>) {
+        batch.retain(|submission| {
+            let turn = self.queue.turn_of(submission.operation.id).expect("it was just taken");
+            let mut earlier = submission.after.iter().filter_map(|it| self.queue.turn_of(*it));
+            if earlier.any(|it| !self.queue.ops[&it].progress.in_flight) {
+                self.queue.put_back(turn, None, None);
+                return false;
+            }
+            let hold = match self.obstacle(now, &self.queue.ops[&turn]) {
+                None => return true,
+                Some(Obstacle::Resending) => None,
+                Some(Obstacle::Unlisted(folder)) => {
+                    self.list_again(folder);
+                    self.recovery
+                        .doubts
+                        .files
+                        .contains_key(&folder)
+                        .then(|| self.awaiting(now))
+                        .flatten()
+                }
+                Some(Obstacle::Lost) => self.awaiting(now),
+                Some(Obstacle::Held(hold)) => Some(hold),
+            };
+            self.queue.put_back(turn, hold, Some(now.steady + RETRY_AFTER));
+            self.recovery.gated.insert(turn);
+            false
+        });
+    }
+
+    fn awaiting(&self, now: Now) -> Option<Hold> {
+        self.has_waited_long(now).then(|| Hold::Awaits("its author".into()))
+    }
+
+    pub(super) fn reopen_gate(&mut self) {
+        std::mem::take(&mut self.recovery.gated).into_iter().for_each(|it| self.queue.hasten(it));
+    }
+
+    fn obstacle(&self, now: Now, op: &Op) -> Option<Obstacle> {
+        let (doubts, resending) = (&self.recovery.doubts, &self.recovery.resending);
+        // A request names what it is built on, and is refused if the hub lacks that.
+        if op.is_request() || op.goes_first {
+            return None;
+        }
+        if resending.is_moving() {
+            return Some(Obstacle::Resending);
+        }
+        let is_patient = match self.patience(now) {
+            Patience::Everyone => true,
+            Patience::ThoseBack => !resending.is_over(),
+            Patience::Nobody => false,
+        };
+        let own_folder = self.mirror.entry(op.file).map(|entry| entry.parent);
+        let is_unlisted = |folder: &FileId| {
+            doubts.folders.contains_key(folder)
+                && (is_patient || !doubts.files.contains_key(folder))
+        };
+        if let Some(folder) = op.places().map(|it| it.folder).chain(own_folder).find(is_unlisted) {
+            return Some(Obstacle::Unlisted(folder));
+        }
+        let is_over_it = |scope: &FileId| op.ancestors.contains(scope) || op.file == *scope;
+        if let Some(reservation) = self.lost_reservations().find(|it| is_over_it(&it.scope)) {
+            return Some(Obstacle::Held(Hold::Reserved(Box::new(reservation.clone()))));
+        }
+        let is_lacking = |(file, age): &(FileId, Age)| {
+            doubts.files.contains_key(file)
+                && doubts.at_hub.get(file).is_none_or(|it| it.is_behind(*age))
+        };
+        let spots = || op.places().map(|it| it.spot()).chain(op.replaced_spot());
+        let is_built_on_lost =
+            op.reservation.is_some_and(|id| doubts.reservations.contains_key(&id))
+                || spots().any(|spot| resending.has_work_at(&spot))
+                || match self.recovery.unanswered.get(&op.id) {
+                    // What has been seen there since may be its own effect, or wait for it.
+                    Some(met) => met.iter().any(is_lacking),
+                    None => {
+                        doubts.files.contains_key(&op.file)
+                            || spots().any(|spot| doubts.awaits_at(&spot))
+                            || (op.marker.is_some()
+                                && spots().any(|it| resending.has_work_in(it.folder)))
+                    }
+                };
+        (is_patient && is_built_on_lost).then_some(Obstacle::Lost)
+    }
+}
