@@ -4,7 +4,7 @@
 //! predicted: a queued save stays at its name until the hub has decided it, whatever else is heard.
 
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
-use rushes_ledger::{Attributes, DrivePath, FileId, Name, OpId, Place, Purpose, Seen, Spot};
+use rushes_ledger::{Attributes, Base, DrivePath, FileId, Name, OpId, Place, Purpose, Seen, Spot};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::state::drafts::{Attachment, Draft};
@@ -64,7 +64,13 @@ impl Drive {
     pub(crate) fn shown_at(&self, spot: &Spot) -> Option<Shown> {
         let new = || self.drafts.at(spot).find(|(_, draft)| draft.is_new());
         match new().or_else(|| self.drafts.at(spot).find(|(_, draft)| draft.mark.is_some())) {
-            Some((_, draft)) => Some(shown_draft(draft)),
+            Some((_, draft)) => {
+                let is_claim =
+                    draft.mark.as_ref().is_some_and(|it| it.purpose == Purpose::Placeholder);
+                let content = is_claim
+                    .then(|| self.outlasting_placeholder(spot, Turn::MAX, draft.basis.base));
+                content.flatten().or_else(|| Some(shown_draft(draft)))
+            }
             None => self.shown_before(spot, Turn::MAX),
         }
     }
@@ -87,6 +93,12 @@ impl Drive {
             }
             Some(op) => {
                 let (place, version, filling) = op.filling().filter(|(at, ..)| is_here(at))?;
+                if let Some(put) = op.put().filter(|_| filling.purpose == Purpose::Placeholder)
+                    && let Some(turn) = self.queue.turn_of(op.id)
+                    && let Some(content) = self.outlasting_placeholder(spot, turn, put.base)
+                {
+                    return Some(content);
+                }
                 let Filling { node, content, attributes, purpose } = filling.clone();
                 Shown {
                     node,
@@ -99,6 +111,7 @@ impl Drive {
                     is_local: op.is_local(),
                 }
             }
+            None if self.kept_at(spot).is_some() => return self.kept_at(spot),
             None => match self.shown_entry(self.mirror.at(spot)?)? {
                 it if it.is_folder() => {
                     return self.shown_folder(it.file).filter(|it| is_here(&it.place));
@@ -111,6 +124,22 @@ impl Drive {
             shown.changed_ns = queued_ns;
         }
         Some(shown)
+    }
+
+    fn kept_at(&self, spot: &Spot) -> Option<Shown> {
+        let folder = *self.mirror.kept.by_spot.get(spot)?;
+        self.shown_folder(folder).filter(|it| it.place.spot() == *spot)
+    }
+
+    /// The content saved here that a placeholder on `base` will give way to, if it comes at `turn`.
+    fn outlasting_placeholder(&self, spot: &Spot, turn: Turn, base: Base) -> Option<Shown> {
+        self.shown_before(spot, turn).filter(|it| {
+            it.has_content()
+                && it.version() != base.version()
+                && self.mirror.entry(it.file).is_none_or(|entry| {
+                    Some(entry.made_by) != it.version() || entry.author.machine == self.machine
+                })
+        })
     }
 
     fn shown_entry(&self, file: FileId) -> Option<Shown> {
@@ -132,7 +161,7 @@ impl Drive {
     pub(crate) fn shown_folder(&self, folder: FileId) -> Option<Shown> {
         let placed = self.queue.index.placements.last(&folder);
         let mut shown = match placed.map(|turn| &self.queue.ops[&turn]) {
-            None => self.shown_entry(folder)?,
+            None => self.shown_kept(folder).or_else(|| self.shown_entry(folder))?,
             Some(op) => {
                 let (Action::MakeFolder { place, attributes }
                 | Action::MoveFolder { to: place, attributes, .. }) = &op.action
@@ -219,6 +248,7 @@ impl Drive {
     pub(crate) fn is_folder(&self, file: FileId) -> bool {
         file == FileId::ROOT
             || self.queue.index.placements.last(&file).is_some()
+            || self.mirror.kept.all.contains_key(&file)
             || match self.mirror.entry(file) {
                 Some(entry) => entry.is_folder(),
                 None => self.mirror.listings.contains_key(&file),
@@ -304,6 +334,7 @@ impl Drive {
                 self.mirror.next_key(spot),
                 self.queue.index.names.next_key(spot),
                 next_key(&self.drafts.by_spot, spot),
+                next_key(&self.mirror.kept.by_spot, spot),
                 next_key(&self.mirror.read_only.by_name, spot),
             ];
             spot.key = keys.into_iter().flatten().min()?.clone();
@@ -318,6 +349,9 @@ impl Drive {
     pub(crate) fn position_of(&self, file: FileId) -> Option<(FileId, &Name)> {
         let place = match (self.queue.index.placements.last(&file), self.mirror.entry(file)) {
             (Some(turn), _) => self.queue.ops[&turn].placement()??,
+            (None, _) if self.mirror.kept.all.contains_key(&file) => {
+                &self.mirror.kept.all[&file].place
+            }
             (None, Some(entry)) => return Some((entry.parent, &entry.name)),
             (None, None) => self.queue.last_of(file)?.1.filling()?.0,
         };
@@ -328,8 +362,7 @@ impl Drive {
         self.position_of(file).map(|(folder, name)| Place { folder, name: name.clone() })
     }
 
-    /// `file` and the folders above it, up to the root or as far as they are known. The bound also
-    /// ends the loop that a move here and a move elsewhere can make until the hub refuses one.
+    /// `file` and the folders above it, up to the root or as far as they are known.
     pub(crate) fn lineage(&self, file: FileId) -> Vec<FileId> {
         let parent = |file: &FileId| self.position_of(*file).map(|(folder, _)| folder);
         std::iter::successors(Some(file), parent).take(MAX_FOLDER_DEPTH + 2).collect()
@@ -350,9 +383,25 @@ impl Drive {
     pub(crate) fn observing(
         &mut self,
         now_ns: i64,
-        mut places: Vec<Place>,
+        places: Vec<Place>,
         change: impl FnOnce(&mut Self),
     ) {
+        let shown = places.iter().filter_map(|place| self.shown_at(&place.spot()));
+        let folders = shown.filter(Shown::is_folder).collect();
+        self.reporting(now_ns, places, |drive| {
+            change(drive);
+            drive.keep_in_sight(folders);
+        });
+        self.release_kept_places(now_ns);
+    }
+
+    pub(crate) fn release_kept_places(&mut self, now_ns: i64) {
+        while let Some((folder, places)) = self.needlessly_kept() {
+            self.reporting(now_ns, places, |drive| drive.mirror.kept.remove(folder));
+        }
+    }
+
+    fn reporting(&mut self, now_ns: i64, mut places: Vec<Place>, change: impl FnOnce(&mut Self)) {
         places.sort_by(|a, b| (a.folder, &a.name).cmp(&(b.folder, &b.name)));
         places.dedup();
         let before: Vec<_> = places.iter().map(|place| self.stat_at(&place.spot())).collect();

@@ -8,7 +8,7 @@ use rushes_ledger::{Access, FileId, Name, Place, Refusal, Reservation};
 use crate::state::read_only::{VERSIONS_FOLDER, VERSIONS_NAME};
 use crate::state::spot_of;
 use crate::view::Shown;
-use crate::{Drive, Errno, NodeId, Now, Stop};
+use crate::{Caller, Drive, Errno, NodeId, Now, Stop};
 
 type Objection = (Errno, String);
 
@@ -24,10 +24,39 @@ impl Drive {
         self.refuse(now, place, objection)
     }
 
-    /// The same, for a save that may join the file's conflict.
-    pub(super) fn check_right_to_write(&mut self, now: Now, shown: &Shown) -> Result<(), Stop> {
-        let objection = self.lack_of_right(&shown.place, Some(shown.file));
-        self.refuse(now, &shown.place, objection)
+    /// The same, for a save. One that has begun joins a conflict that has opened since: its program
+    /// has emptied the name, or is a renderer that has made its placeholder there.
+    pub(super) fn check_save(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        shown: Option<&Shown>,
+    ) -> Result<(), Stop> {
+        let file = shown.map(|it| it.file).or_else(|| self.mirror.at(&place.spot()));
+        let has_begun = file.is_some_and(|file| self.is_conflicted(file))
+            && (self.sweeps.emptiers.is_last(&place.spot(), caller.process)
+                || (shown.is_some() && self.is_filling_frame(now, caller, place)));
+        let objection = match has_begun {
+            true => self.lack_of_right(place, file),
+            false => self.objection(place, shown),
+        };
+        self.refuse(now, place, objection)
+    }
+
+    /// Whether `local_names` keeps a new file there. Only SQLite's index is local by its `-shm`, and that
+    /// is named after a database, or comes after its log.
+    pub(super) fn has_local_name(&self, place: &Place) -> bool {
+        const INDEX: &[u8] = b"-shm";
+        let name = &place.name;
+        let has_log = |database: &[u8]| {
+            let log = Name::new([database, b"-wal"].concat());
+            log.is_ok_and(|log| self.shown_at(&spot_of(place.folder, &log)).is_some())
+        };
+        self.settings.is_local(name)
+            && (!name.key().0.ends_with(INDEX)
+                || (name.as_bytes().strip_suffix(INDEX))
+                    .is_some_and(|database| self.settings.is_cache(name) || has_log(database)))
     }
 
     /// The same, for a folder that is being made, moved or deleted.

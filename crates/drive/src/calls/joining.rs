@@ -39,6 +39,7 @@ impl Drive {
             delay(&mut op, now);
         }
         self.touch(from.folder, now.wall_ns);
+        self.sweeps.emptiers.note_emptied(from.spot(), caller.process);
         self.queue.push_save(op);
     }
 

@@ -23,7 +23,7 @@ mod sharing;
 
 use rushes_ledger::{FileId, Place, ReservationId, Time};
 
-use crate::state::queue::{Action, Op, Progress};
+use crate::state::queue::{Action, Op, Progress, Turn};
 use crate::{Drive, Now};
 
 impl Drive {
@@ -64,7 +64,15 @@ impl Drive {
             op.reservation = self.own_reservation_over(&[&ancestors[..], &[file]].concat());
             op.ancestors = ancestors;
             op.one_above = op.places().filter_map(|it| self.parent_of(it.folder)).collect();
-            op.folder_path = op.put().and_then(|put| self.settled_path(put.at.folder));
+            if let Action::Put(put) = &mut op.action {
+                (put.path_from, op.folder_path) = self.settled_path(put.at.folder).unzip();
+                put.path_from.take_if(|it| *it == FileId::ROOT);
+                let replaced = self.shown_before(&put.at.spot(), Turn::MAX);
+                put.attributes_seen = replaced.filter(|_| !put.is_creation).map(|it| it.attributes);
+            }
+            if let Some((at, ..)) = op.filling() {
+                self.sweeps.emptiers.note_filled(&at.spot());
+            }
             self.note_if_marker(now, &mut op);
         }
         op

@@ -126,7 +126,7 @@ impl Drive {
         }
         let target = self.rejoin(now, caller, &place);
         if target.is_none() {
-            self.check(now, &place, None)?;
+            self.check_save(now, caller, &place, None)?;
         }
         let new = self.new_file_id();
         let (node, file) = (new.into(), target.map_or(new, |it| it.file));
@@ -184,13 +184,9 @@ impl Drive {
         if shown.is_folder() {
             return Err(Errno::IsFolder.because("it is a folder"));
         }
-        // A renderer's save began when it made its placeholder, so it joins a conflict that has
-        // opened since. Refusing it would end the whole render.
-        let has_begun = self.is_conflicted(shown.file)
-            && caller.is_some_and(|it| self.is_filling_frame(now, it, &shown.place));
-        match has_begun {
-            true => self.check_right_to_write(now, &shown)?,
-            false => self.check(now, &shown.place, Some(&shown))?,
+        match caller {
+            Some(caller) => self.check_save(now, caller, &shown.place, Some(&shown))?,
+            None => self.check(now, &shown.place, Some(&shown))?,
         }
         Ok(shown)
     }

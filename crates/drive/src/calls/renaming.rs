@@ -48,7 +48,7 @@ impl Drive {
             self.check(now, &source.place, Some(&source))?;
         }
         if !is_refill {
-            self.check(now, &to, occupant.as_ref())?;
+            self.check_save(now, caller, &to, occupant.as_ref())?;
         }
         self.touch(source.place.folder, now.wall_ns);
         self.touch(to.folder, now.wall_ns);
@@ -140,7 +140,7 @@ impl Drive {
         if is_backup && target.is_none() && basis.base.is_unread() {
             basis.base = Base::Nothing;
         }
-        let is_local = target.is_none() && self.settings.is_local(&to.name);
+        let is_local = target.is_none() && self.has_local_name(&to);
         let unsent = self.unsent_scratch(now, caller, &left.at, &to);
         let unsent = unsent.filter(|_| !is_respelt || source.is_local);
         // A file that comes back to its name as it left is no new version of anything.
@@ -278,13 +278,14 @@ impl Drive {
     ) {
         let file = target.map_or(new.file, |it| it.file);
         let reservation = self.reservation_at(file, to);
+        let is_local = target.is_none() && self.has_local_name(to);
         let replaced = target.and_then(|_| self.show_beneath(to, new.node));
         self.move_drafts(new.node, file, to, None);
         for id in self.drafts.ids_of(new.node) {
             self.drafts.relink(id, |draft| {
                 draft.basis = basis.unwrap_or(draft.basis);
                 draft.reservation = reservation.or(draft.reservation);
-                draft.is_local = target.is_none() && self.settings.is_local(&to.name);
+                draft.is_local = is_local;
                 if let Some(replaced) = &replaced {
                     replaced.attach(draft);
                 }

@@ -1,5 +1,7 @@
 //! A folder that takes another's path takes over the bases in it, as programs know only paths.
 
+use std::collections::BTreeSet;
+
 use rushes_ledger::{Base, DrivePath, FileId, Name, Place, Spot};
 
 use crate::state::bases::{Departure, Owner};
@@ -37,16 +39,18 @@ impl Drive {
         });
     }
 
-    /// A folder's path, unless that is not known, or a move that is queued here has changed it: a
-    /// save can overtake that.
-    pub(super) fn settled_path(&self, folder: FileId) -> Option<DrivePath> {
+    /// A folder's path from the root, or from the nearest folder whose move is queued here: a save
+    /// can overtake that.
+    pub(super) fn settled_path(&self, folder: FileId) -> Option<(FileId, DrivePath)> {
         let is_moving = |folder: &FileId| {
             let mut turns = self.queue.index.placements.all(folder);
             turns.any(|turn| matches!(self.queue.ops[&turn].action, Action::MoveFolder { .. }))
         };
         let lineage = self.lineage(folder);
-        let is_settled = lineage.last() == Some(&FileId::ROOT) && !lineage.iter().any(is_moving);
-        is_settled.then(|| self.path_of(folder)).filter(|it| it.to_bytes().len() <= MAX_PATH_BYTES)
+        let start = lineage.iter().position(|it| *it == FileId::ROOT || is_moving(it))?;
+        let below = lineage[..start].iter().rev().filter_map(|it| self.position_of(*it));
+        let path = DrivePath(below.map(|(_, name)| name.clone()).collect());
+        (path.to_bytes().len() <= MAX_PATH_BYTES).then_some((lineage[start], path))
     }
 
     /// Latest first.
@@ -119,7 +123,11 @@ impl Drive {
     ) {
         let mut pairs =
             vec![(folder, self.formers_at(&self.former_folders(to.folder), to, folder))];
+        let mut seen = BTreeSet::new();
         while let Some((folder, formers)) = pairs.pop() {
+            if !seen.insert(folder) {
+                continue;
+            }
             let Some(replaced) = formers.first().map(|it| it.folder) else { continue };
             let mut spot = start_of(folder);
             while self.next_stat(&mut spot).is_some() {

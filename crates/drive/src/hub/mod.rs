@@ -4,10 +4,11 @@ mod feed;
 pub(crate) mod listings;
 mod outcomes;
 mod refused;
+mod sight;
 mod stranded;
 pub(crate) mod walks;
 
-use rushes_ledger::{Entry, FileId, Place, Position, Spot, Update};
+use rushes_ledger::{Attributes, Entry, FileId, Place, Position, Spot, Update};
 
 use crate::{Drive, Now, Task, side_name};
 
@@ -58,7 +59,7 @@ impl Drive {
             self.note_if_displaced(&spot, folder);
         }
         for folder in departed {
-            if self.mirror.is_deserted(folder) && self.queue.index.under.last(&folder).is_none() {
+            if self.mirror.is_deserted(folder) && !self.has_work_in(folder) {
                 self.leave_folder(folder);
                 self.drop_caches_in(folder);
             }
@@ -91,11 +92,28 @@ impl Drive {
         let file = entry.id;
         let standing = |it: &Entry| (it.place(), it.made_by, it.sides.last().map(|side| side.op));
         let before = self.mirror.entry(file).map(standing);
+        let old = self.mirror.entry(file);
+        let patched =
+            old.filter(|old| old.made_by == entry.made_by && old.attributes != entry.attributes);
+        let patched = patched.map(|old| old.attributes.clone());
         self.mirror.present(entry, index, now_ns);
+        if let Some(old) = patched {
+            self.follow_attributes(file, &old);
+        }
         if self.mirror.entry(file).map(standing) != before {
             self.fall_behind(file);
         }
         self.keep_apart(node);
+    }
+
+    /// A save that is being written must not undo what a colleague has set since it was opened.
+    fn follow_attributes(&mut self, file: FileId, old: &Attributes) {
+        let Some(entry) = self.mirror.entry(file) else { return };
+        for id in self.drafts.ids_at(&entry.place().spot()) {
+            if self.drafts.all[&id].live.grown_from == Some(entry.made_by) {
+                self.drafts.relink(id, |it| it.attributes.take_changes(old, &entry.attributes));
+            }
+        }
     }
 
     fn leave_folder(&mut self, folder: FileId) {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use rushes_ledger::{Entry, FileId, NameKey, Spot};
 use serde::{Deserialize, Serialize};
 
+use super::kept_places::KeptPlaces;
 use super::read_only::ReadOnlyFiles;
 use super::table::Table;
 
@@ -61,6 +62,7 @@ enum Absence {
 pub(crate) struct Mirror {
     pub entries: Table<b'e', FileId, Box<Mirrored>>,
     pub listings: Table<b'f', FileId, Listing>,
+    pub kept: KeptPlaces,
     pub read_only: ReadOnlyFiles,
     pub conflicted: BTreeSet<FileId>,
     /// The latest log index at which each was known to hold.
@@ -70,6 +72,7 @@ pub(crate) struct Mirror {
 
 impl Mirror {
     pub fn rebuild(&mut self) {
+        self.kept.rebuild();
         for Mirrored { entry, .. } in self.entries.values().map(Box::as_ref) {
             if let Some(listing) = self.listings.edit_volatile(&entry.parent) {
                 listing.names.insert(entry.name.key(), entry.id);

@@ -276,7 +276,16 @@ impl<T: TablesMut> Step<'_, T> {
             && item.content.as_ref() == Some(&entry.content)
             && is_read_only(&item.attributes)
             && is_read_only(&entry.attributes);
-        let is_current = !is_outdated || is_twin || entry.purpose == Purpose::Placeholder;
+        // Two machines that make one rename give the same content two ids, and either is a base.
+        let is_same = |base| {
+            self.tables.version_made_by(old, base).is_some_and(|it| {
+                it.number > entry.version && it.content.as_ref() == Some(&entry.content)
+            })
+        };
+        let is_current = !is_outdated
+            || is_twin
+            || entry.purpose == Purpose::Placeholder
+            || (!entry.is_conflicted() && base.version().is_some_and(is_same));
         let outdated = (!is_current).then(|| match base.version() {
             Some(base) if !self.is_placeholder(old, base) => ConflictReason::OutdatedBase,
             _ => ConflictReason::BothCreated,

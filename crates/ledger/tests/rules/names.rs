@@ -65,3 +65,18 @@ fn the_feed_shows_a_move_in_both_folders_and_only_the_final_state() {
     let news: Vec<_> = studio.events.into_iter().map(|event| event.news).collect();
     assert_eq!(news, expected.map(News::File));
 }
+
+#[test]
+fn o27_a_deletion_that_an_earlier_release_recorded_is_no_news_to_its_author() {
+    for author in [A, B] {
+        let mut studio = Studio::new();
+        let v1 = studio.create(A, studio.project, "f", 1);
+        studio.commit(A, delete_of(&v1));
+        // The row of an emptied name once held only its file.
+        let row = studio.tables.iter_mut().find(|(key, _)| key[0] == b'd').unwrap().1;
+        *row = rushes_format::codec::encode(&v1.id);
+        let refill = Put { base: Base::Refilled(v1.made_by), ..save_of(&v1, 2) };
+        let verdict = studio.attempt(author, refill).unwrap();
+        assert_eq!(matches!(verdict, Verdict::Committed { .. }), author == A);
+    }
+}

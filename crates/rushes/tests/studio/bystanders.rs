@@ -58,9 +58,11 @@ fn s4_half_a_new_file_does_not_replace_content_whose_removal_came_to_nothing() {
     program.write(file, "half").unwrap();
     program.kill().unwrap();
     studio.go_online(&a);
-    wait_until("the hub has the half", || b.history("p/d/f").len() == 2);
     converge(&a, &b);
     assert_eq!([a.text("p/d/f"), b.text("p/d/f")], ["v1"; 2]);
+    assert_eq!(b.history("p/d/f").len(), 1);
+    // The new folder has a spare name, as the old one never left.
+    assert_eq!(b.text("p/d (user-soho-1)/f"), "half");
     assert_no_conflicts(&[&a, &b]);
 }
 

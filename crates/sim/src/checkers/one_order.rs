@@ -176,8 +176,9 @@ fn may_replace(record: &Record, machine: MachineId, writing: &Writing, old: &Sho
         }
     };
     let is_earlier_backup = || {
-        let earlier = record.writings(old.author, &old.bytes, &writing.name);
-        earlier.iter().any(|it| it.is_backup && it.name == writing.name)
+        // A slow backup is a move, which keeps the version's author.
+        let earlier = record.writings.iter().filter(|((_, bytes), _)| *bytes == old.bytes);
+        earlier.flat_map(|(_, all)| all).any(|it| it.is_backup && it.name == writing.name)
     };
     old.bytes.is_empty()
         || (writing.is_backup && is_earlier_backup())

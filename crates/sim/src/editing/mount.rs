@@ -307,7 +307,14 @@ impl Process {
                 // A renderer that has claimed a frame has begun its save.
                 let has_claimed = self.caller.program == super::renderer::PROGRAM
                     && self.memory.borrow().get(drive, at).missed.is_some();
-                if stat.conflicted && !has_claimed {
+                // So has a program that was the last here to empty the name (C10).
+                let has_emptied = {
+                    let (record, name) = (self.world.record.borrow(), at.name.key());
+                    let here = record.removals(self.run.machine.id, &name);
+                    let last = here.filter(|it| it.folder == at.folder).last();
+                    last.is_some_and(|it| it.process == self.caller.process)
+                };
+                if stat.conflicted && !has_claimed && !has_emptied {
                     self.world
                         .fail(Promise::OneOrder, format!("{} is frozen, and opened", at.path));
                 }

@@ -1,0 +1,13 @@
+# O26: a slow save got EBUSY after its own unlink
+
+**Seen.** A program unlinked a file, a conflict opened there, and three seconds later its new content was refused,
+and so saved nowhere.
+
+**Cause.** Only a refill within two seconds, while the first step was unsent, was let through.
+
+**Fix.** The process that last emptied a name may fill it, by writing or by renaming, and joins the conflict.
+
+**Tests.** `o26_*` in `crates/drive/tests/rules/racing_names.rs`.
+
+**Cost.** It is remembered in memory, for at least the last 65,536 removals. A script whose two steps are different
+processes is still refused, and keeps its source.
