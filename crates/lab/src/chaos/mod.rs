@@ -9,6 +9,7 @@ mod aftermath;
 mod audit;
 mod bucket;
 mod dailies;
+mod disk_faults;
 mod episode;
 mod plays_on;
 mod saboteur;

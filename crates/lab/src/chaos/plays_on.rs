@@ -58,14 +58,17 @@ impl<'a> Faults<'a> {
                 let is_away = |author: &String| meanwhile(&|at| self.hides_save(author, desk, at));
                 is_offline || unarchived_by.iter().any(is_away)
             }
-            // R11: a stream must have begun before the silence, and each frame is a new open.
-            Reading::Stream { since, has_frames } => {
+            // R11: a stream must have begun before the silence, and each frame is a new open. Once
+            // a frame has opened, it waits.
+            Reading::Stream { since, was_opening_frame } => {
                 moments(*since, end).all(|at| self.is_offline(desk, at))
-                    || *has_frames && meanwhile(&|at| self.has_heard_nobody(desk, at))
+                    || *was_opening_frame && meanwhile(&|at| self.has_heard_nobody(desk, at))
             }
             // R5 and R12: the desk must have its listings, and reach a peer with the blocks.
             Reading::Warmed { holder } => {
-                let is_apart = |at| self.is_away(holder, at) || self.is_unplugged(desk, at);
+                let is_apart = |at| {
+                    self.is_away_but_for(holder, at, &[Kind::Starve]) || self.is_unplugged(desk, at)
+                };
                 let is_lost = |name| self.has_lost_its_disk(name, end);
                 is_offline && (meanwhile(&is_apart) || is_lost(holder) || is_lost(desk))
             }
@@ -117,10 +120,15 @@ impl<'a> Faults<'a> {
 
     /// Whether others may fail to get an answer from it. A server stops on a full disk.
     fn is_away(&self, machine: &str, at: f64) -> bool {
+        self.is_away_but_for(machine, at, &[])
+    }
+
+    fn is_away_but_for(&self, machine: &str, at: f64, borne: &[Kind]) -> bool {
         use Kind::*;
         let is_server = self.office_of(machine).is_empty();
         self.suffers(machine, at, |kind| match kind {
-            Damage | UseUpDescriptors => false,
+            _ if borne.contains(&kind) => false,
+            Damage | DeleteBlocks | ReadOnly | UseUpDescriptors => false,
             FillDisk => is_server,
             _ => true,
         })
@@ -161,6 +169,7 @@ impl<'a> Faults<'a> {
         self.is_unplugged(desk, at)
             || self.is_uplink_cut(desk, at)
             || self.with_role(Role::Store).all(|store| self.is_away(store, at))
+            || self.with_role(Role::Store).any(|it| self.suffers(it, at, |it| it == Kind::Unmount))
     }
 
     fn has_heard_nobody(&self, desk: &str, at: f64) -> bool {
@@ -181,7 +190,8 @@ impl<'a> Faults<'a> {
     /// R6: the bucket may have had the only copy.
     fn is_bucket_damaged(&self, at: f64) -> bool {
         let is_now = |(kind, it): (Kind, &Event)| {
-            kind == Kind::Damage && (it.began..it.ended + RECOVERY_SECONDS).contains(&at)
+            matches!(kind, Kind::Damage | Kind::DeleteBlocks)
+                && (it.began..it.ended + RECOVERY_SECONDS).contains(&at)
         };
         self.with_role(Role::Store).any(|store| self.on(store).any(is_now))
     }
@@ -217,9 +227,9 @@ mod tests {
     #[test]
     fn a_failed_read_is_excused_only_by_a_fault_under_which_none_is_promised() {
         let readings = [
-            ("movie", Reading::Stream { since: 15.0, has_frames: false }),
-            ("frames", Reading::Stream { since: 15.0, has_frames: true }),
-            ("late", Reading::Stream { since: 22.6, has_frames: false }),
+            ("movie", Reading::Stream { since: 15.0, was_opening_frame: false }),
+            ("frames", Reading::Stream { since: 15.0, was_opening_frame: true }),
+            ("late", Reading::Stream { since: 22.6, was_opening_frame: false }),
             ("once", Reading::Once { unarchived_by: vec![] }),
             ("render", Reading::Once { unarchived_by: vec!["leith-1".into()] }),
             ("warmed", Reading::Warmed { holder: "soho-2".into() }),
@@ -238,6 +248,8 @@ mod tests {
             (&[(Kill, "hub-1", 14.0), (Cut, "hub-2", 18.0)], ""),
             (&[uplink], "late once render"),
             (&[uplink, (Kill, "soho-2", 21.0)], "late once render warmed"),
+            (&[uplink, (Starve, "soho-2", 21.0)], "late once render"),
+            (&[(Unmount, "store-1", 21.0), (ReadOnly, "soho-1", 21.0)], ""),
             (&[uplink, (Wipe, "soho-1", 1.0)], "late once render warmed"),
             (&[uplink, (Cut, "soho-2", 21.0), (Cut, "soho-3", 21.0)], &all[6..]),
             (&[(CutUplink, "leith", 21.0)], "render"),

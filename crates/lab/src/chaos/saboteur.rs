@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
+use super::disk_faults;
 use super::episode::Episode;
 use super::timeline::{What, now};
 use crate::bench::disks;
@@ -71,9 +72,15 @@ pub enum Kind {
     Congest,
     /// It runs only in snatches, as with no CPU to spare.
     Starve,
+    /// Some of the bucket's objects vanish.
+    DeleteBlocks,
+    /// The bucket's disk is unmounted.
+    Unmount,
+    /// The bucket, or a workstation's cache, turns read-only.
+    ReadOnly,
 }
 
-const KINDS: [(Kind, u32); 17] = [
+const KINDS: [(Kind, u32); 20] = [
     (Kind::Kill, 5),
     (Kind::KillOffline, 3),
     (Kind::Stop, 1),
@@ -91,6 +98,9 @@ const KINDS: [(Kind, u32); 17] = [
     (Kind::UseUpDescriptors, 2),
     (Kind::Congest, 2),
     (Kind::Starve, 2),
+    (Kind::DeleteBlocks, 3),
+    (Kind::Unmount, 3),
+    (Kind::ReadOnly, 2),
 ];
 
 impl Kind {
@@ -99,13 +109,18 @@ impl Kind {
         matches!(self, Kill | KillOffline | Stop | Wipe | RollBack)
     }
 
+    fn strikes_blocks(self) -> bool {
+        matches!(self, Kind::Damage | Kind::DeleteBlocks | Kind::Unmount | Kind::ReadOnly)
+    }
+
     fn can_strike(self, role: Role, has_s3: bool) -> bool {
         use Kind::*;
         match self {
             Throttle | Falter => role == Role::Store && has_s3,
             CutUplink | NewAddress | UseUpDescriptors | Congest => role == Role::Workstation,
             // Replicas hold no blocks.
-            Damage => role != Role::Hub,
+            Damage | ReadOnly => role != Role::Hub,
+            DeleteBlocks | Unmount => role == Role::Store,
             _ => true,
         }
     }
@@ -196,7 +211,7 @@ fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> 
                 || earlier.filter(|&kind| loses_disk(kind)).count() < MAX_OFFICE_DISKS_LOST
         }
         // Two spells of damage to the one bucket could undo each other in the wrong order.
-        Role::Store => kind != Kind::Damage || !earlier.any(|other| other == Kind::Damage),
+        Role::Store => !kind.strikes_blocks() || !earlier.any(Kind::strikes_blocks),
         // A lone replica has nobody to recover from.
         Role::Hub
             if loses_disk(kind)
@@ -292,13 +307,18 @@ impl Fault {
                 // A server may stop rather than run on a disk that it cannot write.
                 if lab.node(&self.target)?.office.is_none() { restart() } else { Ok(()) }
             }
-            Kind::Damage => {
+            Kind::Damage | Kind::DeleteBlocks | Kind::Unmount | Kind::ReadOnly => {
                 let node = lab.node(&self.target)?;
                 // Every store uses the first one's bucket.
-                self.damage(
-                    &if node.role == Role::Store { lab.node("store-1")? } else { node },
-                    wait,
-                )
+                let (node, folder) = match node.role {
+                    Role::Store => (lab.node("store-1")?, lab.node("store-1")?.bucket()),
+                    _ => (node.clone(), node.data.join("cache")),
+                };
+                match self.kind {
+                    Kind::Unmount => disk_faults::unmount(&folder, wait),
+                    Kind::ReadOnly => disk_faults::make_read_only(&folder, wait),
+                    _ => self.damage(&node, wait),
+                }
             }
             Kind::Throttle => bucket()?.throttle(&self.target, time),
             Kind::Falter => bucket()?.falter(&self.target, time, self.seed),
@@ -367,8 +387,12 @@ impl Fault {
         });
         blocks.truncate(4 * BLOCKS_DAMAGED);
         let mut random = StdRng::seed_from_u64(self.seed);
+        let chosen = Vec::from_iter(blocks.choose_multiple(&mut random, BLOCKS_DAMAGED));
+        if self.kind == Kind::DeleteBlocks {
+            return disk_faults::delete(&chosen, wait);
+        }
         let mut flipped = Vec::new();
-        for path in blocks.choose_multiple(&mut random, BLOCKS_DAMAGED) {
+        for path in chosen {
             // It may have been evicted since the listing.
             let Ok(file) = File::options().read(true).write(true).open(path) else { continue };
             let offset = random.random_range(0..file.metadata()?.len().max(1));

@@ -84,10 +84,13 @@ impl<'a> Viewer<'a> {
             let began = now();
             match self.read_on()? {
                 Ok(()) => _ = streaming_since.get_or_insert(now()),
-                Err(error) => {
+                Err((error, was_open)) => {
                     let errno = error.raw_os_error().context("a viewer died")?;
                     let reading = match streaming_since.take() {
-                        Some(since) => Reading::Stream { since, has_frames: reel.has_frames },
+                        Some(since) => Reading::Stream {
+                            since,
+                            was_opening_frame: reel.has_frames && !was_open,
+                        },
                         None => Reading::Once { unarchived_by: Vec::new() },
                     };
                     timeline.record(self.workstation, began, What::FailedRead { errno, reading });
@@ -99,13 +102,13 @@ impl<'a> Viewer<'a> {
         Ok(())
     }
 
-    /// The inner error is the drive's answer.
-    fn read_on(&mut self) -> Result<io::Result<()>> {
+    /// The inner error is the drive's answer, with whether the file had opened.
+    fn read_on(&mut self) -> Result<Result<(), (io::Error, bool)>> {
         let pieces = &self.episode.reel.pieces;
         let Piece { file, offset, length, hash } = &pieces[self.next_piece];
         let path = self.episode.lab.mount(self.workstation)?.join(file);
         let opened = self.open.take().map_or_else(|| self.program.open(&path, libc::O_RDONLY), Ok);
-        let Ok(file) = opened else { return Ok(opened.map(drop)) };
+        let Ok(file) = opened else { return Ok(opened.map(drop).map_err(|error| (error, false))) };
         let read = self.program.read_at(file, *offset, *length);
         if let Ok(bytes) = &read {
             let is_right = blake3::hash(bytes) == *hash;
@@ -119,6 +122,6 @@ impl<'a> Viewer<'a> {
             // Its mount may be gone.
             let _ = self.program.close(file);
         }
-        Ok(read.map(drop))
+        Ok(read.map(drop).map_err(|error| (error, true)))
     }
 }

@@ -36,7 +36,7 @@ pub enum Reading {
     /// The same, through a handle that was opened earlier.
     Held { since: f64, unarchived_by: Vec<String> },
     /// The viewer's, which had read on and on since its first byte.
-    Stream { since: f64, has_frames: bool },
+    Stream { since: f64, was_opening_frame: bool },
     /// Of warmed footage, which this neighbour has pinned.
     Warmed { holder: String },
 }

@@ -259,6 +259,10 @@ impl Objects {
                 false => Ok(self.store.put(path, bytes.into()).await.map(drop)?),
             }
         };
+        // The bucket might come back between a write to its stand-in and the check that follows.
+        if self.health.trouble.borrow().is_some() {
+            self.confirm().await?;
+        }
         self.counted(&self.health.writing, self.request(latency, write)).await?;
         self.confirm().await
     }

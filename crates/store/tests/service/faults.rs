@@ -72,7 +72,7 @@ async fn verify_asks_for_blocks_that_are_missing_or_unreadable_and_goes_on() {
 
 #[tokio::test]
 async fn a_block_that_a_reader_waits_for_is_asked_for_however_many_are_damaged() {
-    let (rig, (_, blocks)) = (Rig::start().await, file(1 << 20));
+    let (rig, (_, blocks)) = (Rig::start().await, file(4 << 20));
     for batch in (0..8000u32).collect::<Vec<_>>().chunks(100) {
         let ids = batch.iter().map(|number| BlockId::of(&number.to_le_bytes()));
         let verify = async |id| {
@@ -82,11 +82,13 @@ async fn a_block_that_a_reader_waits_for_is_asked_for_however_many_are_damaged()
         };
         futures::future::join_all(ids.map(verify)).await;
     }
-    let keeper = async {
-        assert!(is_asked_for(&rig, blocks[0].id()).await);
-        rig.put(&blocks[..1]).await;
-    };
-    assert_eq!(tokio::join!(rig.pull(blocks[0].id()), keeper).0.as_ref(), Ok(&blocks[0]));
+    for block in &blocks {
+        let keeper = async {
+            assert!(is_asked_for(&rig, block.id()).await);
+            rig.put(std::slice::from_ref(block)).await;
+        };
+        assert_eq!(tokio::join!(rig.pull(block.id()), keeper).0.as_ref(), Ok(block));
+    }
 }
 
 #[tokio::test]

@@ -77,8 +77,13 @@ fn r11_offline_a_player_stops_between_frames_and_not_inside_one() {
     let header = scanner.open(&last, libc::O_RDONLY).unwrap();
     scanner.read_at(header, 0, 100).unwrap();
     reader.read(&shot[0].0);
-    studio.cut(&[&reader.name]).unwrap();
-    reader.read(&shot[0].0);
+    thread::scope(|scope| {
+        let cutting = scope.spawn(|| studio.cut(&[&reader.name]).unwrap());
+        while !cutting.is_finished() {
+            reader.read(&shot[0].0);
+            sleep(SECOND / 10);
+        }
+    });
     reader.wait_for_status("online", false);
     wait_until("the frame whose header alone is here does not open", || File::open(&last).is_err());
     assert!(reader.read(&shot[0].0) == shot[0].1);

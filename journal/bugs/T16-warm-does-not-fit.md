@@ -1,0 +1,15 @@
+# T16: `warm` succeeded though the office could not hold it
+
+**Seen.** Warming 300 MiB into 144 MiB of caches said ready, with half of the blocks nowhere in the office.
+
+**Cause.** Each block was forgotten once it had been ordered.
+
+**Fix.** The holders are asked at the end, and the command fails if any block has no copy. The order is counted again while
+it stands, so `status` follows later evictions and machines that go off. Nothing is pulled again for that, or two orders
+would evict each other for ever. A keeper whose disk refuses a block gives way to the next in rank.
+
+**Test.** `stores::false_comfort::warming_more_than_the_office_holds_*`.
+
+**Cost.** The ids of a warm order's blocks stay in memory, and keepers are asked about them every 3 s to two minutes.
+
+**Left.** Ready means at least one copy of every block. `copies` says how many have three.
