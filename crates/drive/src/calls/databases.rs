@@ -10,7 +10,7 @@ use rushes_ledger::{Name, OpId, Place, Spot};
 
 use crate::state::queue::{Action, Put};
 use crate::view::Shown;
-use crate::{Caller, DraftId, Drive, Errno, Locker, NodeId, Now, Stat, Stop};
+use crate::{Caller, DraftId, Drive, Errno, HandleId, Locker, NodeId, Now, Reach, Stat, Stop};
 
 /// Those of a rollback journal and of a write-ahead log.
 const JOURNAL_SUFFIXES: [&[u8]; 2] = [b"-journal", b"-wal"];
@@ -70,6 +70,19 @@ impl Drive {
         let database = Database { place: shown.place, draft, version, is_locked: true };
         self.locks.databases.insert(node, database);
         Ok(())
+    }
+
+    /// The handle's process holds a connection's lock. SQLite looks at the database afresh in each
+    /// transaction, so what it writes is built on the draft, whatever it had read before.
+    pub fn trust_connection(&mut self, handle: HandleId) {
+        let Some(own) = self.drafts.handles.get(&handle) else { return };
+        let (process, draft) = (own.opener.process, &self.drafts.all[&own.draft]);
+        for id in &draft.live.handles {
+            let handle = self.drafts.handles.get_mut(id).expect("its draft lists it");
+            if handle.opener.process == process && !handle.unsaved.is_replacing {
+                (handle.unread, handle.guarded.reach) = (None, Reach::Whole);
+            }
+        }
     }
 
     /// No program here holds a lock on it. Returns whether it has ceased to count as a database.

@@ -2,6 +2,7 @@
 //!
 //! A crash forgets them all, and the hub lets their leases lapse.
 
+mod guards;
 mod names;
 
 use std::collections::BTreeMap;
@@ -9,16 +10,14 @@ use std::time::Duration;
 
 use rushes_ledger::limits::{LOCK_LEASE, MAX_LISTED_IDS};
 use rushes_ledger::{
-    Base, Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Verdict,
+    Change, FileId, LockMode, OpId, Outcome, Position, Refusal, SaveKind, Spot, Verdict,
 };
 
 use super::databases::Databases;
-use crate::state::drafts::{Attachment, Mark};
+use crate::state::drafts::{Mark, Part};
 use crate::state::queue::Action;
 use crate::view::Shown;
-use crate::{
-    Content, DraftId, Drive, Errno, Locker, Need, NodeId, Now, ProcessId, Saved, Stop, Task,
-};
+use crate::{Content, Drive, Errno, Locker, Need, NodeId, Now, ProcessId, Saved, Stop, Task};
 
 /// Several renewals can be lost before a lease lapses.
 const RENEWAL_INTERVAL: Duration = LOCK_LEASE.checked_div(4).unwrap();
@@ -147,31 +146,6 @@ impl Drive {
         Ok(())
     }
 
-    /// After `Stale`, for a draft whose handles have seen none of its bytes. `start_over` must give
-    /// it those of the newest version, and say whether it has. Returns whether to lock again.
-    pub fn move_to_newest(
-        &mut self,
-        now: Now,
-        node: NodeId,
-        id: DraftId,
-        start_over: impl FnOnce(&Saved) -> bool,
-    ) -> bool {
-        let newest = self.writable(now, None, node).ok();
-        let Some(Shown { saved: Some(saved), attributes, .. }) = newest else { return false };
-        let Some(draft) = self.drafts.all.edit_volatile(&id) else { return false };
-        let version = Some(saved.version);
-        let is_behind = draft.attachment == Attachment::Attached
-            && draft.live.grown_from != version
-            && !draft.dirty
-            && draft.mark.is_none();
-        let has_moved = is_behind && start_over(&saved);
-        if has_moved {
-            (draft.basis, draft.live.grown_from) = (Base::Edited(saved.version).into(), version);
-            draft.attributes = attributes;
-        }
-        has_moved
-    }
-
     fn lock_on_hub(&mut self, now: Now, shown: &Shown, mode: LockMode) -> Result<(), Stop> {
         let (node, file, spot) = (shown.node, shown.file, shown.place.spot());
         self.take_back_unlock(now, file, mode);
@@ -260,6 +234,7 @@ impl Drive {
         let Some((id, draft)) = blank else { return };
         let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
         let Some(version) = self.take_save_id(id, changes) else { return };
+        self.settle(id, Part::Whole, None, changes);
         let mark = Mark::edit(Saved { version, content: Content::Empty }, modified_ns);
         self.queue_draft(now, id, mark, SaveKind::Exclusive);
         self.attach(id, version);

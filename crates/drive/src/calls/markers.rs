@@ -9,6 +9,7 @@ impl Drive {
     /// For an operation that is about to be queued. If it is a marker, this first queues the saves
     /// near it that have been closed and not yet released.
     pub(super) fn note_if_marker(&mut self, now: Now, op: &mut Op) {
+        self.note_if_lock(op);
         op.marker = self.marker(op);
         let Some(folder) = op.marker.and(op.places().last()).map(|it| it.folder) else { return };
         let is_near = |it: FileId| it == folder || self.parent_of(it) == Some(folder);

@@ -1,3 +1,5 @@
+mod releases;
+
 use std::time::Duration;
 
 use rushes_ledger::{Access, Action, Command, Reply};

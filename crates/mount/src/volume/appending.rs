@@ -1,11 +1,12 @@
 //! Open, lock, append: a handle that can only add to a file, and has not yet, has no base to
-//! protect. So a lock moves it to the newest version, where any other handle gets `ESTALE`.
+//! protect. Nor has one whose file is empty. So a lock moves it to the newest version, where any
+//! other handle gets `ESTALE`.
 
 use std::sync::atomic::Ordering;
 
 use rushes_drive::Saved;
 
-use super::{Handle, Volume};
+use super::{Handle, Volume, Writer};
 use crate::body::OpenDraft;
 
 pub(super) fn only_appends(flags: i32) -> bool {
@@ -19,9 +20,16 @@ impl Volume {
         let Some(draft) = writer.map(|writer| &writer.draft) else { return false };
         let has_moved = self.locked(|locked| {
             // Whoever else has the draft open moves with it, and must not be able to tell.
+            let is_empty = draft.bytes.is_empty();
+            let is_blind = |writer: &Writer| {
+                writer.only_appends
+                    || (is_empty
+                        && (writer.access == libc::O_WRONLY
+                            || locked.drive.is_replacing(writer.id)))
+            };
             let is_unread = (self.handles.read().values())
                 .filter(|other| other.inode == handle.inode)
-                .all(|other| other.writer.as_ref().is_some_and(|writer| writer.only_appends));
+                .all(|other| other.writer.as_ref().is_some_and(is_blind));
             let start_over = |newest: &Saved| self.start_over(draft, newest);
             is_unread && locked.drive.move_to_newest(locked.now, handle.node, draft.id, start_over)
         });

@@ -301,9 +301,14 @@ impl Volume {
         };
         // Nobody else can reach a file that was unlinked here.
         if !is_unlinked || found(locked.drive.stat(locked.now, handle.node))?.is_some() {
-            locked.drive.lock(locked.now, handle.node, seen, mode)?;
+            let answer = locked.drive.lock(locked.now, handle.node, seen, mode);
+            if let Some(writer) = &handle.writer {
+                locked.drive.note_lock_answer(writer.id, &answer);
+            }
+            answer?;
             if lock.is_within(sqlite::LOCK_BYTES) {
                 self.enter_database(locked, handle.node, seen)?;
+                handle.writer.iter().for_each(|writer| locked.drive.trust_connection(writer.id));
             }
         }
         table.grant(lock);

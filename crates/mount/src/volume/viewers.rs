@@ -22,10 +22,13 @@ impl Volume {
             let Some(node) = locked.drive.database_of_index(index) else { return Ok(None) };
             let locks = self.locks.on(node);
             let own = locks.iter().filter(|it| it.owner == owner);
-            let mut own = own.filter_map(|it| self.handle(FileHandle(it.handle)).ok());
-            let Some(viewer) = own.find(|it| it.writer.is_none()) else { return Ok(None) };
+            let own = Vec::from_iter(own.filter_map(|it| self.handle(FileHandle(it.handle)).ok()));
+            // A process's further connections take no lock of their own on the database.
+            let writers = own.iter().filter_map(|it| it.writer.as_ref());
+            writers.for_each(|writer| locked.drive.trust_connection(writer.id));
+            let Some(viewer) = own.iter().find(|it| it.writer.is_none()) else { return Ok(None) };
             let connections = Vec::from_iter(locks.iter().map(|it| FileHandle(it.handle)));
-            self.follow(locked, &viewer, &connections)
+            self.follow(locked, viewer, &connections)
         });
         if let Some(inode) = moved.await? {
             self.kernel().drop_pages(inode).await;

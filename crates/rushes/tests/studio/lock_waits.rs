@@ -101,3 +101,36 @@ fn l8_exactly_one_of_two_workstations_makes_a_folder_or_a_link_with_a_locks_name
     converge(&a, &b);
     assert_no_conflicts(&[&a, &b]);
 }
+
+#[test]
+fn l10_jobs_that_write_their_pid_into_their_lock_never_conflict() {
+    let (_studio, a, b) = Studio::pair();
+    a.shell("mkdir p; echo 0 > p/count; echo 1 > p/job.lock");
+    sync(&a, &b);
+    let script = r#"for i in $(seq 10); do
+        bash -ec 'exec 9>p/job.lock; flock 9; echo $$ >&9; n=$(cat p/count); echo $((n + 1)) > p/count'
+        bash -ec 'exec 9>p/job.lock; flock -n 9 || exit 0; echo $$ >&9'
+    done"#;
+    std::thread::scope(|scope| {
+        [&a, &b].iter().for_each(|it| drop(scope.spawn(|| it.shell(script))))
+    });
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    assert_eq!(a.text("p/count"), "20\n");
+}
+
+#[test]
+fn l9_programs_that_keep_a_file_open_and_lock_it_see_each_others_writes() {
+    let (_studio, a, b) = Studio::pair();
+    a.shell("mkdir p; printf 0000 > p/count");
+    let script = "import fcntl, os
+count = os.open('p/count', os.O_RDWR)
+for _ in range(50):
+    fcntl.lockf(count, fcntl.LOCK_EX)
+    os.pwrite(count, b'%04d' % (int(os.pread(count, 4, 0)) + 1), 0)
+    fcntl.lockf(count, fcntl.LOCK_UN)";
+    a.shell(&format!("for i in 1 2 3; do python3 -c \"{script}\" & done; wait"));
+    sync(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    assert_eq!(b.text("p/count"), "0150");
+}

@@ -3,7 +3,9 @@
 
 use rushes_ledger::{OpId, Place};
 
+use super::MAX_CLAIMS;
 use crate::calls::names::exists;
+use crate::state::queue::{Action, Op};
 use crate::{Drive, Errno, Need, Now, Stat, Stop};
 
 impl Drive {
@@ -11,6 +13,20 @@ impl Drive {
         self.online
             && self.settings.is_lock(&place.name)
             && self.own_reservation_over(&self.lineage(place.folder)).is_none()
+    }
+
+    /// If `op` makes a lock's name, what is queued from now on is made under that lock.
+    pub(crate) fn note_if_lock(&mut self, op: &Op) {
+        let is_making = matches!(op.action, Action::MakeFolder { .. })
+            || op.put().is_some_and(|put| put.is_creation);
+        if let Some(at) =
+            op.places().last().filter(|it| is_making && self.settings.is_lock(&it.name))
+        {
+            if self.queue.claimed_since.len() >= MAX_CLAIMS {
+                self.queue.claimed_since.pop_first();
+            }
+            self.queue.claimed_since.insert(at.spot(), self.queue.next_turn);
+        }
     }
 
     /// Follow [`Self::make_folder`] and [`Self::symlink`] with this, before anything else happens at

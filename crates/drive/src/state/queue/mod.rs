@@ -46,6 +46,8 @@ pub(crate) struct Queue {
     pub requests: BTreeSet<Turn>,
     /// The first turn under each exclusive lock, until the hub has had its release.
     pub locked_since: BTreeMap<FileId, Turn>,
+    /// The same for each name that was made here as a lock.
+    pub claimed_since: BTreeMap<Spot, Turn>,
 }
 
 impl Queue {

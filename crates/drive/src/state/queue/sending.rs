@@ -3,6 +3,8 @@
 //! An operation waits only for earlier ones that it shares something with. One that cannot go is
 //! not looked at again until its timer, its upload or the one operation in its way says so.
 
+mod releases;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -61,7 +63,9 @@ impl Queue {
         }
         let mut predecessors = self.predecessors(turn, op);
         let outside = predecessors.iter().copied().find(|earlier| !batch.contains(earlier));
-        if let Some(blocker) = outside.or_else(|| self.barrier(turn, op)) {
+        let is_stuck = |it| stuck.get_or_init(|| self.behind_holds()).contains_key(&it);
+        if let Some(blocker) = outside.or_else(|| self.barrier(turn, op, is_stuck)) {
+            self.waiting_markers.extend(op.drains.map(|_| turn));
             self.waiters.set(blocker, turn, true);
             return None;
         }
@@ -113,14 +117,14 @@ impl Queue {
                 earlier.extend(index.placements.before(folder, turn).next_back());
             }
         }
+        earlier.extend(self.earlier_releases(turn, op));
         earlier.retain(|turn| !self.ops[turn].is_local());
         earlier
     }
 
     /// The latest of a whole set of operations that must all be decided first.
-    fn barrier(&self, turn: Turn, op: &Op) -> Option<Turn> {
-        let drained = op.drains.and_then(|it| self.index.within.before(&it, turn).next_back());
-        drained.or_else(|| match op.action {
+    fn barrier(&self, turn: Turn, op: &Op, is_stuck: impl Fn(Turn) -> bool) -> Option<Turn> {
+        self.undrained(turn, op, is_stuck).or_else(|| match op.action {
             Action::MoveFolder { .. }
             | Action::DeleteFolder { .. }
             | Action::Request(Change::Release { .. }) => {
@@ -136,7 +140,8 @@ impl Queue {
         let Some(first) = self.held.first() else { return stuck };
         for (&turn, op) in self.ops.range(first..) {
             let cause = op.progress.hold.as_ref().map(|_| turn).or_else(|| {
-                let earlier = self.predecessors(turn, op).into_iter().chain(self.barrier(turn, op));
+                let barrier = self.barrier(turn, op, |it| stuck.contains_key(&it));
+                let earlier = self.predecessors(turn, op).into_iter().chain(barrier);
                 earlier.filter_map(|earlier| stuck.get(&earlier).copied()).next()
             });
             stuck.extend(cause.map(|cause| (turn, cause)));

@@ -1,6 +1,7 @@
 //! SQLite databases: every version is whole, and no journal is ever apart from its database.
 
 mod connection;
+mod seeded;
 
 use std::fs;
 use std::path::Path;

@@ -1,0 +1,103 @@
+//! Each release of a lock belongs to one grant, and waits for just what it must.
+
+use std::time::Duration;
+
+use rushes_ledger::{Access, Action};
+
+use crate::support::*;
+
+fn lock(station: &mut Station, file: &str) -> Result<NodeId, Errno> {
+    let Stat { node, saved, .. } = station.stat(file).unwrap();
+    let seen = Locker::Version(saved.unwrap().version);
+    station.call(|drive, now| drive.lock(now, node, seen, LockMode::Exclusive)).map(|()| node)
+}
+
+fn unlock(station: &mut Station, node: NodeId) {
+    station.drive.unlock(station.now(), node);
+    station.run();
+}
+
+/// As [`pair_with_file`], with the empty `p/guard` beside it.
+fn pair_with_guard() -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/guard", "");
+    sync(&mut a, &mut b);
+    (hub, a, b)
+}
+
+#[test]
+fn l9_a_release_that_waits_for_saves_does_not_end_the_next_grant() {
+    let (_hub, mut a, mut b) = pair_with_guard();
+    let guard = lock(&mut a, "p/guard").unwrap();
+    a.stall_uploads_from = 0;
+    a.write(&process(), "p/f", "v2");
+    unlock(&mut a, guard);
+    // As `flock 9 9>guard` does.
+    a.open_empty(&process(), "p/guard").unwrap();
+    lock(&mut a, "p/guard").unwrap();
+    a.stall_uploads_from = u64::MAX;
+    sync(&mut a, &mut b);
+    assert_eq!(lock(&mut b, "p/guard"), Err(Errno::Locked));
+    unlock(&mut a, guard);
+    assert!(lock(&mut b, "p/guard").is_ok());
+}
+
+#[test]
+fn l9_a_release_that_arrives_after_its_workstations_restart_ends_no_later_grant() {
+    let (hub, mut a, mut b) = pair_with_guard();
+    let guard = lock(&mut a, "p/guard").unwrap();
+    a.divert_next_batch = true;
+    unlock(&mut a, guard);
+    let (actor, submissions) = (rushes_format::MachineId(1).into(), a.diverted.clone());
+    a.restart();
+    lock(&mut a, "p/guard").unwrap();
+    hub.run(rushes_ledger::Command::Submit { actor, submissions });
+    assert_eq!(lock(&mut b, "p/guard"), Err(Errno::Locked));
+}
+
+#[test]
+fn l9_a_release_waits_for_a_held_save_only_if_that_was_made_under_the_lock() {
+    for is_under_locks in [false, true] {
+        let (hub, mut a, mut b) = pair_with_guard();
+        let editor = process();
+        let opened = a.open_empty(&editor, "p/f").unwrap();
+        let (scope, term) = (hub.entry("p/f").id, Duration::from_secs(3600));
+        b.request(Change::Reserve { scope, term });
+        let save = |a: &mut Station| {
+            a.put(&opened, "held");
+            a.close(&editor, &opened);
+            a.run();
+        };
+        if !is_under_locks {
+            save(&mut a);
+        }
+        let guard = lock(&mut a, "p/guard").unwrap();
+        a.write(&process(), "p/bin.lck", "ann");
+        a.mkdir("p/job.lock").unwrap();
+        if is_under_locks {
+            save(&mut a);
+        }
+        a.write(&process(), "p/count", "1");
+        unlock(&mut a, guard);
+        a.unlink("p/bin.lck").unwrap();
+        a.rmdir("p/job.lock").unwrap();
+        sync(&mut a, &mut b);
+        assert_eq!(lock(&mut b, "p/guard").is_err(), is_under_locks);
+        assert_eq!(["p/bin.lck", "p/job.lock"].map(|it| b.stat(it).is_ok()), [is_under_locks; 2]);
+        assert_eq!(b.peek("p/count"), "1");
+    }
+}
+
+#[test]
+fn l9_a_lock_ends_when_its_holder_may_no_longer_have_it() {
+    for access in [None, Some(Access::Viewer)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        lock(&mut b, "p/f").unwrap();
+        hub.manage(Action::Grant { user: "bob".into(), project: hub.entry("p").id, access });
+        hub.manage(Action::SetUser { user: "bob".into(), admin: None, all_projects: Some(false) });
+        hub.pass(Duration::from_secs(6));
+        b.run();
+        assert!(lock(&mut a, "p/f").is_ok());
+        assert!(b.was_told("no longer locked"));
+    }
+}
