@@ -1,10 +1,12 @@
 //! `rushes hub`.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rushes_console::{Console, Settings, TlsFiles};
 use rushes_format::Role;
 use rushes_hub::service::Hub;
@@ -50,6 +52,12 @@ impl HubCommand {
     }
 }
 
+/// Replaces this process, so that nothing of the replica's former state stays in memory.
+fn start_again() -> Result<()> {
+    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    Err(error).context("cannot restart this replica; start it again")
+}
+
 impl Run {
     async fn run(self) -> Result<()> {
         let stop = stop_signal()?;
@@ -60,6 +68,7 @@ impl Run {
         tokio::select! {
             () = stop => {}
             error = hub.replica.failed() => return Err(error),
+            () = hub.replica.needs_restart() => return start_again(),
         }
         hub.shutdown().await;
         Ok(())

@@ -75,7 +75,11 @@ impl Run {
             recorded.with_context(|| format!("cannot write {}", accepted.display()))?;
         }
 
-        let server = Server::bind(enrolment.listen, &identity)?;
+        // A replica asks its stores whether it is still the studio's hub.
+        let roster = hub.roster();
+        let known = move |_| std::future::ready(roster.borrow().standing.clone());
+        let server =
+            rushes_hub_api::standing::serve(Server::bind(enrolment.listen, &identity)?, known);
         let others = watch::Sender::default();
         let has_met_stranger = Arc::new(Notify::new());
         let siblings = Siblings {

@@ -12,6 +12,7 @@ pub mod pasteable;
 pub mod protocol;
 mod report;
 mod sign_in;
+pub mod standing;
 mod token;
 
 pub use client::{Answered, Feed, FeedItem, HubClient, Paged, Watcher};
@@ -23,4 +24,5 @@ pub use error::HubError;
 pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};
 pub use report::{Carried, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, UplinkTotals};
 pub use sign_in::{Pass, SignInCode};
+pub use standing::Standing;
 pub use token::{InvitationSecret, Token, TokenError};

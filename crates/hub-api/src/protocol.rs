@@ -11,7 +11,7 @@ use rushes_wire::{Certificate, Message, Protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::OfficeActivity;
-use crate::{HubError, MachineStatus, Pass, Report, SignInCode};
+use crate::{HubError, MachineStatus, Pass, Report, SignInCode, Standing};
 
 /// How often an attached client hears from its replica.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(400);
@@ -36,8 +36,9 @@ impl Protocol for HubProtocol {
 /// act with one person's rights.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with a [`Response::Pulse`] at every [`PULSE_INTERVAL`], and at any news.
-    Attach,
+    /// Answered with a [`Response::Pulse`] at every [`PULSE_INTERVAL`], and at any news. It
+    /// carries the latest standing that the machine has seen.
+    Attach(Option<Standing>),
     Submit {
         submissions: Vec<Submission>,
         at_least: Position,
@@ -131,6 +132,8 @@ pub struct Roster {
     /// may be among them.
     pub peers: Vec<Contact>,
     pub revoked: Vec<MachineId>,
+    #[serde(default)]
+    pub standing: Option<Standing>,
 }
 
 impl Roster {
@@ -157,7 +160,11 @@ pub struct HubStatus {
     pub learners: Vec<String>,
     /// Why the replica is not serving yet.
     pub waiting_for: Option<String>,
+    /// What it has applied or, while it waits, the end of its log.
     pub position: u64,
+    /// Of its log's last entry. A log that ends in a later term has more commits, even if shorter.
+    #[serde(default)]
+    pub term: u64,
     /// Only the leader's is current.
     #[serde(default)]
     pub backup: BackupStatus,

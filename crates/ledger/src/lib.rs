@@ -22,5 +22,5 @@ pub use keys::is_same_label;
 pub use model::*;
 pub use query::{outline, query};
 pub use released::{is_upgraded, replay, upgrade};
-pub use rows::{knows, position};
+pub use rows::{knows, position, time};
 pub use tables::{MemoryTables, Tables, TablesMut, Visitor};

@@ -28,6 +28,11 @@ pub fn position(tables: &impl Tables) -> Position {
     tables.head().position
 }
 
+/// Log time, at the last entry applied.
+pub fn time(tables: &impl Tables) -> crate::Time {
+    tables.head().totals.time
+}
+
 /// Whether `position` is in this hub's history.
 pub fn knows(tables: &impl Tables, position: Position) -> bool {
     position == Position::default()

@@ -69,6 +69,9 @@ impl<P: Protocol> Connection<P> {
     ) -> Result<Self> {
         let settings = identity.tls().client.clone();
         let (stream, peer) = dial::<P>(address, settings, identity.source_ip(), expect).await?;
+        if P::ADMITS_FORMER_HUBS && peer.role == Role::Hub {
+            return Ok(Self::start(stream, peer, std::future::pending()));
+        }
         let revoked = Error::Untrusted(peer.revocation_notice());
         if identity.is_revoked(peer.id) {
             return Err(revoked);

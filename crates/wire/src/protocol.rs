@@ -14,6 +14,8 @@ pub trait Protocol: 'static {
     const MAX_HEAD_BYTES: usize = 4 << 20;
     /// Machines in other roles are turned away before they can send anything.
     const CALLERS: &'static [Role] = &[Role::Hub, Role::Store, Role::Workstation];
+    /// Whether a hub that has been revoked may still call, and be called, for a short exchange.
+    const ADMITS_FORMER_HUBS: bool = false;
 
     type Request: Serialize + DeserializeOwned + Send + 'static;
     type Response: Serialize + DeserializeOwned + Send + 'static;

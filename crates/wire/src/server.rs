@@ -90,7 +90,7 @@ impl Server {
             (Arc::new(handler), self.identity.clone(), self.stop.clone());
         let service: Service = Box::new(move |stream, peer| {
             let (handler, identity, caller) = (handler.clone(), identity.clone(), peer.clone());
-            let refusal = async move { refusal(&identity, caller.as_deref(), P::CALLERS).await };
+            let refusal = async move { refusal::<P>(&identity, caller.as_deref()).await };
             session(stream, &stop, refusal, move |request, responder| {
                 if let Some(peer) = &peer {
                     handler(peer.clone(), request, responder);
@@ -170,14 +170,17 @@ impl Drop for Listener {
 }
 
 /// Returns when `peer` is, or becomes, unwelcome. A link polls this before it reads anything.
-async fn refusal(identity: &Identity, peer: Option<&Peer>, roles: &[Role]) -> Error {
+async fn refusal<P: Protocol>(identity: &Identity, peer: Option<&Peer>) -> Error {
     Error::Untrusted(match peer {
         None => "the caller is not enrolled in this studio; run `rushes join` on it".into(),
-        Some(peer) if !roles.contains(&peer.role) => {
+        Some(peer) if !P::CALLERS.contains(&peer.role) => {
             format!("{} is a {}, and may not use this service", peer.name, peer.role)
         }
         Some(peer) => {
             identity.revocation_of(peer.id).await;
+            if P::ADMITS_FORMER_HUBS && peer.role == Role::Hub {
+                tokio::time::sleep(HANDSHAKE_TIMEOUT).await;
+            }
             peer.revocation_notice()
         }
     })

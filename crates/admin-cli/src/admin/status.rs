@@ -27,6 +27,7 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
         Ok(status) => json!({
             "replica": status.replica,
             "address": address,
+            "term": status.term,
             "position": status.position,
             "state": state_of(status),
         }),
@@ -58,7 +59,7 @@ pub async fn show(folder: Option<&Path>, output: Output) -> Result<()> {
     say!("Leader: {}", status.leader.as_deref().unwrap_or("none"))?;
     say!("Voters: {}", status.voters.join(", "))?;
     say!("Backup: {}\n", backup.map_or("only a leader knows".into(), describe_backup))?;
-    output.table(&["replica", "address", "position", "state"], rows)
+    output.table(&["replica", "address", "term", "position", "state"], rows)
 }
 
 async fn ask(address: &str, identity: &Identity) -> Result<HubStatus, HubError> {

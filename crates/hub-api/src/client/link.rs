@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::protocol::{HubProtocol, Leader, Pulse, Request, Response, unpack};
-use crate::{Enrolment, HubError, Roster};
+use crate::{Enrolment, HubError, Roster, Standing, standing};
 
 /// Two missed pulses and a half.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1000);
@@ -220,11 +220,11 @@ impl LinkKeeper {
         if is_in_use || !self.dialling.insert(address.clone()) {
             return;
         }
-        let identity = self.identity.clone();
+        let (identity, known) = (self.identity.clone(), self.roster.borrow().standing.clone());
         let spare = self.spares.remove(&address).filter(|spare| !spare.is_closed());
         self.dials.spawn(async move {
             let patience = if spare.is_some() { SPARE_TIMEOUT } else { DIAL_TIMEOUT };
-            let outcome = timeout(patience, attach(&address, spare, &identity)).await;
+            let outcome = timeout(patience, attach(&address, spare, &identity, known)).await;
             let silent = |_| Err(HubError::Offline(format!("{address} does not answer")));
             Dialled { outcome: outcome.unwrap_or_else(silent), address }
         });
@@ -244,7 +244,10 @@ impl LinkKeeper {
                 return;
             }
         };
-        if let Some(roster) = pulse.roster {
+        if let Some(mut roster) = pulse.roster {
+            // A replica that lags has an earlier one.
+            roster.standing =
+                Standing::later(self.roster.borrow().standing.clone(), roster.standing);
             self.identity.revoke(roster.revoked.iter().copied());
             if **self.roster.borrow() != roster {
                 self.roster.send_replace(Arc::new(roster));
@@ -301,12 +304,20 @@ async fn attach(
     address: &str,
     spare: Option<HubConnection>,
     identity: &Identity,
+    known: Option<Standing>,
 ) -> Result<(Call<HubProtocol>, Result<Pulse, HubError>), HubError> {
     let connection = match spare {
         Some(connection) => connection,
-        None => HubConnection::connect(address, identity, Expect::Role(Role::Hub)).await?,
+        None => match HubConnection::connect(address, identity, Expect::Role(Role::Hub)).await {
+            // A revoked replica may not know it, and be serving those who do not know either.
+            Err(revoked @ rushes_wire::Error::Untrusted(_)) => {
+                standing::exchange(address, Role::Hub, identity, known).await;
+                return Err(revoked.into());
+            }
+            connected => connected?,
+        },
     };
-    let mut pulses = connection.call(Request::Attach, Bytes::new(), Priority::Waiting);
+    let mut pulses = connection.call(Request::Attach(known), Bytes::new(), Priority::Waiting);
     let pulse = next_pulse(&mut pulses).await;
     Ok((pulses, pulse))
 }

@@ -55,7 +55,7 @@ async fn save_rosters(hub: &HubClient, enrolment: &Enrolment) {
 }
 
 fn differ_beyond_peers(a: &Roster, b: &Roster) -> bool {
-    (&a.hubs, &a.stores, &a.revoked) != (&b.hubs, &b.stores, &b.revoked)
+    (&a.hubs, &a.stores, &a.revoked, &a.standing) != (&b.hubs, &b.stores, &b.revoked, &b.standing)
 }
 
 async fn keep_current(hub: &HubClient, mut enrolment: Enrolment, identity: &Identity) {

@@ -26,7 +26,7 @@ pub use restore::{Recovery, Source};
 pub use shelf::Manifest;
 use shelf::{Access, Shelf};
 
-use crate::replica::Replica;
+use crate::replica::{Replica, store_addresses};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A change of members is backed up sooner: no workstation can resubmit a join or a revocation.
@@ -36,6 +36,7 @@ const INTERVAL: Duration = Duration::from_secs(60);
 const MAX_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const STORE_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const NO_STORE: &str = "the studio has no store; join one with `rushes invite --role store`";
 
 /// Asks a replica to back up now.
@@ -149,7 +150,18 @@ impl Backups {
     async fn write_backup(&self) -> Result<Manifest> {
         let stores = store_addresses(&members(&self.replica.catch_up().await?));
         ensure!(!stores.is_empty(), NO_STORE);
-        let shelf = open_shelf(&self.identity, stores, &self.key).await?;
+        let shelf = open_shelf(&self.identity, stores.clone(), &self.key).await?;
+        // Replicas that were given up, or a restore that is only a drill, must not bury the real backups.
+        let followed = async {
+            while !self.replica.is_followed_by(&stores).await {
+                tokio::time::sleep(FOLLOWER_CHECK_INTERVAL).await;
+            }
+        };
+        let followed = tokio::time::timeout(STORE_CONNECT_TIMEOUT, followed).await;
+        ensure!(
+            followed.is_ok(),
+            "no store has attached to this hub since it was restored or overridden"
+        );
         let existing = shelf.list().await?;
         self.status.lock().newest = existing.first().map(|newest| newest.taken);
         // After the listing, so that this backup has all that those do, and knows their writers.
@@ -208,10 +220,4 @@ async fn open_shelf(identity: &Identity, stores: Vec<String>, key: &RecoveryKey)
     let connected = reach.wait_for(|reach| *reach == Reach::Reachable);
     ensure!(tokio::time::timeout(STORE_CONNECT_TIMEOUT, connected).await.is_ok(), unreachable);
     Shelf::new(Access::Store(store), key)
-}
-
-fn store_addresses(members: &[Member]) -> Vec<String> {
-    let stores =
-        members.iter().filter(|member| member.role == Role::Store && member.revoked.is_none());
-    stores.filter_map(|store| store.address.clone()).collect()
 }

@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
+use rushes_hub_api::Standing;
 
 use super::links::Target;
 use super::network::{CONTROL_TIMEOUT, Network};
@@ -35,10 +36,17 @@ const MAX_KNOWN_ADDRESSES: usize = 64;
 /// Returns once the replica serves clients.
 pub async fn run(shared: Arc<Shared>) -> Result<()> {
     let own = testify(&shared).await?.testimony;
-    if own.vote.is_some_and(|vote| vote.is_committed())
-        && own.electorates.iter().all(|e| e.voters.len() == 1)
-    {
-        tokio::time::sleep(LONE_VOTER_PAUSE).await;
+    shared
+        .log
+        .header()
+        .later
+        .into_iter()
+        .flat_map(|later| later.voters)
+        .for_each(|voter| shared.learn_address(voter.address));
+    if own.electorates.iter().all(|e| e.voters.len() == 1) {
+        let has_led = own.vote.is_some_and(|vote| vote.is_committed());
+        let pause = if has_led { LONE_VOTER_PAUSE } else { Duration::ZERO };
+        tokio::join!(tokio::time::sleep(pause), shared.ask_around());
     }
     let (floor, is_surveyed) = loop {
         match seek_floor(&shared).await? {
@@ -102,6 +110,9 @@ enum Found {
 
 async fn seek_floor(shared: &Shared) -> Result<Found> {
     let nothing = |waiting_for| Ok(Found::Nothing { waiting_for });
+    if let Some(what) = shared.outdated() {
+        return nothing(what.into());
+    }
     let own = testify(shared).await?;
     let mut survey = Survey::new(shared.id, &own.testimony, SURVEY_ROUNDS);
     let mut names = BTreeMap::new();
@@ -112,8 +123,10 @@ async fn seek_floor(shared: &Shared) -> Result<Found> {
             Round::Over { refusals } => refusals,
         };
         let because = refusals.iter().map(|refusal| format!("; {refusal}")).join("");
-        // An empty disk has promised nothing, but only a leader can make it a member.
-        if own.testimony.last_log_id.is_none() {
+        // An empty disk has promised nothing, but only a leader can make it a member. One that
+        // has set its files aside is a voter still, and the others may need it for a majority.
+        let is_named = |later: Standing| later.voters.iter().any(|it| it.id.0 == shared.id);
+        if own.testimony.last_log_id.is_none() && !shared.log.header().later.is_some_and(is_named) {
             return nothing(format!("a leader to take this new replica in{because}"));
         }
         let missing = survey.missing();
@@ -156,7 +169,12 @@ async fn ask_everyone(
                 let target = Target { id: None, address };
                 let answer = shared
                     .links
-                    .call(&target, Request::Testify, Bytes::new(), CONTROL_TIMEOUT)
+                    .call(
+                        &target,
+                        Request::Testify(shared.standing()),
+                        Bytes::new(),
+                        CONTROL_TIMEOUT,
+                    )
                     .await;
                 (target, answer)
             });
@@ -164,15 +182,20 @@ async fn ask_everyone(
         match calls.next().await {
             None => return Ok(Round::Over { refusals }),
             Some((target, Ok((id, Response::Witness(witness))))) => {
+                if shared.hear(witness.standing.clone()).await.is_err() {
+                    return Ok(Round::Over { refusals });
+                }
                 survey.hear(id, &witness.testimony);
                 shared.learn_seats(&witness, names);
                 if witness.is_leader && shared.raft.get().is_none() {
                     let admit = Request::Admit(shared.seat.clone());
                     match shared.links.call(&target, admit, Bytes::new(), ADMIT_TIMEOUT).await {
-                        Ok((_, Response::Admitted { generation, floor })) => {
+                        Ok((_, Response::Admitted { generation, rank, floor })) => {
                             shared
                                 .log
-                                .update_header(|header| header.generation = Some(generation))
+                                .update_header(|header| {
+                                    (header.generation, header.rank) = (Some(generation), rank)
+                                })
                                 .await?;
                             return Ok(Round::Admitted(floor));
                         }
@@ -213,7 +236,8 @@ pub async fn testify(shared: &Shared) -> Result<Witness> {
         lost,
     };
     let seats = seats.into_iter().map(|(id, seat)| (*id, seat.clone())).collect();
-    Ok(Witness { testimony, seats, is_leader: shared.raft.get().is_some_and(Raft::is_leader) })
+    let is_leader = shared.raft.get().is_some_and(Raft::is_leader);
+    Ok(Witness { testimony, seats, is_leader, standing: shared.standing() })
 }
 
 pub async fn declare_lost(shared: &Shared, names: &[String]) -> Result<()> {

@@ -14,3 +14,8 @@ pub fn state(dir: &Path) -> PathBuf {
 pub fn incoming(dir: &Path) -> PathBuf {
     dir.join("incoming.redb")
 }
+
+/// A folder with the log and the state of a replica that has had to start afresh.
+pub fn set_aside(dir: &Path) -> PathBuf {
+    dir.join("set-aside")
+}

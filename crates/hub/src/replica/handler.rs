@@ -26,6 +26,14 @@ impl Replica {
     /// Do this at the start: a waiting replica's answers are what lets the others resume.
     pub fn add_to(&self, server: Server) -> Server {
         let shared = self.shared.clone();
+        let server = rushes_hub_api::standing::serve(server, move |theirs| {
+            let shared = shared.clone();
+            async move {
+                let _told_in_the_answer = shared.hear(theirs).await;
+                shared.standing()
+            }
+        });
+        let shared = self.shared.clone();
         server.serve_on(self.runtime.handle().clone(), move |peer, message, responder| {
             handle(shared.clone(), peer, message, responder)
         })
@@ -52,13 +60,18 @@ async fn handle(
 
 async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Result<Response> {
     let Call { generation, address, request } = message.head;
-    if let (Some(theirs), Some(ours)) = (generation, shared.log.header().generation) {
+    if let (Some(theirs), Some(ours)) = (generation, shared.log.generation()) {
         ensure!(
             theirs == ours,
             "the hub was restored or overridden, and only one of these two replicas was part of \
              that; erase the outdated one and join it again"
         );
     }
+    let standing = match &request {
+        Request::Testify(standing) => standing.clone(),
+        _ => None,
+    };
+    shared.hear(standing).await?;
     if shared.raft.get().is_none() {
         shared.learn_address(address);
     }
@@ -66,7 +79,8 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
     Ok(match request {
         // A replica that is waiting does not count as up.
         Request::Ping => raft().map(|_| Response::Done)?,
-        Request::Testify => Response::Witness(admission::testify(shared).await?),
+        Request::Propose(commands) => Response::Decided(shared.propose_here(&commands).await?),
+        Request::Testify(_) => Response::Witness(admission::testify(shared).await?),
         Request::Append(append) => raft()?.append_entries(append).await?.into(),
         Request::Vote(request) => Response::Vote(raft()?.vote(checked(shared, request)?).await?),
         Request::PreVote(request) => {
@@ -92,8 +106,8 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
         }
         Request::Admit(seat) => {
             let floor = membership::admit(shared, raft()?, peer.id.0, seat).await?;
-            let generation = shared.log.header().generation.context("it has no generation")?;
-            Response::Admitted { generation, floor }
+            let generation = shared.log.generation().context("it has no generation")?;
+            Response::Admitted { generation, rank: shared.log.header().rank, floor }
         }
     })
 }

@@ -53,6 +53,10 @@ impl Links {
         }
     }
 
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
     /// Returns who answered, and what.
     pub async fn call(
         &self,
@@ -62,6 +66,7 @@ impl Links {
         limit: Duration,
     ) -> Result<(ReplicaId, Response)> {
         let address = &target.address;
+        ensure!(self.log.outdated().is_none(), "this replica is outdated");
         let connection = tokio::time::timeout(limit.min(CONNECT_TIMEOUT), self.connection(address))
             .await
             .with_context(|| format!("cannot reach {address}"))??;
@@ -70,10 +75,11 @@ impl Links {
 
         let priority = match &request {
             Request::Append(append) if !append.entries.is_empty() => Priority::Save,
+            Request::Propose(_) => Priority::Save,
             Request::SnapshotChunk { .. } => Priority::Repair,
             _ => Priority::Waiting,
         };
-        let generation = self.log.header().generation;
+        let generation = self.log.generation();
         let call = Call { generation, address: self.own_address.clone(), request };
         let Ok(answer) = tokio::time::timeout(limit, connection.ask(call, payload, priority)).await
         else {

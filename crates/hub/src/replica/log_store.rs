@@ -19,6 +19,7 @@ use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use rushes_format::codec;
+use rushes_hub_api::Standing;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::{self, REMEDY};
@@ -46,6 +47,15 @@ pub struct Header {
     pub owner: ReplicaId,
     /// Drawn by `init` and by a restore. Replicas of different generations ignore each other.
     pub generation: Option<u64>,
+    /// See [`Standing::rank`].
+    #[serde(default)]
+    pub rank: u64,
+    /// What showed this replica that it was outdated.
+    #[serde(default)]
+    pub later: Option<Standing>,
+    /// Its log is not the hub's, although it is of the hub's generation.
+    #[serde(default)]
+    pub is_forked: bool,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
 }
@@ -107,6 +117,14 @@ impl LogStore {
 
     pub fn header(&self) -> Header {
         self.shared.tail.lock().header.clone()
+    }
+
+    pub fn generation(&self) -> Option<u64> {
+        self.shared.tail.lock().header.generation
+    }
+
+    pub fn outdated(&self) -> Option<&'static str> {
+        self.shared.tail.lock().header.outdated()
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {

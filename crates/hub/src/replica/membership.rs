@@ -84,11 +84,11 @@ pub async fn reconcile(shared: &Shared, raft: &Raft) -> Result<()> {
     }
 
     let replaced: BTreeSet<_> =
-        membership.nodes().filter_map(|(_, seat)| Some(seat.replaces?.0)).collect();
+        membership.nodes().flat_map(|(_, seat)| predecessors(shared, seat)).collect();
     for (&id, seat) in membership.nodes() {
-        let predecessor = seat.replaces.map(|machine| machine.0);
+        let predecessors = predecessors(shared, seat);
         let mut next = voters.clone();
-        next.retain(|&voter| Some(voter) != predecessor);
+        next.retain(|voter| !predecessors.contains(voter));
         if next.insert(id) {
             if !replaced.contains(&id)
                 && next.len() <= MAX_VOTERS
@@ -98,25 +98,36 @@ pub async fn reconcile(shared: &Shared, raft: &Raft) -> Result<()> {
                 tracing::info!("{} has caught up, and becomes a voter", seat.name);
                 return set_voters(shared, raft, next).await;
             }
-        } else if let Some(predecessor) = predecessor {
-            if voters.contains(&predecessor) {
-                if has_majority(shared, &next) {
-                    return set_voters(shared, raft, next).await;
-                }
-            } else if membership.get_node(&predecessor).is_some() {
-                raft.change_membership(ChangeMembers::RemoveNodes([predecessor].into()), false)
+        } else if next != voters {
+            if has_majority(shared, &next) {
+                return set_voters(shared, raft, next).await;
+            }
+        } else {
+            for predecessor in predecessors {
+                if membership.get_node(&predecessor).is_some() {
+                    raft.change_membership(ChangeMembers::RemoveNodes([predecessor].into()), false)
+                        .await?;
+                    return Ok(());
+                } else if is_enrolled(shared, predecessor) {
+                    let action = Action::Revoke(MachineId(predecessor));
+                    proposer::propose(
+                        shared,
+                        &[Command::Manage { actor: MachineId(shared.id).into(), action }],
+                    )
                     .await?;
-            } else if is_enrolled(shared, predecessor) {
-                let action = Action::Revoke(MachineId(predecessor));
-                proposer::propose(
-                    shared,
-                    &[Command::Manage { actor: MachineId(shared.id).into(), action }],
-                )
-                .await?;
+                }
             }
         }
     }
     Ok(())
+}
+
+/// Whom `seat` replaces, and whom that one was to replace, and so on: a replacement can itself be
+/// lost before it has taken over.
+fn predecessors(shared: &Shared, seat: &Seat) -> Vec<ReplicaId> {
+    let view = shared.state.view();
+    let before = |machine: &MachineId| rushes_ledger::member(&view, *machine)?.replaces;
+    std::iter::successors(seat.replaces, before).map(|machine| machine.0).collect()
 }
 
 /// A leader never writes its own removal: it would then hold the longest log and be unable to

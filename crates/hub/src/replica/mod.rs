@@ -22,6 +22,7 @@ mod read_ahead;
 mod recovery;
 pub mod restart_rule;
 mod runtime;
+mod standing;
 mod state;
 mod status;
 #[cfg(test)]
@@ -47,6 +48,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use membership::RemoveError;
+pub use standing::store_addresses;
 pub use state::{Applied, Assembly, History, View};
 pub use status::{ReplicaStatus, Status};
 pub use types::Seat;
@@ -56,11 +58,12 @@ use log_store::LogStore;
 use protocol::{Floor, Request, Response};
 use runtime::OwnRuntime;
 use state::State;
-use types::{Raft, ReplicaId, on_disk};
+use types::{Decided, Raft, ReplicaId, on_disk};
 
 /// A replica that has been away for less than this much of the log needs no snapshot.
 const KEPT_LOG_BYTES: u64 = 64 << 20;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Options {
     pub dir: PathBuf,
@@ -68,6 +71,8 @@ pub struct Options {
     pub seat: Seat,
     /// Where to look for the hub, besides the addresses in this replica's own log.
     pub hubs: Vec<String>,
+    /// Seals standings. Every replica of the studio has it, and no other machine.
+    pub standing_key: [u8; 32],
 }
 
 /// After any of these but `TooLarge`, a proposed command may still be applied.
@@ -114,6 +119,8 @@ struct Shared {
     log_held_until: Mutex<Option<Instant>>,
     background: Mutex<Option<AbortOnDropHandle<()>>>,
     failure: SetOnce<String>,
+    standing_key: [u8; 32],
+    needs_restart: SetOnce<()>,
 }
 
 impl Replica {
@@ -124,9 +131,9 @@ impl Replica {
     }
 
     async fn open_keeping(options: Options, kept_log_bytes: u64) -> Result<Self> {
-        let Options { dir, identity, seat, hubs } = options;
+        let Options { dir, identity, seat, hubs, standing_key } = options;
         let (id, files_dir) = (identity.id(), dir.clone());
-        let (log, state) = on_disk(move || recovery::open_files(&files_dir, id)).await?;
+        let (log, state) = on_disk(move || standing::open_unforked(&files_dir, id)).await?;
         let runtime = Arc::new(OwnRuntime::start()?);
         let (proposals, waiting) = mpsc::channel(proposer::MAX_WAITING_PROPOSALS);
         let shared = Arc::new(Shared {
@@ -152,12 +159,15 @@ impl Replica {
             log_held_until: Mutex::default(),
             background: Mutex::default(),
             failure: SetOnce::new(),
+            standing_key,
+            needs_restart: SetOnce::new(),
         });
         let tasks = [
             admission::run(shared.clone()).boxed(),
             proposer::run(shared.clone(), waiting).boxed(),
             shared.state.clone().flush_continually().boxed(),
             read_ahead::run(shared.clone()).boxed(),
+            standing::keep_asking(shared.clone()).boxed(),
             upkeep::tick(shared.clone()).boxed(),
             upkeep::reconcile_membership(shared.clone()).boxed(),
             upkeep::purge_log(shared.clone(), kept_log_bytes).boxed(),
@@ -175,15 +185,15 @@ impl Replica {
         Ok((position, replies.pop().expect("one reply for each command")))
     }
 
-    /// Applies `commands` in order, in one log entry.
+    /// Applies `commands` in order, in one log entry. A follower passes them to the leader.
     pub async fn propose_all(
         &self,
         commands: Vec<Command>,
     ) -> Result<(Position, Vec<Reply>), Unavailable> {
-        if !self.shared.serving_raft()?.is_leader() {
-            return Err(self.shared.not_leader());
+        if self.shared.serving_raft()?.is_leader() {
+            return self.shared.propose_here(&commands).await;
         }
-        proposer::propose(&self.shared, &commands).await
+        self.shared.forward(commands).await.ok_or_else(|| self.shared.not_leader())
     }
 
     /// What this replica has applied, which may be slightly behind the leader. It fails until the
@@ -291,16 +301,39 @@ impl Shared {
         caught_up.ok().flatten().ok_or_else(|| self.not_leader())
     }
 
+    async fn propose_here(&self, commands: &[Command]) -> Result<Decided, Unavailable> {
+        if !self.serving_raft()?.is_leader() {
+            return Err(self.not_leader());
+        }
+        proposer::propose(self, commands).await
+    }
+
+    /// The caller may be in an office that reaches this replica and not the leader.
+    async fn forward(&self, commands: Vec<Command>) -> Option<Decided> {
+        let (leader, request) = (self.leader_target()?, Request::Propose(commands));
+        let succeeded = self.raft.get()?.wait(Some(FORWARD_TIMEOUT));
+        let answer = tokio::select! {
+            answer = self.links.call(&leader, request, Bytes::new(), FORWARD_TIMEOUT) => answer.ok()?,
+            _ = succeeded.metrics(|now| now.current_leader != leader.id, "another leader") => return None,
+            () = self.quorum_lost() => return None,
+        };
+        let (_, Response::Decided(decided)) = answer else { return None };
+        let applied = self.state.wait_until_applied(decided.0.index);
+        let _committed_anyway = tokio::time::timeout(CATCH_UP_TIMEOUT, applied).await;
+        Some(decided)
+    }
+
+    fn leader_target(&self) -> Option<Target> {
+        let id = self.leader()?;
+        Some(Target { id: Some(id), address: self.membership().get_node(&id)?.address.clone() })
+    }
+
     /// An index that covers everything committed before the call, if a leader answers.
     async fn committed_index(&self) -> Option<u64> {
-        let (raft, leader) = (self.raft.get()?, self.leader()?);
-        if leader == self.id {
+        let (raft, leader) = (self.raft.get()?, self.leader_target()?);
+        if leader.id == Some(self.id) {
             return read_index(raft).await.ok();
         }
-        let leader = Target {
-            id: Some(leader),
-            address: self.membership().get_node(&leader)?.address.clone(),
-        };
         match self.links.call(&leader, Request::ReadIndex, Bytes::new(), CATCH_UP_TIMEOUT).await {
             Ok((_, Response::ReadIndex(index))) => Some(index),
             _ => None,

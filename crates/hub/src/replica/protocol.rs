@@ -5,9 +5,11 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use rushes_format::Role;
+use rushes_hub_api::Standing;
+use rushes_ledger::Command;
 use serde::{Deserialize, Serialize};
 
-use super::types::{LogId, ReplicaId, Seat, Types, Vote};
+use super::types::{Decided, LogId, ReplicaId, Seat, Types, Vote};
 use super::{log_store, proposer, restart_rule, state};
 
 pub type Floor = restart_rule::Floor<Vote, LogId>;
@@ -60,7 +62,9 @@ pub enum Request {
     },
     ReadIndex,
     Ping,
-    Testify,
+    Testify(Option<Standing>),
+    /// From a follower, for a caller that has not reached the leader.
+    Propose(Vec<Command>),
     /// Asks the leader for a floor, and to be made a learner if the caller is no member yet.
     Admit(Seat),
     /// The operator's word that the voters with these names are gone for good.
@@ -78,7 +82,8 @@ pub enum Response {
     SnapshotInstalled(SnapshotResponse<Types>),
     ReadIndex(u64),
     Witness(Witness),
-    Admitted { generation: u64, floor: Floor },
+    Decided(Decided),
+    Admitted { generation: u64, rank: u64, floor: Floor },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,6 +91,7 @@ pub struct Witness {
     pub testimony: Testimony,
     pub seats: Vec<(ReplicaId, Seat)>,
     pub is_leader: bool,
+    pub standing: Option<Standing>,
 }
 
 impl From<AppendResult<Types>> for Response {

@@ -21,7 +21,7 @@ use super::log_store::LogStore;
 use super::protocol::{Call, ReplicaProtocol, Request};
 use super::state::{self, State};
 use super::types::{Batch, LogEntry, LogId, Membership, Seat, Vote};
-use super::{Replica, View, files};
+use super::{Replica, View, files, standing};
 
 impl Replica {
     /// Makes `dir` the only replica of a new hub, with `genesis` applied.
@@ -34,6 +34,7 @@ impl Replica {
     /// Makes the stopped replica in `dir` the hub's only one, with all that its log holds.
     /// Whatever only the others held is lost, and they can never rejoin with their disks.
     pub fn continue_alone(dir: &Path, id: MachineId, seat: Seat) -> Result<Position> {
+        standing::take_back_if_empty(dir, id)?;
         let (mut log, state) = open_files(dir, id)?;
         let next_index = state.view().progress.applied.next_index();
         for entry in block_on(log.try_get_log_entries(next_index..))? {
@@ -180,7 +181,12 @@ fn begin_generation(
         .max(applied.map(|last| last.leader_id.term));
     let vote = Vote::new(term.unwrap_or(0) + 1, id.0);
     block_on(log.update_header(|header| {
-        (header.generation, header.vote) = (Some(rand::random()), Some(vote))
+        // By the clock, since a restore may know nothing of the generation that it follows.
+        let highest = header.later.take().map_or(0, |later| later.rank).max(header.rank);
+        let log_time = rushes_ledger::time(&state.view()).0;
+        header.rank = applied.map_or(0, |_| highest.max(log_time).max(wall_clock_ms()) + 1);
+        (header.generation, header.vote) = (Some(rand::random()), Some(vote));
+        header.is_forked = false;
     }))?;
 
     let seat = Seat { replaces: None, ..seat };

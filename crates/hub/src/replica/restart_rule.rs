@@ -68,7 +68,9 @@ pub struct Survey<V, L> {
     rounds_left: u8,
     heard: BTreeSet<u64>,
     lost: BTreeSet<u64>,
+    /// Without any log id: those are in `log_ends`.
     floor: Floor<V, L>,
+    log_ends: BTreeMap<u64, Option<L>>,
     last_committed: Option<L>,
     electorates: BTreeMap<L, BTreeSet<u64>>,
 }
@@ -81,6 +83,7 @@ impl<V: PartialOrd + Copy, L: Ord + Copy> Survey<V, L> {
             heard: BTreeSet::new(),
             lost: BTreeSet::new(),
             floor: Floor { vote: None, last_log_id: None },
+            log_ends: BTreeMap::new(),
             last_committed: None,
             electorates: BTreeMap::new(),
         };
@@ -91,7 +94,9 @@ impl<V: PartialOrd + Copy, L: Ord + Copy> Survey<V, L> {
     pub fn hear(&mut self, witness: u64, testimony: &Testimony<V, L>) {
         self.heard.insert(witness);
         self.lost.extend(&testimony.lost);
-        self.floor.raise(testimony.vote, testimony.last_log_id);
+        self.floor.raise(testimony.vote, None);
+        let log_end = self.log_ends.entry(witness).or_default();
+        *log_end = testimony.last_log_id.max(*log_end);
         for electorate in &testimony.electorates {
             self.electorates.insert(electorate.log_id, electorate.voters.clone());
             if electorate.is_committed {
@@ -115,6 +120,11 @@ impl<V: PartialOrd + Copy, L: Ord + Copy> Survey<V, L> {
         }
         self.heard = BTreeSet::from([self.me]);
         self.rounds_left = self.rounds_left.saturating_sub(1);
-        (self.rounds_left == 0).then_some(self.floor)
+        // A learner may hold entries that no voter has, and cannot be elected to pass them on.
+        let counts =
+            |id: &u64| *id == self.me || self.electorates.values().any(|it| it.contains(id));
+        let log_ends = self.log_ends.iter().filter(|(id, _)| counts(id));
+        let last_log_id = log_ends.filter_map(|(_, end)| *end).max();
+        (self.rounds_left == 0).then_some(Floor { last_log_id, ..self.floor })
     }
 }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, RaftMetrics};
 use rushes_format::MachineId;
-use rushes_ledger::{Position, Time};
+use rushes_ledger::Time;
 use serde::{Deserialize, Serialize};
 
 use super::clock::wall_clock_ms;
@@ -28,7 +28,11 @@ pub struct Status {
     pub learners: Vec<String>,
     /// Completes "waiting for …". `None` while the replica serves clients.
     pub waiting_for: Option<String>,
-    pub position: Position,
+    /// Of the last entry that it has applied or, while it waits, that its log holds: an override
+    /// keeps them all.
+    pub index: u64,
+    /// Of the last entry in its log.
+    pub term: u64,
     pub replicas: Vec<ReplicaStatus>,
 }
 
@@ -54,7 +58,9 @@ impl Replica {
             .filter(|_| shared.hears_leader())
             .and_then(|id| membership.get_node(&id));
         let leads = self.is_leader();
-        let last_index = shared.log.last_log_id().map_or(0, |last| last.index);
+        let (waiting_for, applied) = (shared.waiting_for(), shared.state.view().progress.applied);
+        let last = shared.log.last_log_id().max(applied);
+        let last_index = last.map_or(0, |last| last.index);
         let describe = |(&id, seat): (&ReplicaId, &super::Seat)| ReplicaStatus {
             id: MachineId(id),
             name: seat.name.clone(),
@@ -81,8 +87,9 @@ impl Replica {
             leader_address: leader.map(|seat| seat.address.clone()),
             voters: names(true),
             learners: names(false),
-            waiting_for: shared.waiting_for(),
-            position: shared.state.view().position(),
+            index: if waiting_for.is_some() { last } else { applied }.map_or(0, |it| it.index),
+            term: last.map_or(0, |last| last.leader_id.term),
+            waiting_for,
             replicas,
         }
     }
@@ -139,7 +146,7 @@ impl Shared {
             let contact = now.last_quorum_acked.max(now.last_leader_contact);
             is_alone || contact.is_some_and(|contact| contact.elapsed() < MAX_LEADERLESS)
         };
-        self.with_metrics(is_recent).unwrap_or(false)
+        self.outdated().is_none() && self.with_metrics(is_recent).unwrap_or(false)
     }
 
     pub(super) async fn quorum_lost(&self) {
@@ -164,7 +171,8 @@ impl Shared {
     }
 
     pub(super) fn waiting_for(&self) -> Option<String> {
-        self.starting.borrow().clone().or_else(|| self.leaderless())
+        let outdated = self.outdated().map(String::from);
+        outdated.or_else(|| self.starting.borrow().clone()).or_else(|| self.leaderless())
     }
 
     pub(super) fn set_starting(&self, waiting_for: Option<String>) {

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::activity::OfficeActivity;
 use rushes_hub_api::protocol::Leader;
-use rushes_hub_api::{Contact, HubError, MAX_SILENCE, MachineStatus, Report, Roster};
+use rushes_hub_api::{
+    Contact, HubError, MAX_SILENCE, MachineStatus, Report, Roster, Standing as HubStanding,
+};
 use rushes_ledger::{self as ledger, Event, Member, News};
 use rushes_wire::{Identity, Peer};
 use tokio::sync::watch;
@@ -39,6 +41,7 @@ struct State {
     reports: HashMap<MachineId, (Instant, Report)>,
     activity: Activity,
     leading_since: Option<Instant>,
+    standing: Option<HubStanding>,
     rosters_are_stale: bool,
 }
 
@@ -175,7 +178,7 @@ impl Directory {
 
     pub async fn keep_beacon_lit(&self, replica: &Replica) {
         loop {
-            let status = replica.status();
+            let (status, standing) = (replica.status(), replica.standing());
             let leader = match status.waiting_for {
                 Some(what) => Err(Unavailable::Waiting(what).into()),
                 None if replica.is_leader() => Ok(Leader::Here),
@@ -184,6 +187,8 @@ impl Directory {
             self.beacon.send_if_modified(|beacon| {
                 let common = beacon.common.clone();
                 let mut state = self.state.lock();
+                state.rosters_are_stale |= state.standing != standing;
+                state.standing = standing;
                 state.refresh_rosters(beacon);
                 let since = state.leading_since.unwrap_or_else(Instant::now);
                 state.leading_since = (leader == Ok(Leader::Here)).then_some(since);
@@ -210,6 +215,7 @@ impl State {
             hubs: in_role(Role::Hub).filter_map(contact).collect(),
             stores: in_role(Role::Store).filter_map(contact).collect(),
             peers: Vec::new(),
+            standing: self.standing.clone(),
             revoked: revoked.iter().map(|member| member.id).collect(),
         };
 

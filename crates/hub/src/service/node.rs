@@ -103,7 +103,10 @@ impl Hub {
         }
         let identity = enrolment.identity()?;
         let server = Server::bind(enrolment.listen, &identity)?;
+        let authority =
+            enrolment.secrets.authority.as_ref().context("this enrolment is not a hub's")?;
         let replica = Replica::open(Options {
+            standing_key: authority.derive_key("rushes hub standing 1"),
             dir: replica_folder(&enrolment.folder),
             identity: identity.clone(),
             seat: seat_of(&enrolment)?,

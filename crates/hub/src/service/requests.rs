@@ -43,8 +43,11 @@ impl Service {
             {
                 Err(Refusal::Forbidden.into())
             }
-            Request::Attach => {
-                let reason = self.pulse(peer, &responder).await;
+            Request::Attach(standing) => {
+                let reason = match self.replica.hear(standing).await {
+                    Ok(()) => self.pulse(peer, &responder).await,
+                    Err(outdated) => outdated.into(),
+                };
                 return finish(responder, &Err(reason), Priority::Waiting);
             }
             Request::Report(report) => return self.directory.record_report(peer, *report),
@@ -201,7 +204,8 @@ impl Service {
             voters: status.voters,
             learners: status.learners,
             waiting_for: status.waiting_for,
-            position: status.position.index,
+            position: status.index,
+            term: status.term,
             backup: self.backups.status(),
         }
     }

@@ -1,6 +1,7 @@
 //! Hub replicas that die, or return with old or empty disks.
 
 mod disks;
+mod outdated;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;

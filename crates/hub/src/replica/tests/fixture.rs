@@ -173,7 +173,8 @@ impl Hub {
         let node = &mut self.nodes[node];
         let identity = self.studio.identity(node.id, Role::Hub, "");
         let (dir, seat) = (node.dir.path().to_owned(), node.seat.clone());
-        let options = Options { dir, identity: identity.clone(), seat, hubs };
+        let options =
+            Options { dir, identity: identity.clone(), seat, hubs, standing_key: [1; 32] };
         let replica = Replica::open_keeping(options, KEPT_LOG_BYTES).await.unwrap();
         let server = replica.add_to(Server::bind(node.listen, &identity).unwrap());
         node.running = Some((replica, server.start()));

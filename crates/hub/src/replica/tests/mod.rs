@@ -32,6 +32,49 @@ async fn concurrent_proposals_share_entries_and_get_their_own_replies() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_follower_commits_for_a_caller_that_cannot_reach_the_leader() {
+    let hub = Hub::of(3).await;
+    let follower = (hub.leader().await + 1) % 3;
+    let command = make_folder(hub.nodes[follower].id, 1);
+    let propose = async || hub.replica(follower).propose(command.clone()).await.ok();
+    let (position, reply) = eventually("the follower's answer", propose).await;
+    assert!(matches!(reply, Reply::Outcomes(_)), "{reply:?}");
+    hub.assert_all_have(position).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_survivor_that_waits_shows_how_far_its_log_goes() {
+    let mut hub = Hub::of(3).await;
+    hub.kill(2).await;
+    let old_state = std::fs::read(files::state(hub.nodes[2].dir.path())).unwrap();
+    hub.start(2).await;
+    let committed = hub.work(5).await;
+    hub.assert_all_have(committed).await;
+    for node in 0..3 {
+        hub.kill(node).await;
+    }
+    // As if no flush had come since.
+    std::fs::write(files::state(hub.nodes[2].dir.path()), old_state).unwrap();
+    hub.start(2).await;
+    assert!(hub.replica(2).status().index >= committed.index);
+}
+
+#[test]
+fn a_learners_longer_log_does_not_bar_every_voter_from_election() {
+    use restart_rule::{Electorate, Survey, Testimony};
+    let testimony = |last| Testimony::<u8, u8> {
+        vote: Some(1),
+        last_log_id: Some(last),
+        electorates: vec![Electorate { log_id: 1, voters: [1, 2, 3].into(), is_committed: true }],
+        lost: [3].into(),
+    };
+    let mut survey = Survey::new(1, &testimony(4), 1);
+    survey.hear(9, &testimony(6));
+    survey.hear(2, &testimony(5));
+    assert_eq!(survey.end_round().unwrap().last_log_id, Some(5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn each_leader_in_turn_dies_and_returns() {
     let mut hub = Hub::of(3).await;
     for _ in 0..3 {

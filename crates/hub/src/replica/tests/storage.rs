@@ -169,7 +169,13 @@ fn records_of_the_first_release_still_read() {
         EntryPayload::Normal(batch),
         EntryPayload::Membership(membership.clone()),
     ];
-    let header = Header { owner: 7, generation: Some(2), vote: Some(vote), purged: Some(log_id) };
+    let header = Header {
+        owner: 7,
+        generation: Some(2),
+        vote: Some(vote),
+        purged: Some(log_id),
+        ..Header::default()
+    };
     let progress = Progress {
         applied: Some(log_id),
         membership: StoredMembership::new(Some(log_id), membership).into(),

@@ -1,0 +1,218 @@
+//! Learning from other machines that this replica is not the studio's hub. See [`Standing`].
+//!
+//! The restart rule asks the other voters. It cannot help replicas that an operator has gone on
+//! without, which are a majority of their own, or a disk that knows of no other voter.
+//!
+//! - Shown a later generation, a replica takes part in nothing again, until it is erased.
+//! - A lone voter that is shown later voters has an old disk, and may have added to its log since,
+//!   under terms that the others used too. Raft could not mend that. So it restarts, sets its files
+//!   aside, and rejoins with nothing.
+//!
+//! Both are synced to the log's header before the bearer is answered.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::executor::block_on;
+use futures::future::join_all;
+use rushes_format::{MachineId, Role};
+use rushes_hub_api::standing::exchange;
+use rushes_hub_api::{Contact, Standing};
+use rushes_ledger::Member;
+
+use super::log_store::{Header, LogStore};
+use super::state::{self, State};
+use super::types::LogId;
+use super::{Replica, Shared, Unavailable, admission, files, recovery};
+
+const ASKING_INTERVAL: Duration = Duration::from_secs(1);
+const SUPERSEDED: &str = "an administrator: the hub was restored or overridden without this \
+    replica. Erase it and join it again or, if that other hub is gone, see `rushes hub override --help`";
+const FORKED: &str = "this replica to restart: its disk is from when it was the only voter";
+
+impl Replica {
+    /// The latest that this replica knows of.
+    pub fn standing(&self) -> Option<Standing> {
+        self.shared.standing()
+    }
+
+    /// Takes note of what another machine has seen. It fails if this replica must not serve.
+    pub async fn hear(&self, theirs: Option<Standing>) -> Result<(), Unavailable> {
+        self.shared.hear(theirs).await
+    }
+
+    /// Whether any of the stores at these addresses takes this generation for the studio's hub.
+    pub async fn is_followed_by(&self, stores: &[String]) -> bool {
+        let shared = &self.shared;
+        let answers =
+            join_all(stores.iter().map(|store| shared.compare_with(store, Role::Store))).await;
+        let Header { generation, .. } = shared.log.header();
+        shared.outdated().is_none()
+            && answers.into_iter().flatten().any(|it| Some(it.generation) == generation)
+    }
+
+    /// Returns when the replica must be opened again, in a new process.
+    pub async fn needs_restart(&self) {
+        self.shared.needs_restart.wait().await;
+    }
+}
+
+impl Header {
+    /// What an outdated replica is waiting for.
+    pub(super) fn outdated(&self) -> Option<&'static str> {
+        let is_superseded = self.later.as_ref().is_some_and(|later| later.rank > self.rank);
+        is_superseded.then_some(SUPERSEDED).or(self.is_forked.then_some(FORKED))
+    }
+}
+
+impl Shared {
+    pub(super) fn outdated(&self) -> Option<&'static str> {
+        self.log.outdated()
+    }
+
+    pub(super) fn standing(&self) -> Option<Standing> {
+        let (header, membership) = (self.log.header(), self.state.view().progress.membership);
+        let contact = |id| {
+            let address = membership.membership().get_node(&id)?.address.clone();
+            Some(Contact { id: MachineId(id), address })
+        };
+        let own = header.generation.zip(*membership.log_id()).map(|(generation, entry)| Standing {
+            generation,
+            rank: header.rank,
+            membership: term_and_index(entry),
+            voters: membership.voter_ids().filter_map(contact).collect(),
+            seal: [0; 32],
+        });
+        Standing::later(header.later, own.map(|own| own.sealed(&self.standing_key)))
+    }
+
+    pub(super) async fn hear(&self, theirs: Option<Standing>) -> Result<(), Unavailable> {
+        if let Some(theirs) = theirs.filter(|it| it.is_sealed_with(&self.standing_key))
+            && let Err(error) = self.judge(theirs).await
+        {
+            self.fail(&error);
+            return Err(Unavailable::Waiting("this replica to be repaired".into()));
+        }
+        self.outdated().map_or(Ok(()), |what| Err(Unavailable::Waiting(what.into())))
+    }
+
+    async fn judge(&self, theirs: Standing) -> Result<()> {
+        let header = self.log.header();
+        let highest_rank = header.later.as_ref().map_or(0, |later| later.rank).max(header.rank);
+        // A newcomer belongs to no generation until a leader takes it in.
+        if header.generation.is_some() && theirs.rank > highest_rank {
+            self.log.update_header(|header| header.later = Some(theirs)).await?;
+            tracing::warn!("waiting for {SUPERSEDED}");
+        } else if header.generation == Some(theirs.generation)
+            && header.outdated().is_none()
+            && self.is_alone_before(&theirs).await?
+        {
+            let note =
+                |header: &mut Header| (header.later, header.is_forked) = (Some(theirs), true);
+            self.log.update_header(note).await?;
+            tracing::warn!("waiting for {FORKED}");
+            let _told_twice = self.needs_restart.set(());
+        }
+        Ok(())
+    }
+
+    async fn is_alone_before(&self, theirs: &Standing) -> Result<bool> {
+        let applied = self.state.view().progress.membership;
+        if !applied.voter_ids().eq([self.id]) || theirs.voters.iter().all(|it| it.id.0 == self.id) {
+            return Ok(false);
+        }
+        // The log may be ahead of what has been applied.
+        let latest = admission::testify(self).await?.testimony.electorates.pop();
+        Ok(latest.is_some_and(|latest| {
+            latest.voters == [self.id].into() && term_and_index(latest.log_id) < theirs.membership
+        }))
+    }
+
+    async fn compare_with(&self, address: &str, role: Role) -> Option<Standing> {
+        let theirs = exchange(address, role, self.links.identity(), self.standing()).await;
+        let _told_where_it_matters = self.hear(theirs.clone()).await;
+        theirs
+    }
+
+    /// Asks the stores, and wherever there should be a replica that is not answering as one of these.
+    pub(super) async fn ask_around(&self) {
+        let mut replicas = self.addresses.lock().clone();
+        for (&id, seat) in self.membership().nodes() {
+            match self.is_up(id) {
+                true => replicas.remove(&seat.address),
+                false => replicas.insert(seat.address.clone()),
+            };
+        }
+        replicas.remove(&self.seat.address);
+        let stores = store_addresses(&rushes_ledger::members(&self.state.view()));
+        let others = replicas
+            .iter()
+            .map(|it| (it, Role::Hub))
+            .chain(stores.iter().map(|it| (it, Role::Store)));
+        join_all(
+            others.map(|(address, role)| self.compare_with(address, role)).collect::<Vec<_>>(),
+        )
+        .await;
+    }
+}
+
+pub async fn keep_asking(shared: Arc<Shared>) -> Result<()> {
+    loop {
+        shared.ask_around().await;
+        tokio::time::sleep(ASKING_INTERVAL).await;
+    }
+}
+
+pub fn store_addresses(members: &[Member]) -> Vec<String> {
+    let stores =
+        members.iter().filter(|member| member.role == Role::Store && member.revoked.is_none());
+    stores.filter_map(|store| store.address.clone()).collect()
+}
+
+fn term_and_index(entry: LogId) -> (u64, u64) {
+    (entry.leader_id.term, entry.index)
+}
+
+/// Opens a replica's files, or empty ones in their place if they were found to have forked. The
+/// header says so until the end, so after a crash this carries on.
+pub fn open_unforked(dir: &Path, id: MachineId) -> Result<(LogStore, State)> {
+    let (log, state) = recovery::open_files(dir, id)?;
+    let (old, is_empty) = (log.header(), log.last_log_id().is_none());
+    if !old.is_forked {
+        return Ok((log, state));
+    }
+    drop((log, state));
+    let (aside, new_log) = (files::set_aside(dir), files::incoming(dir));
+    if !is_empty {
+        fs::create_dir_all(&aside)?;
+        for file in [files::state, files::log] {
+            state::remove_if_present(&file(&aside))?;
+            fs::hard_link(file(dir), file(&aside))?;
+        }
+        state::sync_folder_of(&files::log(&aside))?;
+        state::sync_folder_of(&aside)?;
+        let fresh = Header { vote: None, purged: None, ..old };
+        block_on(LogStore::open(&new_log, id.0)?.update_header(|header| *header = fresh))?;
+        fs::rename(new_log, files::log(dir))?;
+        state::sync_folder_of(&aside)?;
+    }
+    fs::remove_file(files::state(dir))?;
+    let (log, state) = recovery::open_files(dir, id)?;
+    block_on(log.update_header(|header| header.is_forked = false))?;
+    tracing::warn!("this replica has set its files aside in {}, and rejoins", aside.display());
+    Ok((log, state))
+}
+
+/// For an override: files that were set aside are better than none.
+pub fn take_back_if_empty(dir: &Path, id: MachineId) -> Result<()> {
+    let aside = files::set_aside(dir);
+    if files::log(&aside).exists() && recovery::open_files(dir, id)?.0.last_log_id().is_none() {
+        for file in [files::state, files::log].into_iter().filter(|file| file(&aside).exists()) {
+            fs::rename(file(&aside), file(dir))?;
+        }
+    }
+    Ok(())
+}

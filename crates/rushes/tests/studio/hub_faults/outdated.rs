@@ -1,0 +1,130 @@
+//! Replicas of an earlier generation or membership, which come back.
+
+use std::fs;
+
+use super::*;
+
+#[track_caller]
+fn wait_until_logged(studio: &Studio, name: &str, words: &str) {
+    let log = studio.node(name).unwrap().log;
+    wait_until(&format!("{name} logs {words:?}"), || {
+        fs::read_to_string(&log).unwrap().contains(words)
+    });
+}
+
+#[test]
+fn replicas_that_were_overridden_stop_serving_once_a_store_tells_them() {
+    let (studio, a, b) = studio_with_three_hubs();
+    commit(&a, "film/cut");
+    studio.stop(&["hub-1"]).unwrap();
+    assert_has(&b, &["film/cut"]);
+    studio.pause(&["hub-2", "hub-3", &b.name]).unwrap();
+    succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
+    studio.start(&["hub-1"]).unwrap();
+    commit(&a, "film/grade");
+    // A store takes backups only from the generation that it knows.
+    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+
+    studio.stop(&["hub-1", &a.name]).unwrap();
+    studio.resume(&["hub-2", "hub-3", &b.name]).unwrap();
+    for hub in ["hub-2", "hub-3"] {
+        wait_until_logged(&studio, hub, "was restored or overridden without");
+    }
+    // They remember it with nobody left to tell them.
+    studio.kill(&["hub-2", "hub-3", "store-1"]).unwrap();
+    studio.start(&["hub-2", "hub-3"]).unwrap();
+    b.write("film/sound", "film/sound");
+    b.rushes_fails(&["sync", ".", "--timeout", &format!("{}s", SEVERAL_ELECTIONS.as_secs())]);
+    assert_eq!(b.status()["online"], false);
+
+    studio.start(&["hub-1", "store-1", &a.name]).unwrap();
+    assert_has(&b, &["film/cut", "film/grade"]);
+    assert_has(&a, &["film/sound"]);
+}
+
+/// Leaves hub-1 with its disk of the first day, and every replica stopped.
+fn studio_whose_founder_went_back() -> (Studio, Workstation, Workstation) {
+    let (studio, a, b) = Studio::pair();
+    studio.stop(&["hub-1"]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    start_and_wait(&studio, "hub-1");
+    for _ in 0..2 {
+        start_and_wait(&studio, &studio.add(Role::Hub, None).unwrap().name);
+    }
+    wait_for_voters(&studio, &HUBS);
+    commit(&a, "film/cut");
+    assert_has(&b, &["film/cut"]);
+    studio.wipe(&[&a.name]).unwrap();
+    studio.kill(&HUBS).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+    (studio, a, b)
+}
+
+#[test]
+fn a_founder_put_back_to_its_first_day_is_stopped_by_one_workstation() {
+    let (studio, _, b) = studio_whose_founder_went_back();
+    studio.kill(&["store-1"]).unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    wait_until_logged(&studio, "hub-1", "when it was the only voter");
+    assert!(b.path("film/cut").exists());
+
+    // Two of three, one of them now with nothing, are enough once the third is given up.
+    studio.start(&["hub-2", "store-1"]).unwrap();
+    wait_until("the override is taken", || {
+        let mut lost = hub_command(&studio, "hub-2", &["override", "--lost", "hub-3"]);
+        lost.output().unwrap().status.success()
+    });
+    commit(&b, "film/grade");
+    assert_has(&b, &["film/cut"]);
+}
+
+#[test]
+fn a_founder_that_nobody_could_stop_gives_up_its_history_for_the_majoritys() {
+    let (studio, _, b) = studio_whose_founder_went_back();
+    studio.stop(&["store-1", &b.name]).unwrap();
+    start_and_wait(&studio, "hub-1");
+    for _ in 0..40 {
+        succeed(
+            rushes(&["invite", "--role", "store", "--data"])
+                .arg(studio.node("hub-1").unwrap().data),
+        );
+    }
+    studio.start(&["hub-2", "hub-3"]).unwrap();
+    wait_until_logged(&studio, "hub-1", "when it was the only voter");
+    studio.start(&["store-1", &b.name]).unwrap();
+    assert_has(&b, &["film/cut"]);
+    wait_until("all three serve", || {
+        let replicas = studio.hub_status().unwrap()["replicas"].take();
+        let serves = |it: &&Value| it["state"] == "leading" || it["state"] == "following";
+        replicas.as_array().unwrap().iter().filter(serves).count() == 3
+    });
+    studio.kill(&["hub-3"]).unwrap();
+    commit(&b, "film/grade");
+}
+
+#[test]
+fn a_first_days_disk_that_is_all_there_is_can_still_go_on_alone() {
+    let (studio, _, b) = studio_whose_founder_went_back();
+    studio.start(&["hub-1"]).unwrap();
+    wait_until_logged(&studio, "hub-1", "set its files aside");
+    studio.kill(&["hub-1"]).unwrap();
+    succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
+    start_and_wait(&studio, "hub-1");
+    wait_for_voters(&studio, &["hub-1"]);
+    b.wait_for_status("online", true);
+}
+
+#[test]
+fn a_replacement_that_is_itself_replaced_leaves_no_dead_voter() {
+    let (studio, a, _) = studio_with_three_hubs();
+    studio.wipe(&["hub-3"]).unwrap();
+    let token = wait_for("the hub has a leader", || {
+        studio.administer(&["invite", "--role", "hub", "--replace", "hub-3"]).ok()
+    });
+    let mut join = rushes(&["join", token.trim(), "--name", "hub-3", "--listen", "127.0.0.1:1"]);
+    succeed(join.arg("--data").arg(studio.scratch().join("never-run")));
+    start_and_wait(&studio, "hub-3");
+    wait_for_voters(&studio, &HUBS);
+    studio.kill(&["hub-2"]).unwrap();
+    commit(&a, "film/cut");
+}

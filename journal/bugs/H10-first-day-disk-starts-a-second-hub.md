@@ -1,0 +1,15 @@
+# H10: a replica put back to its first day started a second hub
+
+**How it showed.** A copy of hub-1 from when it was the only voter started before the others, served old versions and granted a reservation twice. The
+others then waited for ever.
+
+**Cause.** A lone voter has no other voter to ask. What it then logged used terms and indexes that the real hub had used too.
+
+**Fix.** The standing of [H9](H9-old-replicas-go-on-serving.md) names the voters. A lone voter asks the stores before it starts, and hears every
+caller. Shown a later membership with other voters, it restarts, moves its files to `replica/set-aside`, and rejoins with nothing. It still counts as
+a voter, so a majority that needs it can form. `override --alone` takes those files back if they are all there is.
+
+**Test.** The three tests of a founder's disk in `hub_faults::outdated`.
+
+**Cost.** A lone voter starts up to a second later if a store is silent. Until it meets a machine that knows better it serves; workstations resubmit
+what it confirmed.

@@ -1,0 +1,16 @@
+# H9: old replicas went on confirming saves after an override
+
+**How it showed.** Two replicas that were only frozen came back after `override --alone`. They were a majority of their own, and desks that stayed on
+them had saves and reservations confirmed that the studio never saw.
+
+**Cause.** The new generation refused the old one, but nothing told the old one so. Generations were random numbers, with no order.
+
+**Fix.** Generations have a rank. A hub seals its generation and voters into a *standing*, which every machine keeps in its roster and shows when it
+attaches, also to a replica that it knows to be revoked. Replicas ask the stores, and replicas that do not answer them, every second. One that sees a
+later rank syncs that to its log's header, and never serves or votes again. Only a hub can seal a standing, so a workstation cannot stop a hub.
+
+**Test.** `hub_faults::outdated::replicas_that_were_overridden_stop_serving_once_a_store_tells_them`.
+
+**Cost.** A handshake a second from each replica to each store. Old replicas that meet nobody who knows better still confirm, as do any for up to a
+second after they wake: nothing can tell them sooner. Their workstations resubmit those saves. Generations begun by earlier releases all have rank
+zero.
