@@ -52,6 +52,8 @@ pub(crate) struct Inode {
     pub attributes: FileAttr,
     /// Kept while the inode is in use, as the drive forgets a version that has been replaced.
     pub body: Option<Body>,
+    /// A symlink's, which a path that is being walked needs even if the link has just been replaced.
+    pub target: Option<Box<[u8]>>,
     /// Its name was removed or replaced on this workstation.
     pub is_unlinked: bool,
     /// It serves only the handles that are open already.
@@ -77,7 +79,8 @@ pub(crate) struct BegunOpen {
 /// An open that was refused, and that the kernel is about to make again.
 struct Retry {
     intent: Intent,
-    refused: INodeNo,
+    /// `None` once the path has been seen to be walked again.
+    refused: Option<INodeNo>,
     given: Option<INodeNo>,
     begun: Option<BegunOpen>,
     /// A name that a lookup found empty. The kernel may give up there, or look once more.
@@ -150,6 +153,7 @@ impl Inodes {
                 shows,
                 attributes,
                 body: None,
+                target: None,
                 is_unlinked: false,
                 is_set_aside: false,
                 lookups: 0,
@@ -203,7 +207,7 @@ impl Inodes {
 
     /// Notes that the thread's open is being refused, and returns the errno that makes it retry.
     pub fn refuse(&mut self, thread: u32, intent: Intent, refused: INodeNo) -> Errno {
-        if self.attempt(thread, refused) != Attempt::First {
+        if self.attempt(thread, refused) == Attempt::Reopened {
             tracing::warn!(
                 thread,
                 ?intent,
@@ -212,6 +216,7 @@ impl Inodes {
             self.end_retry(thread);
             return Errno::ESTALE;
         }
+        // A directed attempt may yet be a first one, after an open that the kernel gave up.
         let lapsed =
             self.retries.iter().filter(|(_, retry)| retry.since.elapsed() > MAX_RETRY_WAIT);
         for thread in lapsed.map(|(&thread, _)| thread).chain([thread]).collect::<Vec<_>>() {
@@ -221,7 +226,7 @@ impl Inodes {
             thread,
             Retry {
                 intent,
-                refused,
+                refused: Some(refused),
                 given: None,
                 begun: None,
                 missing: None,
@@ -244,6 +249,26 @@ impl Inodes {
         retry.missing.get_or_insert_with(|| (folder, name.clone()));
         if let Some(given) = retry.given.take() {
             self.update(given, |inode| inode.awaited -= 1);
+        }
+    }
+
+    /// A lookup has found a folder or a link, so the path goes on, whatever was missing there before.
+    pub fn note_passed(&mut self, thread: u32, folder: NodeId, name: &Name) {
+        let Some(retry) = self.retries.get_mut(&thread) else { return };
+        if retry.missing.take_if(|it| (it.0, &it.1) == (folder, name)).is_some() {
+            retry.refused = None;
+        }
+    }
+
+    /// The kernel does not say when it gives an open up, as it does on finding the name empty. But an
+    /// open with other flags is another one. `wanted` is `None` for one that only reads.
+    pub fn note_open(&mut self, thread: u32, wanted: Option<i32>) {
+        let is_another = |retry: &Retry| match retry.intent {
+            Intent::Read => wanted.is_some(),
+            Intent::Write { flags, .. } => wanted != Some(flags),
+        };
+        if self.retries.get(&thread).is_some_and(is_another) {
+            self.end_retry(thread);
         }
     }
 
@@ -278,7 +303,7 @@ impl Inodes {
     pub fn attempt(&self, thread: u32, number: INodeNo) -> Attempt {
         match self.retries.get(&thread) {
             Some(retry) if retry.given == Some(number) => Attempt::Directed,
-            Some(Retry { refused, given: None, missing: None, .. }) if *refused == number => {
+            Some(Retry { refused, given: None, missing: None, .. }) if *refused == Some(number) => {
                 Attempt::Reopened
             }
             _ => Attempt::First,

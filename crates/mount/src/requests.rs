@@ -160,7 +160,7 @@ impl Filesystem for Requests {
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
         self.run(request, async move |volume| {
-            answer!(reply, volume.read_link(inode).await, target => reply.data(&target));
+            answer!(reply, volume.read_link(inode), target => reply.data(&target));
         });
     }
 

@@ -60,8 +60,15 @@ impl Volume {
                         false,
                     )));
                 };
+                // A new file that is taking a link's place is that link to all but its writers.
+                let is_writer =
+                    |(draft, it): (_, &Arc<Caller>)| locked.drive.sees_draft(it.process, draft);
                 let is_file =
-                    !matches!(stat.content(), Some(Content::Folder | Content::Symlink(_)));
+                    !matches!(stat.content(), Some(Content::Folder | Content::Symlink(_)))
+                        || stat.draft.zip(caller.as_ref()).is_some_and(is_writer);
+                if !is_file {
+                    locked.inodes.note_passed(sender.thread, folder, &name);
+                }
                 let intent =
                     locked.inodes.retry_intent(sender.thread, folder, &name).filter(|_| is_file);
                 if let Some(Intent::Write { caller, flags }) = &intent {
@@ -105,6 +112,11 @@ impl Volume {
     ) -> KernelName {
         let attributes = self.describe(locked, stat, shows);
         let number = locked.inodes.look_up(stat.node, shows, attributes);
+        if let (Some(Content::Symlink(target)), Shows::Version(_), Ok(inode)) =
+            (stat.content(), shows, locked.inodes.get(number))
+        {
+            inode.target = Some(target[..].into());
+        }
         let caches_name =
             stat.draft.is_none() && locked.inodes.cache_name(folder, name, stat.is_folder());
         KernelName::new(number, attributes, caches_name)
@@ -114,15 +126,9 @@ impl Volume {
         self.inodes.lock().forget(number, lookups);
     }
 
-    pub async fn read_link(&self, number: INodeNo) -> Result<Vec<u8>> {
-        self.ask(|locked| {
-            let node = locked.inodes.node(number)?;
-            match locked.drive.stat(locked.now, node)?.content() {
-                Some(Content::Symlink(target)) => Ok(target.to_vec()),
-                _ => Err(Errno::ESTALE.into()),
-            }
-        })
-        .await
+    pub fn read_link(&self, number: INodeNo) -> Result<Vec<u8>> {
+        let target = self.inodes.lock().get(number)?.target.clone();
+        target.map(Vec::from).ok_or(Errno::EINVAL)
     }
 
     pub async fn make_folder(

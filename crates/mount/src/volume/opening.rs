@@ -29,7 +29,9 @@ impl Volume {
         number: INodeNo,
         flags: i32,
     ) -> Result<(FileHandle, FopenFlags)> {
-        let opened = if flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDONLY {
+        let only_reads = flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDONLY;
+        self.inodes.lock().note_open(sender.thread, (!only_reads).then_some(flags));
+        let opened = if only_reads {
             let caller = self.callers.identify(sender).await;
             self.open_to_read(sender, &caller, number, flags).await
         } else {
@@ -173,6 +175,8 @@ impl Volume {
                         _ => is_current && locked.inodes.is_free_for_writer(number),
                     },
                 };
+                // That may be why the second lookup could not begin this open.
+                self.workstation.check_room()?;
                 if !suits {
                     return Err(refuse(locked).into());
                 }

@@ -7,6 +7,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::support::*;
 
@@ -240,4 +243,33 @@ fn w24_a_copy_into_a_synchronous_file_and_a_time_set_on_a_draft_survive_a_crash(
     studio.crash_and_restart(&a.name);
     assert_eq!(a.text("p/f"), "new");
     assert_eq!(fs::metadata(a.path("p/new")).unwrap().modified().unwrap(), time);
+}
+
+#[test]
+fn w23_calls_that_race_with_removals_never_fail_as_stale() {
+    const CALLS: u64 = 1500;
+    let (_studio, a) = alone_with_file();
+    let race = |seed| {
+        let mut random = StdRng::seed_from_u64(seed);
+        let calls = (0..CALLS).map(|_| {
+            let [path, other] =
+                [(); 2].map(|()| a.path(["p/f", "p/g"].choose(&mut random).unwrap()));
+            match random.random_range(0..8) {
+                0..3 => File::open(path).map(drop),
+                3 => File::options().read(true).write(true).open(path).map(drop),
+                4 => File::options().append(true).create(true).open(path).map(drop),
+                5 => nix::unistd::truncate(&path, 0).map_err(Into::into),
+                6 => fs::rename(path, other),
+                _ => fs::remove_file(path),
+            }
+        });
+        calls
+            .filter(|it| it.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::ESTALE)))
+            .count()
+    };
+    let stale = std::thread::scope(|scope| {
+        let racers = std::array::from_fn::<_, 8, _>(|seed| scope.spawn(move || race(seed as u64)));
+        racers.map(|it| it.join().unwrap())
+    });
+    assert_eq!(stale, [0; 8]);
 }
