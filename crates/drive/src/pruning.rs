@@ -54,12 +54,13 @@ impl Drive {
 
         pruning.is_over = names.is_empty() && spilled.is_empty();
         let has_ended = |owner| matches!(owner, Owner::Process(it) if pruning.has_ended[&it]);
+        let unstepped_ns = now.wall_ns.saturating_sub(self.bases.steps.total_ns());
         for (key, mut memory) in names {
-            memory.records.retain(|it| it.holds_at(now.wall_ns) && !has_ended(it.owner));
+            memory.records.retain(|it| it.holds_at(unstepped_ns) && !has_ended(it.owner));
             memory.behind.retain(|it| !has_ended(it.owner));
             memory.informed.retain(|_| !memory.behind.is_empty());
             memory.saved_by.take_if(|_| memory.records.is_empty());
-            memory.forget_expired(now, self.bases.steps.total_ns());
+            memory.forget_expired(now, unstepped_ns);
             match memory == Memory::default() {
                 true => drop(self.bases.names.remove(&key)),
                 false => self.bases.names.insert(key.clone(), memory),
@@ -76,8 +77,8 @@ impl Drive {
 }
 
 impl Memory {
-    fn forget_expired(&mut self, now: Now, stepped_ns: i64) {
-        self.misses.retain(|&(_, until_ns)| now.wall_ns < until_ns.saturating_add(stepped_ns));
+    fn forget_expired(&mut self, now: Now, unstepped_ns: i64) {
+        self.misses.retain(|&(_, until_ns)| unstepped_ns < until_ns);
         let is_unused = self.records.is_empty() && self.behind.is_empty() && !self.has_spilled;
         self.departure.take_if(|it: &mut Departure| is_unused && it.has_expired(now));
     }

@@ -56,7 +56,7 @@ impl Drive {
         self.guarded(now, caller, place, target, reach, basis)
     }
 
-    fn recalled_basis(
+    pub(super) fn recalled_basis(
         &self,
         now: Now,
         caller: &Caller,
@@ -407,6 +407,15 @@ impl Drive {
                     }
                     owner => memory.set(Record::new(owner, Base::Nothing, Origin::Missing)),
                 }
+            }
+        });
+    }
+
+    /// A deletion made here has become a side, so its program has not finished with the file.
+    pub(crate) fn note_deletion_contested(&mut self, spot: &Spot) {
+        self.bases.update(spot, &[], |memory| {
+            for record in &mut memory.records {
+                record.outlasts_file |= has_loaded(record.owner, record.origin);
             }
         });
     }

@@ -4,6 +4,8 @@
 //! bases may say what they like meanwhile: [`Drive::guarded`] has the last word on every save, and
 //! can turn a commit into a conflict or a notice, never the reverse.
 
+use std::collections::BTreeSet;
+
 use rushes_ledger::{Base, Entry, FileId, OpId, Place, Purpose, Spot};
 
 use super::bases::{Target, family};
@@ -13,7 +15,7 @@ use crate::state::behind::Behind;
 use crate::state::drafts::{Basis, Unread};
 use crate::state::spot_of;
 use crate::view::Shown;
-use crate::{Caller, Drive, HandleId, Now, Reach};
+use crate::{Caller, DraftId, Drive, HandleId, Now, Reach};
 
 /// What is known at a path by the first of a caller's owners that knows anything there.
 pub(super) struct Knowledge {
@@ -132,7 +134,9 @@ impl Drive {
             memories.iter().enumerate().find_map(|(at, memory)| {
                 let record = memory.of(owner, now);
                 let mut behind = memory.behind_of(owner);
-                let is_known = record.is_some() || behind.is_some();
+                // Every creation begins with a miss, which must not hide what its user has missed.
+                let is_known =
+                    record.is_some_and(|it| it.origin != Origin::Missing) || behind.is_some();
                 if let (Some(behind), Some(former)) = (&mut behind, at.checked_sub(1)) {
                     behind.is_removed_here |= self.took_along(formers[former], &place.name);
                 }
@@ -159,17 +163,27 @@ impl Drive {
     ) -> Basis {
         let Some(known) = self.knowledge(now, caller, place) else { return basis };
         let target = target.filter(|it| it.purpose != Purpose::Placeholder);
+        // After an exempt save, nothing is left of what was missed.
+        let leaves_nothing = reach == Reach::Whole
+            && target.is_none_or(|target| {
+                let shown = self.shown_at(&place.spot()).and_then(|it| it.version());
+                shown == Some(target.version)
+            });
         if let Some(target) = target
             && self.is_turn_under_lock(&known, target)
         {
-            self.start_afresh(caller, &place.spot());
+            if leaves_nothing {
+                self.start_afresh(caller, &place.spot());
+            }
             let is_known = basis.base.version() == Some(target.version);
             let base = if is_known { basis.base } else { Base::Unread(target.version) };
             return Basis { base, replaced: None, ..basis };
         }
         let Some(behind) = known.behind else { return known.told(target, reach, basis) };
         if target.is_some_and(|it| it.version == behind.knew) {
-            self.bases.update(&place.spot(), &family(caller), |it| _ = it.catch_up(known.owner));
+            self.bases.update(&place.spot(), &family(caller), |memory| {
+                memory.behind.retain(|it| !leaves_nothing || it.knew != behind.knew);
+            });
             return known.told(target, reach, basis);
         }
         let is_render = basis.purpose == Purpose::Render;
@@ -186,7 +200,9 @@ impl Drive {
             }
         };
         if is_exempt {
-            self.start_afresh(caller, &place.spot());
+            if leaves_nothing {
+                self.start_afresh(caller, &place.spot());
+            }
             return basis;
         }
         let Some(Target { version, .. }) = target else {
@@ -252,7 +268,9 @@ impl Drive {
                 && writers.iter().all(is_blind)
             {
                 self.drafts.relink(id, |it| it.basis = Base::Unread(target.version).into());
-                writers.iter().for_each(|it| self.start_afresh(it, &locked.place.spot()));
+                if self.drafts.is_being_replaced(id) {
+                    writers.iter().for_each(|it| self.start_afresh(it, &locked.place.spot()));
+                }
             }
         }
     }
@@ -300,6 +318,20 @@ impl Drive {
         self.drafts.handles.entry(id).and_modify(|it| it.unread = Some(unread));
     }
 
+    /// A crash forgets who wrote a draft, and a frame that anyone may have painted must not come back
+    /// as a render. So this is on the disk before the open returns.
+    pub(super) fn note_opener(&mut self, id: DraftId) {
+        let draft = &self.drafts.all[&id];
+        let openers = draft.live.handles.iter().map(|it| &self.drafts.handles[it].opener);
+        let renders = openers
+            .chain(&draft.live.authors)
+            .map(|it| self.settings.is_render(&it.program, &draft.place.name));
+        if !draft.may_be_painted && BTreeSet::from_iter(renders).len() > 1 {
+            self.drafts.relink(id, |it| it.may_be_painted = true);
+            self.view_changed = true;
+        }
+    }
+
     /// For a write, or a change of size that leaves `size` bytes.
     pub(super) fn guard_write(&mut self, now: Now, id: HandleId, size: Option<u64>) {
         let Some(handle) = self.drafts.handles.get(&id) else { return };
@@ -333,12 +365,12 @@ impl Drive {
         let is_colleagues = draft.live.grew_from_content && self.is_colleagues(draft.file, version);
         let behind = match known.map(|it| (it.behind, it.record)) {
             Some((Some(behind), _)) => behind,
-            Some((None, Some(it))) if it.extent == Extent::Most => return,
             _ if !is_colleagues => return,
             known => {
+                let has_peeked = known.and_then(|it| it.1).is_some();
                 let record =
                     Record::new(Owner::User(writer.uid), Base::Edited(version), Origin::Saving);
-                Behind { has_peeked: known.is_some(), ..Behind::of(&record) }
+                Behind { has_peeked, ..Behind::of(&record) }
             }
         };
         let owners = self.owners(&writer);

@@ -74,7 +74,8 @@ impl Drive {
         let is_appending = flags.append && !flags.truncate;
         let unread =
             Target::of(&shown).filter(|_| !is_appending && !shown.is_local).map(|target| {
-                let basis = self.basis(now, caller, &shown.place, Some(target));
+                // The guard is asked at the first change, when it is known how far that reaches.
+                let basis = self.recalled_basis(now, caller, &shown.place, Some(target));
                 let is_current = basis.base.version() == Some(target.version)
                     || (target.purpose == Purpose::Placeholder && basis.knows_no_file());
                 Unread { basis, current: is_current.then_some(target.version) }
@@ -105,6 +106,7 @@ impl Drive {
         let guarded =
             Guarded { opened: shown.version(), appends: is_appending, reach: Reach::Nothing };
         self.drafts.handles.entry(handle).and_modify(|it| it.guarded = guarded);
+        self.note_opener(draft);
         Ok(Opened { node, handle, draft, starts_as })
     }
 
@@ -215,6 +217,7 @@ impl Drive {
             reservation: self.reservation_at(shown.file, &shown.place),
             mark: None,
             dirty: false,
+            may_be_painted: false,
             live: Live {
                 grown_from: shown.version(),
                 grew_from_content: shown.has_content(),

@@ -33,6 +33,9 @@ impl Drive {
             let fresh = self.new_op_id();
             if let Some(draft) = self.drafts.all.edit(&id) {
                 draft.next_save = fresh;
+                if draft.may_be_painted {
+                    draft.basis.purpose = Purpose::Edit;
+                }
                 (draft.live.changes, draft.live.killed) = (1, Some(ProcessId::default()));
             }
             tickets.extend(

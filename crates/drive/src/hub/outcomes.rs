@@ -158,6 +158,9 @@ impl Drive {
             if let Some(place) = op.placement().flatten() {
                 drive.note_if_displaced(&place.spot(), op.file);
             }
+            if let (Action::Clear(seen), Verdict::Conflict { .. }) = (&op.action, &verdict) {
+                drive.note_deletion_contested(&seen.at.spot());
+            }
             if let Verdict::Refused(refusal) = verdict {
                 return drive.refused(now, *op, &refusal);
             }

@@ -116,6 +116,7 @@ impl<'a> Walk<'a> {
             reservation: draft.reservation,
             mark: draft.mark.map(|it| Mark::edit(it.saved, it.modified_ns)),
             dirty: draft.dirty,
+            may_be_painted: false,
             live: Live::default(),
         }
     }

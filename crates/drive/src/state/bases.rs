@@ -189,15 +189,17 @@ impl Memory {
         self.departure.take_if(|it| matches!(it, Departure::File { .. }));
     }
 
-    fn shift_misses(&mut self, by_ns: i64) {
-        self.misses.iter_mut().for_each(|(_, until_ns)| *until_ns = until_ns.saturating_add(by_ns));
+    fn shift_terms(&mut self, by_ns: i64) {
+        let records = self.records.iter_mut().flat_map(|it| &mut it.until_ns);
+        let ends = self.misses.iter_mut().map(|(_, until_ns)| until_ns).chain(records);
+        ends.for_each(|until_ns| *until_ns = until_ns.saturating_add(by_ns));
     }
 }
 
 pub(crate) struct Bases {
     pub names: DiskTable<b'B', FileId, NameKey, Memory>,
     pub spilled: DiskTable<b'P', FileId, (NameKey, ProcessId), Record>,
-    /// Stored misses end that much earlier than they do by the wall clock.
+    /// Stored terms end that much earlier than they do by the wall clock.
     pub steps: ClockSteps,
     /// The bases that reads have begun, since the rows were last taken.
     pub first_reads: Vec<(Spot, Record)>,
@@ -218,7 +220,7 @@ impl Bases {
     /// It is sure to include whatever records `processes` have there.
     pub fn get(&self, spot: &Spot, processes: &[ProcessId]) -> Memory {
         let mut memory = self.names.get(&(spot.folder, spot.key.clone())).unwrap_or_default();
-        memory.shift_misses(self.steps.total_ns());
+        memory.shift_terms(self.steps.total_ns());
         for &process in processes.iter().filter(|_| memory.has_spilled) {
             if memory.records.iter().all(|record| record.owner != Owner::Process(process)) {
                 let spilled = self.spilled.get(&(spot.folder, (spot.key.clone(), process)));
@@ -256,7 +258,7 @@ impl Bases {
             }
             _ => true,
         });
-        memory.shift_misses(-self.steps.total_ns());
+        memory.shift_terms(-self.steps.total_ns());
         memory.saved_by.take_if(|_| memory.records.is_empty());
         let key = (spot.folder, spot.key.clone());
         if memory == Memory::default() {
@@ -280,7 +282,7 @@ impl Bases {
             self.spilled.insert((into, key), record);
         }
         for (key, mut copied) in self.names.group(&from) {
-            copied.shift_misses(self.steps.total_ns());
+            copied.shift_terms(self.steps.total_ns());
             self.update(&Spot { folder: into, key }, &[], |memory| {
                 for record in copied.records {
                     // As at one name, a miss never replaces a base.

@@ -34,6 +34,9 @@ pub(crate) struct Draft {
     pub mark: Option<Mark>,
     /// It differs from its last save.
     pub dirty: bool,
+    /// A renderer and another program have both had it open.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_painted: bool,
     #[serde(skip)]
     pub live: Live,
 }

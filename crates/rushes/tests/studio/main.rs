@@ -25,6 +25,7 @@ mod import;
 mod kernel_waits;
 mod lab;
 mod lan_first;
+mod loading;
 mod lock_waits;
 mod locks;
 mod markers;

@@ -33,6 +33,7 @@ struct Grounds {
     by: Who,
     /// The program that made it had read the file itself.
     is_own_read: bool,
+    has_read: bool,
     loaded: BTreeSet<u32>,
 }
 
@@ -50,7 +51,7 @@ pub struct Guard {
     loaded: BTreeMap<Who, BTreeSet<u32>>,
     /// One deed may be done several times, with `None` for someone who knew nothing.
     deeds: BTreeMap<(MachineId, NameKey, Deed), Vec<Option<Grounds>>>,
-    /// Whose commit first showed each mark at each name.
+    /// Whose version first showed each mark at each name.
     authors: BTreeMap<(NameKey, u32), MachineId>,
     told_of_deletion: BTreeSet<String>,
 }
@@ -121,8 +122,9 @@ impl Guard {
     }
 
     /// Those that have only ever written a file may take turns at it under a lock.
-    pub fn note_lock(&mut self, name: &NameKey) {
-        self.known.retain(|(_, at), known| at != name || known.has_read);
+    pub fn note_lock(&mut self, machine: MachineId, name: &NameKey) {
+        let deeds = self.deeds.iter_mut().filter(|((on, at, _), _)| (*on, at) == (machine, name));
+        deeds.flat_map(|(_, all)| all).for_each(|it| _ = it.take_if(|it| !it.has_read));
     }
 
     /// A power cut may lose a read.
@@ -135,8 +137,12 @@ impl Guard {
         let grounds = by.family().into_iter().find_map(|who| {
             loaded.extend(self.loaded.get(&who).into_iter().flatten());
             let known = self.known.get(&(who, name.clone()))?;
+            // One that has only appended to its own workstation's version goes by what its user knows.
+            if !known.has_read {
+                loaded.extend(self.loaded.get(&Who::User(by.machine)).into_iter().flatten());
+            }
             let is_own_read = known.has_read && who == Who::Process(by.caller.process);
-            Some(Grounds { by: who, is_own_read, loaded: loaded.clone() })
+            Some(Grounds { by: who, is_own_read, has_read: known.has_read, loaded: loaded.clone() })
         });
         self.deeds.entry((by.machine, name.clone(), deed)).or_default().push(grounds);
     }
@@ -152,8 +158,10 @@ impl Guard {
             if step.choice.is_some() {
                 self.note_choice(step, turn);
             }
-            for mark in turn.after.iter().flat_map(|it| &it.bytes) {
-                self.authors.entry((turn.name.clone(), *mark)).or_insert(step.machine);
+            for (mark, author) in
+                turn.after.iter().flat_map(|new| new.bytes.iter().map(|it| (it, new.author)))
+            {
+                self.authors.entry((turn.name.clone(), *mark)).or_insert(author);
             }
         }
         Ok(())

@@ -240,11 +240,11 @@ impl Desk {
         let is_exempt = [".lock", "~"].iter().any(|it| at.as_bytes().ends_with(it.as_bytes()));
         let is_locked = self.files.iter().any(|it| it.is_locked);
         self.note(by, |guard, by| {
-            if is_locked {
-                guard.note_lock(&at.key());
-            }
             if !is_exempt {
                 guard.note_deed(by, &at.key(), deed);
+            }
+            if is_locked {
+                guard.note_lock(by.machine, &at.key());
             }
         });
     }
@@ -253,7 +253,7 @@ impl Desk {
         let File { by, opened, name, .. } = &self.files[file];
         self.files.iter().all(|it| !it.is_locked).then_some(()).ok_or(Errno::Busy)?;
         if let Some(at) = name {
-            self.note(by, |guard, _| guard.note_lock(&at.key()));
+            self.note(by, |guard, by| guard.note_lock(by.machine, &at.key()));
         }
         let locker = Locker::Draft(opened.draft);
         let locked = self

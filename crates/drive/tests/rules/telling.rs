@@ -1,0 +1,53 @@
+//! Where the calls cannot show what a program knew, the colleague is told, and that is not lost.
+
+use crate::guard::{behind_at, read_part};
+use crate::support::*;
+
+fn notices(station: &Station, words: &str) -> usize {
+    station.status().notices.iter().filter(|it| it.text.contains(words)).count()
+}
+
+#[test]
+fn o10_a_version_that_was_loaded_just_goes() {
+    let editor = process();
+    let (hub, mut a, mut b) = behind_at("p/f", &editor);
+    a.read(&editor, "p/f");
+    a.unlink_as(&editor, "p/f").unwrap();
+    sync(&mut a, &mut b);
+    assert!(hub.conflicts().is_empty() && b.status().notices.is_empty());
+}
+
+#[test]
+fn o11_a_save_on_another_programs_load_or_on_a_peek_is_announced() {
+    let peek = BytesRead { bytes: 16, file_bytes: 4096, is_exact: true };
+    for (is_savers, read, expected) in
+        [(false, BytesRead::ALL, 1), (true, peek, 1), (true, BytesRead::ALL, 0)]
+    {
+        let (hub, mut a, mut b) = behind_at("p/f", &process());
+        let saver = process();
+        read_part(&mut a, &if is_savers { saver.clone() } else { process() }, "p/f", read);
+        a.write(&saver, "p/f", "ann");
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history("p/f"), ["v1", "bob", "ann"]);
+        assert_eq!(notices(&b, "had not read it"), expected, "{is_savers} {read:?}");
+    }
+}
+
+#[test]
+fn o17_replacing_another_users_file_unread_is_announced_on_their_workstation() {
+    let (_hub, mut a, _b) = pair_with_file();
+    a.write(&Caller { uid: 2, ..process() }, "p/f", "other");
+    assert_eq!(notices(&a, "who had not read"), 1);
+}
+
+#[test]
+fn o18_every_replaced_file_is_named_whatever_else_is_said() {
+    let (_hub, mut a, mut b) = pair();
+    let files = Vec::from_iter((0..301).map(|it| format!("p/{it}")));
+    files.iter().for_each(|it| b.write(&process(), it, "bob"));
+    sync(&mut b, &mut a);
+    files.iter().for_each(|it| a.write(&process(), it, "ann"));
+    sync(&mut a, &mut b);
+    b.restart();
+    assert_eq!(notices(&b, "had not read it"), files.len());
+}

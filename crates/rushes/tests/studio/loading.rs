@@ -1,0 +1,159 @@
+//! What counts as having loaded a colleague's version, by the calls that really reach a mount.
+
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+
+use crate::support::*;
+
+const PAGES: usize = 3 << 20;
+
+fn version(letter: u8) -> Vec<u8> {
+    vec![letter; PAGES]
+}
+
+/// This process has loaded each file on A, and B has saved it since.
+fn behind(files: &[&str]) -> (Studio, Workstation, Workstation) {
+    let (studio, a, b) = Studio::pair();
+    let save = |letter| {
+        let mut colleague = studio.program();
+        for file in files {
+            colleague.save(b.path(file), version(letter), SaveStyle::Truncate).unwrap();
+        }
+        sync(&b, &a);
+    };
+    fs::create_dir(b.path("p")).unwrap();
+    save(b'1');
+    files.iter().for_each(|file| assert_eq!(a.read(file).len(), PAGES));
+    save(b'b');
+    (studio, a, b)
+}
+
+fn conflicted(workstation: &Workstation) -> Vec<String> {
+    let name = |it: &Value| it["path"].as_str().unwrap().rsplit('/').next().unwrap().to_owned();
+    let mut names = Vec::from_iter(workstation.conflicts().iter().map(name));
+    names.sort();
+    names
+}
+
+#[test]
+fn o5_an_open_a_peek_and_a_mapping_to_write_are_no_load() {
+    let (_studio, a, b) = behind(&["p/mapped", "p/opened", "p/peeked", "p/rewritten"]);
+    let edit = |file| File::options().read(true).write(true).open(a.path(file)).unwrap();
+    drop(File::open(a.path("p/opened")).unwrap());
+    a.write("p/opened", "ann");
+
+    let peeked = File::open(a.path("p/peeked")).unwrap();
+    (0..1000).for_each(|_| peeked.read_exact_at(&mut [0; 4096], 0).unwrap());
+    a.write("p/peeked", "ann");
+
+    let rewritten = edit("p/rewritten");
+    rewritten.read_exact_at(&mut [0; 16], 0).unwrap();
+    version(b'a').chunks(1 << 16).for_each(|chunk| (&rewritten).write_all(chunk).unwrap());
+    drop(rewritten);
+
+    let mapped = edit("p/mapped");
+    Mapping::writable(&mapped, PAGES).store(0, &version(b'a'));
+    mapped.sync_all().unwrap();
+    drop(mapped);
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), ["mapped", "opened", "peeked", "rewritten"]);
+}
+
+#[test]
+fn o5_a_load_counts_though_the_file_is_cached_and_a_peek_is_enough_for_a_part() {
+    let (_studio, a, b) = behind(&["p/cached", "p/database", "p/mapped"]);
+    a.shell("head -c 100M p/* | wc -c");
+    a.read("p/cached");
+    a.write("p/cached", "ann");
+
+    let file = File::open(a.path("p/mapped")).unwrap();
+    assert_eq!(Mapping::new(&file, PAGES).bytes(), version(b'b'));
+    a.write("p/mapped", "ann");
+
+    let database = File::options().read(true).write(true).open(a.path("p/database")).unwrap();
+    database.read_exact_at(&mut [0; 100], 0).unwrap();
+    database.write_all_at(b"row", 4096).unwrap();
+    drop(database);
+    converge(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    assert_eq!(b.status()["notices"], json!([]));
+}
+
+#[test]
+fn o6_a_read_beside_a_handle_that_can_write_sets_a_base() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    let mut editor = studio.program();
+    let held = editor.open(a.path("p/f"), libc::O_RDWR).unwrap();
+    assert_eq!(editor.read(a.path("p/f")).unwrap(), b"v1");
+    editor.close(held).unwrap();
+    b.write("p/f", "bob");
+    sync(&b, &a);
+    studio.program().read(a.path("p/f")).unwrap();
+    editor.save(a.path("p/f"), "ann", SaveStyle::Truncate).unwrap();
+    converge(&a, &b);
+    assert_conflict(&[&a, &b], "p/f", "bob", &["ann"]);
+}
+
+#[test]
+fn o16_a_mount_that_cannot_see_programs_refuses_their_changes_and_says_why() {
+    let folder = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = folder.path().join("rushes");
+    let script = format!(
+        "#!/bin/sh\ncase \"$*\" in *mount*soho-1*) exec unshare --pid --kill-child '{RUSHES}' \"$@\";; \
+         esac\nexec '{RUSHES}' \"$@\"\n"
+    );
+    fs::write(&program, script).unwrap();
+    fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
+    let studio = Studio::up(&Spec { binary: Some(program), ..Studio::spec(&[("soho", 2)]) });
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("soho-2"));
+    share(&b, &a, ["p/f"]);
+    assert_eq!(a.text("p/f"), "v1");
+    assert_eq!(errno(File::create(a.path("p/f"))), libc::EPERM);
+    assert_eq!(errno(File::create(a.path("p/new"))), libc::EPERM);
+    assert_eq!(errno(fs::rename(a.path("p/f"), a.path("p/g"))), libc::EPERM);
+    assert_eq!(errno(fs::remove_file(a.path("p/f"))), libc::EPERM);
+    assert_told(&a, "--pid=host");
+}
+
+#[test]
+fn o19_a_read_just_before_a_crash_is_still_a_base() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    assert_eq!(names_in(a.path("p")), ["f"]);
+    let mount = nix::unistd::Pid::from_raw(studio.node(&a.name).unwrap().pid.unwrap() as i32);
+    assert_eq!(a.text("p/f"), "v1");
+    nix::sys::signal::kill(mount, nix::sys::signal::SIGKILL).unwrap();
+    studio.crash_and_restart(&a.name);
+    b.write("p/f", "bob");
+    sync(&b, &a);
+    a.write("p/f", "ann");
+    converge(&a, &b);
+    assert_conflict(&[&a, &b], "p/f", "bob", &["ann"]);
+}
+
+#[test]
+fn everyday_tools_take_turns_between_machines_without_a_conflict() {
+    let (_studio, a, b) = Studio::pair();
+    a.shell(
+        "mkdir -p p/repo && cd p && echo 0 | tee notes list log script > repo/f && cd repo && \
+         git init -q && git config user.name t && git config user.email t@example.com && \
+         git add f && git commit -qm 0 && sqlite3 ../db 'create table t(x)'",
+    );
+    converge(&a, &b);
+    for (turn, (here, there)) in [(&a, &b), (&b, &a)].repeat(3).into_iter().enumerate() {
+        here.shell(&format!(
+            "cd p && vim -u NONE -i NONE -es -c 'set backupcopy={} writebackup backupskip=' \
+             -c 'normal Go{turn}' -c wq notes && sed -i '$a {turn}' script && echo {turn} >> log && \
+             sort -r list > list.new && mv list.new list && \
+             sqlite3 db 'insert into t values (zeroblob(99999))' && \
+             ffmpeg -v error -y -f lavfi -i testsrc=d=0.{turn}1:s=32x32 out.mov && \
+             cd repo && git checkout -qb b{turn} && git status -s && sed -i '$a {turn}' f && \
+             git commit -qam {turn} && git checkout -q HEAD~ && git checkout -q b{turn} && git gc -q",
+            ["yes", "no", "auto"][turn % 3]
+        ));
+        converge(here, there);
+        assert_no_conflicts(&[here, there]);
+    }
+}
