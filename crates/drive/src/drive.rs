@@ -41,6 +41,8 @@ pub struct Drive {
     pub(crate) settings: Settings,
     pub(crate) machine: MachineId,
     incarnation: u64,
+    /// Never leaves this process.
+    id_secret: u64,
     sequence: u64,
     pub(crate) online: bool,
 
@@ -88,18 +90,20 @@ impl Default for Standing {
 }
 
 impl Drive {
-    /// `incarnation` is random for each start. With no rows, this is a new workstation. It starts
+    /// `seed` is random for each start: its low half is the incarnation, and its high half a secret.
+    /// With no rows, this is a new workstation. It starts
     /// as if online with every folder stale, so that nothing old is shown while the hub is dialled.
     pub fn recover(
         settings: Settings,
         machine: MachineId,
-        incarnation: u64,
+        seed: u128,
         disk: Arc<dyn StoredRows>,
     ) -> io::Result<Self> {
         let mut drive = Self {
             settings,
             machine,
-            incarnation,
+            incarnation: seed as u64,
+            id_secret: (seed >> 64) as u64,
             sequence: 0,
             online: true,
             standing: Standing::default(),
@@ -229,8 +233,14 @@ impl Drive {
             || self.locks.ahead_of_feed.contains_key(&op)
     }
 
+    /// Ids made together sort together. Nobody else can know one beforehand, and take it first.
     pub fn new_file_id(&mut self) -> FileId {
-        FileId::new(self.incarnation, self.next_sequence())
+        let sequence = self.next_sequence();
+        let hash = blake3::hash(
+            [self.id_secret, self.incarnation, sequence].map(u64::to_le_bytes).as_flattened(),
+        );
+        let unguessable = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
+        FileId::new(self.incarnation << 32 ^ sequence, unguessable)
     }
 
     pub(crate) fn new_op_id(&mut self) -> OpId {

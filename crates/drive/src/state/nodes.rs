@@ -10,7 +10,7 @@ use rushes_ledger::FileId;
 
 use crate::NodeId;
 
-/// Spare nodes count up from here, where only one random incarnation in 2^64 has its files.
+/// Spare nodes count up from here, where only one file in 2^64 has its id.
 const FIRST_SPARE: u128 = u128::MAX << 64;
 
 #[derive(Default)]

@@ -171,3 +171,22 @@ fn c12_an_old_answer_that_a_folder_is_gone_does_not_hide_it_once_it_is_back() {
     a.drive.handle_listing_failed(a.now(), folder, Some(rushes_ledger::Refusal::NotFound));
     assert_eq!(a.peek("p/d/f"), "ann");
 }
+
+#[test]
+fn a3_a_new_id_sorts_after_the_last_and_cannot_be_worked_out_from_what_colleagues_see() {
+    let ids = |secret: u128| {
+        let (settings, disk) =
+            (rushes_drive::Settings::default(), rushes_drive::RowsInMemory::holding([]));
+        let mut drive = rushes_drive::Drive::recover(
+            settings,
+            rushes_format::MachineId(1),
+            secret << 64 | 7,
+            disk,
+        )
+        .unwrap();
+        [(); 3].map(|()| drive.new_file_id().as_u128())
+    };
+    let [first, second, third] = ids(1);
+    assert!(first < second && second < third && second - first != third - second);
+    assert!(ids(2).iter().all(|id| ![first, second, third].contains(id)));
+}

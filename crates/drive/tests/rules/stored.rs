@@ -37,9 +37,26 @@ fn version_1_rows() -> BTreeMap<Vec<u8>, Vec<u8>> {
     rows.map(|(key, value)| (hex::decode(key).unwrap(), hex::decode(value).unwrap())).collect()
 }
 
+/// The journal knows the hub's files by the ids of its release, which had no unguessable half.
+fn give_released_id(hub: &Hub, path: &str) {
+    let id = hub.entry(path).id;
+    let sorting = (id.as_u128() >> 64) as u64;
+    let released = rushes_ledger::FileId::new(sorting >> 32, sorting & u64::from(u32::MAX));
+    let replace = |mut bytes: Vec<u8>| {
+        while let Some(at) = bytes.windows(id.0.len()).position(|it| it == id.0) {
+            bytes[at..][..id.0.len()].copy_from_slice(&released.0);
+        }
+        bytes
+    };
+    let tables = &mut hub.0.borrow_mut().log.tables;
+    *tables =
+        std::mem::take(tables).into_iter().map(|(key, row)| (replace(key), replace(row))).collect();
+}
+
 #[test]
 fn a_version_1_journal_loads_and_its_queue_commits() {
     let (hub, mut a) = busy_workstation();
+    ["p/f", "p"].into_iter().for_each(|path| give_released_id(&hub, path));
     a.disk.rows = version_1_rows();
     a.start();
     assert_eq!(a.sides("p"), ["ann"]);

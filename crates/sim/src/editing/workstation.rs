@@ -81,7 +81,7 @@ impl Machine {
         let rows = rushes_drive::RowsInMemory::holding(self.disk.borrow().rows.clone());
         // A disk that is put back forgets commits, and a run is too short to wait minutes for those.
         let settings = Settings { resend_wait_seconds: 15, ..Settings::default() };
-        let drive = Drive::recover(settings, self.id, incarnation, rows);
+        let drive = Drive::recover(settings, self.id, incarnation.into(), rows);
         let run = Rc::new(Run {
             machine: self.clone(),
             world: world.clone(),

@@ -100,7 +100,7 @@ impl Station {
         self.drive = Drive::recover(
             self.settings.clone(),
             self.machine,
-            incarnation,
+            incarnation.into(),
             RowsInMemory::holding(rows),
         )
         .unwrap();
