@@ -3,7 +3,7 @@
 use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, SaveKind, Seen};
 
 use super::backups::{extends, is_backup_place};
-use super::bases::Target;
+use super::bases::{Target, family};
 use super::names::exists;
 use crate::state::drafts::{Attachment, Basis};
 use crate::state::queue::{Action, Filling, Put, Turn};
@@ -241,7 +241,7 @@ impl Drive {
         let is_filling = handles.any(|it| match source.has_content() {
             true => replaces && it.unsaved.is_replacing,
             false if it.unsaved.is_written => true,
-            false => replaces && !it.is_closed && it.opener.process == caller.process,
+            false => replaces && it.is_open_in(&family(caller)),
         });
         let is_current = source.saved.is_some() && live.grown_from == source.version();
         (is_filling && is_current && !source.is_local && live.tickets == 0).then_some(id)
@@ -252,7 +252,7 @@ impl Drive {
         for handle in self.drafts.all[&id].live.handles.clone() {
             let Some(it) = self.drafts.handles.get_mut(&handle) else { continue };
             it.unread = None;
-            if !it.is_closed && it.opener.process == caller.process {
+            if it.is_open_in(&family(caller)) {
                 self.note_change(now, handle);
             }
         }

@@ -109,6 +109,11 @@ impl Handle {
         unsaved.cut.take_if(|cut| *cut == Cut::Child || (*cut == Cut::Launcher && by.is_some()));
     }
 
+    /// Whether one of these processes opened it, and still has it.
+    pub fn is_open_in(&self, processes: &[ProcessId]) -> bool {
+        !self.is_closed && processes.contains(&self.opener.process)
+    }
+
     /// Whether any of its unsaved changes may be this process's.
     pub fn may_have_changes_of(&self, process: ProcessId) -> bool {
         self.writers.contains(&process) || self.unsaved.children.contains(&None)

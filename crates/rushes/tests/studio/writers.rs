@@ -155,6 +155,9 @@ fn w6_a_file_that_is_renamed_before_it_is_closed_is_one_version() {
         assert_story(&a, "p/f", &expected);
         assert_eq!(names_in(a.path("p")), ["f"]);
     }
+    a.shell("touch p/scratch; exec 3> p/scratch; mv p/scratch p/f; printf five >&3");
+    expected.push("five");
+    assert_story(&a, "p/f", &expected);
 }
 
 #[test]
