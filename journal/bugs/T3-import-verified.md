@@ -1,0 +1,14 @@
+# T3: `import` said "verified" without a faithful copy
+
+**Seen.** It exited 0 with one of two spellings missing, with a file that had become a conflict, and with a torn copy of a
+mapped source.
+
+**Cause.** It compared names as the source does, never looked at the hub's verdict on the rename, and compared the copy with
+what it had read.
+
+**Fix.** Names that are one in the drive are reported on every run. The source is hashed again after the copy is archived. A
+file counts only if it has its name after the next sync, and any open conflict at an imported path is reported.
+
+**Test.** `truthful::import_fails_while_*`, `import_reports_a_source_*` and `import_tells_the_author_*`.
+
+**Cost.** The source is read twice. A later change that keeps size and time is still skipped by the next run, as documented.
