@@ -140,6 +140,7 @@ impl Volume {
     ) -> Result<KernelName> {
         let made = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
+            self.workstation.check_room()?;
             Ok(locked.drive.make_folder(locked.now, folder, &name, mode)?)
         });
         self.enter_made(sender, made.await?).await
@@ -155,6 +156,7 @@ impl Volume {
         let caller = self.identify_writer(sender).await?;
         let made = self.change(|locked| {
             let (folder, name) = locked.place_to_change(sender, folder, name)?;
+            self.workstation.check_room()?;
             Ok(locked.drive.symlink(locked.now, &caller, folder, &name, target)?)
         });
         self.enter_made(sender, made.await?).await

@@ -175,6 +175,27 @@ fn a_damaged_queued_save_is_not_exported_as_whole() {
 }
 
 #[test]
+fn a_copy_of_a_file_with_a_lost_block_gives_way_to_the_next_save_at_its_name() {
+    let (studio, a, b) = Studio::pair();
+    a.write("p/plate.mov", random_bytes(1, 6 * MIB));
+    a.rushes(&["sync", "--archived"]);
+    studio.stop(&[&a.name, "store-1"]).unwrap();
+    let lose = "rm $(find . -path '*/blocks/*' -size +400k | sed 1q)";
+    let bucket = studio.node("store-1").unwrap().bucket();
+    succeed(Command::new("bash").args(["-c", lose]).current_dir(bucket));
+    studio.start(&["store-1"]).unwrap();
+    b.sync();
+    b.shell("cp p/plate.mov p/cut.mov; cp p/plate.mov p/kept.mov");
+    wait_until("the copies are stuck", || b.status()["changes"].to_string().contains("neither"));
+    b.write("p/cut.mov", "my own");
+    b.rushes(&["sync", "p/cut.mov", "--timeout", "60s"]);
+    assert_eq!(story(&b, "p/cut.mov"), ["my own"]);
+    assert_told(&b, "was not sent");
+    // Nothing waits for the other, and the block may yet come back.
+    assert_eq!(b.status()["changes"][0]["path"], json!(b.path("p/kept.mov")));
+}
+
+#[test]
 fn an_export_names_saves_as_the_drive_showed_them() {
     let (studio, a, _b) = offline_pair();
     a.shell("echo -n good > p/cut; echo -n render > p/out.mov; echo -n regret > p/gone");
@@ -234,15 +255,19 @@ fn the_cache_gives_way_when_another_program_fills_the_disk() {
 }
 
 #[test]
-fn s14_a_queue_of_empty_files_drains_and_gives_its_space_back() {
-    let (studio, a) = with_a_small_disk(40 * MIB, 4 * MIB);
-    studio.stop(&["hub-1"]).unwrap();
-    let create = |number| File::create(a.path(format!("p/shot.{number:06}.exr"))).map(drop);
-    assert_eq!(errno((0..200_000).try_for_each(create)), libc::ENOSPC);
-    studio.start(&["hub-1"]).unwrap();
-    a.wait_for_status("queued", 0);
-    wait_until("saves work again", || fs::write(a.path("p/after"), "x").is_ok());
-    a.sync();
+fn s14_a_queue_of_empty_files_or_folders_drains_and_gives_its_space_back() {
+    let makers: [fn(PathBuf) -> std::io::Result<()>; 2] =
+        [|path| File::create(path).map(drop), fs::create_dir];
+    for make in makers {
+        let (studio, a) = with_a_small_disk(40 * MIB, 4 * MIB);
+        studio.stop(&["hub-1"]).unwrap();
+        let make = |number| make(a.path(format!("p/shot.{number:06}.exr")));
+        assert_eq!(errno((0..200_000).try_for_each(make)), libc::ENOSPC);
+        studio.start(&["hub-1"]).unwrap();
+        a.wait_for_status("queued", 0);
+        wait_until("saves work again", || fs::write(a.path("p/after"), "x").is_ok());
+        a.sync();
+    }
 }
 
 #[test]

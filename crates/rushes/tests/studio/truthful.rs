@@ -1,6 +1,7 @@
 //! A command reports what it has checked afterwards, and follows a symlink or refuses it on purpose.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
@@ -72,13 +73,13 @@ fn a_conflict_stays_open_if_its_merged_file_cannot_be_had() {
 
 #[test]
 fn c17_a_resolve_covers_no_side_that_came_after_the_listing() {
-    let (studio, a, b) = Studio::pair();
+    let (_studio, a, b) = Studio::pair();
     share(&a, &b, ["p/cut"]);
     let mut open = fs::File::options().read(true).write(true).open(a.path("p/cut")).unwrap();
     b.write("p/cut", "by b");
     sync(&b, &a);
     let mut save = |text: &str| {
-        std::io::Write::write_all(&mut open, text.as_bytes()).unwrap();
+        open.write_all(text.as_bytes()).unwrap();
         open.sync_all().unwrap();
         sync(&a, &b);
     };
@@ -91,7 +92,6 @@ fn c17_a_resolve_covers_no_side_that_came_after_the_listing() {
     assert_conflict(&[&b], "p/cut", "by b", &["first, more"]);
     assert!(b.rushes_fails(&["resolve", "p/cut", "--keep", &seen]).contains("a later save"));
     b.rushes(&["resolve", "p/cut", "--keep", "current"]);
-    drop(studio);
 }
 
 #[test]
@@ -147,13 +147,17 @@ fn restore_waits_for_the_save_that_it_is_to_undo() {
 fn resolve_waits_for_a_side_that_is_still_queued_here() {
     let (studio, a, b) = Studio::pair();
     share(&a, &b, ["p/cut"]);
-    let mut open = fs::File::options().read(true).write(true).open(b.path("p/cut")).unwrap();
-    race(&studio, (&a, "echo a > p/cut"), (&b, "echo b > p/new; mv p/new p/cut"));
-    studio.stop(&["store-1"]).unwrap();
-    std::io::Write::write_all(&mut open, b"late").and_then(|()| open.sync_all()).unwrap();
-    assert!(outlasting_the_store(&studio, &b, &["resolve", "p/cut", "--keep", "current"]));
+    let mut open = fs::File::options().read(true).write(true).open(a.path("p/cut")).unwrap();
+    let mut save = |text: &[u8]| open.write_all(text).and_then(|()| open.sync_all()).unwrap();
+    b.write("p/cut", "by b");
     b.sync();
-    assert!(b.conflicts().is_empty());
+    save(b"first");
+    a.sync();
+    studio.stop(&["store-1"]).unwrap();
+    save(b", more");
+    assert!(outlasting_the_store(&studio, &a, &["resolve", "p/cut", "--keep", "mine"]));
+    b.sync();
+    assert_eq!((b.text("p/cut"), b.conflicts()), ("first, more".into(), Vec::new()));
 }
 
 #[test]
@@ -293,4 +297,27 @@ fn import_keeps_the_modes_and_attributes_of_folders() {
             assert_eq!(b.shell(&kept), format!("{mode:o}\nok"));
         }
     }
+}
+
+#[test]
+fn restore_counts_back_from_the_hubs_time_when_this_machines_clock_is_fast() {
+    let folder = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let fast = folder.path().join("rushes");
+    let script = format!(
+        r#"#!/bin/bash
+        if [[ $1 == mount || $1 == restore ]]; then
+          export LD_PRELOAD=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1)
+          export FAKETIME=+2d DONT_FAKE_MONOTONIC=1
+        fi
+        exec {RUSHES} "$@""#
+    );
+    fs::write(&fast, script).unwrap();
+    fs::set_permissions(&fast, fs::Permissions::from_mode(0o755)).unwrap();
+    let studio = Studio::up(&Spec { binary: Some(fast.clone()), ..Studio::spec(&[("soho", 1)]) });
+    let a = studio.workstation("soho-1");
+    a.write("p/cut", "today");
+    // It is long before the file was made by the hub's clock, and long after by this one's.
+    let mut restore = std::process::Command::new(fast);
+    let complaint = fail(restore.arg("restore").arg(a.path("p/cut")).args(["--at", "1h ago"]));
+    assert!(complaint.contains("did not exist"), "{complaint}");
 }

@@ -131,3 +131,38 @@ fn damage_to_any_page_is_noticed_and_costs_only_the_rows_near_it() {
         started.close();
     }
 }
+
+#[test]
+fn a_damaged_header_or_schema_costs_no_row() {
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    for key in 0..5 {
+        while !journal.reclaim() {}
+        journal.durable_blocking(journal.append([put(key, b"queued")]));
+    }
+    let damages: [fn(&mut Vec<u8>); 6] = [
+        |bytes| bytes[..PAGE_BYTES].fill(0),
+        |bytes| bytes[0] ^= 1,
+        |bytes| bytes[16] ^= 0x30,
+        |bytes| bytes[104] -= 2,
+        |bytes| {
+            let at = find(bytes, b"checksum");
+            bytes[at] ^= 1
+        },
+        |bytes| {
+            let at = find(bytes, b"CREATE TABLE rows");
+            bytes[at] ^= 1
+        },
+    ];
+    for (number, damage) in damages.into_iter().enumerate() {
+        // SQLite's own log usually has a second copy of that page.
+        let copy = crashed(&journal, folder.path());
+        fs::remove_file(copy.path().join("queue.db-wal")).unwrap();
+        let mut bytes = fs::read(copy.path().join("queue.db")).unwrap();
+        damage(&mut bytes);
+        fs::write(copy.path().join("queue.db"), bytes).unwrap();
+        let started = open(copy.path()).unwrap_or_else(|error| panic!("{number}: {error:#}"));
+        assert_eq!(keys(&started), [0, 1, 2, 3, 4], "{number}");
+        started.close();
+    }
+}

@@ -58,14 +58,7 @@ impl Disk {
             for name in ["queue.db", "queue.db-wal", "queue.log0", "queue.log1"] {
                 rushes_disk::read_afresh(&folder.join(name))?;
             }
-            let mut pages = Pages::open(&folder.join("queue.db"))?;
-            if let Err(damage) = pages.database.verify()? {
-                tracing::error!("queue.db is damaged: {damage:#}; keeping its sound rows");
-                let name = jiff::Timestamp::now().strftime("%Y%m%d-%H%M%S").to_string();
-                salvage::rebuild(folder, pages, &set_aside::begin(folder, &name))?;
-                pages = Pages::open(&folder.join("queue.db"))?;
-                pages.database.verify()??;
-            }
+            let pages = salvage::open_sound(folder)?;
             let database = &pages.database;
             let (salt, folded) = database.log_state()?;
             let has_logs =

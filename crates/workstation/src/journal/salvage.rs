@@ -2,18 +2,21 @@
 //!
 //! The damaged one is set aside first, and is replaced by a rename, so a crash loses nothing more.
 
+use std::cell::LazyCell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use rusqlite::types::Value;
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, ErrorCode, Row};
 
 use super::database::{self, Database, checked, checksum};
 use super::log::LogFiles;
 use super::pages::Pages;
-use super::{Table, Write, seal};
+use super::{Table, Write, seal, set_aside};
 
 type Key = Vec<u8>;
 
@@ -54,10 +57,75 @@ const SNAPSHOTS: Source = Source {
     },
 };
 
-pub(super) fn rebuild(folder: &Path, damaged: Pages, set_aside: &Path) -> anyhow::Result<()> {
-    let [path, wal, new_path, new_wal] =
-        ["queue.db", "queue.db-wal", "queue.new", "queue.new-wal"].map(|name| folder.join(name));
-    [&new_path, &new_wal].into_iter().try_for_each(|it| remove_if_there(it))?;
+/// The folder's database, made again if it is damaged.
+pub(super) fn open_sound(folder: &Path) -> anyhow::Result<Pages> {
+    let path = folder.join("queue.db");
+    let name = jiff::Timestamp::now().strftime("%Y%m%d-%H%M%S").to_string();
+    let aside = LazyCell::new(|| set_aside::begin(folder, &name));
+    let made_again = |damaged| {
+        rebuild(folder, damaged, &aside)?;
+        let pages = Pages::open(&path)?;
+        pages.database.verify()?.map(|()| pages)
+    };
+    let opened = Pages::open(&path).and_then(|pages| match pages.database.verify()? {
+        Ok(()) => Ok(pages),
+        Err(damage) => {
+            tracing::error!("queue.db is damaged: {damage:#}; keeping its sound rows");
+            made_again(pages)
+        }
+    });
+    match opened {
+        Err(error) if is_of_first_page(&error) => {
+            tracing::error!("queue.db cannot be opened: {error:#}; keeping its sound rows");
+            replace_first_page(folder, &aside)?;
+            made_again(Pages::open(&path)?)
+        }
+        opened => opened,
+    }
+}
+
+/// Whether SQLite can make no sense of the header, or does not find the tables as they were made.
+fn is_of_first_page(error: &anyhow::Error) -> bool {
+    use ErrorCode::{DatabaseCorrupt, NotADatabase, ReadOnly, Unknown};
+    error.downcast_ref().is_some_and(|error: &rusqlite::Error| {
+        let code = error.sqlite_error_code();
+        code.is_none_or(|code| matches!(code, NotADatabase | DatabaseCorrupt | ReadOnly | Unknown))
+    })
+}
+
+/// It has only the header and where each table starts, which is the same in every queue.
+fn replace_first_page(folder: &Path, aside: &Path) -> anyhow::Result<()> {
+    /// With zeros there, SQLite goes by the file's length.
+    const PAGE_COUNT: Range<usize> = 28..32;
+    let model_path = empty_new_path(folder)?;
+    let model = Pages::open(&model_path)?;
+    model.database.verify()??;
+    model.checkpoint()?;
+    let page_bytes =
+        model.database.0.pragma_query_value(None, "page_size", |it| it.get::<_, u32>(0))?;
+    drop(model);
+    let mut page = fs::read(model_path)?;
+    page.truncate(page_bytes as usize);
+    page[PAGE_COUNT].fill(0);
+
+    let file = File::options().read(true).write(true).open(folder.join("queue.db"))?;
+    let (mut old, wal) = (vec![0; page.len()], folder.join("queue.db-wal"));
+    let _may_be_unreadable = file.read_exact_at(&mut old, 0);
+    set_aside::keep(aside, "first-page", &old);
+    set_aside::keep(aside, "wal", &fs::read(&wal).unwrap_or_default());
+    remove_if_there(&wal)?;
+    file.write_all_at(&page, 0)?;
+    Ok(file.sync_all()?)
+}
+
+fn empty_new_path(folder: &Path) -> io::Result<PathBuf> {
+    remove_if_there(&folder.join("queue.new.db-wal"))?;
+    remove_if_there(&folder.join("queue.new.db")).map(|()| folder.join("queue.new.db"))
+}
+
+fn rebuild(folder: &Path, damaged: Pages, set_aside: &Path) -> anyhow::Result<()> {
+    let [path, wal] = ["queue.db", "queue.db-wal"].map(|name| folder.join(name));
+    let new_path = empty_new_path(folder)?;
     let (old, new) = (&damaged.database, Database::open(&new_path)?);
 
     // Which generations it holds cannot be trusted, but folding the last two again does no harm.
