@@ -12,7 +12,7 @@ hub marks a version archived, look at every block. A noticed loss voids every `w
 **Test.** `stores::lost_blocks::saving_a_file_again_*` in the studio, and `faults::a_block_that_has_vanished_*` in the
 store's tests.
 
-**Cost.** One more lookup for each block of a save, and one for each block of the whole file once a LAN-first save is
+**Cost.** One more lookup for each block of a save or a copy, and one for each block of the whole file once a LAN-first save is
 archived.
 
 **Left.** A small change to a large file does not look under marked subtrees that it merely inherits, until some loss has

@@ -19,7 +19,7 @@ use super::objects::{ID_PATH, WRONG_ID};
 /// rot, and any disk a bad sector.
 #[derive(Debug, thiserror::Error)]
 #[error("an object is unreadable: {0}")]
-pub struct Unreadable(io::Error);
+pub struct Unreadable(pub(super) String);
 
 pub struct Folder(File);
 
@@ -97,7 +97,7 @@ impl Folder {
     fn judge<T>(&self, result: io::Result<T>) -> Result<Option<T>> {
         absent_as_none(result).or_else(|error| match Errno::from_io_error(&error) {
             Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => Err(error.into()),
-            _ => self.reach_disk().and(Err(Unreadable(error).into())),
+            _ => self.reach_disk().and(Err(Unreadable(error.to_string()).into())),
         })
     }
 }

@@ -21,11 +21,13 @@ pub struct Marks {
     loss: Mutex<Option<Bytes>>,
 }
 
-impl Marks {
-    pub fn new() -> Self {
+impl Default for Marks {
+    fn default() -> Self {
         Self { whole: Cache::new(INDEXES_REMEMBERED), loss: Mutex::default() }
     }
+}
 
+impl Marks {
     /// What a mark must hold. Ask before looking at the blocks that it will stand for.
     pub async fn last_loss(&self, objects: &Objects) -> Result<Bytes> {
         if let Some(loss) = self.loss.lock().clone() {

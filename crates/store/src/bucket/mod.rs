@@ -17,17 +17,17 @@ mod folder;
 mod health;
 mod marks;
 mod objects;
+mod records;
 mod stamps;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use folder::Unreadable;
-use marks::Marks;
 use object_store::path::Path;
 pub(crate) use objects::Ailing;
 use objects::Objects;
@@ -35,11 +35,11 @@ pub use objects::{Backend, S3Settings};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use records::Records;
 use rushes_format::{BlockId, BlockKind, Child, VerifiedBlock};
 pub(crate) use stamps::Stamp;
 pub use stamps::StampFile;
-use tokio::sync::{Notify, broadcast};
-use tokio::time::sleep;
+use tokio::sync::broadcast;
 use tokio_util::task::AbortOnDropHandle;
 
 /// A terabyte of blocks.
@@ -49,8 +49,6 @@ const MAX_DAMAGED_REMEMBERED: usize = 100_000;
 const ABSENCE_BELIEVED: Duration = Duration::from_secs(60);
 const MAX_UNHEARD_ARRIVALS: usize = 8192;
 const MAX_OBJECT_NAME_BYTES: usize = 200;
-/// A copy of the bucket that is behind by less than this can pass for it.
-const STAMP_INTERVAL: Duration = Duration::from_secs(1);
 /// After a write has failed, offers are refused for this long, so that no uplink is filled in vain.
 const WRITE_REST: Duration = Duration::from_secs(1);
 
@@ -74,49 +72,6 @@ pub struct Bucket {
     records: Arc<Records>,
     arrivals: broadcast::Sender<Arrival>,
     _watching: AbortOnDropHandle<()>,
-}
-
-/// What is written in the background.
-struct Records {
-    marks: Marks,
-    has_stored: Notify,
-    has_lost: Notify,
-    is_loss_unrecorded: AtomicBool,
-    recorded_losses: AtomicU64,
-}
-
-impl Records {
-    async fn keep(&self, objects: &Arc<Objects>) {
-        let stamping = repeat(&self.has_stored, || objects.stamp());
-        let recording = repeat(&self.has_lost, || async {
-            if self.is_loss_unrecorded.swap(false, Relaxed) {
-                self.marks.void();
-                let recorded = self.marks.record_loss(objects).await;
-                recorded.inspect_err(|_| self.is_loss_unrecorded.store(true, Relaxed))?;
-                self.recorded_losses.fetch_add(1, Relaxed);
-            }
-            Ok(())
-        });
-        let forgetting = async {
-            let mut trouble = objects.health.trouble.subscribe();
-            while trouble.changed().await.is_ok() {
-                self.marks.forget();
-            }
-        };
-        tokio::join!(objects.watch_health(), stamping, recording, forgetting);
-    }
-}
-
-/// Does `write` whenever it is `due`, until it has worked.
-async fn repeat<F: Future<Output = Result<()>>>(due: &Notify, write: impl Fn() -> F) {
-    loop {
-        due.notified().await;
-        if let Err(error) = write().await {
-            tracing::debug!("cannot keep the bucket's records: {error:#}");
-            due.notify_one();
-        }
-        sleep(STAMP_INTERVAL).await;
-    }
 }
 
 #[derive(Clone)]
@@ -147,10 +102,7 @@ impl Bucket {
 
     fn over(objects: Objects) -> Self {
         let objects = Arc::new(objects);
-        let (has_stored, has_lost, is_loss_unrecorded, recorded_losses) = Default::default();
-        let marks = Marks::new();
-        let records =
-            Arc::new(Records { marks, has_stored, has_lost, is_loss_unrecorded, recorded_losses });
+        let records = Arc::<Records>::default();
         let (watched, kept) = (objects.clone(), records.clone());
         let watching = tokio::spawn(async move { kept.keep(&watched).await });
         Self {

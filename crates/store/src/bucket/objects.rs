@@ -25,7 +25,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::flow::Flow;
-use super::folder::Folder;
+use super::folder::{Folder, Unreadable};
 use super::health::{Health, Latency};
 use super::stamps::{self, StampFile, Stamps};
 
@@ -82,6 +82,8 @@ pub struct Objects {
     writes: Latency,
     /// Empty writes, which are quicker than a block's and slower than a lookup.
     marks: Latency,
+    /// Nobody waits for one, so they must not set the time after which a mark is hedged.
+    stampings: Latency,
     lookups: Latency,
 }
 
@@ -103,7 +105,7 @@ impl Objects {
             }
         };
         let opening = async {
-            let (id, stamps, health, reads, writes, marks, lookups) = Default::default();
+            let (id, stamps, health, reads, writes, marks, stampings, lookups) = Default::default();
             let mut objects = Self {
                 store: store?,
                 folder,
@@ -115,6 +117,7 @@ impl Objects {
                 reads,
                 writes,
                 marks,
+                stampings,
                 lookups,
             };
             let named = timeout(OPENING_PATIENCE, objects.name(may_create)).await;
@@ -201,7 +204,7 @@ impl Objects {
     /// Leaves a new stamp, which no copy made so far has.
     pub async fn stamp(self: &Arc<Self>) -> Result<()> {
         let (stamp, objects) = (rand::random(), self.clone());
-        self.write(&stamps::path(stamp), &Bytes::new()).await?;
+        self.write_timed(&self.stampings, &stamps::path(stamp), &Bytes::new()).await?;
         Ok(spawn_blocking(move || objects.stamps.record(objects.id(), stamp)).await??)
     }
 
@@ -223,7 +226,18 @@ impl Objects {
                 false => self.read_once(path).await,
             }
         };
-        self.counted(&self.health.reading, self.request(&self.reads, read)).await
+        let began = Instant::now();
+        let read = self.counted(&self.health.reading, self.request(&self.reads, read)).await;
+        // One object that never reads, in a bucket that is otherwise well, is as good as lost.
+        let is_well = || self.health.trouble.borrow().is_none();
+        if let Err(error) = &read
+            && began.elapsed() >= REQUEST_PATIENCE
+            && is_well()
+            && self.confirm().await.is_ok()
+        {
+            return self.blame(Err(Unreadable(format!("{error:#}")).into()));
+        }
+        read
     }
 
     async fn read_once(&self, path: &Path) -> Result<Option<Bytes>> {
@@ -252,6 +266,10 @@ impl Objects {
     /// Returns once the object is on stable storage, in the studio's bucket.
     pub async fn write(&self, path: &Path, bytes: &Bytes) -> Result<()> {
         let latency = if bytes.len() <= MAX_MARK_BYTES { &self.marks } else { &self.writes };
+        self.write_timed(latency, path, bytes).await
+    }
+
+    async fn write_timed(&self, latency: &Latency, path: &Path, bytes: &Bytes) -> Result<()> {
         let write = || async {
             let (name, bytes) = (name_of(path), bytes.clone());
             match self.is_folder() {

@@ -167,9 +167,14 @@ impl Publication {
         self.check_progress()?;
         let delivered = self.progress.lock().delivered.clone();
         if delivered.values().all(Vec::is_empty) {
-            let walked = match delivered.is_empty() || self.swarm.can_stand_in_for_store() {
-                true => self.swarm.store().receipt_of_change(root).await,
-                false => self.swarm.store().receipt_of_upload(root).await,
+            let store = self.swarm.store();
+            let walked = if delivered.is_empty() {
+                // A copy has offered nothing, so nothing else would show that its blocks are lost.
+                store.receipt(root).await
+            } else if self.swarm.can_stand_in_for_store() {
+                store.receipt_of_change(root).await
+            } else {
+                store.receipt_of_upload(root).await
             };
             match walked {
                 Ok(Walked::Whole(receipt)) => return Ok(receipt),

@@ -165,7 +165,11 @@ impl Reviewer {
                 loop {
                     match self.losses.recv().await {
                         Ok(id) if blocks.binary_search(&id).is_err() => {}
-                        Ok(id) => break HashSet::from([id]),
+                        // It may have been replaced already, by the last review or by a read.
+                        Ok(id) => match swarm.on_disk(move |cache| cache.secure(id)).await {
+                            Some(Ok(true)) => {}
+                            _ => break HashSet::from([id]),
+                        },
                         Err(_) => break blocks.iter().copied().collect(),
                     }
                 }

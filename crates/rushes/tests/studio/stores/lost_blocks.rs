@@ -157,3 +157,17 @@ fn s9_a_small_save_does_not_wait_behind_copies_of_files_whose_blocks_are_out_of_
     editor.write("other/cut.otio", random_bytes(1, 50 * KIB));
     editor.rushes(&["sync", "other", "--timeout", "20s"]);
 }
+
+#[test]
+fn a_copy_of_a_large_file_is_not_archived_on_the_word_of_an_old_mark() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let (author, bucket) = (studio.workstation("soho-1"), studio.node("store-1").unwrap().bucket());
+    archive(&author, REEL, &random_bytes(1, 300 * MIB));
+    assert!(bucket.join("v1/whole").exists());
+    let find = || succeed(Command::new("find").arg(&bucket).args(["-size", "+900k"]));
+    let large = find();
+    large.lines().take(3).for_each(|block| fs::remove_file(block).unwrap());
+    author.shell(&format!("cp {REEL} show/copy.mov"));
+    author.rushes(&["sync", ".", "--archived"]);
+    assert_eq!(find().lines().count(), large.lines().count());
+}
