@@ -67,6 +67,15 @@ impl Drive {
 
     /// As [`Self::note_read`], for a read-write handle.
     pub fn note_read_through(&mut self, now: Now, id: HandleId, read: BytesRead) {
+        let Some(handle) = self.drafts.handles.get(&id) else { return };
+        // It has shared the draft through the saves since its open, so a look at unsaved work must not
+        // count as a peek at a version that it has missed.
+        let is_shared = |it: Reading| {
+            it.is_rewritten && handle.guarded.opened.is_some_and(|opened| opened != it.version)
+        };
+        if self.reading_of_draft(handle.draft).is_some_and(is_shared) {
+            return;
+        }
         let Some(handle) = self.drafts.handles.get_mut(&id) else { return };
         handle.unread.take_if(|_| !self.settings.is_copier(&handle.opener.program));
         handle.guarded.opened = self.drafts.all[&handle.draft].live.grown_from;

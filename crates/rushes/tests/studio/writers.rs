@@ -114,6 +114,24 @@ fn w4_a_close_or_fsync_never_publishes_anothers_unfinished_replacement() {
 }
 
 #[test]
+fn a_writer_that_looks_at_anothers_unsaved_work_does_not_conflict_with_it() {
+    let (studio, a) = alone_with_file();
+    let mut programs = [studio.program(), studio.program()];
+    let files = programs.each_mut().map(|program| {
+        let file = program.open(a.path("p/f"), O_RDWR).unwrap();
+        program.write(file, "a").unwrap();
+        program.sync(file).unwrap();
+        file
+    });
+    let [first, second] = &mut programs;
+    second.write(files[1], "b").unwrap();
+    assert_eq!(first.read_at(files[0], 0, 9).unwrap(), b"abd");
+    first.write_at(files[0], 0, "new").unwrap();
+    first.close(files[0]).unwrap();
+    assert_story(&a, "p/f", &["old", "ald", "ald", "new"]);
+}
+
+#[test]
 fn w25_emptying_a_log_keeps_the_lines_that_its_appender_had_not_saved() {
     let (studio, a) = alone_with_file();
     let mut service = studio.program();
