@@ -21,6 +21,9 @@ pub struct ExportQueue {
     /// Where the cache is, if the drive was mounted with this flag
     #[arg(long, value_name = "DIR", value_parser = PathBufValueParser::new().try_map(at_home))]
     cache_folder: Option<PathBuf>,
+    /// Also the committed saves that it remembers, for when the hub is gone
+    #[arg(long)]
+    committed: bool,
     /// Print JSON, for scripts
     #[arg(long)]
     json: bool,
@@ -37,6 +40,7 @@ impl ExportQueue {
             settings.drive,
             &cache_folder,
             &self.folder,
+            self.committed,
         );
         let saves = tokio::runtime::Builder::new_current_thread().build()?.block_on(export)?;
 

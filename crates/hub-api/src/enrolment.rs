@@ -1,7 +1,8 @@
 //! What joining leaves in a machine's data folder, which only its owner may enter.
 //!
 //! `enrolment` holds the keys. `roster` holds what the hub last said, without which an offline
-//! start knows no store and no revocation. A crash leaves each one whole, old or new.
+//! start knows no store and no revocation. `revocations` holds all that any hub has told of. A crash
+//! leaves each one whole, old or new.
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
@@ -16,7 +17,7 @@ use rushes_ledger::Member;
 use rushes_wire::{Authority, Credentials, Identity};
 use serde::{Deserialize, Serialize};
 
-use crate::Roster;
+use crate::{Revocation, Roster};
 
 /// How often a running machine looks whether its network has given it another address.
 pub const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,6 +25,7 @@ pub const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ROUTE_NAME_AGE: Duration = Duration::from_secs(30);
 const ENROLMENT_FILE: &str = "enrolment";
 const ROSTER_FILE: &str = "roster";
+const REVOCATIONS_FILE: &str = "revocations";
 const OWNER_ONLY: u32 = 0o700;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,6 +144,7 @@ impl Enrolment {
             EnrolmentError::Damaged { path, cause: cause.to_string() }
         })?;
         identity.revoke(self.last_roster().revoked);
+        identity.revoke(self.revocations().into_iter().map(|it| it.machine));
         Ok(identity.with_source_ip(self.listen.ip()))
     }
 
@@ -153,6 +156,15 @@ impl Enrolment {
 
     pub fn save_roster(&self, roster: &Roster) -> Result<()> {
         self.replace_file(ROSTER_FILE, &codec::encode(roster))
+    }
+
+    pub fn revocations(&self) -> Vec<Revocation> {
+        let bytes = fs::read(self.folder.join(REVOCATIONS_FILE)).unwrap_or_default();
+        codec::decode(&bytes).unwrap_or_default()
+    }
+
+    pub fn save_revocations(&self, all: &Vec<Revocation>) -> Result<()> {
+        self.replace_file(REVOCATIONS_FILE, &codec::encode(all))
     }
 
     /// The replicas in `roster`, then any others that were known at joining.

@@ -20,6 +20,11 @@ pub enum HubError {
     /// The position that was given is not in the hub's history.
     #[error("the hub has lost changes that this machine has seen; it was restored or overridden")]
     HistoryLost,
+    #[error(
+        "the hub was restored from before this machine joined; get a new invitation, and run \
+         `rushes join` in this machine's own data folder"
+    )]
+    Forgotten,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("the request or its answer is too large; send less at a time")]

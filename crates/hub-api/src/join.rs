@@ -5,14 +5,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rushes_format::Role;
 use rushes_ledger::Member;
 use rushes_wire::{
-    Certificate, Connection, Credentials, Fingerprint, MachineKey, Priority, Protocol, PublicKey,
+    Certificate, Connection, Credentials, Expect, Fingerprint, MachineKey, Priority, Protocol,
+    PublicKey,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::enrolment::advertised_address;
+use crate::protocol::{HubProtocol, Request, Response, unpack};
 use crate::{Enrolment, EnrolmentError, HubError, InvitationSecret, Roster, Secrets, Token};
 
 /// Long enough for an election, or for a replica to start.
@@ -94,6 +97,9 @@ pub enum JoinError {
 /// Enrols this machine and saves the result in its data folder.
 pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinError> {
     let Settings { folder, name, listen, advertise } = settings;
+    if let Ok(enrolment) = Enrolment::load_as(token.role, Some(&folder)) {
+        return rejoin(token, enrolment).await;
+    }
     Enrolment::prepare_folder(&folder)?;
     let key = MachineKey::generate()?;
     let address = advertised_address(advertise.as_deref(), listen, &token.hubs).await?;
@@ -108,6 +114,34 @@ pub async fn join(token: &Token, settings: Settings) -> Result<Enrolment, JoinEr
     enrolment.save_roster(&roster)?;
     enrolment.save()?;
     Ok(enrolment)
+}
+
+/// Only for a machine that a restored hub has forgotten. It keeps its id, its name and its key, and
+/// so all that it has to send again.
+async fn rejoin(token: &Token, mut enrolment: Enrolment) -> Result<Enrolment, JoinError> {
+    let (identity, name) = (enrolment.identity()?, enrolment.member.name.clone());
+    let address = enrolment.advertised_address().await?;
+    let application = Application::new(token.secret, name, address, &enrolment.credentials.key)?;
+    let request = Request::Rejoin(Box::new(application));
+    for address in &token.hubs {
+        let exchange = async {
+            let hub =
+                Connection::<HubProtocol>::connect(&**address, &identity, Expect::Role(Role::Hub));
+            unpack(hub.await?.ask(request.clone(), Bytes::new(), Priority::Waiting).await?)
+        };
+        match timeout(ATTEMPT_TIMEOUT, exchange).await {
+            Ok(Ok(Response::Admission(admission))) => {
+                let Admission { member, certificate, roster, .. } = *admission;
+                (enrolment.member, enrolment.credentials.certificate) = (member, certificate);
+                enrolment.save_roster(&roster)?;
+                enrolment.save()?;
+                return Ok(enrolment);
+            }
+            Ok(Err(refusal @ HubError::Refused(_))) => return Err(refusal.into()),
+            _ => {}
+        }
+    }
+    Err(EnrolmentError::AlreadyEnrolled(enrolment.folder).into())
 }
 
 async fn apply_to_leader(

@@ -11,6 +11,7 @@ pub mod join;
 pub mod pasteable;
 pub mod protocol;
 mod report;
+mod revocation;
 mod sign_in;
 pub mod standing;
 mod token;
@@ -23,6 +24,7 @@ pub use enrolment::{
 pub use error::HubError;
 pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};
 pub use report::{Carried, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, UplinkTotals};
+pub use revocation::Revocation;
 pub use sign_in::{Pass, SignInCode};
 pub use standing::Standing;
 pub use token::{InvitationSecret, Token, TokenError};

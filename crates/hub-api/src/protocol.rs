@@ -11,7 +11,8 @@ use rushes_wire::{Certificate, Message, Protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::OfficeActivity;
-use crate::{HubError, MachineStatus, Pass, Report, SignInCode, Standing};
+use crate::join::{Admission, Application};
+use crate::{HubError, MachineStatus, Pass, Report, Revocation, SignInCode, Standing};
 
 /// How often an attached client hears from its replica.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(400);
@@ -78,6 +79,10 @@ pub enum Request {
     /// Answered even by a replica that is waiting.
     Status,
     Renew,
+    /// Those that the sender knows and the roster lacks. Answered with all of the hub's.
+    Revocations(Vec<Revocation>),
+    /// From a machine that the hub has [forgotten](HubError::Forgotten). It keeps its id.
+    Rejoin(Box<Application>),
     /// A code for the console, to be used within `term`.
     SignIn {
         user: Option<String>,
@@ -103,6 +108,8 @@ pub enum Response {
     Machines(Vec<MachineStatus>),
     Status(HubStatus),
     Certificate(Certificate),
+    Revocations(Vec<Revocation>),
+    Admission(Box<Admission>),
     SignInCode(String),
     Pass(Option<Pass>),
     Activity(Vec<OfficeActivity>),

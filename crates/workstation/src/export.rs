@@ -40,14 +40,16 @@ impl BlockSource for CacheOnly {
 }
 
 /// A save that the drive showed gets its name. Any other gets a note and a number beside it.
+/// Commits that the hub has lost are always among them.
 pub async fn export_queue(
     enrolment: &Enrolment,
     settings: Settings,
     cache_folder: &Path,
     folder: &Path,
+    all_committed: bool,
 ) -> anyhow::Result<Vec<ExportedSave>> {
     let (_data_lock, local, ..) = recover(enrolment, &enrolment.folder, settings)?;
-    let exported = write_saves(&local, cache_folder, folder).await;
+    let exported = write_saves(&local, cache_folder, folder, all_committed).await;
     local.close();
     // What a damaged queue has lost cannot be listed.
     let aside = enrolment.folder.join(set_aside::FOLDER);
@@ -64,12 +66,14 @@ async fn write_saves(
     local: &Local,
     cache_folder: &Path,
     folder: &Path,
+    all_committed: bool,
 ) -> anyhow::Result<Vec<ExportedSave>> {
     fs::create_dir_all(folder)?;
     ensure!(fs::read_dir(folder)?.next().is_none(), "it is not empty; name a new folder");
     let cache = CacheOnly(Cache::open(cache_folder, u64::MAX / 128)?);
-    let mut saves: Vec<_> =
-        local.peek(|drive| drive.unsent_saves()).into_iter().enumerate().collect();
+    let mut saves: Vec<_> = local.peek(|drive| {
+        drive.committed_saves(all_committed).chain(drive.unsent_saves()).enumerate().collect()
+    });
     // Every folder comes first, so that nothing is ever written through an exported symlink.
     let mut taken = BTreeSet::new();
     for (_, save) in &saves {

@@ -18,6 +18,7 @@ mod local;
 mod neighbours;
 mod network;
 mod publish;
+mod remembering;
 mod report;
 mod scopes;
 mod space;

@@ -20,7 +20,9 @@ use crate::local::{Errand, Local};
 use crate::publish::archive::{self, Archive};
 use crate::publish::{self, Publisher};
 use crate::scopes::{self, Scopes};
-use crate::{Parts, Workstation, control, desktop, neighbours, network, report, space, submit};
+use crate::{
+    Parts, Workstation, control, desktop, neighbours, network, remembering, report, space, submit,
+};
 
 /// In the data folder. The process that is using the folder holds it locked.
 pub const LOCK_FILE: &str = "lock";
@@ -87,6 +89,7 @@ impl Workstation {
         parts.spawn(follow::run(parts.clone(), feed));
         parts.spawn(neighbours::run(parts.clone(), small_read_receiver));
         parts.spawn(submit::run(parts.clone()));
+        parts.spawn(remembering::run(parts.clone()));
         parts.spawn(publish::early::run(parts.clone()));
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));

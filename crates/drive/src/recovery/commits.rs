@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::state::disk_table::DiskTable;
 use crate::state::queue::{Op, Turn};
 use crate::state::table::Table;
-use crate::{Drive, QueuedChange, QueuedState, Row, StoredRows};
+use crate::{Drive, QueuedChange, QueuedState, Row, StoredRows, UnsentSave};
 
 /// Kept even when the newest backup has them, as an earlier one may be restored.
 const MIN_REMEMBERED: u64 = 10_000;
@@ -317,11 +317,21 @@ impl Drive {
 
     /// The committed saves that are remembered here, oldest first: all, or only those that the hub
     /// may have lost.
-    pub fn committed_saves(&self, all: bool) -> impl Iterator<Item = QueuedChange> {
+    pub fn committed_saves(&self, all: bool) -> impl Iterator<Item = UnsentSave> {
         let commits = &self.recovery.commits;
         let numbers = if all { 0..u64::MAX } else { commits.unsent() };
-        let changes = commits.among(numbers).map(|(_, it)| it.describe(QueuedState::Waiting));
-        changes.filter(|change| change.content.is_some())
+        commits.among(numbers).filter_map(|(_, commit)| {
+            let QueuedChange { path, content, .. } = commit.describe(QueuedState::Waiting);
+            let content = content?;
+            let shown =
+                self.mirror.entry(commit.file).filter(|it| content == it.content.clone().into());
+            Some(match shown {
+                Some(entry) => {
+                    UnsentSave { path: self.queued_path(&entry.place()), content, note: None }
+                }
+                None => UnsentSave { path, content, note: Some("earlier save") },
+            })
+        })
     }
 
     /// A hub that has lost history numbers its notices again, and what is sent again repeats them.

@@ -45,6 +45,7 @@ pub(crate) struct Recovery {
     offline_since: Option<Duration>,
     /// When something last came back, or someone last asked for it.
     stirred_at: Duration,
+    is_forgotten: bool,
 }
 
 impl Recovery {
@@ -60,6 +61,7 @@ impl Recovery {
             waiting_since: None,
             offline_since: None,
             stirred_at: Duration::ZERO,
+            is_forgotten: false,
         })
     }
 
@@ -102,7 +104,19 @@ impl Drive {
         self.tell(now, DrivePath::default(), text);
     }
 
+    /// The hub has lost this machine's enrolment, and so all that it ever sent.
+    pub fn handle_forgotten(&mut self, now: Now) {
+        if !std::mem::replace(&mut self.recovery.is_forgotten, true) {
+            self.handle_history_lost(now);
+            let text = "cannot be sent anything: the hub was restored from before this workstation \
+                        joined. Get a new invitation, and run `rushes join` in its own data folder; \
+                        or write its saves out with `rushes export-queue`";
+            self.tell(now, DrivePath::default(), text);
+        }
+    }
+
     pub(crate) fn resume_recovery(&mut self, now: Now) {
+        self.recovery.is_forgotten = false;
         let recovery = &mut self.recovery;
         let away = recovery.offline_since.take().map(|since| now.steady.saturating_sub(since));
         let since = recovery.waiting_since.map(|since| since + away.unwrap_or_default());

@@ -1,5 +1,6 @@
-//! A running node's chores: its address, its certificate and its copy of the roster.
+//! A running node's chores: its address, its certificate, its copy of the roster and of the revocations.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::time::{Duration, SystemTime};
 
@@ -11,10 +12,12 @@ use tokio::time::{Instant, sleep};
 
 use super::HubClient;
 use crate::protocol::{Request, Response};
-use crate::{ADDRESS_CHECK_INTERVAL, Enrolment, HubError, Roster};
+use crate::{ADDRESS_CHECK_INTERVAL, Enrolment, HubError, Revocation, Roster};
 
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(6 * 60 * 60);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A revoked machine may be let in until the hub has been told.
+const REVOCATION_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An office's first addresses change with every arrival, and need not be saved each time.
 const MIN_PEERS_SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -24,6 +27,7 @@ pub(super) async fn run(hub: HubClient, enrolment: Enrolment, identity: Identity
     tokio::join!(
         log_outages(&hub),
         save_rosters(&hub, &enrolment),
+        keep_revocations(&hub, &enrolment),
         keep_current(&hub, enrolment.clone(), &identity)
     );
 }
@@ -56,6 +60,32 @@ async fn save_rosters(hub: &HubClient, enrolment: &Enrolment) {
 
 fn differ_beyond_peers(a: &Roster, b: &Roster) -> bool {
     (&a.hubs, &a.stores, &a.revoked, &a.standing) != (&b.hubs, &b.stores, &b.revoked, &b.standing)
+}
+
+/// Keeps every revocation for good, and gives a restored hub those that it has lost.
+async fn keep_revocations(hub: &HubClient, enrolment: &Enrolment) {
+    let by_machine = |all: Vec<Revocation>| all.into_iter().map(|it| (it.machine, it));
+    let mut known = BTreeMap::from_iter(by_machine(enrolment.revocations()));
+    let (mut rosters, mut agreed) = (hub.roster(), Vec::from_iter(known.keys().copied()));
+    loop {
+        let changed = rosters.wait_for(|roster| roster.revoked != agreed).await;
+        let Ok(listed) = changed.map(|roster| roster.revoked.clone()) else { return };
+        hub.online().await;
+        let at_hub = BTreeSet::from_iter(&listed);
+        let lost = known.values().filter(|it| !at_hub.contains(&it.machine)).cloned().collect();
+        let Ok(Response::Revocations(all)) =
+            hub.request(Request::Revocations(lost), Priority::Waiting).await
+        else {
+            sleep(REVOCATION_RETRY_DELAY).await;
+            continue;
+        };
+        known.extend(by_machine(all));
+        let (enrolment, all) = (enrolment.clone(), known.values().cloned().collect());
+        if let Ok(Err(error)) = spawn_blocking(move || enrolment.save_revocations(&all)).await {
+            tracing::warn!(%error, "cannot save the revocations");
+        }
+        agreed = listed;
+    }
 }
 
 async fn keep_current(hub: &HubClient, mut enrolment: Enrolment, identity: &Identity) {

@@ -14,7 +14,11 @@ use super::Service;
 const MAX_SIGN_IN_TERM: Duration = Duration::from_secs(24 * 60 * 60);
 
 impl Service {
-    pub(super) async fn admit(&self, application: Application) -> Result<Box<Admission>, HubError> {
+    pub(super) async fn admit(
+        &self,
+        id: MachineId,
+        application: Application,
+    ) -> Result<Box<Admission>, HubError> {
         let busy = |_| HubError::Unavailable("many machines are joining at once".into());
         let _slot = self.application_slots.try_acquire().map_err(busy)?;
         // Anybody can get this far, so nothing is logged on the strength of a guess.
@@ -24,7 +28,7 @@ impl Service {
             return Err(Refusal::BadInvitation.into());
         }
         let applicant = Applicant {
-            id: MachineId(rand::random()),
+            id,
             name: application.name,
             address: Some(application.address),
             public_key: application.key.0.to_vec().into(),

@@ -11,6 +11,7 @@ mod directory;
 mod fanout;
 mod feed;
 pub(crate) mod founding;
+mod lost_members;
 pub(crate) mod node;
 mod requests;
 mod sign_in;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
-use rushes_format::ReceiptKey;
+use rushes_format::{MachineId, ReceiptKey};
 use rushes_hub_api::join::JoinProtocol;
 use rushes_hub_api::protocol::{HubProtocol, Reply, Request, pack};
 use rushes_hub_api::{HubError, Secrets};
@@ -42,6 +43,7 @@ const MAX_CONCURRENT_READS: usize = 32;
 const MAX_CONCURRENT_APPLICATIONS: usize = 256;
 
 struct Service {
+    id: MachineId,
     replica: Replica,
     backups: Arc<Backups>,
     secrets: Secrets,
@@ -67,6 +69,7 @@ impl Service {
         let directory = Directory::new(identity.clone());
         directory.reload(&view);
         Ok(Arc::new(Self {
+            id: identity.id(),
             secrets: secrets.clone(),
             authority: secrets.authority.clone().context(lacking)?,
             receipts: secrets.receipts.clone().context(lacking)?,
@@ -105,7 +108,7 @@ impl Service {
             .serve_applicants::<JoinProtocol, _>(move |message, responder| {
                 let doorman = doorman.clone();
                 async move {
-                    let admission = doorman.admit(message.head).await;
+                    let admission = doorman.admit(MachineId(rand::random()), message.head).await;
                     responder.finish(admission, bytes::Bytes::new(), Priority::Waiting);
                 }
             })

@@ -63,6 +63,10 @@ impl Service {
             Request::Machines => self.machines(actor(None)).await,
             Request::Status => Ok(Response::Status(self.status())),
             Request::Renew => self.renew(peer.id).await.map(Response::Certificate),
+            Request::Revocations(lost) => self.revocations(lost).await.map(Response::Revocations),
+            Request::Rejoin(application) => {
+                self.readmit(peer.id, *application).await.map(Response::Admission)
+            }
             Request::SignIn { user, term } => {
                 self.sign_in_code(peer, user, term).await.map(Response::SignInCode)
             }
@@ -76,6 +80,9 @@ impl Service {
 
     /// Returns why it stopped.
     async fn pulse(&self, peer: &Peer, responder: &Responder<HubProtocol>) -> HubError {
+        if peer.role == Role::Workstation && self.has_forgotten(peer.id).await == Ok(true) {
+            return HubError::Forgotten;
+        }
         let _present = self.directory.attach(peer.id);
         let mut beacon = self.directory.beacon();
         let mut roster_sent = None;

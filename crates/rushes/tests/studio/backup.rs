@@ -1,6 +1,7 @@
 //! Backing the hub up and restoring it.
 
 mod restorable;
+mod returning;
 
 use std::fs;
 use std::path::{Path, PathBuf};

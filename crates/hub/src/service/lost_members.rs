@@ -1,0 +1,50 @@
+//! Joins and revocations that the hub has lost with its history, and that machines bring back.
+
+use rushes_format::{MachineId, Role};
+use rushes_hub_api::join::{Admission, Application};
+use rushes_hub_api::{HubError, Revocation};
+use rushes_ledger::{self as ledger, Action, Command};
+
+use super::Service;
+
+impl Service {
+    /// Revokes those of `lost` that are still members, and returns every revocation.
+    pub(super) async fn revocations(
+        &self,
+        lost: Vec<Revocation>,
+    ) -> Result<Vec<Revocation>, HubError> {
+        for revocation in lost.iter().filter(|it| it.is_genuine(&self.receipts)) {
+            // A replica that has begun a new generation is the hub, whatever the old one thought.
+            let member = ledger::member(&self.replica.view()?, revocation.machine);
+            if let Some(member) = member.filter(|it| it.revoked.is_none() && it.role != Role::Hub) {
+                tracing::warn!(
+                    name = member.name,
+                    "revoking a machine again, as the hub had lost that"
+                );
+                let action = Action::Revoke(member.id);
+                self.propose(Command::Manage { actor: self.id.into(), action }).await?;
+            }
+        }
+        let members = ledger::members(&self.replica.view()?).into_iter();
+        let revoked = members.filter(|member| member.revoked.is_some());
+        Ok(revoked.map(|member| Revocation::new(&self.receipts, member.id)).collect())
+    }
+
+    /// It has this studio's certificate, so it did join.
+    pub(super) async fn has_forgotten(&self, machine: MachineId) -> Result<bool, HubError> {
+        Ok(ledger::member(&self.replica.local_view(), machine).is_none()
+            && ledger::member(&self.replica.catch_up().await?, machine).is_none())
+    }
+
+    /// Its rights were lost too, and it may have been revoked since, so it needs a new invitation.
+    pub(super) async fn readmit(
+        &self,
+        machine: MachineId,
+        application: Application,
+    ) -> Result<Box<Admission>, HubError> {
+        match self.has_forgotten(machine).await? {
+            true => self.admit(machine, application).await,
+            false => Err(HubError::Failed("this machine is enrolled already".into())),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! B2 on real processes: what machines bring back to a restored hub.
+
+use std::fs;
+
+use super::{restore, save_recovery_key};
+use crate::hub_faults::{assert_has, commit, hub_command};
+use crate::support::*;
+
+/// Returns what loses the hub, and restores this backup.
+fn back_up(studio: &Studio) -> impl Fn() {
+    let key_file = save_recovery_key(studio, "hub-1");
+    let written = succeed(&mut hub_command(studio, "hub-1", &["backup"]));
+    move || {
+        studio.wipe(&["hub-1"]).unwrap();
+        succeed(&mut restore(studio, &key_file, &["--backup", written.split(' ').nth(2).unwrap()]));
+        studio.start(&["hub-1"]).unwrap();
+    }
+}
+
+#[test]
+fn h5_turns_at_one_file_come_back_in_order_whoever_returns_first() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    let lose_hub = back_up(&studio);
+    for (desk, text) in [(&a, "v2"), (&b, "v3"), (&a, "v4"), (&b, "v5")] {
+        desk.sync();
+        desk.read("film/cut");
+        desk.write("film/cut", text);
+        desk.sync();
+    }
+    let history = b.history("film/cut");
+    studio.kill(&[&a.name]).unwrap();
+    lose_hub();
+    wait_until("it has noticed", || b.status()["notices"].to_string().contains("lost part"));
+    assert_eq!(b.text("film/cut"), "v5");
+    studio.start(&[&a.name]).unwrap();
+    [&a, &b, &a].iter().for_each(|desk| desk.sync());
+    assert_eq!((b.history("film/cut"), a.text("film/cut")), (history, "v5".into()));
+}
+
+#[test]
+fn h3_a_machine_that_joined_after_the_backup_says_so_exports_and_joins_again() {
+    let (studio, a, _) = Studio::pair();
+    commit(&a, "film/old");
+    let lose_hub = back_up(&studio);
+    let node = studio.add(Role::Workstation, Some("leith")).unwrap();
+    studio.start(&[&node.name]).unwrap();
+    let new = studio.workstation(&node.name);
+    commit(&new, "film/cut");
+    let invite = || {
+        studio
+            .administer(&["invite", "--office", "leith", "--user", "ben", "--all-projects"])
+            .unwrap()
+    };
+    let join = |token: String| {
+        let mut command = rushes(&["join", token.trim(), "--data"]);
+        command.arg(&node.data);
+        command
+    };
+    let early = invite();
+    assert!(fail(&mut join(invite())).contains("already enrolled"));
+    lose_hub();
+    wait_until("it says why", || new.status()["notices"].to_string().contains("rushes join"));
+    assert_eq!(new.status()["safe_to_shut_down"], false);
+
+    studio.kill(&[&node.name]).unwrap();
+    let out = studio.scratch().join("out");
+    succeed(rushes(&["export-queue"]).arg(&out).arg("--data").arg(&node.data));
+    assert_eq!(fs::read_to_string(out.join("film/cut")).unwrap(), "film/cut");
+    assert!(fail(&mut join(early)).contains("invitation"));
+    succeed(&mut join(invite()));
+    studio.start(&[&node.name]).unwrap();
+    new.sync();
+    assert_has(&a, &["film/cut"]);
+}
+
+#[test]
+fn a6_any_machine_that_knew_of_a_revocation_brings_it_back() {
+    let (studio, a, b) = Studio::pair();
+    let lose_hub = back_up(&studio);
+    let is_enrolled = || studio.administer(&["admin", "machines"]).unwrap().contains(&b.name);
+    studio.administer(&["admin", "revoke", &b.name]).unwrap();
+    let has_heard = |name| studio.node(name).unwrap().data.join("revocations").exists();
+    wait_until("both have heard", || has_heard(&a.name) && has_heard("store-1"));
+    studio.kill(&[&a.name]).unwrap();
+    lose_hub();
+    wait_until("the store has told the hub", || !is_enrolled());
+
+    studio.kill(&["hub-1", "store-1"]).unwrap();
+    fs::remove_file(studio.node("store-1").unwrap().data.join("revocations")).unwrap();
+    studio.start(&["store-1"]).unwrap();
+    lose_hub();
+    studio.start(&[&a.name]).unwrap();
+    wait_until("a workstation has told the hub", || !is_enrolled());
+}

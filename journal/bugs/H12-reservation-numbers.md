@@ -1,0 +1,14 @@
+# H12: a reservation's number was used again
+
+**Showed as** a new reservation that its own holder ignored, so that a save after its end committed.
+
+**Cause.** The counter went back with the backup, and the holder knew that number as ended.
+
+**Fix.** A restored or overridden hub first runs `BeginRecovery`, which moves the counter to a thousand times the time in milliseconds. That is above whatever any lost history gave out,
+even if one backup is restored twice.
+
+**Test.** `restored::h11_h12_*`.
+
+**Left.** The numbers of notices, audit records and versions go on from the backup. No rule depends on the first two ([H16](H16-old-notices.md)), and a version that returns in order gets its old number.
+
+**Costs.** Longer numbers after a restore.

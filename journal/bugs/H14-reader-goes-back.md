@@ -1,0 +1,16 @@
+# H14: after a restore a reader went back a version
+
+**Showed as** version 1 after version 2, until the author returned.
+
+**Cause.** The mirror took whatever the restored hub listed.
+
+**Fix.** Entries carry a stamp of their last change. After lost history the mirror keeps an entry that the hub lacks or has older, and hides one that it had seen leave
+(`drive/src/recovery/awaiting.rs`). It asks the hub until the change is back, its author is revoked, or `rushes admin give-up` is run. It names the files that it waits for, and
+those that then go back. Reads go on working, as the store has the blocks.
+
+**Tests.** `restored::h14_*`, `restored_in_any_order`. Two tests in `resending` relied on reading the old version, and now give up first.
+
+**Left.** A folder that was pushed out of the view (`max-view-entries`) has nothing to compare with. A deletion is hidden for twice `resend-wait-seconds`, since its author is unknown, and only the last 65,536 are.
+A save on a version that never returns becomes a conflict, beside the older version.
+
+**Costs.** A row for each deletion seen, and a question to the hub each minute while something is missing.
