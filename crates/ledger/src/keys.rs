@@ -124,6 +124,11 @@ pub fn rerendered(folder: FileId, user: &str) -> Key {
     [b"r", &folder.0[..], &label(user)].concat()
 }
 
+/// When a user was last told that their files in a folder are being deleted unread.
+pub fn deleted_unread(folder: FileId, user: &str) -> Key {
+    [&rerendered(folder, user)[..], b"\0deleted"].concat()
+}
+
 pub fn conflict(file: FileId) -> Key {
     [CONFLICTS, &file.0].concat()
 }

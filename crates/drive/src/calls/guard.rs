@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use rushes_ledger::{Base, Entry, FileId, OpId, Place, Purpose, Spot};
+use rushes_ledger::{Base, Entry, FileId, OpId, Place, Purpose, Seen, Spot};
 
 use super::bases::{Target, family};
 use super::renaming::unread_basis;
@@ -225,6 +225,28 @@ impl Drive {
         } else {
             Basis { base: Base::Edited(behind.knew), replaced: known.replaced, ..basis }
         }
+    }
+
+    /// The version that was known, if a deletion takes one that was missed; and whether it is judged
+    /// by that, as the program itself had loaded it. Otherwise the colleague is only told.
+    pub(super) fn guard_deletion(
+        &self,
+        now: Now,
+        caller: &Caller,
+        seen: &Seen,
+    ) -> (Option<OpId>, bool) {
+        let Some(Knowledge { owner, record, behind: Some(behind), .. }) =
+            self.knowledge(now, caller, &seen.at)
+        else {
+            return (None, false);
+        };
+        let is_lock = self.settings.is_lock(&seen.at.name);
+        let is_missed =
+            behind.knew != seen.version && !behind.is_local && (behind.is_reader || !is_lock);
+        let has_loaded = behind.is_reader
+            && owner == Owner::Process(caller.process)
+            && record.is_none_or(|it| !it.is_preview);
+        (is_missed.then_some(behind.knew), is_missed && has_loaded && !is_lock)
     }
 
     /// Nobody reads a lock in order to replace it. But `Cargo.lock` is no lock, and whoever has read a

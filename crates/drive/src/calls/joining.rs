@@ -30,6 +30,9 @@ impl Drive {
     ) {
         let removed = op.taken().map(|it| it.version);
         op.outdated_base = self.known_version(now, caller, from).filter(|it| Some(*it) != removed);
+        if let Action::Clear(seen) = &op.action {
+            (op.outdated_base, op.is_outdated) = self.guard_deletion(now, caller, seen);
+        }
         if self.settings.is_lock(&from.name) && !matches!(op.action, Action::Move { .. }) {
             // Whoever takes the lock next must find the saves that it protected.
             (op.drains, op.awaits_refill) = (Some(from.folder), true);

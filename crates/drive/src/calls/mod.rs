@@ -41,6 +41,7 @@ impl Drive {
             taken_back: Vec::new(),
             folder_path: None,
             outdated_base: None,
+            is_outdated: false,
             drains: None,
             marker: None,
             goes_first: false,

@@ -81,6 +81,7 @@ impl<'a> Walk<'a> {
             taken_back: Vec::new(),
             folder_path: None,
             outdated_base: None,
+            is_outdated: false,
             drains,
             goes_first: op.goes_first,
             queued_ns: op.queued_ns,

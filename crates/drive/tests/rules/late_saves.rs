@@ -452,7 +452,8 @@ fn a_slow_save_shows_what_it_removed_however_often_others_have_emptied_the_name(
     a.read(&editor, "p/f");
     b.write(&process(), "p/f", "bob");
     sync(&mut b, &mut a);
-    a.unlink_as(&editor, "p/f").unwrap();
+    // Its own unlink would be a conflict at once.
+    a.unlink_as(&crate::guard::child_of(&editor, process()), "p/f").unwrap();
     a.sync();
     let mut c = third(&hub);
     for _ in 0..=rushes_ledger::limits::MAX_REMOVALS {

@@ -168,7 +168,8 @@ fn a_slow_save_shows_what_it_removed_though_its_base_is_sent_again_only_after_th
     [&mut a, &mut c].into_iter().for_each(Station::connect);
     c.write(&process(), "p/f", "cy");
     a.run();
-    a.unlink_as(&editor, "p/f").unwrap();
+    // Its own unlink would be a conflict at once.
+    a.unlink_as(&crate::guard::child_of(&editor, process()), "p/f").unwrap();
     a.sync();
     b.connect();
     b.sync();

@@ -1,10 +1,39 @@
 //! Where the calls cannot show what a program knew, the colleague is told, and that is not lost.
 
-use crate::guard::{behind_at, read_part};
+use crate::guard::{append, behind_at, read_part};
 use crate::support::*;
 
 fn notices(station: &Station, words: &str) -> usize {
     station.status().notices.iter().filter(|it| it.text.contains(words)).count()
+}
+
+#[test]
+fn o10_a_program_that_loaded_an_older_version_contests_what_it_deletes() {
+    let mv = process();
+    let (hub, mut a, _b) = behind_at("p/f", &mv);
+    a.unlink_as(&mv, "p/f").unwrap();
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "bob", "side:deleted"]);
+    assert_eq!(a.peek("p/f"), "bob");
+}
+
+#[test]
+fn o10_any_other_deletion_of_a_missed_version_is_announced_once_for_the_folder() {
+    for appends in [false, true] {
+        let (hub, mut a, mut b) = pair();
+        let files = ["p/f", "p/g", "p/h"];
+        files.iter().for_each(|it| a.write(&process(), it, "v1"));
+        sync(&mut a, &mut b);
+        files.iter().for_each(|it| b.write(&process(), it, "bob"));
+        sync(&mut b, &mut a);
+        if appends {
+            files.iter().for_each(|it| append(&mut a, &shell(), it, "+note"));
+        }
+        files.iter().for_each(|it| a.unlink(it).unwrap());
+        sync(&mut a, &mut b);
+        assert!(hub.conflicts().is_empty() && b.names("p").is_empty());
+        assert_eq!(notices(&b, "was deleted by someone"), 1, "{appends}");
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// A render that goes on for longer than this is announced again.
-const RERENDER_NOTICE_LIFE: Duration = Duration::from_secs(24 * 3600);
+const FOLDER_NOTICE_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 /// Whether the author of `old` needs to hear that `new` has replaced it unread.
 pub(super) fn is_news(op: &Op, old: &Version, new: &Version) -> bool {
@@ -138,12 +138,19 @@ impl<T: TablesMut> Step<'_, T> {
             let kind = NoticeKind::ReplacedUnread { version: old.number };
             return self.notify(by, &[user], file, kind);
         };
-        // One notice covers all the frames that its user had in the folder by then.
-        let key = keys::rerendered(folder.entry.id, user);
-        let covers = |told: Time| old.committed <= told && self.now() < told + RERENDER_NOTICE_LIFE;
-        if !self.tables.row(&key).is_some_and(covers) {
-            self.tables.put_row(&key, &self.head.totals.time);
+        if self.is_first_in_folder(&keys::rerendered(folder.entry.id, user), old) {
             self.notify(by, &[user], &folder.entry, NoticeKind::Rerendered);
         }
+    }
+
+    /// Whether `old` needs a notice, where one covers all that its user had in the folder by then.
+    /// `key` records when that was.
+    pub(super) fn is_first_in_folder(&mut self, key: &[u8], old: &Version) -> bool {
+        let covers = |told: Time| old.committed <= told && self.now() < told + FOLDER_NOTICE_LIFE;
+        let is_first = !self.tables.row(key).is_some_and(covers);
+        if is_first {
+            self.tables.put_row(key, &self.head.totals.time);
+        }
+        is_first
     }
 }

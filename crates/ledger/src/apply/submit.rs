@@ -143,7 +143,7 @@ impl<T: TablesMut> Step<'_, T> {
     fn change(&mut self, op: &Op, submission: &Submission) -> Result<Verdict, Stop> {
         match &submission.operation.change {
             Change::Put(put) => self.put(op, put, submission),
-            Change::Clear(seen) => self.clear(op, seen),
+            Change::Clear(seen) => self.clear(op, seen, submission.outdated_base.is_some()),
             Change::Move { from, to, is_render } => self.move_file(op, from, to, *is_render),
             Change::SetAttributes { of, patch } => self.set_attributes(op, of, patch),
             Change::MakeFolder { folder, place, attributes } => {

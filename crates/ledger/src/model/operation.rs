@@ -44,7 +44,8 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folder_path: Option<DrivePath>,
     /// For a step that empties a name, its program's base there if that is another version. After
-    /// the hub's restore, the log need not have the two in the order in which they were seen.
+    /// the hub's restore, the log need not have the two in the order in which they were seen. On a
+    /// deletion it says that a colleague's version goes unloaded, and they are told.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outdated_base: Option<OpId>,
     /// Set if a hub has decided it before, and may have lost that.

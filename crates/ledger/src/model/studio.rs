@@ -182,6 +182,11 @@ pub enum NoticeKind {
     NotFollowed,
     #[error("was copied here and not moved, as you may no longer change where it came from")]
     SourceKept,
+    #[error(
+        "was deleted by someone who had not read your version, as files beside it may be; see \
+         `rushes trash`"
+    )]
+    DeletedUnread,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -148,7 +148,7 @@ impl Guard {
     }
 
     pub fn check_step(&mut self, step: &Step) -> Result<(), String> {
-        let deletions = step.notices.iter().filter(|it| it.kind == NoticeKind::Rerendered);
+        let deletions = step.notices.iter().filter(|it| it.kind == NoticeKind::DeletedUnread);
         self.told_of_deletion.extend(deletions.map(|it| it.user.clone()));
         for turn in &step.turns {
             if step.choice.is_none() && step.conflict.is_none() {

@@ -40,6 +40,9 @@ pub(crate) struct Op {
     /// Likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outdated_base: Option<OpId>,
+    /// It deletes a version that its program never loaded, so it is judged by `outdated_base`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_outdated: bool,
     /// It also waits for everything queued earlier directly in this folder.
     pub drains: Option<FileId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -323,7 +326,10 @@ impl Op {
                 ledger::Put { kind: kind?, purpose, from, replaced, is_cut_short, backup_of, ..put }
                     .into()
             }
-            Action::Clear(seen) => Change::Clear(seen),
+            Action::Clear(seen) => {
+                let base = self.outdated_base.filter(|_| self.is_outdated);
+                Change::Clear(Seen { version: base.unwrap_or(seen.version), ..seen })
+            }
             Action::Move { from, to, filling, .. } => {
                 Change::Move { from, to, is_render: filling.purpose == Purpose::Render }
             }
