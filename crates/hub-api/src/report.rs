@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rushes_ledger::Member;
+use rushes_ledger::{Member, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::Job;
@@ -46,6 +46,8 @@ pub struct Report {
     pub uplinks: BTreeMap<String, UplinkTotals>,
     /// From a store: why it cannot use its bucket.
     pub bucket_trouble: Option<String>,
+    /// The machine's clock, which the client fills in. It can only second the replicas' clocks.
+    pub clock: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -272,7 +272,9 @@ impl HubClient {
     /// Every running node does this, and the hub takes one that stops for silent. Never returns.
     pub async fn keep_reporting(&self, mut describe: impl FnMut() -> Report) {
         loop {
-            self.report(describe());
+            let clock = std::time::UNIX_EPOCH.elapsed().ok();
+            let clock = clock.map(|since| rushes_ledger::Time::ZERO + since);
+            self.report(Report { clock, ..describe() });
             tokio::time::sleep(REPORT_INTERVAL).await;
         }
     }

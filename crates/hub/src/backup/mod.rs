@@ -181,6 +181,7 @@ impl Backups {
             attempt: rand::random(),
             taken,
             position: Position::default(),
+            rank: self.replica.standing().map_or(0, |standing| standing.rank),
             parts: 0,
             bytes: 0,
             hub_addresses: self

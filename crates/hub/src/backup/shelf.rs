@@ -42,6 +42,9 @@ pub struct Manifest {
     pub attempt: u64,
     pub taken: Time,
     pub position: Position,
+    /// Of the hub's generation: see [`rushes_hub_api::Standing`].
+    #[serde(default)]
+    pub rank: u64,
     pub parts: u64,
     pub bytes: u64,
     /// Where machines look for the hub.

@@ -4,11 +4,16 @@
 //! monotonic clock. So one clock that is a day ahead ends no reservation, even the leader's.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
+use rushes_ledger::{Command, Time};
 
+use super::Replica;
 use super::types::ReplicaId;
+
+/// Clocks this close agree.
+const TOLERANCE: Duration = Duration::from_secs(30);
 
 pub fn wall_clock_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
@@ -46,10 +51,29 @@ impl Clocks {
     }
 }
 
+impl Replica {
+    /// On the leader, brings log time back if a wrong clock has sent it ahead: until the clocks
+    /// reached it, nothing would end. Replicas cannot tell that from their clocks being behind now,
+    /// so most `witnesses`, the clocks of other machines, must say the same time.
+    pub async fn correct_time(&self, witnesses: &[Time]) {
+        let (logged, now) = (rushes_ledger::time(&self.local_view()), Time(self.now_ms()));
+        if self.is_leader()
+            && is_ahead(logged, now, witnesses)
+            && self.shared.propose_here(&[Command::TurnTimeBack(now)]).await.is_ok()
+        {
+            tracing::warn!("a wrong clock had put the hub's time at {logged}; it is now {now}");
+        }
+    }
+}
+
+fn is_ahead(logged: Time, now: Time, witnesses: &[Time]) -> bool {
+    let agrees = |clock: &&Time| clock.since(now).max(now.since(**clock)) <= TOLERANCE;
+    logged.since(now) > 2 * TOLERANCE
+        && witnesses.iter().filter(agrees).count() > witnesses.len() / 2
+}
+
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     const DAY_MS: u64 = 86_400_000;
@@ -61,6 +85,15 @@ mod tests {
             clocks.record(replica as u64, clock_ms, start);
         }
         clocks.majority_ms(&[(0..voters).collect()], start + Duration::from_millis(5))
+    }
+
+    #[test]
+    fn time_goes_back_only_if_most_other_machines_agree() {
+        let (early, late) = (Time(NOON_MS), Time(NOON_MS + DAY_MS));
+        assert!(is_ahead(late, early, &[early, early, late]));
+        assert!(!is_ahead(late, early, &[early, late]));
+        assert!(!is_ahead(late, early, &[]));
+        assert!(!is_ahead(early + TOLERANCE, early, &[early]));
     }
 
     #[test]

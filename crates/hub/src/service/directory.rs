@@ -133,6 +133,22 @@ impl Directory {
         reports.insert(from.id, (now, report));
     }
 
+    pub async fn keep_log_time_right(&self, replica: &Replica) {
+        loop {
+            tokio::time::sleep(rushes_hub_api::REPORT_INTERVAL).await;
+            replica.correct_time(&self.clocks()).await;
+        }
+    }
+
+    /// What the stores and workstations that have reported lately said that the time was.
+    fn clocks(&self) -> Vec<ledger::Time> {
+        let State { reports, members, .. } = &*self.state.lock();
+        let is_witness = |id| members.get(id).is_some_and(|member| member.role != Role::Hub);
+        let recent =
+            reports.iter().filter(|(id, (at, _))| at.elapsed() <= MAX_SILENCE && is_witness(id));
+        recent.filter_map(|(_, (_, report))| report.clock).collect()
+    }
+
     /// Each office with no pulls, and beside it all its pulls, whoever may see them.
     pub fn activity(&self) -> Vec<(OfficeActivity, Vec<Standing>)> {
         let State { activity, members, reports, .. } = &*self.state.lock();

@@ -24,6 +24,7 @@ pub struct Hub {
     /// Attached to the leader, wherever that is, with every right.
     pub client: HubClient,
     listener: Listener,
+    _clocks: AbortOnDropHandle<()>,
     _backups: AbortOnDropHandle<()>,
     _service: AbortOnDropHandle<()>,
     _reporting: AbortOnDropHandle<()>,
@@ -122,7 +123,10 @@ impl Hub {
         let client = HubClient::for_node(&enrolment, &identity);
         let reporter = client.clone();
         let reporting = async move { reporter.keep_reporting(Report::default).await };
+        let watched = service.clone();
+        let clocks = async move { watched.directory.keep_log_time_right(&watched.replica).await };
         Ok(Self {
+            _clocks: AbortOnDropHandle::new(tokio::spawn(clocks)),
             _reporting: AbortOnDropHandle::new(tokio::spawn(reporting)),
             _service: AbortOnDropHandle::new(tokio::spawn(service.run(identity.clone()))),
             _backups: AbortOnDropHandle::new(tokio::spawn(backups.run())),

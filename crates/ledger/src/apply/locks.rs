@@ -1,11 +1,13 @@
 //! Advisory whole-file locks between machines. They order programs; only bases protect content.
 
+use std::ops::ControlFlow;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Op, Step, invalid};
 use crate::access::Caller;
 use crate::limits::{LOCK_LEASE, MAX_LISTED_IDS};
-use crate::rows::{Rows, RowsMut};
+use crate::rows::{Rows, RowsMut, decode};
 use crate::tree::{Stored, Tree};
 use crate::{
     Access, Audience, Author, Entry, FileId, LockMode, News, OpId, Refusal, Tables, TablesMut,
@@ -128,6 +130,21 @@ impl<T: TablesMut> Step<'_, T> {
         own.until = self.now() + LOCK_LEASE;
         self.tables.put_row(&keys::lock(entry.id), &leases);
         true
+    }
+
+    /// Once log time has been turned back, a dead machine's locks must still lapse.
+    pub(super) fn shorten_leases(&mut self) {
+        let (first, last) = (keys::lock(FileId([0; 16])), keys::lock(FileId([u8::MAX; 16])));
+        let mut rows: Vec<(Vec<u8>, Vec<Lease>)> = Vec::new();
+        self.tables.scan(&first, &[&last[..], &[0]].concat(), &mut |key, row| {
+            rows.push((key.to_vec(), decode(row)));
+            ControlFlow::Continue(())
+        });
+        let latest = self.now() + LOCK_LEASE;
+        for (key, mut leases) in rows {
+            leases.iter_mut().for_each(|lease| lease.until = lease.until.min(latest));
+            self.tables.put_row(&key, &leases);
+        }
     }
 
     fn leases(&self, file: FileId) -> Vec<Lease> {

@@ -145,6 +145,11 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Command::Join { invitation, applicant } => {
                 self.join(*invitation, applicant).map(Reply::Joined).map(ready)
             }
+            Command::TurnTimeBack(to) => {
+                self.head.totals.time = self.now().min(*to);
+                self.shorten_leases();
+                Ok(ready(Reply::Done))
+            }
             Command::Archived { roots } => {
                 roots.iter().for_each(|&root| self.mark_archived(root));
                 Ok(ready(Reply::Done))

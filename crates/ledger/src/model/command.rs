@@ -38,6 +38,8 @@ pub enum Command {
     Join { invitation: InvitationId, applicant: Applicant },
     /// The service has checked a store receipt for each of these roots.
     Archived { roots: Vec<BlockId> },
+    /// A clock that was ahead has been corrected. Nothing else makes log time decrease.
+    TurnTimeBack(crate::Time),
 }
 
 /// For a studio admin, unless it says otherwise.

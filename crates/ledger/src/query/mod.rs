@@ -214,17 +214,10 @@ impl<T: Tables> View<'_, T> {
         Some(RestoreStep { path: self.locate(stored)?.path, change })
     }
 
-    /// Log time never decreases, so a history is sorted by it.
+    /// From the newest, since a wrong clock may have dated an earlier version in the future.
     fn version_at(&self, stored: &Stored, at: Time) -> Option<Version> {
         let version = |number| self.tables.version(stored.entry.id, number);
-        let (mut before, mut after) = (0, stored.history_length + 1);
-        while after - before > 1 {
-            let middle = u64::midpoint(before, after);
-            match version(middle)?.committed <= at {
-                true => before = middle,
-                false => after = middle,
-            }
-        }
-        (1..=before).rev().filter_map(version).find(|version| version.kind.took_effect())
+        let newest_first = (1..=stored.history_length).rev().filter_map(version);
+        newest_first.filter(|it| it.committed <= at).find(|it| it.kind.took_effect())
     }
 }

@@ -1,5 +1,6 @@
 //! Hub replicas that die, or return with old or empty disks.
 
+mod clocks;
 mod disks;
 mod outdated;
 

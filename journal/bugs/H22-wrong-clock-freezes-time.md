@@ -1,0 +1,19 @@
+# H22: one wrong reading of the clock froze the hub's time
+
+**How it showed.** A lone replica took one commit with its clock a month ahead. After the correction, reservations and locks did not
+end, and new invitations had already expired.
+
+**Cause.** Log time never decreased, so it stood still until the clocks reached it.
+
+**Fix.** When log time is over a minute ahead of the voters' clocks, and most of the stores and workstations that are reporting agree
+with those clocks, the leader logs `TurnTimeBack`. Locks' leases are cut to their usual length. A restore to a time searches a
+history from its newest version, as that may no longer be sorted. Versions keep their wrong dates, and a reservation granted under
+the wrong clock ends at the time that it shows, unless it is released or broken. Backups record their
+generation's rank, so a restore outranks an override that was made under the wrong clock.
+
+**Test.** `hub_faults::clocks::log_time_comes_back_once_a_clock_that_was_ahead_is_corrected`, and the ledger's `time::` tests.
+
+**Tried.** Two rules were rejected on paper. A large step forward cannot be refused, as a hub that was off for a month takes one.
+Following the replica's clock alone would send time to 1970 on a machine that boots without one.
+
+**Cost.** A restore to a time reads every version that is later than that time. A command in the log, and a field in reports.
