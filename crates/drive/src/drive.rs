@@ -130,6 +130,7 @@ impl Drive {
         drive.recorded.load(&*disk)?;
         drive.mirror.entries.load(&*disk)?;
         drive.mirror.listings.load(&*disk)?;
+        drive.mirror.kept.all.load(&*disk)?;
         drive.queue.ops.load(&*disk)?;
         drive.queue.taken_back.load(&*disk)?;
         drive.drafts.all.load(&*disk)?;
@@ -168,6 +169,7 @@ impl Drive {
         let mut rows = std::mem::take(&mut self.converted);
         self.mirror.entries.take_rows(&mut rows);
         self.mirror.listings.take_rows(&mut rows);
+        self.mirror.kept.all.take_rows(&mut rows);
         self.queue.ops.take_rows(&mut rows);
         self.recovery.take_rows(&mut rows);
         self.queue.taken_back.take_rows(&mut rows);
@@ -198,6 +200,9 @@ impl Drive {
 
     /// On the steady clock. It may be in the past.
     pub fn next_timer(&self) -> Option<Duration> {
+        if self.needlessly_kept().is_some() {
+            return Some(Duration::ZERO);
+        }
         let timers = [self.queue.next_timer(), self.locks.next_timer(), self.next_warning_check];
         let timers =
             timers.into_iter().chain([self.listings.next_retry(), self.recovery.next_timer()]);
@@ -209,6 +214,7 @@ impl Drive {
         self.queue.run_timers(now.steady);
         self.recovery.run_timers(now.steady);
         self.end_failures(now);
+        self.release_kept_places(now.wall_ns);
         self.run_lock_timers(now);
         if self.next_warning_check.is_some_and(|time| time <= now.steady) {
             self.warn_of_ending_reservations(now);

@@ -41,7 +41,10 @@ impl Default for Settings {
                 ".DS_Store Thumbs.db desktop.ini *-shm .*.swp .*.swo .*.swx \
                  COMMIT_EDITMSG FETCH_HEAD ORIG_HEAD",
             ),
-            cache_names: list(".DS_Store Thumbs.db desktop.ini *-shm FETCH_HEAD ORIG_HEAD"),
+            cache_names: list(
+                ".DS_Store Thumbs.db desktop.ini *.db-shm *.db3-shm *.sqlite*-shm *.lrcat-shm \
+                 FETCH_HEAD ORIG_HEAD",
+            ),
             lock_names: list("*.lck *.prlock *.lock"),
             marker_names: list("DONE *.done *.mhl"),
             temporary_names: list(

@@ -249,6 +249,7 @@ impl Drive {
         file == FileId::ROOT
             || self.queue.index.placements.last(&file).is_some()
             || self.mirror.kept.all.contains_key(&file)
+            || self.listings.evicted_from(file).is_some()
             || match self.mirror.entry(file) {
                 Some(entry) => entry.is_folder(),
                 None => self.mirror.listings.contains_key(&file),

@@ -154,7 +154,7 @@ impl Drive {
 
     /// Whether a new file there stays on this workstation.
     pub(super) fn stays_here(&self, place: &Place) -> bool {
-        self.settings.is_local(&place.name)
+        self.has_local_name(place)
             || stem_of(place, &JOURNAL_SUFFIXES).is_some_and(|it| self.database_at(&it).is_some())
     }
 

@@ -12,6 +12,9 @@ use crate::state::start_of;
 use crate::view::{Shown, same_spelling};
 use crate::{Caller, Content, Drive, Errno, NodeId, Now, Stat, Stop};
 
+/// Room for what a program writes in its lock file to say who holds it.
+const MAX_LOCK_BYTES: u64 = 1024;
+
 pub(super) fn exists() -> Stop {
     Errno::Exists.because("that name is taken, perhaps in another letter case")
 }
@@ -177,8 +180,14 @@ impl Drive {
             // What is written to a backup was meant for the file that it used to be.
             return turns.len() == 1 && self.drafts.of(shown.node).next().is_none();
         }
+        // A name can merely look like a lock's, as `Cargo.lock` does.
+        let is_lock = |op: &Op| {
+            self.settings.is_lock(name)
+                && (op.progress.saved_by.contains(&caller.process)
+                    || op.content().is_some_and(|it| it.size() <= MAX_LOCK_BYTES))
+        };
         let is_worthless =
-            |turn: &Turn| self.settings.is_lock(name) || self.is_passing(now, caller, *turn);
+            |turn: &Turn| is_lock(&self.queue.ops[turn]) || self.is_passing(now, caller, *turn);
         shown.is_local
             || (self.is_only_writer(caller, shown.node) && turns.iter().all(is_worthless))
     }

@@ -99,6 +99,7 @@ impl Drive {
 
     /// What shows as `node`, by a view of its folder that is as new as can be had.
     pub(super) fn revalidated(&mut self, now: Now, node: NodeId) -> Result<Shown, Stop> {
+        self.nodes.file(node).map_or(Ok(()), |file| self.find_again(now, file))?;
         let shown = self.shown_as(node).ok_or_else(not_found)?;
         match self.visit(now, shown.place.folder) {
             Err(need @ Stop::Need(_)) => Err(need),

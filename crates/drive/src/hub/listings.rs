@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{Entry, FileId, Place, Position, Refusal, Update};
 
 use crate::state::mirror::{Freshness, Listing};
@@ -15,10 +16,21 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After an absence, this many of the folders in use are listed again without being asked for.
 const MAX_REFRESHED: usize = 256;
 
+/// Past this, a program that stands in a folder that was forgotten long ago finds it gone.
+const MAX_EVICTED: usize = 1_000_000;
+/// A listing that was under way when the feed began again is asked for again, this many times.
+const MAX_OUTDATED_LISTINGS: u32 = 3;
+
 #[derive(Default)]
 pub(crate) struct Listings {
     asked: BTreeMap<FileId, Asked>,
     failed: BTreeMap<FileId, Failure>,
+    /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
+    evicted: BTreeMap<FileId, FileId>,
+    /// The folder that was last found fresh, and when.
+    last_visit: Option<(Duration, FileId)>,
+    /// That of the listing that ended last.
+    companion: Option<FileId>,
     /// News from before this log index is older than what has been shown.
     pub floor: u64,
     /// Forgetting folders takes a pass over all of them, so it is not tried again below this size.
@@ -31,6 +43,9 @@ struct Asked {
     at_least: u64,
     /// The log index of the first page.
     begun_at: Option<u64>,
+    /// The other folder of the call that waits for this one, which must not be forgotten meanwhile.
+    companion: Option<FileId>,
+    outdated: u32,
 }
 
 struct Failure {
@@ -41,6 +56,10 @@ struct Failure {
 impl Listings {
     pub fn is_asked(&self, folder: FileId) -> bool {
         self.asked.contains_key(&folder)
+    }
+
+    pub fn evicted_from(&self, folder: FileId) -> Option<FileId> {
+        self.evicted.get(&folder).copied()
     }
 
     pub fn next_retry(&self) -> Option<Duration> {
@@ -58,6 +77,7 @@ impl Drive {
         if self.queue.making(folder).is_some() && !self.mirror.listings.contains_key(&folder) {
             return Ok(());
         }
+        self.find_again(now, folder)?;
         let listing = self.mirror.listings.edit_volatile(&folder).filter(|it| it.complete);
         let freshness = listing.map(|listing| {
             listing.used = Some(now.steady);
@@ -65,9 +85,15 @@ impl Drive {
         });
         let failure = self.listings.failed.get(&folder).filter(|it| now.steady < it.until);
         match (freshness, failure) {
-            (Some(Freshness::Followed | Freshness::Young), _) => Ok(()),
+            (Some(Freshness::Followed | Freshness::Young), _) => {
+                self.listings.last_visit = Some((now.steady, folder));
+                Ok(())
+            }
             (_, None) if self.online => {
                 self.ask_for(folder);
+                if let Some((_, other)) = self.listings.last_visit.filter(|it| it.0 == now.steady) {
+                    self.listings.asked.entry(folder).and_modify(|it| it.companion = Some(other));
+                }
                 Err(Need::Listing(folder).into())
             }
             (Some(_), _) => Ok(()),
@@ -80,9 +106,55 @@ impl Drive {
         }
     }
 
-    pub(super) fn ask_for(&mut self, folder: FileId) {
+    /// Lists the way down to a folder whose entry has been forgotten.
+    pub(crate) fn find_again(&mut self, now: Now, folder: FileId) -> Result<(), Stop> {
+        let way = std::iter::successors(Some(folder), |it| self.listings.evicted_from(*it));
+        let way = Vec::from_iter(way.take(MAX_FOLDER_DEPTH + 2));
+        for pair in way.windows(2).rev() {
+            self.visit(now, pair[1])?;
+            // If it has been moved or deleted meanwhile, only its own listing can tell.
+            if !self.mirror.listings.contains_key(&pair[0]) {
+                self.mirror.listings.insert(pair[0], Listing::default());
+            }
+            self.listings.evicted.remove(&pair[0]);
+        }
+        Ok(())
+    }
+
+    /// A folder has lost its entry, and may now be in a project of which the feed says nothing.
+    pub(super) fn note_cut_off(&mut self, top: FileId) {
+        for folder in self.mirror.listed_tree(top) {
+            if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
+                (listing.freshness, listing.was_cut_off) = (Freshness::Stale, true);
+            }
+            self.invalidate_folder(folder);
+        }
+    }
+
+    /// The hub has told of a folder. What was known of it while it was out of sight no longer holds.
+    pub(super) fn note_if_back(&mut self, top: FileId) {
+        self.listings.evicted.remove(&top);
+        let was_gone = self.listings.failed.get(&top).is_some_and(|it| it.is_gone);
+        let was_cut_off = self.mirror.listings.get(&top).is_some_and(|it| it.was_cut_off);
+        if (was_gone || was_cut_off) && self.mirror.is_in_sight(top) {
+            for folder in self.mirror.listed_tree(top).into_iter().chain([top]) {
+                if let Some(listing) = self.mirror.listings.edit_volatile(&folder) {
+                    (listing.freshness, listing.was_cut_off) = (Freshness::Stale, false);
+                }
+                self.listings.failed.remove(&folder);
+                self.invalidate_folder(folder);
+            }
+        }
+    }
+
+    pub(crate) fn ask_for(&mut self, folder: FileId) {
         if !self.listings.is_asked(folder) {
-            let asked = Asked { at_least: self.standing.position.index, begun_at: None };
+            let asked = Asked {
+                at_least: self.standing.position.index,
+                begun_at: None,
+                companion: None,
+                outdated: 0,
+            };
             self.listings.asked.insert(folder, asked);
             self.tasks.push_back(Task::List(folder));
             // The feed can overtake the first page, and its news needs somewhere to go.
@@ -125,6 +197,10 @@ impl Drive {
     ) {
         let Some(asked) = self.listings.asked.get_mut(&folder) else { return };
         if position.index < asked.at_least {
+            if last && asked.begun_at.is_none() && asked.outdated < MAX_OUTDATED_LISTINGS {
+                asked.outdated += 1;
+                return self.tasks.push_back(Task::List(folder));
+            }
             return self.handle_listing_failed(now, folder, None);
         }
         let begun_at = *asked.begun_at.get_or_insert(position.index);
@@ -159,7 +235,7 @@ impl Drive {
             (listing.complete, listing.freshness) = (true, Freshness::Followed);
             listing.used.get_or_insert(now.steady);
         }
-        self.listings.forget(folder);
+        self.listings.companion = self.listings.asked.remove(&folder).and_then(|it| it.companion);
         self.listings.failed.remove(&folder);
         self.stop_doubting(folder);
         self.continue_walks(folder);
@@ -186,7 +262,7 @@ impl Drive {
                 files.map(|file| Update::Absent { folder, file }).collect(),
             );
             // What is queued here brings the folder back, and must be seen until then.
-            if self.queue.index.under.last(&folder).is_none() {
+            if !self.has_work_in(folder) {
                 self.rescue_files_in(now, folder);
                 return self.leave_folder(folder);
             }
@@ -271,8 +347,14 @@ impl Drive {
         let parents = listings.keys().filter_map(|id| self.mirror.entry(*id)).map(|it| it.parent);
         let open = self.drafts.all.values().map(|draft| draft.place.folder);
         let local = self.irreplaceable_files().map(|place| place.folder);
-        let needed: BTreeSet<_> =
-            parents.chain(open).chain(local).chain([FileId::ROOT, in_use]).collect();
+        let companions = self.listings.asked.values().filter_map(|it| it.companion);
+        let companions = companions.chain(self.listings.companion);
+        let needed: BTreeSet<_> = parents
+            .chain(companions)
+            .chain(open)
+            .chain(local)
+            .chain([FileId::ROOT, in_use])
+            .collect();
         let is_spare = |folder: &FileId| {
             !needed.contains(folder)
                 && !self.kept_folders.contains(folder)
@@ -284,6 +366,11 @@ impl Drive {
         for (_, folder) in by_use {
             if self.mirror.size() <= limit - limit / 10 {
                 break;
+            }
+            let inner = self.mirror.entries_in(folder).filter(|it| it.is_folder());
+            self.listings.evicted.extend(inner.map(|it| (it.id, folder)));
+            while self.listings.evicted.len() > MAX_EVICTED {
+                self.listings.evicted.pop_first();
             }
             self.leave_folder(folder);
             self.stop_doubting(folder);

@@ -45,6 +45,9 @@ impl Drive {
     fn apply_updates(&mut self, now: Now, index: u64, updates: Vec<Update>) {
         let (mut departed, mut has_lost_folder) = (Vec::new(), false);
         let folders = self.folders_displaced_by(&updates);
+        // Afterwards, the way from the work up to a folder may have gone too.
+        let in_use =
+            Vec::from_iter(folders.iter().map(|it| it.1).filter(|it| self.has_work_in(*it)));
         for update in updates {
             match update {
                 Update::Present(entry) => self.learn_entry(*entry, index, Some(now.wall_ns)),
@@ -59,9 +62,14 @@ impl Drive {
             self.note_if_displaced(&spot, folder);
         }
         for folder in departed {
-            if self.mirror.is_deserted(folder) && !self.has_work_in(folder) {
+            if self.mirror.is_deserted(folder)
+                && !in_use.contains(&folder)
+                && !self.has_work_in(folder)
+            {
                 self.leave_folder(folder);
                 self.drop_caches_in(folder);
+            } else if !self.mirror.entries.contains_key(&folder) {
+                self.note_cut_off(folder);
             }
         }
         if has_lost_folder {
@@ -97,7 +105,9 @@ impl Drive {
             old.filter(|old| old.made_by == entry.made_by && old.attributes != entry.attributes);
         let patched = patched.map(|old| old.attributes.clone());
         self.mirror.present(entry, index, now_ns);
-        if let Some(old) = patched {
+        if self.mirror.entry(file).is_some_and(Entry::is_folder) {
+            self.note_if_back(file);
+        } else if let Some(old) = patched {
             self.follow_attributes(file, &old);
         }
         if self.mirror.entry(file).map(standing) != before {

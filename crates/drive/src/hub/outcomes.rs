@@ -203,6 +203,10 @@ impl Drive {
         self.nodes.merge(from, into);
         self.queue.follow_alias(from, into);
         self.bases.copy_folder(from, into);
+        // It has a listing if it was a folder of its own before the hub was restored.
+        if self.mirror.listings.contains_key(&from) {
+            self.leave_folder(from);
+        }
         let drafts = self.drafts.all.iter().filter(|(_, it)| it.place.folder == from);
         for id in drafts.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.drafts.relink(id, |draft| draft.place.folder = into);

@@ -16,7 +16,7 @@ pub(crate) struct KeptPlace {
 
 #[derive(Default)]
 pub(crate) struct KeptPlaces {
-    pub all: Table<b'K', FileId, KeptPlace>,
+    pub all: Table<b'V', FileId, KeptPlace>,
     pub by_spot: BTreeMap<Spot, FileId>,
 }
 

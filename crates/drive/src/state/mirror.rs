@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
+use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{Entry, FileId, NameKey, Spot};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,9 @@ pub(crate) struct Listing {
     /// `None` if no program has used it since the start.
     #[serde(skip)]
     pub used: Option<Duration>,
+    /// It has been out of sight, where the feed may say nothing of it.
+    #[serde(skip)]
+    pub was_cut_off: bool,
     #[serde(skip)]
     names: BTreeMap<NameKey, FileId>,
 }
@@ -103,6 +107,23 @@ impl Mirror {
     pub fn entries_in(&self, folder: FileId) -> impl Iterator<Item = &Entry> {
         let files = self.listings.get(&folder).into_iter().flat_map(|it| it.names.values());
         files.map(|file| &self.entries[file].entry)
+    }
+
+    /// `top` and the folders below it, as far as they have listings.
+    pub fn listed_tree(&self, top: FileId) -> BTreeSet<FileId> {
+        let (mut found, mut next) = (BTreeSet::new(), vec![top]);
+        while let Some(folder) = next.pop() {
+            if self.listings.contains_key(&folder) && found.insert(folder) {
+                next.extend(self.entries_in(folder).filter(|it| it.is_folder()).map(|it| it.id));
+            }
+        }
+        found
+    }
+
+    /// Whether the hub's entries lead from the root to `file`.
+    pub fn is_in_sight(&self, file: FileId) -> bool {
+        let above = std::iter::successors(Some(file), |it| Some(self.entry(*it)?.parent));
+        above.take(MAX_FOLDER_DEPTH + 2).any(|it| it == FileId::ROOT)
     }
 
     pub fn size(&self) -> usize {

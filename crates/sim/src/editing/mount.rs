@@ -311,7 +311,12 @@ impl Process {
                 let has_emptied = {
                     let (record, name) = (self.world.record.borrow(), at.name.key());
                     let here = record.removals(self.run.machine.id, &name);
-                    let last = here.filter(|it| it.folder == at.folder).last();
+                    let here = here.filter(|it| it.folder == at.folder);
+                    let last = here
+                        .filter(|it| {
+                            (it.to_folder, it.to.as_ref()) != (Some(at.folder), Some(&name))
+                        })
+                        .last();
                     last.is_some_and(|it| it.process == self.caller.process)
                 };
                 if stat.conflicted && !has_claimed && !has_emptied {

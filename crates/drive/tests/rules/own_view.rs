@@ -1,0 +1,202 @@
+//! The view is always a tree that shows this workstation's queued saves.
+
+use rushes_ledger::{Access, Action};
+
+use crate::support::*;
+
+const LARGE: &str = "a long render";
+
+/// Both workstations have listed these folders, and Ann's large uploads do not end.
+fn pair_with(folders: &[&str]) -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair();
+    folders.iter().for_each(|folder| _ = b.mkdir(folder).unwrap());
+    sync(&mut b, &mut a);
+    folders.iter().for_each(|folder| _ = a.names(folder));
+    a.stall_uploads_from = LARGE.len() as u64;
+    (hub, a, b)
+}
+
+fn drain(a: &mut Station, b: &mut Station) {
+    a.stall_uploads_from = u64::MAX;
+    sync(a, b);
+    assert_eq!(a.status().queued, 0);
+}
+
+#[test]
+fn v2_crossed_moves_leave_both_folders_in_sight() {
+    let (_hub, mut a, mut b) = pair_with(&["p/x", "p/y"]);
+    a.write(&process(), "p/x/saved", LARGE);
+    a.rename(&process(), "p/x", "p/y/x").unwrap();
+    b.rename(&process(), "p/y", "p/x/y").unwrap();
+    sync(&mut b, &mut a);
+    for _ in 0..2 {
+        assert_eq!(a.peek("p/y/x/saved"), LARGE);
+        assert_eq!(a.names("p/y/x"), ["saved"]);
+        a.restart();
+    }
+    drain(&mut a, &mut b);
+    assert_eq!(a.names("p"), ["x"]);
+    assert_eq!(a.names("p/x"), ["saved", "y"]);
+}
+
+#[test]
+fn v2_a_refused_move_does_not_put_a_folder_inside_itself() {
+    let (_hub, mut a, mut b) = pair_with(&["p/x", "p/x/y"]);
+    a.disconnect();
+    a.rename(&process(), "p/x/y", "p/y").unwrap();
+    a.write(&process(), "p/x/saved", LARGE);
+    a.rename(&process(), "p/x", "p/y/x").unwrap();
+    b.write(&process(), "p/y", "taken");
+    b.sync();
+    a.connect();
+    a.sync();
+    assert_eq!(a.peek("p/y/x/saved"), LARGE);
+    drain(&mut a, &mut b);
+    assert_eq!([a.peek("p/y"), a.peek("p/x/saved")], ["taken", LARGE]);
+}
+
+#[test]
+fn v3_a_folder_that_comes_back_into_sight_is_listed_again() {
+    for back in ["", "/inner"] {
+        let (hub, mut a, mut b) = pair_with(&["q", "p/shots", "p/shots/inner"]);
+        b.write(&process(), "p/shots/inner/old", "v1");
+        hub.manage(Action::SetUser { user: "ann".into(), admin: None, all_projects: Some(false) });
+        let (project, access) = (hub.entry("p").id, Some(Access::Editor));
+        hub.manage(Action::Grant { user: "ann".into(), project, access });
+        a.sync();
+        assert_eq!(a.names("p/shots/inner"), ["old"]);
+        b.rename(&process(), "p/shots", "q/shots").unwrap();
+        b.sync();
+        b.rename(&process(), "q/shots/inner/old", "q/shots/inner/new").unwrap();
+        b.sync();
+        b.rename(&process(), &format!("q/shots{back}"), "p/back").unwrap();
+        sync(&mut b, &mut a);
+        assert_eq!(a.names(if back.is_empty() { "p/back/inner" } else { "p/back" }), ["new"]);
+    }
+}
+
+/// Ann keeps 40 entries at most, and each of `large` has 30.
+fn pair_with_small_view(large: &[&str]) -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = pair();
+    for folder in large {
+        b.mkdir(folder).unwrap();
+        (0..30).for_each(|n| b.write(&process(), &format!("{folder}/{n}"), "frame"));
+    }
+    b.sync();
+    a.settings.max_view_entries = 40;
+    a.restart();
+    (hub, a, b)
+}
+
+#[test]
+fn v5_a_folder_that_a_program_stands_in_outlasts_eviction() {
+    let large = ["p/1", "p/2", "p/3", "p/4", "p/5"];
+    let (hub, mut a, mut b) = pair_with_small_view(&large);
+    for folder in ["p/show", "p/show/shot", "p/show/shot/comp"] {
+        b.mkdir(folder).unwrap();
+    }
+    b.write(&process(), "p/show/shot/comp/f", "v1");
+    sync(&mut b, &mut a);
+    let comp = a.stat("p/show/shot/comp").unwrap().node;
+    for only_stat in [true, false] {
+        for folder in large {
+            hub.pass(std::time::Duration::from_secs(1));
+            a.names(folder);
+        }
+        if only_stat {
+            assert_eq!(
+                a.call(|drive, now| drive.stat(now, comp)).unwrap().name.to_string(),
+                "comp"
+            );
+        } else {
+            assert_eq!(a.call(|drive, now| drive.list(now, comp, None, 9)).unwrap().len(), 1);
+        }
+    }
+}
+
+#[test]
+fn v6_a_move_between_two_large_folders_ends() {
+    let (hub, mut a, _b) = pair_with_small_view(&["p/one", "p/two"]);
+    (0..30).for_each(|n| a.write(&process(), &format!("p/two/more{n}"), "frame"));
+    a.sync();
+    a.rename(&process(), "p/one/1", "p/two/moved").unwrap();
+    a.sync();
+    assert_eq!(hub.history("p/two/moved"), ["frame"]);
+}
+
+#[test]
+fn v7_a_save_stays_in_sight_when_a_colleague_deletes_its_folders() {
+    for is_open in [false, true] {
+        let (_hub, mut a, mut b) = pair_with(&["p/reel", "p/reel/shot"]);
+        let editor = process();
+        let opened = a.open_empty(&editor, "p/reel/shot/cut").unwrap();
+        a.put(&opened, LARGE);
+        if !is_open {
+            a.close(&editor, &opened);
+        }
+        b.rmdir("p/reel/shot").unwrap();
+        b.rmdir("p/reel").unwrap();
+        sync(&mut b, &mut a);
+        if is_open {
+            a.close(&editor, &opened);
+        }
+        a.restart();
+        assert_eq!(a.read(&editor, "p/reel/shot/cut"), LARGE);
+        a.write(&editor, "p/reel/shot/cut", "more");
+        a.stall_uploads_from = u64::MAX;
+        a.run();
+        b.run();
+        assert_eq!([a.peek("p/reel/shot/cut"), b.peek("p/reel/shot/cut")], ["more", "more"]);
+    }
+}
+
+#[test]
+fn v7_a_deleted_folder_goes_once_nothing_here_needs_it() {
+    let (_hub, mut a, mut b) = pair_with(&["p/reel"]);
+    let editor = process();
+    b.write(&process(), "p/reel/f", "v1");
+    a.sync();
+    let opened = a.open(&editor, "p/reel/f", OpenFlags { truncate: false, append: true }).unwrap();
+    b.unlink("p/reel/f").unwrap();
+    b.rmdir("p/reel").unwrap();
+    sync(&mut b, &mut a);
+    a.close(&editor, &opened);
+    a.run();
+    assert_eq!(a.names("p"), [""; 0]);
+}
+
+#[test]
+fn v8_a_placeholder_does_not_hide_a_queued_frame() {
+    let (_hub, mut a, mut b) = pair_with(&[]);
+    let renderer = Caller { program: "blender".into(), ..process() };
+    a.write(&renderer, "p/f.exr", "old");
+    sync(&mut a, &mut b);
+    a.unlink_as(&renderer, "p/f.exr").unwrap();
+    let claim = a.open_empty(&renderer, "p/f.exr").unwrap();
+    b.write(&process(), "p/f.exr", "redone");
+    b.unlink("p/f.exr").unwrap();
+    b.sync();
+    b.write(&process(), "p/f.exr", "");
+    sync(&mut b, &mut a);
+    a.write(&process(), "p/f.exr.tmp", LARGE);
+    a.rename(&process(), "p/f.exr.tmp", "p/f.exr").unwrap();
+    a.close(&renderer, &claim);
+    assert_eq!(a.peek("p/f.exr"), LARGE);
+}
+
+#[test]
+fn v10_a_listing_from_before_the_feed_began_again_is_asked_for_again() {
+    let (hub, mut a, mut b) = pair();
+    b.mkdir("p/d").unwrap();
+    b.write(&process(), "p/d/f", "v1");
+    let outdated = hub.position();
+    b.write(&process(), "p/g", "v1");
+    a.sync();
+    let (folder, node) = (hub.entry("p/d").id, a.stat("p/d").unwrap().node);
+    a.slow_listing = Some(folder);
+    assert!(matches!(a.drive.list(a.now(), node, None, 9), Err(Stop::Need(_))));
+    a.run();
+    a.slow_listing = None;
+    a.drive.handle_page(a.now(), folder, outdated, Vec::new(), true);
+    assert_eq!(a.names("p/d"), ["f"]);
+}
