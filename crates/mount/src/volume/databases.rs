@@ -2,13 +2,13 @@
 //! ended, and with those that are committed only in its write-ahead log. The drive keeps the
 //! journals themselves on this workstation.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use fuser::{Errno, FileHandle};
+use fuser::Errno;
 use parking_lot::Mutex;
 use rushes_drive::{DraftId, Locker, NodeId, ProcessId, SnapshotTicket, Stat};
 use rushes_staging::Snapshot;
@@ -33,6 +33,8 @@ struct Database {
     draft: DraftId,
     progress: tokio::sync::Mutex<Progress>,
     is_save_due: AtomicBool,
+    /// Those that have connected, and still have it open.
+    processes: Mutex<BTreeSet<ProcessId>>,
 }
 
 #[derive(Default)]
@@ -80,18 +82,30 @@ impl Volume {
     pub(super) fn enter_database(
         &self,
         locked: &mut Locked,
-        node: NodeId,
+        handle: &Handle,
         seen: Locker,
     ) -> Result<(), Failure> {
+        let node = handle.node;
         locked.drive.enter_database(locked.now, node, seen)?;
-        let mut databases = self.databases.0.lock();
-        match locked.drive.draft_of_database(node) {
-            Some(draft) if databases.get(&node).is_some_and(|it| it.draft == draft) => {}
-            Some(draft) => {
-                let (progress, is_save_due) = Default::default();
-                databases.insert(node, Database { draft, progress, is_save_due }.into());
-            }
-            None => drop(databases.remove(&node)),
+        let Some(draft) = locked.drive.draft_of_database(node) else {
+            self.databases.0.lock().remove(&node);
+            return Ok(());
+        };
+        let database =
+            self.databases.get(node).filter(|it| it.draft == draft).unwrap_or_else(|| {
+                let (progress, is_save_due, processes) = Default::default();
+                Database { draft, progress, is_save_due, processes }.into()
+            });
+        self.databases.0.lock().insert(node, database.clone());
+        let Some(writer) = &handle.writer else { return Ok(()) };
+        locked.drive.trust_connection(writer.id);
+        if !self.is_connection(handle) {
+            let openers = self.writers_of(node).into_iter();
+            let openers =
+                Vec::from_iter(openers.filter_map(|it| Some(it.writer.as_ref()?.opener.process)));
+            let mut processes = database.processes.lock();
+            processes.retain(|it| openers.contains(it));
+            processes.insert(writer.opener.process);
         }
         Ok(())
     }
@@ -108,8 +122,12 @@ impl Volume {
         self.databases.get(node).is_some()
     }
 
-    pub(super) fn is_database(&self, handle: &Handle) -> bool {
-        self.databases.written_by(handle).is_some()
+    /// Whether it can write, and its process has locked the draft as SQLite does. It may hold no
+    /// lock now: closing any descriptor of a file ends all of a process's locks on it.
+    pub(super) fn is_connection(&self, handle: &Handle) -> bool {
+        let opener = handle.writer.as_ref().map(|writer| writer.opener.process);
+        let database = self.databases.written_by(handle);
+        database.zip(opener).is_some_and(|(it, opener)| it.processes.lock().contains(&opener))
     }
 
     /// For a connection that has found journals on the hub.
@@ -209,10 +227,9 @@ impl Volume {
 
     /// Through a connection of `committer`'s, as that cannot go meanwhile; or else through any.
     async fn save_commits(&self, node: NodeId, committer: Option<ProcessId>) -> Result<()> {
-        let locks = self.locks.on(node);
-        let handles = locks.iter().filter_map(|lock| self.handle(FileHandle(lock.handle)).ok());
+        let handles = self.writers_of(node).into_iter().filter(|it| self.is_connection(it));
         let is_own = |it: &Arc<Handle>| it.writer.as_ref().map(|it| it.opener.process) == committer;
-        match handles.filter(|it| self.is_database(it)).max_by_key(is_own) {
+        match handles.max_by_key(is_own) {
             Some(handle) => self.save_database(&handle).await,
             None => Ok(()),
         }

@@ -146,6 +146,7 @@ impl Volume {
             return self.unlock(&handle, request.owner, request.range(), Unlocking::Asked).await;
         }
         if !lock.exclusive && lock.is_within(sqlite::READ_LOCK_BYTES) {
+            self.admit_writer_beside_viewer(thread, handle.node, lock).await?;
             self.refresh_viewer(handle.node, lock.owner).await?;
         }
         let file = self.locks.of_file(handle.node);
@@ -191,6 +192,30 @@ impl Volume {
                 }
             }
         }
+    }
+
+    /// The connections of a process share one lock on a logged database. If a read-only one took
+    /// it, it is asked for again on behalf of one that can write.
+    async fn admit_writer_beside_viewer(
+        &self,
+        thread: u32,
+        index: NodeId,
+        wanted: Lock,
+    ) -> Result<()> {
+        let node = self.workstation.with_drive(|drive, _| drive.database_of_index(index));
+        let Some((node, file)) = node.and_then(|it| Some((it, self.locks.if_held(it)?))) else {
+            return Ok(());
+        };
+        let held = self.locks.on(node).into_iter().find(|it| it.owner == wanted.owner);
+        let is_own =
+            |it: &Arc<Handle>| it.writer().is_ok_and(|it| it.opener.process.pid == wanted.pid);
+        let writer = self.writers_of(node).into_iter().find(is_own);
+        let Some((held, writer)) = held.zip(writer.filter(|it| !self.is_connection(it))) else {
+            return Ok(());
+        };
+        let attempt = self.try_lock(&writer, &file, held, self.patience_ends(thread, node)).await;
+        self.locked(|locked| self.leave_if_unlocked(locked, node, &file));
+        if matches!(attempt, Ok(Attempt::Granted)) { Ok(()) } else { Err(Errno::EAGAIN) }
     }
 
     /// For a call that must not block. The hub's own answer is waited for: it comes, or the
@@ -307,8 +332,7 @@ impl Volume {
             }
             answer?;
             if lock.is_within(sqlite::LOCK_BYTES) {
-                self.enter_database(locked, handle.node, seen)?;
-                handle.writer.iter().for_each(|writer| locked.drive.trust_connection(writer.id));
+                self.enter_database(locked, handle, seen)?;
             }
         }
         table.grant(lock);
@@ -335,12 +359,13 @@ impl Volume {
         (first, last): (u64, u64),
         how: Unlocking,
     ) -> Result<()> {
-        let Some(file) = self.locks.if_held(handle.node) else { return Ok(()) };
-        if !file.table.lock().is_held_by(owner) {
-            return Ok(());
-        }
+        let file = self.locks.if_held(handle.node).filter(|it| it.table.lock().is_held_by(owner));
+        let Some(file) = file else {
+            let is_closing = how != Unlocking::Asked && self.is_connection(handle);
+            return if is_closing { self.save_database(handle).await } else { Ok(()) };
+        };
         let published = match how {
-            _ if self.is_database(handle) => self.save_database(handle).await,
+            _ if self.is_connection(handle) => self.save_database(handle).await,
             Unlocking::Killed => Ok(()),
             _ => self.publish(handle).await,
         };

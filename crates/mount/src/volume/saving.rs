@@ -66,7 +66,7 @@ impl Volume {
         self.durable().await
     }
 
-    fn writers_of(&self, node: NodeId) -> Vec<Arc<Handle>> {
+    pub(super) fn writers_of(&self, node: NodeId) -> Vec<Arc<Handle>> {
         let handles = self.handles.read();
         handles.values().filter(|it| it.node == node && it.writer.is_some()).cloned().collect()
     }

@@ -145,6 +145,31 @@ fn s17_a_journal_that_is_copied_in_with_its_database_is_used_once() {
 }
 
 #[test]
+fn s17_a_connection_that_holds_no_lock_of_its_own_loses_no_commit_when_it_is_killed() {
+    let (_studio, a, b) = Studio::pair();
+    let viewer =
+        "viewer = connect(f'file:{path}?mode=ro', uri=True); viewer.execute(read).fetchall()";
+    // Closing any descriptor ends a process's locks, and a second connection shares the first's.
+    for (name, before, between) in [("closes", "", "open(path).close()"), ("views", viewer, "")] {
+        for level in ["normal", "full"] {
+            let file = format!("p/{name}-{level}");
+            create(&a.path(&file), "wal");
+            a.shell(&format!(
+                "python3 -c \"from sqlite3 import connect; import os
+path, read = '{file}', 'select * from t'
+{before}
+writer = connect(path, isolation_level=None); writer.execute('pragma synchronous = {level}')
+writer.execute(read).fetchall()
+{between}
+writer.execute('update t set who = ?', ['ann']); os.kill(os.getpid(), 9)\" || true"
+            ));
+            sync(&a, &b);
+            assert_eq!(sql(&b.path(&file), CHECK), "ok\nann", "{file}");
+        }
+    }
+}
+
+#[test]
 fn l10_workstations_take_turns_in_every_journal_mode() {
     let (_studio, a, b) = Studio::pair();
     for mode in ["delete", "truncate", "persist", "wal", "memory", "off"] {

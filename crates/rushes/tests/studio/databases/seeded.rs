@@ -1,6 +1,6 @@
 //! Several programs on one database, in every journal mode, while they are killed and mounts crash.
 //!
-//! `RUSHES_SEED` chooses the work, and `RUSHES_SECONDS` goes on with further seeds for that long.
+//! `RUSHES_TEST_SEED` chooses the work, and `RUSHES_TEST_SECONDS` goes on with further seeds for that long.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -43,10 +43,10 @@ fn s17_seeded_programs_on_three_workstations_keep_every_committed_row() {
 
 fn run(studio: &Studio, names: &[&str]) {
     let setting = |name| std::env::var(name).map_or(0, |it| it.parse().unwrap());
-    let until = Instant::now() + Duration::from_secs(setting("RUSHES_SECONDS"));
+    let until = Instant::now() + Duration::from_secs(setting("RUSHES_TEST_SECONDS"));
     let workstations = Vec::from_iter(names.iter().map(|name| studio.workstation(name)));
     workstations[0].shell("mkdir p");
-    for seed in setting("RUSHES_SEED").. {
+    for seed in setting("RUSHES_TEST_SEED").. {
         for (mode, has_crash) in MODES.map(|it| [(it, false), (it, true)]).concat() {
             let file = format!("p/{seed}-{mode}-{has_crash}");
             let round = Round { seed, mode, file, has_crash, is_shared: names.len() > 1 };
