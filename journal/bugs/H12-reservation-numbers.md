@@ -7,7 +7,8 @@
 **Fix.** A restored or overridden hub first runs `BeginRecovery`, which moves the counter to a thousand times the time in milliseconds. That is above whatever any lost history gave out,
 even if one backup is restored twice.
 
-**Test.** `restored::h11_h12_*`.
+**Tests.** `restored::h12_*` and `h11_h12_*`. The first reproduction reserved for three days, lost the hub, and reserved for eight seconds. The three days now
+come back ([H11](H11-lost-reservations.md)) and an extension never shortens, so the test releases the first reservation.
 
 **Left.** The numbers of notices, audit records and versions go on from the backup. No rule depends on the first two ([H16](H16-old-notices.md)), and a version that returns in order gets its old number.
 

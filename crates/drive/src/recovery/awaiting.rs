@@ -103,7 +103,8 @@ impl Drive {
         let before = Vec::from_iter(files.into_iter().map(|file| (file, seen(file))));
         apply(self, updates);
         for (file, seen) in before {
-            match (seen, self.mirror.entry(file)) {
+            let was_let_go = self.recovery.doubts.let_go.remove(&file);
+            match (seen.filter(|_| !was_let_go), self.mirror.entry(file)) {
                 (_, Some(_)) => self.recovery.doubts.forget_departure(file),
                 (Some(seen), None) => self.recovery.doubts.note_departure(file, seen),
                 (None, None) => {}

@@ -48,6 +48,8 @@ pub(super) struct Doubts {
     /// Kept at all times, each with its number in the order.
     pub departures: Table<b'g', FileId, (u64, Sighting)>,
     departure_order: BTreeMap<u64, FileId>,
+    /// Files of the mirror that are no longer awaited. If they go now, nobody need have deleted them.
+    pub let_go: BTreeSet<FileId>,
     /// Folders of which the hub has said something that was not believed.
     pub disbelieved: BTreeSet<FileId>,
     /// Folders in doubt whose own fate is known, so that the hub's word on them counts.
@@ -90,6 +92,7 @@ impl Doubts {
     pub fn stop_awaiting(&mut self, file: FileId) -> Option<Sighting> {
         let seen = self.files.remove(&file)?;
         self.at_hub.remove(&file);
+        self.let_go.extend((!seen.has_left).then_some(file));
         self.spots.remove(&(seen.place.spot(), file));
         Some(seen)
     }

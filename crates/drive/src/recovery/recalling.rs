@@ -191,7 +191,7 @@ impl Drive {
         if fate == Fate::Over {
             doubts.forget_departure(file);
             let text = "may have gone back in time: its last change was lost with the hub's \
-                        history, and nobody has sent it again";
+                        history, and has not come back as it was";
             self.tell(now, self.path_to(&seen.place), text);
         }
     }

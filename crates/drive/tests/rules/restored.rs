@@ -346,3 +346,38 @@ fn h4_a_restore_whose_answer_was_lost_comes_back_too() {
     come_back(&mut a);
     assert_eq!(hub.history("p/f"), ["v1", "ruined", "v1"]);
 }
+
+#[test]
+fn h14_a_file_that_one_restore_lost_is_shown_when_a_later_one_has_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let earlier = hub.back_up();
+    a.write(&process(), "p/g", "v1");
+    sync(&mut a, &mut b);
+    let later = hub.back_up();
+    lose(&hub, earlier, [&mut a, &mut b]);
+    hub.manage(Action::GiveUpRecovery);
+    come_back(&mut b);
+    assert_eq!(b.names("p"), ["f"]);
+    lose(&hub, later, [&mut a, &mut b]);
+    come_back(&mut b);
+    assert_eq!(b.names("p"), ["f", "g"]);
+}
+
+#[test]
+fn h12_a_save_after_the_end_of_a_reservation_granted_since_the_restore_is_a_conflict() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let (backup, editor) = (hub.back_up(), process());
+    let first = reserve(&hub, &mut a, "p", DAY);
+    a.request(Change::Release { reservation: first.id });
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    let second = reserve(&hub, &mut a, "p", PATIENCE);
+    assert!(second.id > first.id && a.drive.reservations().eq([&second]));
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "late");
+    hub.pass(PATIENCE);
+    a.run();
+    a.close(&editor, &opened);
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "side:late"]);
+}

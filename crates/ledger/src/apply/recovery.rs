@@ -81,10 +81,16 @@ impl<T: TablesMut> Step<'_, T> {
 
     fn fate(&mut self, caller: &Caller, recollection: &Recollection) -> Fate {
         match *recollection {
-            Recollection::File { file, age } => match self.visible(caller, file) {
-                Some(stored) if !stored.entry.age().is_behind(age) => Fate::Back,
-                _ => age.changed.map_or(Fate::Missing, |stamp| self.fate_of(stamp.by)),
-            },
+            Recollection::File { file, age } => {
+                let stored = self.tables.stored(file);
+                let is_back = stored.is_some_and(|it| !it.entry.age().is_behind(age));
+                match age.changed.map_or(Fate::Missing, |stamp| self.fate_of(stamp.by)) {
+                    _ if is_back => Fate::Back,
+                    // Its change has returned, and has ended otherwise.
+                    Fate::Back => Fate::Over,
+                    fate => fate,
+                }
+            }
             Recollection::Departure { file, age, ref from } => {
                 let is_still_there = |it: &Stored| {
                     it.is_live() && it.entry.place() == *from && !is_later(it.entry.age(), age)
