@@ -11,6 +11,7 @@ those that then go back. Reads go on working, as the store has the blocks.
 **Tests.** `restored::h14_*`, `restored_in_any_order`. Two tests in `resending` relied on reading the old version, and now give up first.
 
 **Left.** A folder that was pushed out of the view (`max-view-entries`) has nothing to compare with. A deletion is hidden for twice `resend-wait-seconds`, since its author is unknown, and only the last 65,536 are.
+A version that was made and deleted in one batch, and so never seen, can show until its deletion is back.
 A save on a version that never returns becomes a conflict, beside the older version.
 
 **Costs.** A row for each deletion seen, and a question to the hub each minute while something is missing.

@@ -1,9 +1,16 @@
 //! Keeps the view from going back: the hub's word is not taken where it is older than what was seen.
 
+use std::time::Duration;
+
+use rushes_ledger::limits::MAX_SUBMISSIONS;
 use rushes_ledger::{Entry, FileId, Reservation, ReservationId, Update};
 
 use super::doubts::Sighting;
 use crate::{Drive, Now};
+
+/// A file that one batch changes many times gets a millisecond for each, and so can look later than
+/// the file that then took its name.
+const MAX_STAMP_LEAD: Duration = Duration::from_millis(MAX_SUBMISSIONS as u64);
 
 impl Drive {
     pub(super) fn doubt_everything(&mut self) {
@@ -53,7 +60,7 @@ impl Drive {
         if let Some(other) = self.mirror.at(&entry.place().spot()).filter(|it| *it != entry.id)
             && let Some(seen) = self.doubted(other, entry.parent)
         {
-            if seen.age.time() > entry.age().time() {
+            if seen.age.time() + MAX_STAMP_LEAD > entry.age().time() {
                 return Some((other, seen));
             }
             self.stop_awaiting(other);

@@ -237,18 +237,7 @@ impl Drive {
             }
             _ => (None, &[][..], None),
         };
-        let mut submission = Submission {
-            operation: op.operation(sealed)?,
-            receipt: None,
-            after: Vec::new(),
-            taken_back: op.taken_back.clone(),
-            folder_path: op.folder_path.clone(),
-            outdated_base: op.outdated_base,
-            resent: None,
-            path_from: op.put().and_then(|put| put.path_from),
-            ancestors: op.ancestors.clone(),
-            attributes_seen: op.put().and_then(|put| put.attributes_seen.clone()),
-        };
+        let mut submission = op.submission(sealed)?;
         if verdict.is_some_and(|it| !submission.operation.change.lasts(it)) {
             return None;
         }

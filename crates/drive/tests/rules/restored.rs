@@ -381,3 +381,24 @@ fn h12_a_save_after_the_end_of_a_reservation_granted_since_the_restore_is_a_conf
     a.sync();
     assert_eq!(hub.history("p/f"), ["v1", "side:late"]);
 }
+
+#[test]
+fn h13_a_file_that_came_and_went_in_one_batch_does_not_take_its_successors_name() {
+    let (hub, mut a, mut b) = pair();
+    let backup = hub.back_up();
+    a.names("p");
+    a.disconnect();
+    a.write(&process(), "p/f", "one");
+    a.write(&process(), "p/f", "two");
+    a.write(&process(), "p/f", "three");
+    a.unlink("p/f").unwrap();
+    a.sync();
+    a.write(&process(), "p/f", "a longer one");
+    a.sync();
+    come_back(&mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    // Its last steps then wait, behind a save that has no receipt.
+    a.stall_uploads_from = 4;
+    come_back(&mut a);
+    assert_eq!(a.peek("p/f"), "a longer one");
+}

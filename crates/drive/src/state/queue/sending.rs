@@ -8,6 +8,7 @@ mod releases;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rushes_format::FileRef;
 use rushes_ledger::{Change, FileId, Hold, Place, Submission, limits::MAX_SUBMISSIONS};
 
 use super::markers::Stuck;
@@ -79,19 +80,7 @@ impl Queue {
         }
         let (op, (sealed, receipt)) = (&self.ops[&turn], evidence.unzip());
         let after = predecessors.iter().map(|earlier| self.ops[earlier].id).collect();
-        let (taken_back, folder_path) = (op.taken_back.clone(), op.folder_path.clone());
-        Some(Submission {
-            operation: op.operation(sealed)?,
-            receipt,
-            after,
-            taken_back,
-            folder_path,
-            outdated_base: op.outdated_base,
-            resent: None,
-            path_from: op.put().and_then(|put| put.path_from),
-            ancestors: op.ancestors.clone(),
-            attributes_seen: op.put().and_then(|put| put.attributes_seen.clone()),
-        })
+        Some(Submission { receipt, after, ..op.submission(sealed)? })
     }
 
     /// The operations that must be decided first, or go before it in its batch.
@@ -233,6 +222,21 @@ impl Queue {
         if let Some(op) = self.ops.edit_volatile(&turn) {
             change(&mut op.progress);
         }
+    }
+}
+
+impl Op {
+    /// As [`Self::operation`], with all that is the same in every attempt.
+    pub fn submission(&self, sealed: Option<FileRef>) -> Option<Submission> {
+        Some(Submission {
+            taken_back: self.taken_back.clone(),
+            folder_path: self.folder_path.clone(),
+            outdated_base: self.outdated_base,
+            path_from: self.put().and_then(|put| put.path_from),
+            ancestors: self.ancestors.clone(),
+            attributes_seen: self.put().and_then(|put| put.attributes_seen.clone()),
+            ..self.operation(sealed)?.into()
+        })
     }
 }
 
