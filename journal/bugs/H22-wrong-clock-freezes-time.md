@@ -14,6 +14,7 @@ generation's rank, so a restore outranks an override that was made under the wro
 **Test.** `hub_faults::clocks::log_time_comes_back_once_a_clock_that_was_ahead_is_corrected`, and the ledger's `time::` tests.
 
 **Tried.** Two rules were rejected on paper. A large step forward cannot be refused, as a hub that was off for a month takes one.
+Correcting only on a timer let a reservation in first, which then lasted a month; commands now wait up to 3 s for the correction.
 Following the replica's clock alone would send time to 1970 on a machine that boots without one.
 
 **Cost.** A restore to a time reads every version that is later than that time. A command in the log, and a field in reports.

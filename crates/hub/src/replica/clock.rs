@@ -9,11 +9,14 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use rushes_ledger::{Command, Time};
 
-use super::Replica;
 use super::types::ReplicaId;
+use super::{Replica, Shared, proposer};
 
 /// Clocks this close agree.
 const TOLERANCE: Duration = Duration::from_secs(30);
+/// Long enough for the other machines to report their clocks, and for the leader to compare them.
+const CORRECTION_TIME: Duration = Duration::from_secs(3);
+const CORRECTION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub fn wall_clock_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
@@ -59,17 +62,34 @@ impl Replica {
         let (logged, now) = (rushes_ledger::time(&self.local_view()), Time(self.now_ms()));
         if self.is_leader()
             && is_ahead(logged, now, witnesses)
-            && self.shared.propose_here(&[Command::TurnTimeBack(now)]).await.is_ok()
+            && proposer::propose(&self.shared, &[Command::TurnTimeBack(now)]).await.is_ok()
         {
             tracing::warn!("a wrong clock had put the hub's time at {logged}; it is now {now}");
         }
     }
 }
 
+impl Shared {
+    /// Gives [`Replica::correct_time`] its chance, once, before anything is granted for a wrong time.
+    pub(super) async fn wait_for_right_time(&self) {
+        while is_far_ahead(rushes_ledger::time(&self.state.view()), self.majority_time()) {
+            let noticed = *self.time_ahead_since.lock().get_or_insert_with(Instant::now);
+            if noticed.elapsed() >= CORRECTION_TIME {
+                return;
+            }
+            tokio::time::sleep(CORRECTION_CHECK_INTERVAL).await;
+        }
+        *self.time_ahead_since.lock() = None;
+    }
+}
+
+fn is_far_ahead(logged: Time, now: Time) -> bool {
+    logged.since(now) > 2 * TOLERANCE
+}
+
 fn is_ahead(logged: Time, now: Time, witnesses: &[Time]) -> bool {
     let agrees = |clock: &&Time| clock.since(now).max(now.since(**clock)) <= TOLERANCE;
-    logged.since(now) > 2 * TOLERANCE
-        && witnesses.iter().filter(agrees).count() > witnesses.len() / 2
+    is_far_ahead(logged, now) && witnesses.iter().filter(agrees).count() > witnesses.len() / 2
 }
 
 #[cfg(test)]

@@ -117,6 +117,7 @@ struct Shared {
     incoming: tokio::sync::Mutex<Option<handler::IncomingSnapshot>>,
     changing_membership: tokio::sync::Mutex<()>,
     log_held_until: Mutex<Option<Instant>>,
+    time_ahead_since: Mutex<Option<Instant>>,
     background: Mutex<Option<AbortOnDropHandle<()>>>,
     failure: SetOnce<String>,
     standing_key: [u8; 32],
@@ -157,6 +158,7 @@ impl Replica {
             incoming: Default::default(),
             changing_membership: Default::default(),
             log_held_until: Mutex::default(),
+            time_ahead_since: Mutex::default(),
             background: Mutex::default(),
             failure: SetOnce::new(),
             standing_key,
@@ -305,6 +307,7 @@ impl Shared {
         if !self.serving_raft()?.is_leader() {
             return Err(self.not_leader());
         }
+        self.wait_for_right_time().await;
         proposer::propose(self, commands).await
     }
 

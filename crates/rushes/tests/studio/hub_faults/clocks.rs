@@ -22,12 +22,8 @@ fn log_time_comes_back_once_a_clock_that_was_ahead_is_corrected() {
         let mut command = rushes(&["reserve", "film/cut", "--for", "2s"]);
         command.current_dir(&desk.mount).output().unwrap().status.success()
     };
-    let log = studio.node("hub-1").unwrap().log;
-    wait_until("the hub has turned its time back", || {
-        std::fs::read_to_string(&log).unwrap().contains("a wrong clock had put")
-    });
-    b.sync();
-    wait_until("one has reserved it", || reserve(&a));
+    a.sync();
+    assert!(reserve(&a));
     wait_until("that reservation has ended", || reserve(&b));
     studio.start(&[studio.add(Role::Workstation, Some("soho")).unwrap().name]).unwrap();
 
