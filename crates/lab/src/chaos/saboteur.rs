@@ -98,8 +98,8 @@ const KINDS: [(Kind, u32); 20] = [
     (Kind::UseUpDescriptors, 2),
     (Kind::Congest, 2),
     (Kind::Starve, 2),
-    (Kind::DeleteBlocks, 3),
-    (Kind::Unmount, 3),
+    (Kind::DeleteBlocks, 6),
+    (Kind::Unmount, 6),
     (Kind::ReadOnly, 2),
 ];
 
