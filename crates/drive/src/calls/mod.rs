@@ -62,7 +62,8 @@ impl Drive {
             }
             ancestors.sort_unstable();
             ancestors.dedup();
-            op.reservation = self.own_reservation_over(&[&ancestors[..], &[file]].concat());
+            op.reservation = (self.own_reservation_over(&[&ancestors[..], &[file]].concat()))
+                .or_else(|| op.places().find_map(|place| self.vacated_reservation_over(place)));
             op.ancestors = ancestors;
             op.one_above = op.places().filter_map(|it| self.parent_of(it.folder)).collect();
             if let Action::Put(put) = &mut op.action {
@@ -81,6 +82,20 @@ impl Drive {
 
     fn reservation_at(&self, file: FileId, place: &Place) -> Option<ReservationId> {
         self.own_reservation_over(&[&self.lineage(place.folder)[..], &[file]].concat())
+            .or_else(|| self.vacated_reservation_over(place))
+    }
+
+    /// If the holder deletes its scope, what it next puts at that name is the scope.
+    fn vacated_reservation_over(&self, place: &Place) -> Option<ReservationId> {
+        if self.reservations.active.is_empty() {
+            return None;
+        }
+        let above = self.lineage(place.folder).into_iter().filter_map(|it| self.place_of(it));
+        above.chain([place.clone()]).find_map(|place| {
+            let scope = self.reservations.named(&place.spot())?.scope;
+            let has_moved = self.place_of(scope).is_some_and(|it| it.spot() != place.spot());
+            self.own_reservation_over(&[scope]).filter(|_| !has_moved)
+        })
     }
 
     pub(crate) fn own_reservation_over(&self, lineage: &[FileId]) -> Option<ReservationId> {

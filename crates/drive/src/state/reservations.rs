@@ -3,8 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushes_ledger::{FileId, Reservation, ReservationId};
+use rushes_ledger::{FileId, Reservation, ReservationId, Spot};
 
+use super::spot_of;
 use super::table::Table;
 
 /// Far more than can end while one reply is on its way here.
@@ -14,6 +15,8 @@ const MAX_ENDED_REMEMBERED: usize = 4096;
 pub(crate) struct Reservations {
     pub active: Table<b'r', ReservationId, Reservation>,
     by_scope: BTreeMap<FileId, ReservationId>,
+    /// By the name that the scope has, or had when its holder deleted it.
+    by_name: BTreeMap<Spot, ReservationId>,
     /// The log index at which each active one was last heard of.
     as_of: BTreeMap<ReservationId, u64>,
     /// The log index at which each ended. One that only left this user's sight can come back.
@@ -26,6 +29,11 @@ pub(crate) struct Reservations {
 impl Reservations {
     pub fn rebuild(&mut self) {
         self.by_scope = self.active.values().map(|it| (it.scope, it.id)).collect();
+        self.by_name = self.active.values().filter_map(|it| Some((name_of(it)?, it.id))).collect();
+    }
+
+    pub fn named(&self, spot: &Spot) -> Option<&Reservation> {
+        self.active.get(self.by_name.get(spot)?)
     }
 
     /// `lineage` is a file and the folders above it.
@@ -45,6 +53,7 @@ impl Reservations {
         self.unindex(id);
         let newest = self.by_scope.entry(reservation.scope).or_insert(id);
         *newest = id.max(*newest);
+        self.by_name.extend(name_of(&reservation).map(|spot| (spot, id)));
         self.active.insert(id, reservation);
     }
 
@@ -72,6 +81,11 @@ impl Reservations {
         {
             self.by_scope.remove(scope);
         }
+        if let Some(spot) = self.active.get(&id).and_then(name_of)
+            && self.by_name.get(&spot) == Some(&id)
+        {
+            self.by_name.remove(&spot);
+        }
     }
 
     /// Those that a whole list taken at `index`, and already granted, did not mention.
@@ -89,4 +103,8 @@ impl Reservations {
         self.as_of.clear();
         self.ended.clear();
     }
+}
+
+fn name_of(reservation: &Reservation) -> Option<Spot> {
+    Some(spot_of(reservation.folder(), reservation.path.0.last()?))
 }

@@ -321,3 +321,18 @@ fn restore_counts_back_from_the_hubs_time_when_this_machines_clock_is_fast() {
     let complaint = fail(restore.arg("restore").arg(a.path("p/cut")).args(["--at", "1h ago"]));
     assert!(complaint.contains("did not exist"), "{complaint}");
 }
+
+#[test]
+fn l5_a_late_save_at_the_name_of_a_deleted_scope_is_a_conflict() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    a.rushes(&["reserve", "p/cut", "--for", "1h"]);
+    a.shell("rm p/cut");
+    a.sync();
+    studio.go_offline(&a);
+    a.write("p/cut", "late");
+    studio.administer(&["admin", "break", "p/cut"]).unwrap();
+    studio.go_online(&a);
+    sync(&a, &b);
+    assert_eq!(b.conflicts().len(), 1);
+}
