@@ -120,16 +120,22 @@ fn c17_a_side_that_arrives_during_a_resolve_stays_open() {
         let handles: Vec<_> = files.iter().map(open).collect();
         files.iter().for_each(|file| make_conflict(&studio, &b, file));
         b.sync();
-        std::thread::scope(|scope| {
+        let resolve =
+            || rushes(&["resolve", &folder, "--keep", "both"]).current_dir(&b.mount).output();
+        let resolved = std::thread::scope(|scope| {
+            let mut resolving = None;
             for (number, handle) in handles.into_iter().enumerate() {
                 if number == FILES / 3 {
-                    scope.spawn(|| b.rushes(&["resolve", &folder, "--keep", "both"]));
+                    resolving = Some(scope.spawn(resolve));
                 }
                 late.write(handle, "late").unwrap();
                 late.close(handle).unwrap();
                 std::thread::sleep(ROUND_TRIP / 2);
             }
+            resolving.unwrap().join().unwrap().unwrap()
         });
+        let is_reported = String::from_utf8_lossy(&resolved.stderr).contains("arrived meanwhile");
+        assert_eq!(resolved.status.success(), !is_reported, "{resolved:?}");
         converge(&a, &b);
 
         let conflicts = b.json(&["conflicts", &folder]);
@@ -147,6 +153,8 @@ fn c17_a_side_that_arrives_during_a_resolve_stays_open() {
             assert_eq!((side["workstation"].as_str(), kept), (Some(a.name.as_str()), None));
             time(side) < time(&b.history(&format!("{file} ({})", b.user))[0])
         };
-        files.iter().filter(came_in_between).count() > 0
+        let has_raced = files.iter().filter(came_in_between).count() > 0;
+        assert!(is_reported || !has_raced, "it said that a conflict had ended which never did");
+        has_raced
     });
 }
