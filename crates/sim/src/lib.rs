@@ -22,7 +22,6 @@ pub enum Scenario {
     /// As editing, with everyone on three names, and many slow saves, renames and restores.
     Crowded,
     /// Programs, their children and shells make single calls at random, on a few like names.
-    #[value(skip)]
     Calls,
     /// An office keeps its copies, and commits LAN-first, while its machines are lost.
     Office,

@@ -114,15 +114,15 @@ impl Drive {
             let op = &self.queue.ops[&turn];
             Some((op.id, op.put()?.base))
         });
-        let mut built_on = version;
-        let goes_back = marked.chain(queued).any(|(save, base)| {
-            if save == built_on {
+        let entry = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
+        let (current, mut built_on) = (entry.map(|it| it.made_by), version);
+        for (save, base) in marked.chain(queued) {
+            if save == built_on && Some(save) != current {
                 built_on = base.version().unwrap_or(OpId::NONE);
             }
-            built_on == knew
-        });
-        let entry = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
-        goes_back || entry.is_some_and(|it| it.made_by != version && !self.is_built_on_here(it))
+        }
+        let leaves_out_current = entry.is_some_and(|it| !self.is_built_on_here(it));
+        Some(built_on) != current && (built_on == knew || leaves_out_current)
     }
 
     pub(super) fn knowledge(&self, now: Now, caller: &Caller, place: &Place) -> Option<Knowledge> {
@@ -190,13 +190,11 @@ impl Drive {
         let is_exempt = match target {
             Some(it) => is_render && it.purpose == Purpose::Render,
             None => {
+                let is_fresh_start = !behind.is_removed_here && basis.knows_no_file();
                 // Anyone may break a lock, and take it.
                 let is_lock = self.settings.is_lock(&place.name)
                     && !(behind.is_reader && matches!(known.owner, Owner::Process(_)));
-                !behind.is_removed_here
-                    || behind.is_local
-                    || is_lock
-                    || (is_render && behind.missed_render)
+                is_fresh_start || behind.is_local || is_lock || (is_render && behind.missed_render)
             }
         };
         if is_exempt {

@@ -60,7 +60,10 @@ impl Memory {
     pub fn fall_behind(&mut self, behind: Behind) {
         self.put_behind(behind);
         let own = self.behind.iter_mut().filter(|it| it.owner == behind.owner);
-        own.for_each(|it| (it.has_peeked, it.is_local) = (false, false));
+        for it in own {
+            (it.has_peeked, it.is_local) = (false, false);
+            it.is_reader |= behind.is_reader;
+        }
     }
 
     /// Returns whether it was behind.

@@ -93,12 +93,16 @@ fn o2_a_childs_edit_commits_and_does_not_forgive_its_parent() {
 
 #[test]
 fn o2_appending_to_a_file_that_was_never_read_is_not_reading_it() {
-    let (hub, mut a, mut b) = pair();
-    b.write(&process(), "p/f", "bob");
-    sync(&mut b, &mut a);
-    append(&mut a, &shell(), "p/f", "+note");
-    a.write(&shell(), "p/f", "ann");
-    assert_refused(&hub, &mut a, "p/f", ());
+    for is_queued in [false, true] {
+        let (hub, mut a, mut b) = pair();
+        b.write(&process(), "p/f", "bob");
+        sync(&mut b, &mut a);
+        a.stall_uploads_from = if is_queued { 0 } else { u64::MAX };
+        append(&mut a, &shell(), "p/f", "+note");
+        a.write(&shell(), "p/f", "ann");
+        a.stall_uploads_from = u64::MAX;
+        assert_refused(&hub, &mut a, "p/f", is_queued);
+    }
 }
 
 #[test]

@@ -49,9 +49,10 @@ pub enum Deed {
 pub struct Guard {
     known: BTreeMap<(Who, NameKey), Acquaintance>,
     loaded: BTreeMap<Who, BTreeSet<u32>>,
+    writers: BTreeSet<(ProcessId, NameKey)>,
     /// One deed may be done several times, with `None` for someone who knew nothing.
     deeds: BTreeMap<(MachineId, NameKey, Deed), Vec<Option<Grounds>>>,
-    /// Whose version first showed each mark at each name.
+    /// Whose version brought each mark to each name.
     authors: BTreeMap<(NameKey, u32), MachineId>,
     told_of_deletion: BTreeSet<String>,
 }
@@ -110,6 +111,10 @@ impl Guard {
         }
     }
 
+    pub fn note_write(&mut self, by: Actor, name: &NameKey) {
+        self.writers.insert((by.caller.process, name.clone()));
+    }
+
     pub fn note_saved(&mut self, by: Actor, name: &NameKey) {
         for who in by.selves() {
             self.known.entry((who, name.clone())).or_default().has_had_all = true;
@@ -133,6 +138,7 @@ impl Guard {
     }
 
     pub fn note_deed(&mut self, by: Actor, name: &NameKey, deed: Deed) {
+        let is_writer = self.writers.contains(&(by.caller.process, name.clone()));
         let mut loaded = BTreeSet::new();
         let grounds = by.family().into_iter().find_map(|who| {
             loaded.extend(self.loaded.get(&who).into_iter().flatten());
@@ -142,7 +148,12 @@ impl Guard {
                 loaded.extend(self.loaded.get(&Who::User(by.machine)).into_iter().flatten());
             }
             let is_own_read = known.has_read && who == Who::Process(by.caller.process);
-            Some(Grounds { by: who, is_own_read, has_read: known.has_read, loaded: loaded.clone() })
+            Some(Grounds {
+                by: who,
+                is_own_read,
+                has_read: if is_writer { is_own_read } else { known.has_read },
+                loaded: loaded.clone(),
+            })
         });
         self.deeds.entry((by.machine, name.clone(), deed)).or_default().push(grounds);
     }
@@ -161,7 +172,9 @@ impl Guard {
             for (mark, author) in
                 turn.after.iter().flat_map(|new| new.bytes.iter().map(|it| (it, new.author)))
             {
-                self.authors.entry((turn.name.clone(), *mark)).or_insert(author);
+                if turn.before.iter().all(|old| !old.bytes.contains(mark)) {
+                    self.authors.insert((turn.name.clone(), *mark), author);
+                }
             }
         }
         Ok(())

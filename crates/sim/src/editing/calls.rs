@@ -91,6 +91,7 @@ impl Desk {
             64..66 if has_file => {
                 let handle = self.files[file].opened.handle;
                 self.run.snapshot(self.run.with_drive(|drive, now| drive.sync(now, handle)));
+                self.note_saved(&self.files[file]);
             }
             66..76 if has_file => self.close(file),
             76..83 => self.rename(&by, &at, &name(world.pick::<&str>(&NAMES))).await?,
@@ -231,6 +232,7 @@ impl Desk {
         if let Some(at) = name.as_ref().filter(|_| is_first) {
             self.note_deed(by, at, Deed::Save(mark));
         }
+        name.iter().for_each(|at| self.note(by, |guard, by| guard.note_write(by, &at.key())));
         self.run.with_drive(|drive, now| drive.wrote(now, opened.handle, Some(by.process)));
         self.files[file].is_changed = true;
     }
@@ -271,16 +273,21 @@ impl Desk {
     }
 
     fn close(&mut self, file: usize) {
-        let File { by, opened, name, is_locked, is_changed, .. } = self.files.remove(file);
-        trace!(self.run.world, "{} {} closes {name:?}", self.run.machine.id.0, describe(&by));
+        let file = self.files.remove(file);
+        let File { by, opened, name, is_locked, .. } = &file;
+        trace!(self.run.world, "{} {} closes {name:?}", self.run.machine.id.0, describe(by));
         self.run.snapshot(self.run.with_drive(|drive, now| drive.sync(now, opened.handle)));
         self.run.snapshot(self.run.with_drive(|drive, now| drive.release(now, opened.handle)));
-        if is_locked {
+        if *is_locked {
             self.run.with_drive(|drive, now| drive.unlock(now, opened.node));
         }
-        let is_plain = |at: &Name| !at.as_bytes().ends_with(b".tmp");
-        if let Some(at) = name.filter(|it| is_changed && !is_locked && is_plain(it)) {
-            self.note(&by, |guard, by| guard.note_saved(by, &at.key()));
+        self.note_saved(&file);
+    }
+
+    fn note_saved(&self, File { by, name, is_changed, .. }: &File) {
+        let is_plain = |at: &&Name| !at.as_bytes().ends_with(b".tmp");
+        if let Some(at) = name.as_ref().filter(|it| *is_changed && is_plain(it)) {
+            self.note(by, |guard, by| guard.note_saved(by, &at.key()));
         }
     }
 
