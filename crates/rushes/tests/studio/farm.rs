@@ -203,7 +203,8 @@ fn c21_creating_a_file_empty_first_does_not_excuse_an_outdated_save() {
     editor.read(a.path("p/f")).unwrap();
     b.write("p/f", "bob");
     converge(&b, &a);
-    editor.remove(a.path("p/f")).unwrap();
+    // Its own unlink would be a conflict at once.
+    editor.run(&["rm", a.path("p/f").to_str().unwrap()]).unwrap();
     a.sync();
     editor.save(a.path("p/f"), "", SaveStyle::Truncate).unwrap();
     editor.save(a.path("p/f"), "ann", SaveStyle::Truncate).unwrap();
