@@ -297,6 +297,8 @@ fn c22_a_base_outlasts_a_restore_of_the_hub_that_merges_its_folder_the_other_way
     studio.wipe(&["hub-1"]).unwrap();
     succeed(&mut restore(&studio, &key_file, &[]));
     studio.start(&["hub-1"]).unwrap();
+    // Otherwise Ann's folders wait for Bob's, and merge as they did before.
+    studio.administer(&["admin", "give-up"]).unwrap();
     a.sync();
     studio.go_online(&b);
     converge(&b, &a);

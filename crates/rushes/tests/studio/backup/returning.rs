@@ -1,6 +1,8 @@
 //! B2 on real processes: what machines bring back to a restored hub.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::process::Command;
 
 use super::{restore, save_recovery_key};
 use crate::hub_faults::{assert_has, commit, hub_command};
@@ -92,4 +94,50 @@ fn a6_any_machine_that_knew_of_a_revocation_brings_it_back() {
     lose_hub();
     studio.start(&[&a.name]).unwrap();
     wait_until("a workstation has told the hub", || !is_enrolled());
+}
+
+#[test]
+#[should_panic(expected = "the hub has let it back in")]
+fn known_bug_a6_a_revoked_machine_that_is_first_to_the_restored_hub_stays_out() {
+    let (studio, a, b) = Studio::pair();
+    let key_file = save_recovery_key(&studio, "hub-1");
+    let written = succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    studio.kill(&[&b.name]).unwrap();
+    studio.administer(&["admin", "revoke", &b.name]).unwrap();
+    studio.wipe(&["hub-1"]).unwrap();
+    succeed(&mut restore(&studio, &key_file, &["--backup", written.split(' ').nth(2).unwrap()]));
+    studio.kill(&[&a.name, "store-1"]).unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    let machines = studio.administer(&["admin", "machines"]).unwrap();
+    assert!(!machines.contains(&b.name), "the hub has let it back in");
+}
+
+#[test]
+fn b2_an_override_after_the_only_replicas_disk_went_back_brings_reservations_and_saves() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    let (data, copy) = (studio.node("hub-1").unwrap().data, studio.scratch().join("snapshot"));
+    studio.kill(&["hub-1"]).unwrap();
+    succeed(Command::new("cp").arg("-a").arg(data.join("replica")).arg(&copy));
+    studio.start(&["hub-1"]).unwrap();
+    b.sync();
+    b.read("film/cut");
+    b.write("film/cut", "v2");
+    [&b, &a].iter().for_each(|desk| desk.sync());
+    succeed(rushes(&["reserve", "--for", "1h"]).arg(a.path("film")));
+    a.read("film/cut");
+    a.write("film/cut", "v3");
+    [&a, &b].iter().for_each(|desk| desk.sync());
+    let history = b.history("film/cut");
+
+    studio.kill(&["hub-1", &b.name]).unwrap();
+    fs::remove_dir_all(data.join("replica")).unwrap();
+    fs::rename(copy, data.join("replica")).unwrap();
+    succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
+    studio.start(&["hub-1"]).unwrap();
+    wait_until("it has noticed", || a.status()["notices"].to_string().contains("lost part"));
+    studio.start(&[&b.name]).unwrap();
+    [&b, &a, &b].iter().for_each(|desk| desk.sync());
+    assert_eq!(b.history("film/cut"), history);
+    assert_eq!(fs::write(b.path("film/cut"), "v4").unwrap_err().kind(), ErrorKind::ResourceBusy);
 }
