@@ -46,8 +46,10 @@ pub struct Enrolment {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Secrets {
-    pub studio: StudioSecret,
-    pub gossip: GossipKey,
+    /// Hubs and workstations only: with it, a copy of a file gives that file's key.
+    pub studio: Option<StudioSecret>,
+    /// Hubs and workstations only.
+    pub gossip: Option<GossipKey>,
     /// Hubs and stores only.
     pub receipts: Option<ReceiptKey>,
     /// Hubs only.
@@ -103,9 +105,11 @@ impl Enrolment {
             io::ErrorKind::NotFound => EnrolmentError::NotEnrolled(folder.into()),
             _ => EnrolmentError::Disk { path: path.clone(), cause },
         })?;
-        let stored = codec::decode(&bytes)
+        let stored: Self = codec::decode(&bytes)
             .map_err(|cause| EnrolmentError::Damaged { path, cause: cause.to_string() })?;
-        Ok(Self { folder: folder.into(), ..stored })
+        // Earlier releases gave a store more, which its next save then leaves out.
+        let secrets = stored.secrets.shared_with(stored.member.role);
+        Ok(Self { folder: folder.into(), secrets, ..stored })
     }
 
     /// Loads `folder`, or the role's default folder, and checks that it is that role's.
@@ -236,8 +240,8 @@ impl Secrets {
     /// For a new studio.
     pub fn generate() -> rushes_wire::Result<Self> {
         Ok(Self {
-            studio: StudioSecret(rand::random()),
-            gossip: GossipKey(rand::random()),
+            studio: Some(StudioSecret(rand::random())),
+            gossip: Some(GossipKey(rand::random())),
             receipts: Some(ReceiptKey(rand::random())),
             authority: Some(Authority::generate()?),
         })
@@ -248,7 +252,8 @@ impl Secrets {
         Self {
             receipts: self.receipts.clone().filter(|_| role != Role::Workstation),
             authority: self.authority.clone().filter(|_| role == Role::Hub),
-            ..self.clone()
+            studio: self.studio.clone().filter(|_| role != Role::Store),
+            gossip: self.gossip.clone().filter(|_| role != Role::Store),
         }
     }
 }

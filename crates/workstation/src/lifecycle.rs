@@ -53,6 +53,8 @@ impl Workstation {
         let data = enrolment.folder.canonicalize()?;
         let (data_lock, local, tasks, archive) = recover(enrolment, &data, config.drive.clone())?;
 
+        let secret =
+            enrolment.secrets.studio.clone().context("the enrolment has no studio secret")?;
         let identity = enrolment.identity()?;
         let hub = HubClient::for_node(enrolment, &identity);
         let feed = hub.follow(local.peek(|drive| drive.position()));
@@ -75,7 +77,7 @@ impl Workstation {
             readers: Readers::new(swarm.clone(), hub_answers),
             swarm,
             small_reads,
-            publisher: Publisher::new(Sealer::new(enrolment.secrets.studio.clone())),
+            publisher: Publisher::new(Sealer::new(secret)),
             archive,
             scopes: Scopes::new(config.auto_warm),
             shown_conflicts: Default::default(),

@@ -42,7 +42,7 @@ pub(crate) fn join_swarm(
         weight: config.weight.unwrap_or_else(|| weight_for_cache(config.cache_bytes)),
         switch: config.switch.as_deref().map(Switch::named),
         disk: host_disks(advertise.ip()).unwrap_or(cache.disk_id()),
-        gossip_key: secrets.gossip.0,
+        gossip_key: secrets.gossip.as_ref().context("the enrolment has no gossip key")?.0,
         peers_file: folder.join("peers"),
     })?;
     let stores = watch::Sender::new(store_addresses(&config.enrolment.last_roster()));

@@ -123,3 +123,17 @@ async fn revoking_the_leader_leaves_a_working_hub_without_it() {
     let voters = admin.status().await.unwrap().voters;
     assert!(voters.len() == 2 && !voters.contains(&leader.name), "{voters:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a18_a_store_is_given_neither_the_studios_secret_nor_the_gossip_key() {
+    let rig = Rig::start(1).await;
+    let store = rig.join(&rig.invite(Role::Store, |_| {}).await, "vault").await.unwrap();
+    let stored = std::fs::read(store.folder.join("enrolment")).unwrap();
+    let secrets = rushes_format::codec::encode(&rig.enrolments[0].secrets);
+    let is_stored = |field: &[u8]| {
+        // The field's name, two bytes of length, and the key.
+        let at = secrets.windows(field.len()).position(|it| it == field).unwrap() + field.len() + 2;
+        stored.windows(32).any(|it| it == &secrets[at..][..32])
+    };
+    assert_eq!([&b"studio"[..], b"gossip", b"receipts"].map(is_stored), [false, false, true]);
+}
