@@ -14,3 +14,6 @@ limit on the same blocks, and a reader failed. So waiting for that limit counts 
 `cache`.
 
 **Cost.** On a very slow uplink several holders offer one block. The store takes it from one.
+
+**Later.** A release took the block's lock twice, and took a copy that was protected in between for one that could not be
+renamed. Its file then disagreed with memory, and `racing_threads_*` in `cache` failed now and then. It is one step now.

@@ -236,14 +236,19 @@ impl Cache {
     /// Makes a protected copy an ordinary one, even on a disk that has turned read-only. A restart
     /// may undo this, which is harmless.
     pub fn release(&self, id: BlockId) {
-        let release = |label: Label| Label { standing: label.standing.class.into(), ..label };
-        self.relabel(id, release);
         let _stripe = self.stripe(id);
-        let unreleased = self.inventory().label(id).filter(|label| label.standing.protected);
-        if let Some(label) = unreleased.map(release) {
-            self.inventory().relabel(id, Label { is_named_protected: true, ..label });
-            self.report(id, Change::Regraded(label.standing));
+        let protected = self.inventory().label(id).filter(|label| label.standing.protected);
+        let Some(old) = protected else { return };
+        let mut new = Label { standing: old.standing.class.into(), ..old };
+        if let Err(error) = self.0.folder.rename(id, old, new) {
+            tracing::warn!(%id, %error, "cannot rename a cached block");
+            if self.read_or_discard(id).is_none() && !self.contains(id) {
+                return;
+            }
+            new.is_named_protected = true;
         }
+        self.inventory().relabel(id, new);
+        self.report(id, Change::Regraded(new.standing));
     }
 
     /// Replaces `owner`'s pins, durably; an empty list ends them. Pinned blocks are never evicted.
