@@ -11,3 +11,7 @@ would fail cached reads offline, so it gets 30 s when nobody else has the block.
 **Test.** `stores::lost_blocks::r7_a_keeper_whose_disk_hangs_*`.
 
 **Cost.** A disk that takes over a second for one read may cause a second copy to be fetched.
+
+**Later.** A late read for a peer was thrown away. So a disk that always took over a second never gave a block, and one that
+the store had lost could not be read. The block now stays in memory, and the next request is met from there. Test:
+`a_block_that_the_store_has_lost_is_read_from_a_holder_whose_disk_is_slow` in `swarm`.

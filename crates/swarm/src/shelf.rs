@@ -129,18 +129,20 @@ impl Shelf {
 
     /// This machine's copy, if it has one. If the disk is late, the rest of the read is the error.
     pub async fn get(
-        &self,
+        self: &Arc<Self>,
         id: BlockId,
         reader: Reader,
     ) -> Result<Option<VerifiedBlock>, Late<Option<VerifiedBlock>>> {
         if let Some(block) = self.in_memory(id) {
             return Ok(Some(block));
         }
-        let block = self.read(id, reader, |block| block).await?;
-        if let (Reader::Peer, Some(block)) = (reader, &block) {
-            self.memory.lock().remember(block);
-        }
-        Ok(block)
+        // Even if it is late and has been given up: the peer asks again when nobody else has it.
+        let shelf = matches!(reader, Reader::Peer).then(|| self.clone());
+        let remember = move |block| {
+            shelf.inspect(|shelf| shelf.memory.lock().remember(&block));
+            block
+        };
+        self.read(id, reader, remember).await
     }
 
     async fn read<T: Send + 'static>(

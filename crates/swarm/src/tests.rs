@@ -342,3 +342,40 @@ async fn a_holder_that_claims_blocks_and_never_archives_them_is_passed_over() {
     };
     timeout(Duration::from_secs(30), archived).await.expect("never archived");
 }
+
+/// Has each read of a cached block take `time`, as on a disk with no page cache before it.
+fn slow_down(cache: std::path::PathBuf, block: VerifiedBlock, time: Duration) {
+    let shelf = cache.join(format!("blocks/{:x}", block.id().0[0] >> 4));
+    let mut paths = std::fs::read_dir(shelf).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|it| it.to_str().unwrap().contains(&block.id().to_string())).unwrap();
+    let next = cache.join(block.id().to_string());
+    let make =
+        |path: &_| std::process::Command::new("mkfifo").arg::<&std::path::Path>(path).status();
+    std::fs::remove_file(&path).and_then(|()| make(&path)).unwrap();
+    std::thread::spawn(move || -> std::io::Result<()> {
+        loop {
+            make(&next)?;
+            let mut pipe = std::fs::File::options().write(true).open(&path)?;
+            std::fs::rename(&next, &path)?;
+            let bytes = block.bytes().clone();
+            std::thread::spawn(move || {
+                std::thread::sleep(time);
+                std::io::Write::write_all(&mut pipe, &bytes)
+            });
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_block_that_the_store_has_lost_is_read_from_a_holder_whose_disk_is_slow() {
+    let mut rig = Rig::start().await;
+    let (reader, holder) = (rig.honest_machine(), rig.honest_machine());
+    rig.wait_until_all_have_met().await;
+    let sealer = Sealer::new(StudioSecret([1; 32]));
+    let blocks = (0u32..64).flat_map(|number| sealer.seal_file(&number.to_le_bytes()).1).collect();
+    let block = kept_by(reader.id(), &reader, blocks);
+    holder.cache().put(&block, Class::Last).unwrap();
+    let cache = rig.folder.path().join(holder.id().to_string());
+    slow_down(cache, block.clone(), Duration::from_millis(1500));
+    assert_eq!(reader.fetch(block.id(), Due::NOW).await, Ok(block));
+}
