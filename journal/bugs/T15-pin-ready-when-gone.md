@@ -12,3 +12,6 @@ trust. A copy that the cache finds bad starts a review at once, and the files ar
 
 **Cost.** All that is pinned is read once at each start, and is not called ready until then. It can be used meanwhile.
 Deleted files are noticed after 3 s, or up to two minutes for a huge pin.
+
+**Later.** Each review put off the next check, so a folder that changed every second had none, and its pin or warm order
+stayed ready. The time now outlasts reviews. Test: `a_pinned_folder_that_never_stops_changing_is_checked_too`.

@@ -88,6 +88,7 @@ struct Reviewer {
     /// How many blocks of those the office lacked when it was last asked, if they are warmed.
     unwarmed_count: usize,
     losses: broadcast::Receiver<BlockId>,
+    checks: watching::Checks,
     listing_time: Duration,
 }
 
@@ -100,6 +101,7 @@ pub(super) async fn run(
     let mut changes = standing.subscribe();
     let mut reviewer = Reviewer {
         losses: parts.swarm.losses(),
+        checks: Default::default(),
         unwarmed_count: 0,
         parts,
         owner,
@@ -115,7 +117,7 @@ pub(super) async fn run(
         });
         if is_thorough {
             reviewer.done.clear();
-            reviewer.unwarmed_count = 0;
+            (reviewer.unwarmed_count, reviewer.checks) = Default::default();
         }
         let result = reviewer.review().await;
         let does_not_fit = result.as_ref().is_err_and(|error| {
@@ -158,7 +160,7 @@ impl Reviewer {
             std::future::pending().await
         } else if self.owner.is_pinning() {
             // The cache reports each copy that it finds gone, whoever was looking.
-            let looking = watching::until(|| async move {
+            let looking = self.checks.until(|| async move {
                 Some(watching::not_here(swarm, blocks).await).filter(|gone| !gone.is_empty())
             });
             let hearing = async {
@@ -182,7 +184,7 @@ impl Reviewer {
         } else {
             // Nothing is pulled again for this: orders that do not fit would evict each other for ever.
             let was_whole = self.unwarmed_count == 0;
-            let looking = watching::until(|| async move {
+            let looking = self.checks.until(|| async move {
                 let count = watching::count_not_in_office(swarm, blocks).await;
                 ((count == 0) != was_whole).then_some(count)
             });

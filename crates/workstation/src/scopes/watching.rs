@@ -6,23 +6,30 @@ use std::time::Duration;
 
 use rushes_format::BlockId;
 use rushes_swarm::Swarm;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 const MIN_REST: Duration = Duration::from_secs(3);
 const REST_PER_CHECKING_TIME: u32 = 50;
 const MAX_REST: Duration = Duration::from_secs(120);
 const BLOCKS_PER_CALL: usize = 1024;
 
-/// Repeats `check` until it finds something.
-pub(super) async fn until<T, F: Future<Output = Option<T>>>(check: impl Fn() -> F) -> T {
-    let mut rest = MIN_REST;
-    loop {
-        sleep(rest).await;
-        let began = Instant::now();
-        if let Some(found) = check().await {
-            return found;
+/// When the next check is due. It outlasts reviews, or a scope that keeps changing would have none.
+#[derive(Default)]
+pub(super) struct Checks(Option<Instant>);
+
+impl Checks {
+    /// Repeats `check` until it finds something.
+    pub async fn until<T, F: Future<Output = Option<T>>>(&mut self, check: impl Fn() -> F) -> T {
+        loop {
+            sleep_until(*self.0.get_or_insert_with(|| Instant::now() + MIN_REST)).await;
+            let began = Instant::now();
+            self.0 = None;
+            if let Some(found) = check().await {
+                return found;
+            }
+            let rest = (began.elapsed() * REST_PER_CHECKING_TIME).clamp(MIN_REST, MAX_REST);
+            self.0 = Some(Instant::now() + rest);
         }
-        rest = (began.elapsed() * REST_PER_CHECKING_TIME).clamp(MIN_REST, MAX_REST);
     }
 }
 

@@ -79,7 +79,7 @@ fn a_pin_whose_blocks_are_deleted_is_not_ready_until_they_are_back() {
     laptop.rushes(&["pin", "show"]);
     studio.stop(&["store-1"]).unwrap();
     wait_for_readiness(&laptop, "pins", true);
-    fs::remove_dir_all(laptop.data.join("cache/blocks")).unwrap();
+    fs::rename(laptop.data.join("cache/blocks"), laptop.data.join("lost")).unwrap();
     wait_for_readiness(&laptop, "pins", false);
     studio.start(&["store-1"]).unwrap();
     laptop.wait_for_status("store_reachable", true);
@@ -87,6 +87,28 @@ fn a_pin_whose_blocks_are_deleted_is_not_ready_until_they_are_back() {
     studio.stop(&["store-1"]).unwrap();
     studio.crash_and_restart("soho-1");
     assert!(laptop.read(REEL) == reel);
+}
+
+#[test]
+fn a_pinned_folder_that_never_stops_changing_is_checked_too() {
+    let studio = Studio::with_offices(&[("soho", 1)]);
+    let laptop = studio.workstation("soho-1");
+    laptop.write(REEL, random_bytes(1, 24 * MIB));
+    laptop.sync();
+    laptop.rushes(&["pin", "show"]);
+    let blocks = laptop.data.join("cache/blocks");
+    let count = || {
+        let shelves = fs::read_dir(&blocks).into_iter().flatten().flatten();
+        shelves.map(|it| fs::read_dir(it.path()).map_or(0, Iterator::count)).sum::<usize>()
+    };
+    fs::rename(&blocks, laptop.data.join("lost")).unwrap();
+    let mut number = 0;
+    wait_until("its blocks are back", || {
+        number += 1;
+        fs::create_dir(laptop.path(format!("show/{number}"))).unwrap();
+        laptop.sync();
+        count() >= 24
+    });
 }
 
 #[test]
