@@ -17,3 +17,4 @@ archived.
 
 **Left.** A small change to a large file does not look under marked subtrees that it merely inherits, until some loss has
 been noticed. The author has none of those bytes, so nothing is dropped on that word.
+Looking would cost every small save a lookup for each block of the file. Test: `known_bug_D2_*`.

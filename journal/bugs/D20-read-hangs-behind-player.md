@@ -13,3 +13,4 @@ too, and so fails at once for a process that may not wait.
 **Cost.** While a player waits, for 30 s at most, other programs cannot open that file even for a part that is cached.
 
 **Left.** A program that already had the file open, and reads the very pages that the player waits for, still waits with it.
+The kernel never passes that read on. Test: `known_bug_D20_*`.

@@ -13,3 +13,4 @@ hands.
 **Cost.** LAN traffic at a join, for those blocks only.
 
 **Left.** The note is in memory. If that keeper restarts first, the copies are made at the next read or `warm`.
+Test: `known_bug_D21_*`.

@@ -18,3 +18,9 @@ one entry a minute in the hub's log for each store. A bucket restored to an earl
 
 **Left.** A new store that hears no sibling has no stamp to look for. A sibling that hears no other store learns of
 `--new-bucket` within a minute.
+
+**Later.** A store that had only stood by had no stamp after a restart, so it took the backup for the bucket. It now keeps
+a sibling's latest, once it has found that in its own bucket. Stamping on a sibling's news was ruled out: a store over a
+copy could then have the real bucket refused. Also, an accepted copy was refused again at the next start, unless a block
+had been stored. Tests: `a_store_that_has_only_stood_by_*` and `an_older_copy_that_has_been_accepted_*`. What is left needs
+the hub to keep stamps, and is `known_bug_D22_*`.

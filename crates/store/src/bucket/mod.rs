@@ -148,11 +148,13 @@ impl Bucket {
     }
 
     pub(crate) fn stamp(&self) -> Option<Stamp> {
-        self.objects.stamps.own()
+        self.objects.stamps.own.get()
     }
 
     pub(crate) fn handle_sibling_stamp(&self, address: &str, stamp: Option<Stamp>) {
-        self.objects.stamps.handle_sibling(address, stamp);
+        if self.objects.stamps.handle_sibling(address, stamp) {
+            self.records.has_heard_stamp.notify_one();
+        }
     }
 
     pub(crate) fn lead_time(&self) -> Duration {

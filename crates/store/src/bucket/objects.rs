@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::flow::Flow;
 use super::folder::{Folder, Unreadable};
 use super::health::{Health, Latency};
-use super::stamps::{self, StampFile, Stamps};
+use super::stamps::{self, Stamp, StampFile, Stamps};
 
 pub const ID_PATH: &str = "v1/id";
 pub const WRONG_ID: &str = "its v1/id is gone or changed; check that its disk is mounted";
@@ -188,12 +188,9 @@ impl Objects {
     }
 
     async fn check_identity(&self) -> Result<()> {
-        let check = async |stamp| {
-            let path = stamps::path(stamp);
-            match self.request(&self.lookups, || self.size_once(&path)).await? {
-                Some(_) => Ok(()),
-                None => bail!(self.stamps.refusal(stamp)),
-            }
+        let check = async |stamp| match self.has_stamp(stamp).await? {
+            true => Ok(()),
+            false => bail!(self.stamps.refusal(stamp)),
         };
         let stamped = try_join_all(self.stamps.expected().into_iter().map(check));
         let (id, stamped) = tokio::join!(self.read_id(), stamped);
@@ -201,11 +198,27 @@ impl Objects {
         stamped.map(drop)
     }
 
+    async fn has_stamp(&self, stamp: Stamp) -> Result<bool> {
+        let path = stamps::path(stamp);
+        Ok(self.request(&self.lookups, || self.size_once(&path)).await?.is_some())
+    }
+
+    /// Keeps a sibling's latest stamp, if it is in this bucket.
+    pub async fn witness(self: &Arc<Self>) -> Result<()> {
+        let (heard, objects) = (*self.stamps.heard.lock(), self.clone());
+        if let Some(stamp) = heard
+            && self.has_stamp(stamp).await?
+        {
+            spawn_blocking(move || objects.stamps.seen.record(objects.id(), stamp)).await??;
+        }
+        Ok(())
+    }
+
     /// Leaves a new stamp, which no copy made so far has.
     pub async fn stamp(self: &Arc<Self>) -> Result<()> {
         let (stamp, objects) = (rand::random(), self.clone());
         self.write_timed(&self.stampings, &stamps::path(stamp), &Bytes::new()).await?;
-        Ok(spawn_blocking(move || objects.stamps.record(objects.id(), stamp)).await??)
+        Ok(spawn_blocking(move || objects.stamps.own.record(objects.id(), stamp)).await??)
     }
 
     pub fn is_folder(&self) -> bool {

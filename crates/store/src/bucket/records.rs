@@ -18,6 +18,7 @@ const STAMP_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Records {
     pub marks: Marks,
     pub has_stored: Notify,
+    pub has_heard_stamp: Notify,
     pub has_lost: Notify,
     pub is_loss_unrecorded: AtomicBool,
     pub recorded_losses: AtomicU64,
@@ -26,6 +27,7 @@ pub struct Records {
 impl Records {
     pub async fn keep(&self, objects: &Arc<Objects>) {
         let stamping = repeat(&self.has_stored, || objects.stamp());
+        let witnessing = repeat(&self.has_heard_stamp, || objects.witness());
         let recording = repeat(&self.has_lost, || async {
             if self.is_loss_unrecorded.swap(false, Relaxed) {
                 self.marks.void();
@@ -41,7 +43,7 @@ impl Records {
                 self.marks.forget();
             }
         };
-        tokio::join!(objects.watch_health(), stamping, recording, forgetting);
+        tokio::join!(objects.watch_health(), stamping, witnessing, recording, forgetting);
     }
 }
 

@@ -2,9 +2,10 @@
 //!
 //! After storing blocks, a store leaves an empty object with a random name, and remembers the name
 //! on its own disk. A copy that was made earlier lacks it. Stores tell each other their stamps, so
-//! one that runs over a copy finds out too. A crash loses at most the newest stamp.
+//! one that runs over a copy finds out too, and one that stands by has a stamp to look for when it
+//! next starts. A crash loses at most the newest stamp.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -22,44 +23,63 @@ pub struct StampFile {
     pub waived: Option<String>,
 }
 
+/// A stamp that has been in this store's bucket.
+#[derive(Default)]
+pub struct Kept {
+    path: Option<PathBuf>,
+    stamp: Mutex<Option<Stamp>>,
+}
+
 #[derive(Default)]
 pub struct Stamps {
-    file: Option<StampFile>,
-    own: Mutex<Option<Stamp>>,
+    pub own: Kept,
+    /// A sibling's.
+    pub seen: Kept,
+    /// The latest that a sibling has named, which may be in another copy.
+    pub heard: Mutex<Option<Stamp>>,
     /// By address. One stays when its store goes, or a copy would take over just then.
     of_siblings: Mutex<BTreeMap<String, Stamp>>,
 }
 
 impl Stamps {
     pub fn load(file: Option<StampFile>, bucket: &str) -> Self {
-        let own = file.as_ref().and_then(|file| {
-            let text = fs::read_to_string(&file.path).ok()?;
-            let name = text.strip_prefix(bucket)?.trim();
-            Stamp::from_str_radix(name, 16).ok().filter(|_| file.waived.as_deref() != Some(name))
-        });
-        Self { file, own: own.into(), ..Self::default() }
+        let Some(StampFile { path, waived }) = file else { return Self::default() };
+        let seen = Kept::load(path.with_added_extension("seen"), bucket);
+        let stamps = Self { own: Kept::load(path, bucket), seen, ..Self::default() };
+        let waived = waived.and_then(|name| Stamp::from_str_radix(&name, 16).ok());
+        if waived.is_some_and(|stamp| stamps.keeps(stamp)) {
+            stamps.own.forget();
+            stamps.seen.forget();
+        }
+        stamps
     }
 
-    pub fn own(&self) -> Option<Stamp> {
-        *self.own.lock()
+    fn keeps(&self, stamp: Stamp) -> bool {
+        [self.own.get(), self.seen.get()].contains(&Some(stamp))
     }
 
     /// Those that the bucket must have.
-    pub fn expected(&self) -> Vec<Stamp> {
-        self.of_siblings.lock().values().copied().chain(self.own()).collect()
+    pub fn expected(&self) -> BTreeSet<Stamp> {
+        let kept = self.own.get().into_iter().chain(self.seen.get());
+        self.of_siblings.lock().values().copied().chain(kept).collect()
     }
 
-    pub fn handle_sibling(&self, address: &str, stamp: Option<Stamp>) {
+    /// Returns whether it is a new one.
+    pub fn handle_sibling(&self, address: &str, stamp: Option<Stamp>) -> bool {
         let mut stamps = self.of_siblings.lock();
-        stamps.remove(address);
+        let is_new = stamps.remove(address) != stamp && stamp.is_some();
         stamps.extend(stamp.map(|stamp| (address.into(), stamp)));
+        if is_new {
+            *self.heard.lock() = stamp;
+        }
+        is_new
     }
 
     /// Why a bucket without `stamp` is refused, and what to do.
     pub fn refusal(&self, stamp: Stamp) -> String {
-        if self.own() == Some(stamp) {
+        if self.keeps(stamp) {
             format!(
-                "it lacks what this store last wrote, so it is an older copy of the studio's bucket. \
+                "it lacks what this store last saw in it, so it is an older copy of the studio's bucket. \
                  Check that the right disk is mounted; or, if this copy is all that is left, start \
                  with --new-bucket {stamp:032x} and run `rushes admin verify`"
             )
@@ -69,11 +89,30 @@ impl Stamps {
                 .into()
         }
     }
+}
+
+impl Kept {
+    fn load(path: PathBuf, bucket: &str) -> Self {
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        let stamp =
+            text.strip_prefix(bucket).and_then(|it| Stamp::from_str_radix(it.trim(), 16).ok());
+        Self { path: Some(path), stamp: stamp.into() }
+    }
+
+    pub fn get(&self) -> Option<Stamp> {
+        *self.stamp.lock()
+    }
+
+    /// If its file will not go, the next start only asks the operator again.
+    fn forget(&self) {
+        *self.stamp.lock() = None;
+        let _ = self.path.as_ref().map(fs::remove_file);
+    }
 
     /// The stamp is in the bucket. Blocks.
     pub fn record(&self, bucket: &str, stamp: Stamp) -> io::Result<()> {
-        *self.own.lock() = Some(stamp);
-        let Some(StampFile { path, .. }) = &self.file else { return Ok(()) };
+        *self.stamp.lock() = Some(stamp);
+        let Some(path) = &self.path else { return Ok(()) };
         let draft = path.with_added_extension("new");
         let mut file = File::create(&draft)?;
         writeln!(file, "{bucket} {stamp:032x}")?;

@@ -126,3 +126,28 @@ async fn an_older_copy_that_takes_the_buckets_place_gives_no_receipt() {
     let walked = rig.client.receipt(file.root).await;
     assert!(walked.is_err(), "{walked:?}");
 }
+
+#[tokio::test]
+async fn an_older_copy_that_has_been_accepted_once_stays_accepted() {
+    let (folder, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (backend, path) = (Backend::Folder(folder.path().into()), data.path().join("stamp"));
+    let (id, stamp) = (Bucket::open(&backend).await.unwrap().id().to_owned(), "ab".repeat(16));
+    fs::write(&path, format!("{id} {stamp}\n")).unwrap();
+    for (waived, is_accepted) in [(None, false), (Some(stamp), true), (None, true)] {
+        let stamp_file = rushes_store::StampFile { path: path.clone(), waived };
+        assert_eq!(Bucket::open_stamped(&backend, Some(stamp_file)).await.is_ok(), is_accepted);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it vouches for a block that is gone")]
+#[allow(non_snake_case)]
+async fn known_bug_D2_a_small_change_to_a_large_file_gets_no_receipt_over_a_lost_block() {
+    let (rig, (file, blocks)) = (Rig::start().await, file(300 << 20));
+    let store = async |block| rig.client.put(block, Due::Save).await.unwrap();
+    futures::future::join_all(blocks.iter().map(store)).await;
+    assert!(matches!(rig.client.receipt(file.root).await, Ok(Walked::Whole(_))));
+    fs::remove_file(rig.file_of(blocks[100].id())).unwrap();
+    let walked = rig.client.receipt_of_upload(file.root).await.unwrap();
+    assert!(matches!(walked, Walked::Missing(_)), "it vouches for a block that is gone");
+}

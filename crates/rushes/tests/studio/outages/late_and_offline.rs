@@ -89,3 +89,34 @@ fn r11_offline_a_player_stops_between_frames_and_not_inside_one() {
     assert!(reader.read(&shot[0].0) == shot[0].1);
     studio.program().open(&last, libc::O_RDONLY).expect("any other program can read the header");
 }
+
+#[test]
+#[should_panic(expected = "it waits behind the player")]
+#[allow(non_snake_case)]
+fn known_bug_D20_offline_a_file_that_was_open_already_fails_at_once_behind_a_player() {
+    let (studio, author, readers) = room(1);
+    let (movie, reader) =
+        ([(FILE.to_owned(), random_bytes(1, 900 * KIB))], readers[0].name.clone());
+    publish(&author, &movie, &readers);
+    let mut other = studio.program();
+    let held = other.open(readers[0].path(FILE), libc::O_RDONLY).unwrap();
+    let file = File::open(readers[0].path(FILE)).unwrap();
+    nix::fcntl::posix_fadvise(&file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM)
+        .unwrap();
+    file.read_exact_at(&mut [0; 100], 0).unwrap();
+    studio.pause(&["store-1"]).unwrap();
+    let was_held_up = thread::scope(|scope| {
+        scope.spawn(|| file.read_exact_at(&mut [0; 100], 500 * KIB));
+        readers[0].wait_for_status("store_reachable", false);
+        sleep(2 * SECOND);
+        studio.cut(&[&reader]).unwrap();
+        readers[0].wait_for_status("online", false);
+        let reading = scope.spawn(move || other.read_at(held, 500 * KIB, 100));
+        sleep(4 * SECOND);
+        let was_held_up = !reading.is_finished();
+        studio.resume(&["store-1"]).and_then(|()| studio.heal(&[&reader])).unwrap();
+        was_held_up
+    });
+    drop((file, studio));
+    assert!(!was_held_up, "it waits behind the player");
+}

@@ -33,8 +33,8 @@ fn saving_a_file_again_sends_the_blocks_that_s3_has_lost() {
             || succeed(Command::new("find").arg(&blocks).args(["-type", "f"])).lines().count();
         archive(&author, REEL, &reel);
         let whole_count = count();
-        fs::remove_dir_all(&blocks).unwrap();
-        fs::create_dir(&blocks).unwrap();
+        // In one step: the loser of a hedged write may still be on its way.
+        fs::rename(&blocks, bucket.path().join("lost")).unwrap();
         archive(&author, "show/again.mov", &reel);
         assert_eq!(count(), whole_count);
     }
@@ -63,6 +63,43 @@ fn a_store_refuses_an_older_copy_of_its_bucket_unless_told_that_it_is_all_there_
     let mut accepted = studio.spawn_on(&node, store().args(option), "on-the-backup").unwrap();
     archive(&author, "show/next.mov", &random_bytes(2, MIB));
     accepted.kill().and_then(|()| accepted.wait()).unwrap();
+}
+
+#[test]
+fn a_store_that_has_only_stood_by_refuses_an_older_copy_too() {
+    let studio = Studio::up(&Spec { stores: 2, ..Studio::spec(&[("soho", 1)]) });
+    let (bucket, node) =
+        (studio.node("store-1").unwrap().bucket(), studio.node("store-2").unwrap());
+    let backup = studio.scratch().join("backup");
+    studio.stop(&["store-1", "store-2"]).unwrap();
+    copy(&bucket, &backup);
+    studio.start(&["store-1"]).unwrap();
+    archive(&studio.workstation("soho-1"), REEL, &random_bytes(1, MIB));
+    studio.start(&["store-2"]).unwrap();
+    wait_until("it has seen the other's stamp", || node.data.join("bucket-stamp.seen").exists());
+    studio.kill(&["store-1", "store-2"]).unwrap();
+    let complaint =
+        fail(rushes(&["store", "run", "--folder"]).arg(&backup).arg("--data").arg(&node.data));
+    assert!(complaint.contains("older copy"), "{complaint}");
+}
+
+#[test]
+#[should_panic(expected = "it took the backup for the bucket")]
+#[allow(non_snake_case)]
+fn known_bug_D22_a_new_store_that_hears_no_other_refuses_an_older_copy() {
+    let studio = Studio::up(&Spec { stores: 2, ..Studio::spec(&[("soho", 1)]) });
+    let (node, backup) = (studio.node("store-1").unwrap(), studio.scratch().join("backup"));
+    studio.stop(&["store-1", "store-2"]).unwrap();
+    copy(&node.bucket(), &backup);
+    studio.start(&["store-1"]).unwrap();
+    archive(&studio.workstation("soho-1"), REEL, &random_bytes(1, MIB));
+    wait_until("the store has left a stamp", || node.data.join("bucket-stamp").exists());
+    studio.kill(&["store-1"]).unwrap();
+    fs::remove_dir_all(node.bucket()).unwrap();
+    copy(&backup, &node.bucket());
+    let is_refused = studio.start(&["store-2"]).is_err();
+    drop(studio);
+    assert!(is_refused, "it took the backup for the bucket");
 }
 
 #[test]

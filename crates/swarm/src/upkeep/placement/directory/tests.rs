@@ -430,3 +430,19 @@ fn unarchived_copies_are_counted_by_computer() {
     }
     assert_eq!(ids(0..100).map(|id| office.standings(id).len()).min(), Some(2));
 }
+
+#[test]
+#[should_panic(expected = "copies are still short")]
+#[allow(non_snake_case)]
+fn known_bug_D21_a_repair_that_ended_short_is_taken_up_after_its_keeper_has_restarted() {
+    let mut office = Office::of(3);
+    office.write(1, 0..100, Class::Last.into());
+    office.lose(2);
+    office.lose(3);
+    office.settle();
+    office.start(1, 1, office.machines[&MachineId(1)].held.clone());
+    (4..=6).for_each(|number| office.start(number, 1, BTreeMap::new()));
+    office.settle();
+    let fewest = ids(0..100).map(|id| office.standings(id).len()).min();
+    assert_eq!(fewest, Some(3), "copies are still short");
+}
