@@ -45,7 +45,8 @@ impl Drive {
     }
 
     fn is_kept_here(&self, op: &Op) -> bool {
-        op.is_local() && op.put().is_some_and(|put| !self.settings.is_local(&put.at.name))
+        let is_work = |at: &Place| !self.settings.is_local(&at.name) && !self.is_journal(at);
+        op.is_local() && op.put().is_some_and(|put| is_work(&put.at))
     }
 
     /// As [`Self::path_to`], also in a folder that has since gone or left this user's sight. Two

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use rushes_ledger::{Name, OpId, Place, Spot};
 
+use super::bases::family;
 use crate::state::queue::{Action, Put};
 use crate::view::Shown;
 use crate::{Caller, DraftId, Drive, Errno, HandleId, Locker, NodeId, Now, Reach, Stat, Stop};
@@ -152,7 +153,28 @@ impl Drive {
         }
     }
 
-    /// Whether a new file there stays on this workstation.
+    /// Whether a file there that stays on this workstation is a database's journal.
+    pub(crate) fn is_journal(&self, place: &Place) -> bool {
+        stem_of(place, &JOURNAL_SUFFIXES).is_some()
+            && !self.settings.is_local(&place.name)
+            && !Self::is_kept_name(&place.name)
+    }
+
+    /// Whether the caller's new file there stays on this workstation. Only a connection makes a
+    /// journal. One that can only read is known by its lock, and makes none beside another.
+    pub(super) fn stays_here_for(&self, caller: &Caller, place: &Place) -> bool {
+        let is_connection = |node: NodeId| {
+            let family = family(caller);
+            let mut handles = self.drafts.of(node).flat_map(|(_, draft)| &draft.live.handles);
+            handles.any(|it| family.contains(&self.drafts.handles[it].opener.process))
+                || (self.locks.databases[&node].is_locked
+                    && self.shown_journals(node).iter().flatten().all(|it| !it.is_local))
+        };
+        let database = stem_of(place, &JOURNAL_SUFFIXES).and_then(|it| self.database_at(&it));
+        self.has_local_name(place) || database.is_some_and(is_connection)
+    }
+
+    /// Whether a new file there may stay on this workstation.
     pub(super) fn stays_here(&self, place: &Place) -> bool {
         self.has_local_name(place)
             || stem_of(place, &JOURNAL_SUFFIXES).is_some_and(|it| self.database_at(&it).is_some())
@@ -163,8 +185,8 @@ impl Drive {
         let saved = self.queue.index.local.turns().filter_map(|turn| self.queue.ops[&turn].put());
         let open = self.drafts.all.values().filter(|draft| draft.is_local);
         let places = saved.map(|put| &put.at).chain(open.map(|draft| &draft.place));
-        let unlisted = places.filter(|place| !self.settings.is_local(&place.name));
-        let journals = unlisted.filter_map(|it| Some((it.spot(), stem_of(it, &JOURNAL_SUFFIXES)?)));
+        let places = places.filter(|place| self.is_journal(place));
+        let journals = places.filter_map(|it| Some((it.spot(), stem_of(it, &JOURNAL_SUFFIXES)?)));
         let (journals, databases): (Vec<_>, _) = journals.unzip();
         for journal in journals {
             if let Some(shown) = self.shown_at(&journal) {

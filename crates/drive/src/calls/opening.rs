@@ -154,7 +154,7 @@ impl Drive {
             attributes,
             purpose: basis.purpose,
             changed_ns: now.wall_ns,
-            is_local: target.is_none() && self.stays_here(&place),
+            is_local: target.is_none() && self.stays_here_for(caller, &place),
         };
         let mut draft = self.new_draft(now, caller, &blank);
         draft.basis = basis;

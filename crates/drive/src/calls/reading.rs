@@ -60,8 +60,10 @@ impl Drive {
     pub fn sees_draft(&self, process: ProcessId, draft: DraftId) -> bool {
         let Some(draft) = self.drafts.all.get(&draft) else { return false };
         let mut handles = draft.live.handles.iter().map(|handle| &self.drafts.handles[handle]);
-        // Once it has closed and all is saved, it gets the save, which later writers cannot alter.
         (draft.is_new() && draft.mark.is_none())
+            // An earlier state of a journal would not fit its database.
+            || (draft.is_local && self.is_journal(&draft.place))
+            // Once it has closed and all is saved, it gets the save, which later writers cannot alter.
             || handles.any(|handle| {
                 (handle.opener.process == process || handle.writers.contains(&process))
                     && !(handle.is_closed && handle.unsaved.change.is_none())

@@ -1,7 +1,7 @@
 //! Saves that the hub refused outright, or that this machine's disk has damaged. Each is kept
 //! nowhere else, so it must stay within reach.
 
-use rushes_ledger::Place;
+use rushes_ledger::{Name, Place};
 
 use crate::state::queue::{Action, Filling, Op, Progress, Put, Turn};
 use crate::{Content, Drive, Now, Source};
@@ -72,6 +72,12 @@ impl Drive {
             let Some(op) = drive.queue.remove(turn) else { return };
             drive.keep_here(now, *op, "damaged", why);
         });
+    }
+
+    /// Whether [`Self::keep_here`] may have given a save this name.
+    pub(crate) fn is_kept_name(name: &Name) -> bool {
+        let name = String::from_utf8_lossy(name.as_bytes());
+        name.contains(" (refused, ") || name.contains(" (damaged, ")
     }
 
     /// Makes a save that has left the queue a file of this workstation only, with `note` in its name.

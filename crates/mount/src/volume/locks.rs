@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use parking_lot::Mutex;
@@ -29,6 +29,10 @@ const REMOTE_LOCK_RETRY: Duration = Duration::from_millis(500);
 /// The hub locks a file only once it has its queued saves. A call that must not block gives them
 /// this long to be stored.
 const MAX_WAIT_FOR_SAVES: Duration = Duration::from_secs(3);
+
+/// Connections on two machines that both read, and then both ask to write, refuse each other. They
+/// let go and try again, in step. So for this long, one that was refused asks to write from the start.
+const WRITE_INTENT_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(crate) struct LockRequest {
@@ -150,7 +154,7 @@ impl Volume {
             self.refresh_viewer(handle.node, lock.owner).await?;
         }
         let file = self.locks.of_file(handle.node);
-        let (mut has_awaited_release, mut _waiting) = (false, None);
+        let (mut first_refused, mut _waiting) = (None, None);
         loop {
             let freed = file.freed.notified();
             let given_up = async {
@@ -174,11 +178,12 @@ impl Volume {
             }
             match (&attempt, &interrupted) {
                 (Attempt::Granted, _) => return Ok(()),
-                (Attempt::HeldHere(obstacle), None)
-                    if !has_awaited_release && self.may_be_leaving(obstacle) =>
-                {
-                    has_awaited_release = true;
-                    tokio::time::timeout(super::MAX_RELEASE_WAIT, freed).await.ok();
+                (Attempt::HeldHere(obstacle), None) => {
+                    // Other handles' releases wake this too.
+                    let waited = first_refused.get_or_insert_with(Instant::now).elapsed();
+                    let left = self.time_to_leave(obstacle).checked_sub(waited);
+                    let left = left.filter(|it| !it.is_zero()).ok_or(Errno::EAGAIN)?;
+                    tokio::time::timeout(left, freed).await.ok();
                 }
                 (_, None) => return Err(Errno::EAGAIN),
                 (_, Some(interrupted)) => {
@@ -274,8 +279,11 @@ impl Volume {
         let may_write = is_connection && handle.writer.is_some();
         let has_shared_journal = may_write
             && self.workstation.with_drive(|drive, _| drive.has_shared_journal(handle.node));
+        let refused_at = handle.writer.as_ref().filter(|_| is_connection).map(|it| &it.refused_at);
+        let was_refused = refused_at.and_then(|it| *it.lock());
         // A write-ahead log is written under a shared lock, and works through one machine's memory.
         let is_exclusive = lock.exclusive
+            || was_refused.is_some_and(|it| it.elapsed() < WRITE_INTENT_TIME)
             || has_shared_journal
             || (may_write && sqlite::is_logged(&handle.reader, self.workstation.readers()).await);
         let mode = if is_exclusive { LockMode::Exclusive } else { LockMode::Shared };
@@ -290,6 +298,9 @@ impl Volume {
         let mut decision = self.ask_until(&mut given_up, decide).await;
         while matches!(decision, Err(Errno::ESTALE)) && self.move_to_newest(handle).await {
             decision = self.ask_until(&mut given_up, decide).await;
+        }
+        if let Some(refused_at) = refused_at.filter(|_| lock.exclusive) {
+            *refused_at.lock() = matches!(decision, Err(Errno::EAGAIN)).then(Instant::now);
         }
         match decision {
             Ok(Attempt::Granted) if has_shared_journal => {
@@ -398,9 +409,13 @@ impl Volume {
         file.asking.try_lock().is_ok()
     }
 
-    fn may_be_leaving(&self, lock: &Lock) -> bool {
-        self.handle(FileHandle(lock.handle))
-            .ok()
-            .is_none_or(|handle| handle.has_been_closed.load(Ordering::Relaxed))
+    /// How long a call that must not block waits for a lock whose handle may be going.
+    fn time_to_leave(&self, lock: &Lock) -> Duration {
+        match self.handle(FileHandle(lock.handle)) {
+            // Its release has begun, and ends the lock after its last save.
+            Err(_) => MAX_WAIT_FOR_SAVES,
+            Ok(handle) if handle.has_been_closed.load(Ordering::Relaxed) => super::MAX_RELEASE_WAIT,
+            Ok(_) => Duration::ZERO,
+        }
     }
 }

@@ -22,7 +22,7 @@ mod viewers;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::{Mutex, RwLock};
@@ -104,6 +104,8 @@ struct Writer {
     only_appends: bool,
     remains: Mutex<Remains>,
     has_written: AtomicBool,
+    /// When another machine last kept it from writing to its database.
+    refused_at: Mutex<Option<Instant>>,
 }
 
 /// The drive and the inodes, locked together so that they cannot disagree.

@@ -373,6 +373,7 @@ impl Volume {
             only_appends: only_appends(flags),
             remains,
             has_written: false.into(),
+            refused_at: Default::default(),
         })
     }
 

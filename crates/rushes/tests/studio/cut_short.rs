@@ -203,3 +203,37 @@ fn w20_stores_that_a_full_disk_refused_are_not_read_as_the_version() {
     sync(&a, &b);
     assert!(a.read("p/f") == fs::read(b.path("p/f")).unwrap());
 }
+
+#[test]
+#[should_panic(expected = "half became the version")]
+fn known_bug_w2_a_command_that_sigterm_stops_under_a_shell_that_wrote_leaves_the_last_save() {
+    let (_studio, a) = alone_with_file();
+    a.shell("{ printf head; sh -c 'printf half; kill $$' || true; } > p/f");
+    a.sync();
+    assert_eq!(a.text("p/f"), "old", "half became the version");
+}
+
+#[test]
+#[should_panic(expected = "half became the version")]
+fn known_bug_w4_closing_a_duplicate_among_very_many_descriptors_is_no_save() {
+    let (_studio, a) = alone_with_file();
+    python(
+        &a,
+        "many = [os.dup(0) for _ in range(600)]
+file = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(file, b'half'); os.close(os.dup(file))
+os.kill(os.getpid(), signal.SIGKILL)",
+    );
+    a.sync();
+    assert_eq!(a.text("p/f"), "old", "half became the version");
+}
+
+#[test]
+#[should_panic(expected = "the emptying was sent")]
+fn known_bug_w8_a_sync_before_a_jobs_first_write_sends_no_empty_version() {
+    let (_studio, a) = alone_with_file();
+    let mut job = crate::writers::heir(&File::create(a.path("p/f")).unwrap(), "printf job");
+    a.sync();
+    job.wait().unwrap();
+    a.sync();
+    assert_eq!(a.history("p/f").len(), 2, "the emptying was sent");
+}

@@ -134,3 +134,33 @@ for _ in range(50):
     assert_no_conflicts(&[&a, &b]);
     assert_eq!(b.text("p/count"), "0150");
 }
+
+#[test]
+#[should_panic(expected = "both hold the folder's lock")]
+fn known_bug_w18_flock_on_a_folder_keeps_a_colleague_out() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/f"]);
+    let [ann, bob] = [&a, &b].map(|it| File::open(it.path("p")).unwrap());
+    ann.lock().unwrap();
+    assert!(bob.try_lock().is_err(), "both hold the folder's lock");
+}
+
+#[test]
+fn l9_of_two_connections_that_try_to_write_in_step_one_gets_its_turn() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/db"]);
+    let open = |it: &Workstation| File::options().read(true).write(true).open(it.path("p/db"));
+    let files = [&a, &b].map(|it| open(it).unwrap());
+    let set = |file: &File, kind| {
+        let lock = libc::flock { l_start: 0x4000_0002, l_len: 510, ..whole_file(kind) };
+        fcntl(file, FcntlArg::F_OFD_SETLK(&lock)).is_ok()
+    };
+    // As SQLite does: lock to read, then to write, and let go before trying again.
+    let attempt = |_| {
+        let readers = Vec::from_iter(files.iter().filter(|it| set(it, libc::F_RDLCK)));
+        let has_written = readers.iter().any(|it| set(it, libc::F_WRLCK));
+        files.iter().for_each(|it| assert!(set(it, libc::F_UNLCK)));
+        has_written
+    };
+    assert!((0..50).any(attempt));
+}

@@ -101,3 +101,36 @@ fn l9_a_lock_ends_when_its_holder_may_no_longer_have_it() {
         assert!(b.was_told("no longer locked"));
     }
 }
+
+#[test]
+#[should_panic(expected = "the lock file is still there")]
+fn known_bug_w14_removing_a_lock_file_after_a_restart_passes_an_earlier_held_save() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    b.request(Change::Reserve { scope: hub.entry("p/f").id, term: Duration::from_secs(3600) });
+    a.put(&opened, "held");
+    a.close(&editor, &opened);
+    a.run();
+    a.write(&process(), "p/bin.lck", "ann");
+    a.sync();
+    a.restart();
+    a.unlink("p/bin.lck").unwrap();
+    sync(&mut a, &mut b);
+    assert!(b.stat("p/bin.lck").is_err(), "the lock file is still there");
+}
+
+#[test]
+fn w9_a_refused_save_that_is_named_like_a_journal_outlasts_a_restart() {
+    let (_hub, mut a, _b) = pair();
+    a.divert_next_batch = true;
+    a.write(&process(), "p/2026.travel-wal", "work");
+    if let Change::Put(put) = &mut a.diverted[0].operation.change {
+        put.content = rushes_ledger::Content::Folder;
+    }
+    a.answer_only_first();
+    let kept = a.names("p");
+    assert!(kept[0].contains("(refused"));
+    a.restart();
+    assert_eq!((a.names("p"), a.drive.saves_kept_here().len()), (kept, 1));
+}

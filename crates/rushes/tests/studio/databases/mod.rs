@@ -194,3 +194,45 @@ fn files_that_are_only_named_like_journals_are_shared() {
     sync(&a, &b);
     assert_eq!(b.shell("cat p/travel-*"), "one\ntwo\n");
 }
+
+#[test]
+fn w9_a_journal_is_read_as_it_is_so_a_copy_of_an_idle_database_with_its_log_is_whole() {
+    let (studio, a, _b) = Studio::pair();
+    create(&a.path("p/db"), "wal");
+    let mut ann = Connection::open(&a.path("p/db"));
+    assert_eq!(ann.run(&insert("synced", 50)), "");
+    let unsynced = "pragma synchronous = off; delete from t where rowid % 2";
+    assert_eq!(ann.run(&format!("{unsynced}; {}", insert("unsynced", 300))), "");
+    wait_until("it is saved", || sql_on_copy(&a.path("p/db"), CHECK).ends_with("unsynced"));
+    a.shell(&format!("cp p/db p/db-wal {}", studio.scratch().display()));
+    assert_eq!(sql(&studio.scratch().join("db"), CHECK), "ok\nfirst,synced,unsynced");
+
+    // The next connection looks at its size, and may come before a killed one has closed it.
+    create(&a.path("p/other"), "truncate");
+    let mut bob = Connection::open(&a.path("p/other"));
+    bob.run(&format!("pragma journal_mode = truncate; {}", insert("bob", 1)));
+    assert_eq!(bob.run(&format!("pragma synchronous = off; {BEGIN_LARGE_UPDATE}")), "");
+    assert_ne!(fs::metadata(a.path("p/other-journal")).unwrap().len(), 0);
+}
+
+#[test]
+fn w9_an_open_databases_log_is_no_unsent_save() {
+    let (_studio, a, _b) = Studio::pair();
+    create(&a.path("p/db"), "wal");
+    let mut ann = Connection::open(&a.path("p/db"));
+    assert_eq!(ann.run(&insert("ann", 1)), "");
+    a.shell(&format!("{} sync --archived p", env!("CARGO_BIN_EXE_rushes")));
+}
+
+#[test]
+fn w9_another_programs_file_at_the_name_of_an_open_databases_journal_is_shared() {
+    let (_studio, a, b) = Studio::pair();
+    for mode in ["delete", "wal"] {
+        create(&a.path(format!("p/{mode}")), mode);
+        let mut ann = Connection::open(&a.path(format!("p/{mode}")));
+        assert_eq!(ann.run(&insert("ann", 1)), "");
+        a.shell(&format!("echo diary > p/{mode}-journal"));
+        sync(&a, &b);
+        assert_eq!(b.text(format!("p/{mode}-journal")), "diary\n");
+    }
+}
