@@ -122,7 +122,10 @@ fn a_batch_past_its_limit_is_refused_whole() {
     let Request::Submit { submissions, at_least, .. } = requests().remove(0) else { panic!() };
     let batch = |count| {
         let submissions = vec![submissions[0].clone(); count];
-        quickly(|| answer(vec![Request::Submit { submissions, at_least, user: None }])).len()
+        quickly(|| {
+            answer(vec![Request::Submit { submissions, at_least, user: None, occupant: None }])
+        })
+        .len()
     };
     assert_eq!((batch(limits::MAX_SUBMISSIONS), batch(limits::MAX_SUBMISSIONS + 1)), (1, 0));
 }

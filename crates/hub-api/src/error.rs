@@ -25,6 +25,11 @@ pub enum HubError {
          `rushes join` in this machine's own data folder"
     )]
     Forgotten,
+    #[error(
+        "another computer is running from a copy of this data folder; saves stay queued here until \
+         it stops. Each computer needs its own `rushes join`, into an empty folder"
+    )]
+    Copied,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("the request or its answer is too large; send less at a time")]
@@ -37,6 +42,11 @@ impl HubError {
     /// Whether the same request may work later.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Offline(_) | Self::Unavailable(_) | Self::NotLeader(_))
+    }
+
+    /// Whether the hub answers, and will not serve this machine.
+    pub fn is_shut_out(&self) -> bool {
+        matches!(self, Self::ShutOut(_) | Self::Copied)
     }
 
     pub fn wrong_reply() -> Self {

@@ -8,6 +8,7 @@ mod client;
 mod enrolment;
 mod error;
 pub mod join;
+mod occupant;
 pub mod pasteable;
 pub mod protocol;
 mod report;
@@ -22,6 +23,7 @@ pub use enrolment::{
     default_port,
 };
 pub use error::HubError;
+pub use occupant::{Occupant, Reception};
 pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};
 pub use report::{Carried, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, UplinkTotals};
 pub use revocation::Revocation;

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::OfficeActivity;
 use crate::join::{Admission, Application};
-use crate::{HubError, MachineStatus, Pass, Report, Revocation, SignInCode, Standing};
+use crate::{
+    HubError, MachineStatus, Occupant, Pass, Reception, Report, Revocation, SignInCode, Standing,
+};
 
 /// How often an attached client hears from its replica.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(400);
@@ -37,13 +39,18 @@ impl Protocol for HubProtocol {
 /// act with one person's rights.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with a [`Response::Pulse`] at every [`PULSE_INTERVAL`], and at any news. It
-    /// carries the latest standing that the machine has seen.
-    Attach(Option<Standing>),
+    /// Answered with a [`Response::Pulse`] at every [`PULSE_INTERVAL`], and at any news.
+    Attach {
+        /// The latest that the machine has seen.
+        standing: Option<Standing>,
+        /// From a running workstation. Commands run beside it, and have none.
+        occupant: Option<(Occupant, Reception)>,
+    },
     Submit {
         submissions: Vec<Submission>,
         at_least: Position,
         user: Option<String>,
+        occupant: Option<Occupant>,
     },
     Query {
         query: Query,

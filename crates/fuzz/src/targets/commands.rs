@@ -151,7 +151,7 @@ pub fn requests() -> Vec<Request> {
     };
     let submits = batches.map(|batch| {
         let submissions = batch.into_iter().map(&mut submission).collect();
-        Request::Submit { submissions, at_least, user: None }
+        Request::Submit { submissions, at_least, user: None, occupant: None }
     });
     let actions = [
         Action::Grant { user: "m3".into(), project, access: Some(Access::Viewer) },

@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::protocol::{HubProtocol, Leader, Pulse, Request, Response, unpack};
-use crate::{Enrolment, HubError, Roster, Standing, standing};
+use crate::{Enrolment, HubError, Occupant, Reception, Roster, Standing, standing};
 
 /// Two missed pulses and a half.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1000);
@@ -73,10 +73,6 @@ impl Attachment {
     }
 }
 
-fn is_refusal(reason: &HubError) -> bool {
-    matches!(reason, HubError::ShutOut(_))
-}
-
 struct Dialled {
     address: String,
     /// The attachment and its first pulse, which may be the replica's reason for not serving.
@@ -86,6 +82,8 @@ struct Dialled {
 pub(super) struct LinkKeeper {
     enrolment: Enrolment,
     identity: Identity,
+    occupant: Option<Occupant>,
+    reception: Reception,
     link: watch::Sender<Link>,
     roster: watch::Sender<Arc<Roster>>,
     current: Option<Attachment>,
@@ -108,12 +106,15 @@ impl LinkKeeper {
     pub fn new(
         enrolment: &Enrolment,
         identity: &Identity,
+        occupant: Option<Occupant>,
     ) -> (Self, watch::Receiver<Link>, watch::Receiver<Arc<Roster>>) {
         let (link, links) = watch::channel(Link::Starting);
         let (roster, rosters) = watch::channel(Arc::new(enrolment.last_roster()));
         let keeper = Self {
             enrolment: enrolment.clone(),
             identity: identity.clone(),
+            occupant,
+            reception: Reception::NoneYet,
             link,
             roster,
             current: None,
@@ -199,7 +200,7 @@ impl LinkKeeper {
         };
         self.link.send_if_modified(|link| {
             let is_news =
-                !matches!(link, Link::Down(known) if is_refusal(known) == is_refusal(&reason));
+                !matches!(link, Link::Down(known) if known.is_shut_out() == reason.is_shut_out());
             *link = Link::Down(reason);
             is_news
         });
@@ -222,9 +223,11 @@ impl LinkKeeper {
         }
         let (identity, known) = (self.identity.clone(), self.roster.borrow().standing.clone());
         let spare = self.spares.remove(&address).filter(|spare| !spare.is_closed());
+        let occupant = self.occupant.map(|occupant| (occupant, self.reception));
         self.dials.spawn(async move {
             let patience = if spare.is_some() { SPARE_TIMEOUT } else { DIAL_TIMEOUT };
-            let outcome = timeout(patience, attach(&address, spare, &identity, known)).await;
+            let outcome =
+                timeout(patience, attach(&address, spare, &identity, known, occupant)).await;
             let silent = |_| Err(HubError::Offline(format!("{address} does not answer")));
             Dialled { outcome: outcome.unwrap_or_else(silent), address }
         });
@@ -244,6 +247,7 @@ impl LinkKeeper {
                 return;
             }
         };
+        self.reception = Reception::Served;
         if let Some(mut roster) = pulse.roster {
             // A replica that lags has an earlier one.
             roster.standing =
@@ -289,11 +293,14 @@ impl LinkKeeper {
 
     /// A refusal says more than a replica's reason for waiting, and that more than a dead port.
     fn note(&mut self, failure: HubError) {
-        if is_refusal(&failure) && self.current.is_none() {
+        if failure == HubError::Copied {
+            self.reception = Reception::TurnedAway;
+        }
+        if failure.is_shut_out() && self.current.is_none() {
             self.redial_at = Instant::now() + REFUSED_REDIAL_DELAY;
         }
         let weight =
-            |failure: &HubError| (is_refusal(failure), !matches!(failure, HubError::Offline(_)));
+            |failure: &HubError| (failure.is_shut_out(), !matches!(failure, HubError::Offline(_)));
         if self.failure.as_ref().is_none_or(|earlier| weight(&failure) >= weight(earlier)) {
             self.failure = Some(failure);
         }
@@ -305,6 +312,7 @@ async fn attach(
     spare: Option<HubConnection>,
     identity: &Identity,
     known: Option<Standing>,
+    occupant: Option<(Occupant, Reception)>,
 ) -> Result<(Call<HubProtocol>, Result<Pulse, HubError>), HubError> {
     let connection = match spare {
         Some(connection) => connection,
@@ -317,7 +325,8 @@ async fn attach(
             connected => connected?,
         },
     };
-    let mut pulses = connection.call(Request::Attach(known), Bytes::new(), Priority::Waiting);
+    let request = Request::Attach { standing: known, occupant };
+    let mut pulses = connection.call(request, Bytes::new(), Priority::Waiting);
     let pulse = next_pulse(&mut pulses).await;
     Ok((pulses, pulse))
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rushes_format::{BlockId, MachineId, Receipt};
+use rushes_format::{BlockId, MachineId, Receipt, Role};
 use rushes_ledger::{
     Action, Answer, Cursor, FileId, Located, Outcome, Position, Query, Refusal, Submission, Totals,
 };
@@ -24,8 +24,8 @@ pub use self::paged::Paged;
 use crate::activity::OfficeActivity;
 use crate::protocol::{Reply, Request, Response, unpack};
 use crate::{
-    Enrolment, EnrolmentError, HubError, MachineStatus, Pass, REPORT_INTERVAL, Report, Roster,
-    SignInCode,
+    Enrolment, EnrolmentError, HubError, MachineStatus, Occupant, Pass, REPORT_INTERVAL, Report,
+    Roster, SignInCode,
 };
 
 /// How long a request waits for an election while replicas can be reached.
@@ -41,6 +41,7 @@ pub struct HubClient {
     link: watch::Receiver<Link>,
     roster: watch::Receiver<Arc<Roster>>,
     machine: MachineId,
+    occupant: Option<Occupant>,
     user: Option<String>,
     /// Ends the background tasks with the last clone.
     _running: Arc<DropGuard>,
@@ -58,7 +59,9 @@ impl HubClient {
     /// renewed and its roster on disk. Returns at once; call it inside a Tokio runtime.
     pub fn for_node(enrolment: &Enrolment, identity: &Identity) -> Self {
         let stop = CancellationToken::new();
-        let client = Self::start(enrolment, identity, &stop);
+        let is_workstation = enrolment.member.role == Role::Workstation;
+        let occupant = is_workstation.then(|| Occupant::of(&enrolment.folder));
+        let client = Self::start(enrolment, identity, occupant, &stop);
         // The tasks' own clone must not keep them running.
         let unowned = Arc::new(CancellationToken::new().drop_guard());
         let inner = Self { _running: unowned, ..client.clone() };
@@ -69,14 +72,20 @@ impl HubClient {
 
     /// For a command, which may share the folder with a running node and so writes nothing to it.
     pub fn for_command(enrolment: &Enrolment) -> Result<Self, EnrolmentError> {
-        Ok(Self::start(enrolment, &enrolment.identity()?, &CancellationToken::new()))
+        Ok(Self::start(enrolment, &enrolment.identity()?, None, &CancellationToken::new()))
     }
 
-    fn start(enrolment: &Enrolment, identity: &Identity, stop: &CancellationToken) -> Self {
-        let (keeper, link, roster) = LinkKeeper::new(enrolment, identity);
+    fn start(
+        enrolment: &Enrolment,
+        identity: &Identity,
+        occupant: Option<Occupant>,
+        stop: &CancellationToken,
+    ) -> Self {
+        let (keeper, link, roster) = LinkKeeper::new(enrolment, identity, occupant);
         tokio::spawn(stop.clone().run_until_cancelled_owned(keeper.run()));
         Self {
             machine: enrolment.member.id,
+            occupant,
             link,
             roster,
             user: None,
@@ -111,8 +120,10 @@ impl HubClient {
     /// is shut out hears so at once.
     pub async fn wait_for_hub(&self, patience: Duration) -> Result<(), HubError> {
         let mut link = self.link.clone();
-        let is_settled =
-            |link: &Link| matches!(link, Link::Attached(_) | Link::Down(HubError::ShutOut(_)));
+        let is_settled = |link: &Link| match link {
+            Link::Down(reason) => reason.is_shut_out(),
+            other => matches!(other, Link::Attached(_)),
+        };
         drop(timeout(patience, link.wait_for(is_settled)).await);
         self.connection().await.map(drop)
     }
@@ -135,7 +146,8 @@ impl HubClient {
         at_least: Position,
     ) -> Result<Answered<Vec<Outcome>>, HubError> {
         let count = submissions.len();
-        let request = Request::Submit { submissions, at_least, user: self.user.clone() };
+        let (user, occupant) = (self.user.clone(), self.occupant);
+        let request = Request::Submit { submissions, at_least, user, occupant };
         match self.request(request, Priority::Save).await? {
             Response::Outcomes { position, outcomes } if outcomes.len() == count => {
                 Ok(Answered { position, value: outcomes })

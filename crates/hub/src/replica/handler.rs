@@ -80,6 +80,9 @@ async fn answer(shared: &Arc<Shared>, peer: &Peer, message: Message<Call>) -> Re
         // A replica that is waiting does not count as up.
         Request::Ping => raft().map(|_| Response::Done)?,
         Request::Propose(commands) => Response::Decided(shared.propose_here(&commands).await?),
+        Request::Claim(claim) => {
+            Response::Ruling(shared.rule_on(claim).context("it does not lead")?)
+        }
         Request::Testify(_) => Response::Witness(admission::testify(shared).await?),
         Request::Append(append) => raft()?.append_entries(append).await?.into(),
         Request::Vote(request) => Response::Vote(raft()?.vote(checked(shared, request)?).await?),

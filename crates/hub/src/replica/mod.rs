@@ -15,6 +15,7 @@ mod links;
 mod log_store;
 mod membership;
 mod network;
+mod occupancy;
 mod paced;
 mod proposer;
 mod protocol;
@@ -48,6 +49,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use membership::RemoveError;
+pub use occupancy::{Claim, Ruling};
 pub use standing::store_addresses;
 pub use state::{Applied, Assembly, History, View};
 pub use status::{ReplicaStatus, Status};
@@ -118,6 +120,7 @@ struct Shared {
     changing_membership: tokio::sync::Mutex<()>,
     log_held_until: Mutex<Option<Instant>>,
     time_ahead_since: Mutex<Option<Instant>>,
+    occupancy: occupancy::Occupancy,
     background: Mutex<Option<AbortOnDropHandle<()>>>,
     failure: SetOnce<String>,
     standing_key: [u8; 32],
@@ -159,6 +162,7 @@ impl Replica {
             changing_membership: Default::default(),
             log_held_until: Mutex::default(),
             time_ahead_since: Mutex::default(),
+            occupancy: Default::default(),
             background: Mutex::default(),
             failure: SetOnce::new(),
             standing_key,
@@ -313,17 +317,21 @@ impl Shared {
 
     /// The caller may be in an office that reaches this replica and not the leader.
     async fn forward(&self, commands: Vec<Command>) -> Option<Decided> {
-        let (leader, request) = (self.leader_target()?, Request::Propose(commands));
-        let succeeded = self.raft.get()?.wait(Some(FORWARD_TIMEOUT));
-        let answer = tokio::select! {
-            answer = self.links.call(&leader, request, Bytes::new(), FORWARD_TIMEOUT) => answer.ok()?,
-            _ = succeeded.metrics(|now| now.current_leader != leader.id, "another leader") => return None,
-            () = self.quorum_lost() => return None,
-        };
-        let (_, Response::Decided(decided)) = answer else { return None };
+        let answer = self.ask_leader(Request::Propose(commands), FORWARD_TIMEOUT).await?;
+        let Response::Decided(decided) = answer else { return None };
         let applied = self.state.wait_until_applied(decided.0.index);
         let _committed_anyway = tokio::time::timeout(CATCH_UP_TIMEOUT, applied).await;
         Some(decided)
+    }
+
+    /// Gives up as soon as the leader changes or falls silent.
+    async fn ask_leader(&self, request: Request, patience: Duration) -> Option<Response> {
+        let (leader, succeeded) = (self.leader_target()?, self.raft.get()?.wait(Some(patience)));
+        tokio::select! {
+            answer = self.links.call(&leader, request, Bytes::new(), patience) => Some(answer.ok()?.1),
+            _ = succeeded.metrics(|now| now.current_leader != leader.id, "another leader") => None,
+            () = self.quorum_lost() => None,
+        }
     }
 
     fn leader_target(&self) -> Option<Target> {

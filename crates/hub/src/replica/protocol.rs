@@ -10,7 +10,7 @@ use rushes_ledger::Command;
 use serde::{Deserialize, Serialize};
 
 use super::types::{Decided, LogId, ReplicaId, Seat, Types, Vote};
-use super::{log_store, proposer, restart_rule, state};
+use super::{Claim, Ruling, log_store, proposer, restart_rule, state};
 
 pub type Floor = restart_rule::Floor<Vote, LogId>;
 pub type Testimony = restart_rule::Testimony<Vote, LogId>;
@@ -65,6 +65,8 @@ pub enum Request {
     Testify(Option<Standing>),
     /// From a follower, for a caller that has not reached the leader.
     Propose(Vec<Command>),
+    /// Likewise.
+    Claim(Claim),
     /// Asks the leader for a floor, and to be made a learner if the caller is no member yet.
     Admit(Seat),
     /// The operator's word that the voters with these names are gone for good.
@@ -83,6 +85,7 @@ pub enum Response {
     ReadIndex(u64),
     Witness(Witness),
     Decided(Decided),
+    Ruling(Ruling),
     Admitted { generation: u64, rank: u64, floor: Floor },
 }
 

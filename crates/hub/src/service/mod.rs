@@ -6,6 +6,7 @@
 
 mod activity;
 mod archiving;
+mod copies;
 mod credentials;
 mod directory;
 mod fanout;

@@ -6,7 +6,7 @@ use std::time::Instant;
 use rushes_format::{BlockId, MachineId, Receipt, Role};
 use rushes_hub_api::activity::OfficeActivity;
 use rushes_hub_api::protocol::{HubProtocol, PULSE_INTERVAL, Pulse, Reply, Request, Response};
-use rushes_hub_api::{HubError, HubStatus};
+use rushes_hub_api::{HubError, HubStatus, Occupant};
 use rushes_ledger::{
     self as ledger, Action, Actor, Answer, Change, Command, DrivePath, FileId, Position, Query,
     Refusal, Submission,
@@ -43,16 +43,20 @@ impl Service {
             {
                 Err(Refusal::Forbidden.into())
             }
-            Request::Attach(standing) => {
-                let reason = match self.replica.hear(standing).await {
-                    Ok(()) => self.pulse(peer, &responder).await,
-                    Err(outdated) => outdated.into(),
+            Request::Attach { standing, occupant } => {
+                let pulses = || self.pulse(peer, &responder);
+                let reason = match (self.replica.hear(standing).await, occupant) {
+                    (Ok(()), Some(occupant)) => {
+                        self.while_occupant(peer.id, occupant, &responder, pulses()).await
+                    }
+                    (Ok(()), None) => pulses().await,
+                    (Err(outdated), _) => outdated.into(),
                 };
                 return finish(responder, &Err(reason), Priority::Waiting);
             }
             Request::Report(report) => return self.directory.record_report(peer, *report),
-            Request::Submit { submissions, at_least, user } => {
-                timed("submit", self.submit(actor(user), submissions, at_least)).await
+            Request::Submit { submissions, at_least, user, occupant } => {
+                timed("submit", self.submit(actor(user), occupant, submissions, at_least)).await
             }
             Request::Query { query, at_least, user } => {
                 timed("query", self.query(actor(user), query, at_least)).await
@@ -109,11 +113,13 @@ impl Service {
     async fn submit(
         &self,
         actor: Actor,
+        occupant: Option<Occupant>,
         mut submissions: Vec<Submission>,
         seen: Position,
     ) -> Reply {
         // Judging against a history that the sender does not know would make false conflicts.
         self.view_including(seen).await?;
+        self.require_occupant(actor.machine, occupant).await?;
         submissions.iter_mut().for_each(|submission| self.drop_false_receipt(submission));
         metrics::counter!("rushes_hub_submissions_total").increment(submissions.len() as u64);
         match self.propose(Command::Submit { actor, submissions }).await? {

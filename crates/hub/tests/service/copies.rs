@@ -1,0 +1,82 @@
+//! Two computers that run from copies of one data folder.
+
+use std::time::Duration;
+
+use rushes_hub_api::protocol::{HubProtocol, Request, Response, unpack};
+use rushes_hub_api::{Enrolment, HubClient, HubError, Occupant, Reception, Report};
+use rushes_ledger::*;
+use rushes_wire::{Connection, Expect, Priority};
+use tempfile::TempDir;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::rig::*;
+
+fn keep_reporting(client: &HubClient) -> AbortOnDropHandle<()> {
+    let client = client.clone();
+    AbortOnDropHandle::new(tokio::spawn(
+        async move { client.keep_reporting(Report::default).await },
+    ))
+}
+
+fn start_copy(of: &Enrolment) -> (TempDir, HubClient) {
+    let folder = TempDir::new().unwrap();
+    let copy = Enrolment { folder: folder.path().into(), ..of.clone() };
+    (folder, HubClient::for_node(&copy, &copy.identity().unwrap()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a19_a_copy_is_turned_away_while_the_original_runs_and_its_commands_are_not() {
+    let rig = Rig::start(1).await;
+    let (enrolment, original) = rig.workstation("ana", true).await;
+    let _reporting = keep_reporting(&original);
+    let (_folder, copy) = start_copy(&enrolment);
+    assert_eq!(copy.wait_for_hub(PATIENCE).await, Err(HubError::Copied));
+    make_project(&original, "film").await;
+    make_project(&HubClient::for_command(&enrolment).unwrap(), "advert").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a19_a_copy_neither_commits_nor_stays_attached_through_a_follower() {
+    let rig = Rig::start(3).await;
+    let (enrolment, original) = rig.workstation("ana", true).await;
+    let _reporting = keep_reporting(&original);
+    make_project(&original, "film").await;
+    let follower = rig.enrolments[(rig.leader() + 1) % 3].listen.to_string();
+    let (identity, hub) = (enrolment.identity().unwrap(), Expect::Role(rushes_format::Role::Hub));
+    let copy = Connection::<HubProtocol>::connect(&follower, &identity, hub).await.unwrap();
+    let occupant = Occupant(1);
+
+    let attach = Request::Attach { standing: None, occupant: Some((occupant, Reception::Served)) };
+    let turned_away = async {
+        loop {
+            let mut pulses = copy.call(attach.clone(), Default::default(), Priority::Waiting);
+            let reason = loop {
+                if let Err(reason) = unpack(pulses.next().await.unwrap()) {
+                    break reason;
+                }
+            };
+            if reason == HubError::Copied {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    patiently(turned_away).await;
+    let submit = Request::Submit {
+        submissions: vec![creation(FileId::ROOT, "f", Content::Empty)],
+        at_least: Position::default(),
+        user: None,
+        occupant: Some(occupant),
+    };
+    let reply = unpack(copy.ask(submit, Default::default(), Priority::Waiting).await.unwrap());
+    assert!(!matches!(reply, Ok(Response::Outcomes { .. })), "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a19_a_folder_that_was_put_back_follows_a_run_that_fell_silent_with_its_connection_open() {
+    let rig = Rig::start(1).await;
+    let (enrolment, _silent) = rig.workstation("ana", true).await;
+    let (_folder, next) = start_copy(&enrolment);
+    next.wait_for_hub(PATIENCE).await.unwrap();
+    make_project(&next, "film").await;
+}
