@@ -119,7 +119,9 @@ impl Visit {
     #[track_caller]
     fn wait_for_text(&self, expected: &str) -> String {
         wait_for(&format!("the page shows {expected:?}"), || {
-            let text = self.evaluate("document.body.innerText")?.as_str()?.to_owned();
+            // Until the style sheet has come, a page's text is that of another layout.
+            let script = "document.readyState == 'complete' && document.body.innerText";
+            let text = self.evaluate(script)?.as_str()?.to_owned();
             text.contains(expected).then_some(text)
         })
     }
