@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::members::label;
 use super::{Step, invalid};
-use crate::access::{Caller, member};
+use crate::access::{Caller, member, members};
 use crate::rows::{Rows, RowsMut};
 use crate::{
     Author, Invitation, InvitationId, Member, Refusal, TablesMut, User, is_same_label, keys,
@@ -118,29 +118,36 @@ impl<T: TablesMut> Step<'_, T> {
         if !is_demoted && !is_confined {
             return;
         }
+        let machines =
+            members(self.tables).into_iter().filter(|it| it.user.as_ref() == Some(&now.name));
+        let joined_with: Vec<InvitationId> =
+            machines.filter_map(|it| self.tables.row(&keys::joined_with(it.id))).collect();
         self.withdraw_each(by, |invitation, origin| {
-            let is_theirs = invitation.user.as_ref().is_some_and(|it| is_same_label(it, &now.name));
+            let is_theirs = joined_with.contains(&invitation.id)
+                || invitation.user.as_ref().is_some_and(|it| is_same_label(it, &now.name));
             let gives_back =
                 (is_demoted && invitation.admin) || (is_confined && invitation.all_projects);
             (is_theirs && gives_back) || (is_demoted && origin.is_none_or(|it| it.user == now.name))
         });
     }
 
+    /// Expired ones too, as log time may yet be turned back.
     fn withdraw_each(
         &mut self,
         by: &Author,
         is_chosen: impl Fn(&Invitation, Option<Origin>) -> bool,
     ) {
         for invitation in self.tables.all::<Invitation>(keys::INVITATIONS) {
-            let is_open = invitation.uses_left > 0 && invitation.expires > self.now();
-            if is_open && is_chosen(&invitation, self.origin(invitation.id)) {
+            if invitation.uses_left > 0 && is_chosen(&invitation, self.origin(invitation.id)) {
                 self.withdraw(by, invitation);
             }
         }
     }
 
     fn withdraw(&mut self, by: &Author, invitation: Invitation) {
-        self.audit(by, "uninvite", format!("{} {}", invitation.uses_left, invitation.role));
+        if invitation.expires > self.now() {
+            self.audit(by, "uninvite", format!("{} {}", invitation.uses_left, invitation.role));
+        }
         self.tables
             .put_row(&keys::invitation(invitation.id), &Invitation { uses_left: 0, ..invitation });
     }

@@ -46,7 +46,7 @@ use crate::{
 /// Applies log entry `index`. Call it for every entry, with no commands for Raft's own.
 ///
 /// `now` is the time that a majority of the replicas' clocks had reached when the entry was
-/// proposed. Log time never decreases, so [`Time::ZERO`] leaves it as it is.
+/// proposed. Only [`Command::TurnTimeBack`] decreases log time, so [`Time::ZERO`] leaves it as it is.
 pub fn apply(tables: &mut impl TablesMut, index: u64, now: Time, commands: &[Command]) -> Applied {
     let mut step = Step::begin(tables, index, now);
     let drafts: Vec<_> = commands.iter().map(|command| step.run(command)).collect();

@@ -48,7 +48,7 @@ impl<T: TablesMut> Step<'_, T> {
             .put_row(keys::RECOVERY, &Recovery { first_new_reservation, is_given_up: false });
         // The lost history may have withdrawn any of them, or revoked a machine that knows one.
         for invitation in self.tables.all::<Invitation>(keys::INVITATIONS) {
-            if invitation.uses_left > 0 && invitation.expires > self.now() {
+            if invitation.uses_left > 0 {
                 self.cancel_invitation(caller, invitation.id)?;
             }
         }

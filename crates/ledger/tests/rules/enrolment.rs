@@ -107,6 +107,35 @@ fn a2_a_machine_that_is_shut_out_has_no_invitation_left_to_return_with() {
 }
 
 #[test]
+fn a2_an_invitation_that_a_wrong_clock_had_ended_is_withdrawn_all_the_same() {
+    let day = std::time::Duration::from_secs(24 * 60 * 60);
+    for action in [Action::Revoke(LAPTOP), Action::BeginRecovery] {
+        let mut studio = with_admins_laptop();
+        let right = studio.now;
+        let made = invite(&mut studio, LAPTOP, Invitation { expires: right + day, ..for_maya(2) });
+        studio.now = right + 2 * day;
+        assert_eq!(studio.manage(HUB, action), Reply::Done);
+        studio.now = right;
+        studio.run(Command::TurnTimeBack(right));
+        assert!(!joins(&mut studio, made, LATER, "again"));
+    }
+}
+
+#[test]
+fn a2_a_rooms_invitation_does_not_give_back_a_right_that_one_of_its_users_has_lost() {
+    for (admin, all_projects) in [(Some(false), None), (None, Some(false))] {
+        let mut studio = Studio::new();
+        let room =
+            |tag| Invitation { uses_left: 9, admin: true, all_projects: true, ..invitation(tag) };
+        let [known, other] = [room(1), room(2)].map(|it| invite(&mut studio, HUB, it));
+        assert!(joins(&mut studio, known, GUEST, "temp"));
+        studio.manage(HUB, Action::SetUser { user: "temp".into(), admin, all_projects });
+        assert!(!joins(&mut studio, known, LATER, "again"));
+        assert!(joins(&mut studio, other, LATER, "again"));
+    }
+}
+
+#[test]
 fn a2_a_workstation_cannot_put_its_invitation_down_to_another_machine() {
     let mut studio = with_admins_laptop();
     studio.manage(LAPTOP, Action::InviteFrom { invitation: invitation(2), signed_in_from: HUB });
