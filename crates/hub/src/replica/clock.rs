@@ -52,6 +52,19 @@ impl Clocks {
         };
         voter_sets.iter().map(reached).min().flatten().unwrap_or(0)
     }
+
+    /// With a voter away, one clock that is behind decides what a majority has reached.
+    fn most_agree_with(
+        &self,
+        time: Time,
+        voter_sets: &[BTreeSet<ReplicaId>],
+        now: Instant,
+    ) -> bool {
+        voter_sets.iter().all(|voters| {
+            let clocks = voters.iter().filter_map(|&voter| self.estimate_ms(voter, now));
+            clocks.filter(|&clock| agree(Time(clock), time)).count() > voters.len() / 2
+        })
+    }
 }
 
 impl Replica {
@@ -60,8 +73,10 @@ impl Replica {
     /// so most `witnesses`, the clocks of other machines, must say the same time.
     pub async fn correct_time(&self, witnesses: &[Time]) {
         let (logged, now) = (rushes_ledger::time(&self.local_view()), Time(self.now_ms()));
+        let (clocks, membership) = (&self.shared.links.clocks, self.shared.membership());
         if self.is_leader()
             && is_ahead(logged, now, witnesses)
+            && clocks.most_agree_with(now, membership.get_joint_config(), Instant::now())
             && proposer::propose(&self.shared, &[Command::TurnTimeBack(now)]).await.is_ok()
         {
             tracing::warn!("a wrong clock had put the hub's time at {logged}; it is now {now}");
@@ -83,12 +98,16 @@ impl Shared {
     }
 }
 
+fn agree(a: Time, b: Time) -> bool {
+    a.since(b).max(b.since(a)) <= TOLERANCE
+}
+
 fn is_far_ahead(logged: Time, now: Time) -> bool {
     logged.since(now) > 2 * TOLERANCE
 }
 
 fn is_ahead(logged: Time, now: Time, witnesses: &[Time]) -> bool {
-    let agrees = |clock: &&Time| clock.since(now).max(now.since(**clock)) <= TOLERANCE;
+    let agrees = |clock: &&Time| agree(**clock, now);
     is_far_ahead(logged, now) && witnesses.iter().filter(agrees).count() > witnesses.len() / 2
 }
 
@@ -114,6 +133,17 @@ mod tests {
         assert!(!is_ahead(late, early, &[early, late]));
         assert!(!is_ahead(late, early, &[]));
         assert!(!is_ahead(early + TOLERANCE, early, &[early]));
+    }
+
+    #[test]
+    fn l7_one_clock_that_is_behind_turns_no_time_back_while_a_voter_is_away() {
+        let (clocks, now, voters) = (Clocks::default(), Instant::now(), [(0..3).collect()]);
+        clocks.record(0, NOON_MS, now);
+        clocks.record(1, NOON_MS - DAY_MS, now);
+        let reached = Time(clocks.majority_ms(&voters, now));
+        assert!(!clocks.most_agree_with(reached, &voters, now));
+        clocks.record(2, NOON_MS - DAY_MS, now);
+        assert!(clocks.most_agree_with(reached, &voters, now));
     }
 
     #[test]

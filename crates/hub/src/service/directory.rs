@@ -27,6 +27,7 @@ const FIRST_PEERS: usize = 16;
 const BEACON_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a new leader gives machines to find it and report, before it calls any of them silent.
 const ROLL_CALL_TIME: Duration = Duration::from_millis(1500);
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Directory {
     identity: Identity,
@@ -135,18 +136,10 @@ impl Directory {
 
     pub async fn keep_log_time_right(&self, replica: &Replica) {
         loop {
-            tokio::time::sleep(rushes_hub_api::REPORT_INTERVAL).await;
-            replica.correct_time(&self.clocks()).await;
+            tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
+            let clocks = self.state.lock().clocks();
+            replica.correct_time(&clocks).await;
         }
-    }
-
-    /// What the stores and workstations that have reported lately said that the time was.
-    fn clocks(&self) -> Vec<ledger::Time> {
-        let State { reports, members, .. } = &*self.state.lock();
-        let is_witness = |id| members.get(id).is_some_and(|member| member.role != Role::Hub);
-        let recent =
-            reports.iter().filter(|(id, (at, _))| at.elapsed() <= MAX_SILENCE && is_witness(id));
-        recent.filter_map(|(_, (_, report))| report.clock).collect()
     }
 
     /// Each office with no pulls, and beside it all its pulls, whoever may see them.
@@ -219,6 +212,22 @@ impl Directory {
 }
 
 impl State {
+    /// What the stores and workstations that have reported lately said that the time was. The first
+    /// to report may share a replica's computer, so none counts until workstations have had their say.
+    fn clocks(&self) -> Vec<ledger::Time> {
+        let State { reports, members, leading_since, .. } = self;
+        let recent = reports.iter().filter(|(_, (at, _))| at.elapsed() <= MAX_SILENCE);
+        let heard: Vec<_> = recent
+            .filter_map(|(id, (_, report))| Some((members.get(id)?.role, report.clock?)))
+            .filter(|(role, _)| *role != Role::Hub)
+            .collect();
+        let is_workstation = |it: &Member| it.role == Role::Workstation && it.revoked.is_none();
+        let have_spoken = leading_since.is_some_and(|since| since.elapsed() >= ROLL_CALL_TIME)
+            && (heard.iter().any(|(role, _)| *role == Role::Workstation)
+                || !members.values().any(is_workstation));
+        heard.into_iter().filter(|_| have_spoken).map(|(_, clock)| clock).collect()
+    }
+
     fn refresh_rosters(&mut self, beacon: &mut Beacon) {
         if !take(&mut self.rosters_are_stale) {
             return;
@@ -273,5 +282,38 @@ impl Drop for Presence<'_> {
             state.attached.remove(&self.machine);
             state.rosters_are_stale = true;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn l7_no_clock_is_a_witness_until_workstations_have_had_their_say() {
+        let mut state = State::default();
+        for (id, role) in [(MachineId(1), Role::Store), (MachineId(2), Role::Workstation)] {
+            let member = Member {
+                id,
+                name: role.to_string(),
+                role,
+                office: None,
+                user: None,
+                address: None,
+                public_key: Default::default(),
+                joined: ledger::Time::ZERO,
+                revoked: None,
+                replaces: None,
+            };
+            state.members.insert(id, member);
+        }
+        let report = (Instant::now(), Report { clock: Some(ledger::Time(1)), ..Report::default() });
+        state.leading_since = Some(Instant::now() - ROLL_CALL_TIME);
+        state.reports.insert(MachineId(1), report.clone());
+        assert_eq!(state.clocks(), []);
+        state.reports.insert(MachineId(2), report);
+        assert_eq!(state.clocks().len(), 2);
+        state.leading_since = Some(Instant::now());
+        assert_eq!(state.clocks(), []);
     }
 }
