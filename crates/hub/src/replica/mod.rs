@@ -34,6 +34,7 @@ mod upkeep;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -124,6 +125,8 @@ struct Shared {
     background: Mutex<Option<AbortOnDropHandle<()>>>,
     failure: SetOnce<String>,
     standing_key: [u8; 32],
+    /// The highest that a revoked replica has shown, so that the log tells of it once.
+    ignored_rank: AtomicU64,
     needs_restart: SetOnce<()>,
 }
 
@@ -166,6 +169,7 @@ impl Replica {
             background: Mutex::default(),
             failure: SetOnce::new(),
             standing_key,
+            ignored_rank: AtomicU64::default(),
             needs_restart: SetOnce::new(),
         });
         let tasks = [

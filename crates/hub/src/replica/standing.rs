@@ -13,6 +13,7 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -110,6 +111,12 @@ impl Shared {
         let highest_rank = header.later.as_ref().map_or(0, |later| later.rank).max(header.rank);
         // A newcomer belongs to no generation until a leader takes it in.
         if header.generation.is_some() && theirs.rank > highest_rank {
+            if self.has_revoked_voter(&theirs) {
+                if self.ignored_rank.fetch_max(theirs.rank, Relaxed) < theirs.rank {
+                    tracing::warn!("a revoked replica runs as a hub without the others; erase it");
+                }
+                return Ok(());
+            }
             self.log.update_header(|header| header.later = Some(theirs)).await?;
             tracing::warn!("waiting for {SUPERSEDED}");
         } else if header.generation == Some(theirs.generation)
@@ -123,6 +130,13 @@ impl Shared {
             let _told_twice = self.needs_restart.set(());
         }
         Ok(())
+    }
+
+    /// A replica that was retired or stolen keeps the key that seals standings.
+    fn has_revoked_voter(&self, theirs: &Standing) -> bool {
+        let view = self.state.view();
+        let mut voters = theirs.voters.iter().filter_map(|it| rushes_ledger::member(&view, it.id));
+        voters.any(|voter| voter.revoked.is_some())
     }
 
     async fn is_alone_before(&self, theirs: &Standing) -> Result<bool> {

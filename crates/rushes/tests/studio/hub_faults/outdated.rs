@@ -42,6 +42,21 @@ fn replicas_that_were_overridden_stop_serving_once_a_store_tells_them() {
     assert_has(&a, &["film/sound"]);
 }
 
+#[test]
+fn a_revoked_replica_that_is_overridden_does_not_stop_the_hub() {
+    let (studio, a, b) = studio_with_three_hubs();
+    studio.stop(&["hub-3"]).unwrap();
+    studio.administer(&["admin", "revoke", "hub-3"]).unwrap();
+    wait_for_voters(&studio, &HUBS[..2]);
+    commit(&a, "film/cut");
+    assert_has(&b, &["film/cut"]);
+    succeed(&mut hub_command(&studio, "hub-3", &["override", "--alone", "--others-are-gone"]));
+    studio.start(&["hub-3"]).unwrap();
+    wait_until_logged(&studio, "hub-1", "a revoked replica runs as a hub");
+    commit(&a, "film/grade");
+    assert_has(&b, &["film/grade"]);
+}
+
 /// Leaves hub-1 with its disk of the first day, and every replica stopped.
 fn studio_whose_founder_went_back() -> (Studio, Workstation, Workstation) {
     let (studio, a, b) = Studio::pair();
