@@ -34,10 +34,6 @@ impl Ranges {
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
-
-    pub fn covers_first(&self, bytes: u64) -> bool {
-        self.ends.get(&0).copied().unwrap_or(0) >= bytes
-    }
 }
 
 #[cfg(test)]
@@ -48,8 +44,8 @@ mod tests {
     fn each_byte_counts_once() {
         let mut ranges = Ranges::default();
         [0..10, 5..10, 20..30, 7..7, 40..50].into_iter().for_each(|it| ranges.add(it));
-        assert_eq!((ranges.bytes(), ranges.covers_first(11)), (30, false));
+        assert_eq!(ranges.bytes(), 30);
         ranges.add(10..45);
-        assert_eq!((ranges.bytes(), ranges.covers_first(50)), (50, true));
+        assert_eq!((ranges.bytes(), ranges.ends.len()), (50, 1));
     }
 }

@@ -52,5 +52,6 @@ pub enum Reach {
     /// At most, it has appended.
     Nothing,
     Part,
+    /// It has emptied the file, or replaced most of it unread.
     Whole,
 }

@@ -421,14 +421,21 @@ impl Drive {
     }
 
     /// A person here has restored the file, or resolved its conflict. A program with the file loaded
-    /// knows nothing of that, and choosing a colleague's version is not loading it.
-    pub(crate) fn forget_users_bases(&mut self, spot: &Spot) {
+    /// knows nothing of that, and choosing a colleague's version is not loading it. Otherwise the
+    /// person knows what they chose, though among several users it is not known who that was.
+    pub(crate) fn note_chosen(&mut self, spot: &Spot) {
         let chosen = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
         if chosen.is_some_and(|it| it.author.machine != self.machine) {
             return;
         }
+        let shown = self.shown_at(spot).filter(|it| it.has_content()).and_then(|it| it.version());
         self.bases.update(spot, &[], |memory| {
-            memory.records.retain(|record| matches!(record.owner, Owner::Process(_)));
+            let is_users = |it: &mut Record| matches!(it.owner, Owner::User(_));
+            let users = Vec::from_iter(memory.records.extract_if(.., is_users));
+            let knew = users.iter().filter(|it| users.len() == 1 || it.base.version() == shown);
+            for (user, version) in knew.flat_map(|it| Some(it).zip(shown)) {
+                memory.set(Record::new(user.owner, Base::Edited(version), user.origin));
+            }
             memory.behind.retain(|behind| matches!(behind.owner, Owner::Process(_)));
             memory.misses.clear();
         });

@@ -55,7 +55,7 @@ impl Drive {
             for behind in memory.behind.iter_mut().filter(|_| is_missed) {
                 (behind.missed_render, behind.is_removed_here) = (missed_render, false);
             }
-            memory.behind.retain(|it| it.knew != version);
+            memory.behind.retain(|it| it.knew != version || it.is_unloaded);
             if is_missed {
                 (memory.informed, memory.saved_by) = (Vec::new(), None);
             }
@@ -170,7 +170,7 @@ impl Drive {
                 shown == Some(target.version)
             });
         if let Some(target) = target
-            && self.is_turn_under_lock(&known, target)
+            && self.is_turn_under_lock(caller, &known, target)
         {
             if leaves_nothing {
                 self.start_afresh(caller, &place.spot());
@@ -242,6 +242,7 @@ impl Drive {
         let is_missed =
             behind.knew != seen.version && !behind.is_local && (behind.is_reader || !is_lock);
         let has_loaded = behind.is_reader
+            && behind.had_read == Extent::Most
             && owner == Owner::Process(caller.process)
             && record.is_none_or(|it| !it.is_preview);
         (is_missed.then_some(behind.knew), is_missed && has_loaded && !is_lock)
@@ -267,8 +268,8 @@ impl Drive {
     }
 
     /// Writers that take turns under an exclusive lock, and never read the file, build on nothing.
-    fn is_turn_under_lock(&self, known: &Knowledge, target: Target) -> bool {
-        self.locks.is_exclusive(target.file) && !known.is_reader()
+    fn is_turn_under_lock(&self, caller: &Caller, known: &Knowledge, target: Target) -> bool {
+        self.locks.is_exclusive_for(target.file, &family(caller)) && !known.is_reader()
     }
 
     /// The caller has just been granted an exclusive lock, perhaps on a file that it emptied first.
@@ -280,7 +281,7 @@ impl Drive {
             let writers = Vec::from_iter(handles.chain(&draft.live.authors).cloned());
             let is_blind = |it: &Caller| {
                 let known = self.knowledge(now, it, &locked.place);
-                known.is_none_or(|known| self.is_turn_under_lock(&known, target))
+                known.is_none_or(|known| self.is_turn_under_lock(it, &known, target))
             };
             if draft.live.grown_from == Some(target.version)
                 && draft.basis.base.version() != Some(target.version)
@@ -304,7 +305,7 @@ impl Drive {
     }
 
     /// Call it before telling of a change that reaches further than the handle's flags imply: a
-    /// write at an offset by an appender, or the last of the writes that leave nothing of the file.
+    /// write at an offset by an appender, or the one by which most of the file has been replaced unread.
     pub fn guard_change(&mut self, now: Now, id: HandleId, reach: Reach) {
         let Some(handle) = self.drafts.handles.get_mut(&id).filter(|it| it.guarded.reach < reach)
         else {
@@ -390,7 +391,7 @@ impl Drive {
                 let has_peeked = known.and_then(|it| it.1).is_some();
                 let record =
                     Record::new(Owner::User(writer.uid), Base::Edited(version), Origin::Saving);
-                Behind { has_peeked, ..Behind::of(&record) }
+                Behind { has_peeked, is_unloaded: true, ..Behind::of(&record) }
             }
         };
         let owners = self.owners(&writer);

@@ -70,6 +70,9 @@ struct Lock {
     unlocking: Option<OpId>,
     /// What that gives up, unless it has been lost since.
     given_up: Option<LockMode>,
+    /// Who had the file open to write when it was last locked exclusively through that draft. It
+    /// is empty if a reader took the lock, since readers are not known here.
+    takers: Vec<ProcessId>,
 }
 
 impl Locks {
@@ -77,8 +80,12 @@ impl Locks {
         self.files.get(&file).is_some_and(|lock| lock.held.is_some())
     }
 
-    pub fn is_exclusive(&self, file: FileId) -> bool {
-        self.files.get(&file).is_some_and(|lock| lock.held == Some(LockMode::Exclusive))
+    /// Whether one of these processes may be the one that has locked it exclusively.
+    pub fn is_exclusive_for(&self, file: FileId, family: &[ProcessId]) -> bool {
+        let lock = self.files.get(&file).filter(|it| it.held == Some(LockMode::Exclusive));
+        lock.is_some_and(|it| {
+            it.takers.is_empty() || family.iter().any(|id| it.takers.contains(id))
+        })
     }
 
     pub fn next_timer(&self) -> Option<Duration> {
@@ -141,6 +148,11 @@ impl Drive {
             self.lock_on_hub(now, &shown, mode)?;
         }
         if mode == LockMode::Exclusive {
+            if let Some(lock) = self.locks.files.get_mut(&shown.file) {
+                let handles = self.drafts.handles.values();
+                let handles = handles.filter(|it| seen == Locker::Draft(it.draft));
+                lock.takers = handles.map(|it| it.opener.process).collect();
+            }
             self.note_locked(now, &shown);
         }
         Ok(())

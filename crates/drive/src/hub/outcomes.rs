@@ -262,7 +262,7 @@ impl Drive {
                 }
                 (Change::Resolve { .. } | Change::Restore { .. }, Verdict::Committed { file }) => {
                     if let Some(place) = self.place_of(*file) {
-                        self.forget_users_bases(&place.spot());
+                        self.note_chosen(&place.spot());
                     }
                 }
                 _ => {}

@@ -26,6 +26,9 @@ pub(crate) struct Behind {
     /// It has missed only its own user's saves, so its next save ends this.
     #[serde(default)]
     pub is_local: bool,
+    /// It changed the version that it `knew` without loading it, and so has missed that one too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unloaded: bool,
 }
 
 impl Behind {
@@ -40,6 +43,7 @@ impl Behind {
             is_removed_here: false,
             moved: None,
             is_local: false,
+            is_unloaded: false,
         }
     }
 }

@@ -106,6 +106,29 @@ fn o2_appending_to_a_file_that_was_never_read_is_not_reading_it() {
 }
 
 #[test]
+fn o2_more_news_of_the_version_that_was_appended_to_is_no_load() {
+    let (hub, mut a, mut b) = pair();
+    b.write(&process(), "p/f", "v1");
+    let mut c = third(&hub);
+    let outdated = process();
+    sync(&mut b, &mut c);
+    c.read(&outdated, "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    a.stall_uploads_from = 0;
+    append(&mut a, &shell(), "p/f", "+note");
+    c.write(&outdated, "p/f", "cy");
+    sync(&mut c, &mut a);
+    keep_current(&hub, &mut c);
+    a.sync();
+    a.stall_uploads_from = u64::MAX;
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (Vec::new(), "bob+note".into()));
+    a.write(&shell(), "p/f", "ann");
+    assert_refused(&hub, &mut a, "p/f", ());
+}
+
+#[test]
 fn o2_a_program_takes_on_what_its_user_has_missed_by_appending() {
     let (hub, mut a, _b) = behind_at("p/f", &process());
     let script = process();
@@ -159,6 +182,24 @@ fn l10_writers_that_never_read_take_turns_under_a_lock() {
         station.sync();
     }
     assert_eq!(hub.history("p/f"), ["v1", "0", "1", "2", "3", "4", "5"]);
+}
+
+#[test]
+fn l10_a_lock_is_a_turn_only_for_the_program_that_took_it_and_its_children() {
+    for is_child in [true, false] {
+        let (hub, mut a, mut b) = pair_with_file();
+        b.write(&process(), "p/f", "bob");
+        sync(&mut b, &mut a);
+        let holder = process();
+        let held = a.open(&holder, "p/f", APPEND).unwrap();
+        lock(&mut a, &held);
+        a.write(&if is_child { child_of(&holder, shell()) } else { shell() }, "p/f", "ann");
+        a.release(&held);
+        match is_child {
+            true => assert_committed(&hub, &mut a, "p/f"),
+            false => assert_refused(&hub, &mut a, "p/f", ()),
+        }
+    }
 }
 
 #[test]
@@ -399,6 +440,31 @@ fn o23_choosing_a_colleagues_version_is_not_loading_it() {
     keep_current(&hub, &mut a);
     a.write(&process(), "p/f", "ann");
     assert_refused(&hub, &mut a, "p/f", ());
+}
+
+#[test]
+fn o23_a_user_who_chose_a_version_still_knows_the_file() {
+    for is_restore in [false, true] {
+        let (hub, mut a, mut b) = pair_with_file();
+        b.read(&process(), "p/f");
+        a.write(&process(), "p/f", "v2");
+        a.sync();
+        if is_restore {
+            let entry = hub.entry("p/f");
+            a.request(Change::Restore { file: entry.id, version: 1, base: Some(entry.made_by) });
+        } else {
+            b.write(&process(), "p/f", "outdated");
+            sync(&mut b, &mut a);
+            keep_current(&hub, &mut a);
+        }
+        sync(&mut a, &mut b);
+        let editor = process();
+        b.read(&editor, "p/f");
+        b.write(&editor, "p/f", "bob");
+        sync(&mut b, &mut a);
+        a.write(&shell(), "p/f", "ann");
+        assert_refused(&hub, &mut a, "p/f", is_restore);
+    }
 }
 
 #[test]

@@ -18,6 +18,19 @@ fn o10_a_program_that_loaded_an_older_version_contests_what_it_deletes() {
 }
 
 #[test]
+fn o10_a_program_that_only_peeked_at_an_older_version_is_announced() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let sweeper = process();
+    read_part(&mut b, &sweeper, "p/f", BytesRead { bytes: 0, file_bytes: 2, is_exact: false });
+    a.write(&process(), "p/f", "v2");
+    sync(&mut a, &mut b);
+    b.unlink_as(&sweeper, "p/f").unwrap();
+    sync(&mut b, &mut a);
+    assert!(hub.conflicts().is_empty() && a.names("p").is_empty());
+    assert_eq!(notices(&a, "was deleted by someone"), 1);
+}
+
+#[test]
 fn o10_any_other_deletion_of_a_missed_version_is_announced_once_for_the_folder() {
     for appends in [false, true] {
         let (hub, mut a, mut b) = pair();

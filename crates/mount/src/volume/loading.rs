@@ -30,19 +30,29 @@ impl Load {
 
 /// What a writer has left of the bytes that it opened.
 pub(super) struct Remains {
-    /// How many of them no truncation has cut off.
     bytes: u64,
-    written: Ranges,
+    /// Those that it has read, written over or cut off.
+    met: Ranges,
+    /// How many of them had gone before it read them.
+    lost_unread: u64,
     is_appender: bool,
     /// It has called `read`, as opposed to touching a mapped page.
     has_read: bool,
-    /// The drive has heard that nothing remains.
+    /// The drive has heard that most are lost.
     is_over: bool,
 }
 
 impl Remains {
     pub fn new(bytes: u64, is_appender: bool) -> Self {
-        Self { bytes, written: Ranges::default(), is_appender, has_read: false, is_over: false }
+        let met = Ranges::default();
+        Self { bytes, met, lost_unread: 0, is_appender, has_read: false, is_over: false }
+    }
+
+    /// Returns how many of those bytes it had not met before.
+    fn meet(&mut self, offset: u64, len: u64) -> u64 {
+        let before = self.met.bytes();
+        self.met.add(offset..offset.saturating_add(len).min(self.bytes));
+        self.met.bytes().saturating_sub(before)
     }
 }
 
@@ -80,7 +90,9 @@ impl Volume {
         // A store into a mapped page fetches the page too, so that is at most a peek.
         let is_fault = !is_call && handle.writer.is_some() && handle.direct_reads.get().is_some();
         if let Some(writer) = handle.writer.as_ref().filter(|_| !is_fault) {
-            writer.remains.lock().has_read = true;
+            let mut remains = writer.remains.lock();
+            remains.has_read = true;
+            remains.meet(offset, len);
         }
         let mut load = handle.load.lock();
         let Some(it) = load.as_mut() else { return };
@@ -124,16 +136,16 @@ impl Volume {
         if remains.is_over {
             return;
         }
-        let mut is_whole = false;
-        match overwrite {
+        remains.lost_unread += match overwrite {
             Overwrite::Written { offset, len } | Overwrite::Stored { offset, len } => {
-                is_whole = matches!(overwrite, Overwrite::Stored { .. }) && !remains.has_read;
-                remains.written.add(offset..offset.saturating_add(len));
+                remains.meet(offset, len)
             }
-            Overwrite::CutTo(bytes) if bytes < remains.bytes => remains.bytes = bytes,
+            Overwrite::CutTo(bytes) if bytes < remains.bytes => remains.meet(bytes, u64::MAX),
             Overwrite::CutTo(_) => return,
-        }
-        let reach = if is_whole || remains.written.covers_first(remains.bytes) {
+        };
+        let is_blind_store = matches!(overwrite, Overwrite::Stored { .. }) && !remains.has_read;
+        let is_most = remains.lost_unread > remains.bytes / 2 || remains.bytes == 0;
+        let reach = if is_blind_store || is_most {
             remains.is_over = true;
             Reach::Whole
         } else if std::mem::take(&mut remains.is_appender) {

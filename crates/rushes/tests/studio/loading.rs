@@ -81,6 +81,29 @@ fn o5_a_load_counts_though_the_file_is_cached_and_a_peek_is_enough_for_a_part() 
 }
 
 #[test]
+fn o5_a_change_in_place_is_judged_by_how_much_it_replaces_unread() {
+    const CHUNK: usize = 1 << 16;
+    let (_studio, a, b) = behind(&["p/body", "p/shorter", "p/streamed"]);
+    let peeked = |file| {
+        let file = File::options().read(true).write(true).open(a.path(file)).unwrap();
+        file.read_exact_at(&mut [0; 16], 0).unwrap();
+        file
+    };
+    peeked("p/body").write_all_at(&version(b'a')[16..], 16).unwrap();
+    peeked("p/shorter").write_all_at(&version(b'a')[1..], 0).unwrap();
+
+    let (streamed, mut chunk) = (peeked("p/streamed"), vec![0; CHUNK]);
+    for offset in (0..PAGES as u64).step_by(CHUNK) {
+        streamed.read_exact_at(&mut chunk, offset).unwrap();
+        streamed.write_all_at(&chunk.to_ascii_uppercase(), offset).unwrap();
+    }
+    drop(streamed);
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), ["body", "shorter"]);
+    assert!(b.read("p/streamed") == version(b'B'));
+}
+
+#[test]
 fn o6_a_read_beside_a_handle_that_can_write_sets_a_base() {
     let (studio, a, b) = Studio::pair();
     share(&b, &a, ["p/f"]);

@@ -33,6 +33,28 @@ fn l5_a_file_created_too_late_is_only_a_conflict_until_it_is_resolved() {
     assert!(b.conflicts().is_empty());
 }
 
+/// A program's own unlink of a version that it has missed is a conflict at once (C25).
+fn unlink_through_child(program: &mut Program, on: &Workstation, file: &str) {
+    program.run(&["rm", on.path(file).to_str().unwrap()]).unwrap();
+}
+
+#[test]
+fn c25_a_slow_save_whose_own_unlink_is_contested_joins_that_conflict() {
+    let (studio, a, b) = Studio::pair();
+    share(&b, &a, ["p/f"]);
+    let mut editor = studio.program();
+    editor.read(a.path("p/f")).unwrap();
+    b.write("p/f", "bob");
+    converge(&b, &a);
+    editor.remove(a.path("p/f")).unwrap();
+    wait_until("the hub has heard", || !b.conflicts().is_empty());
+    converge(&a, &b);
+    editor.save(a.path("p/f"), "ann", SaveStyle::Truncate).unwrap();
+    converge(&a, &b);
+    assert_eq!((b.text("p/f"), b.conflicts().len()), ("bob".into(), 1));
+    assert_eq!(story(&b, "p/f").last().unwrap(), "side:ann");
+}
+
 #[test]
 fn c2_a_program_that_thinks_between_emptying_a_name_and_refilling_it_still_conflicts() {
     let (studio, a, b) = Studio::pair();
@@ -44,7 +66,7 @@ fn c2_a_program_that_thinks_between_emptying_a_name_and_refilling_it_still_confl
         b.write(file, "bob");
     }
     converge(&b, &a);
-    editor.remove(a.path(files[0])).unwrap();
+    unlink_through_child(&mut editor, &a, files[0]);
     editor.rename(a.path(files[1]), a.path("p/renamed/f.bak")).unwrap();
     wait_until("the hub has heard", || files.iter().all(|file| !b.path(file).exists()));
     files.iter().for_each(|file| editor.save(a.path(file), "ann", SaveStyle::Truncate).unwrap());
@@ -70,13 +92,16 @@ fn c13_a_save_that_was_open_during_a_slow_one_does_not_follow_the_file_into_its_
 /// Ann's editors have read each file and missed Bob's save, and have emptied its name long ago.
 fn stalled_saves(studio: &Studio, a: &Workstation, b: &Workstation) -> Vec<(String, SlowSave)> {
     use SaveStyle::*;
-    let styles = [(RenameAwayAndCreate, 1), (UnlinkAndCreate, 1), (RenameAwayAndOnto, 4)];
+    let styles = [(RenameAwayAndCreate, 1), (Truncate, 0), (RenameAwayAndOnto, 4)];
     let stall = |(style, steps)| {
         let (file, mut editor) = (format!("p/{style:?}/f"), studio.program());
         share(b, a, [&file]);
         editor.read(a.path(&file)).unwrap();
         b.write(&file, "bob");
         converge(b, a);
+        if style == Truncate {
+            unlink_through_child(&mut editor, a, &file);
+        }
         let mut save = SlowSave::new(editor, &a.path(&file), "ann", style);
         (0..steps).for_each(|_| save.step().unwrap());
         wait_until("B has heard", || !b.path(&file).exists());
