@@ -418,8 +418,9 @@ impl<'a> Finder<'a> {
         };
         if began.elapsed() > SLOW_SILENCE {
             let steps = || self.steps.iter().map(describe).collect::<Vec<_>>().join(" ");
-            let took_ms = began.elapsed().as_millis();
-            tracing::debug!(id = ?self.id, took_ms, steps = %steps(), "slow search");
+            let (took_ms, transfers) = (began.elapsed().as_millis(), &self.swarm.0.transfers);
+            let (patience, usual_ms) = (transfers.patience(), transfers.usual().as_millis());
+            tracing::debug!(id = ?self.id, took_ms, patience, usual_ms, steps = %steps(), "slow search");
         }
     }
 }
