@@ -15,3 +15,7 @@ are in `admin machines`.
 **Test.** `enrolment::a2_*` in the ledger's rules, and `console::honest::a2_*`.
 
 **Cost.** Revoking one machine of a room ends the room's token. A revocation scans the invitations. Rows `i` and `j`.
+
+**Later.** Two ways back were left. A user who lost `--all-projects` could join again, under another name, with the room's token that
+their machine had used. And an invitation that a fast clock had ended was passed over, and came back when log time was turned back. Both are
+now withdrawn.

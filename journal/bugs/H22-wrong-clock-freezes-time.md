@@ -18,3 +18,7 @@ Correcting only on a timer let a reservation in first, which then lasted a month
 Following the replica's clock alone would send time to 1970 on a machine that boots without one.
 
 **Cost.** A restore to a time reads every version that is later than that time. A command in the log, and a field in reports.
+
+**Later.** One slow clock could turn time back, and so revive expired invitations: a store on the hub's own computer was a majority of the
+witnesses while it alone had reported, and with a voter away the slower of two clocks was the voters' time. Now a majority of the voters must
+agree, the leader waits 1.5 s for reports, and one must be a workstation's if the studio has any (the `l7_*` unit tests).

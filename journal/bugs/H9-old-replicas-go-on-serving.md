@@ -14,3 +14,7 @@ later rank syncs that to its log's header, and never serves or votes again. Only
 **Cost.** A handshake a second from each replica to each store. Old replicas that meet nobody who knows better still confirm, as do any for up to a
 second after they wake: nothing can tell them sooner. Their workstations resubmit those saves. Generations begun by earlier releases all have rank
 zero.
+
+**Later.** A retired replica keeps the sealing key. Overridden and started, it outranked the working hub, which then stopped for good. A standing
+that names a revoked voter is now ignored (`a_revoked_replica_that_is_overridden_does_not_stop_the_hub`). So after two rival overrides, the
+first one's replica is not told of the second's; the machines that follow the second refuse it.
