@@ -10,8 +10,8 @@ use std::sync::Arc;
 use rushes_format::FileRef;
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{
-    self as ledger, Change, DrivePath, FileId, OpId, Outcome, Place, Position, Spot, Submission,
-    Time, Trace, Update, Verdict,
+    self as ledger, Change, DrivePath, FileId, OpId, Outcome, Patience, Place, Position, Refusal,
+    Resent, Spot, Submission, Time, Trace, Update, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,14 @@ impl Commit {
         put.content.blocks()
     }
 
+    pub fn resent(&self, waits_for: Patience) -> Option<Box<Resent>> {
+        let refused_by = match &self.verdict {
+            Some(Verdict::Refused(Refusal::Reserved(by))) => Some(by.clone()),
+            _ => None,
+        };
+        Some(Box::new(Resent { trace: self.trace.clone()?, waits_for, refused_by }))
+    }
+
     /// Where each folder above it was.
     pub fn way(&self) -> impl Iterator<Item = (FileId, Place)> {
         let places = self.folders.iter().zip(&self.path.0);
@@ -103,22 +111,19 @@ pub(super) struct Span {
     /// The time of the latest notice from the hub, and of the latest before it lost history.
     last_notice: Time,
     last_lost_notice: Time,
+    /// The numbers of the requests of which the hub has not said whether it has them.
+    #[serde(default)]
+    provisional: BTreeMap<OpId, u64>,
 }
 
 pub(super) struct Commits {
     all: DiskTable<b'K', (), u64, Commit>,
     span: Table<b'k', (), Span>,
-    /// Requests that are on their way.
-    pub provisional: BTreeMap<OpId, u64>,
 }
 
 impl Commits {
     pub fn load(disk: &Arc<dyn StoredRows>) -> io::Result<Self> {
-        let mut commits = Self {
-            all: DiskTable::new(disk.clone()),
-            span: Table::default(),
-            provisional: BTreeMap::new(),
-        };
+        let mut commits = Self { all: DiskTable::new(disk.clone()), span: Table::default() };
         commits.span.load(&**disk)?;
         if commits.span.is_empty() {
             commits.span.insert_volatile((), Span::default());
@@ -165,8 +170,24 @@ impl Commits {
         self.edit().unsent.start = number;
     }
 
-    pub fn forget_hub(&mut self) {
+    pub fn provisional(&self) -> impl Iterator<Item = OpId> {
+        self.span[&()].provisional.keys().copied()
+    }
+
+    /// `index` includes the request. Without one it is forgotten.
+    pub fn settle_provisional(&mut self, id: OpId, index: Option<u64>) {
+        let Some(&number) = self.span[&()].provisional.get(&id) else { return };
+        self.edit().provisional.remove(&id);
+        match index.and_then(|index| Some((index, self.among(number..number + 1).next()?.1))) {
+            Some((index, commit)) => self.set(number, Commit { index, ..commit }),
+            None => drop(self.all.remove(&((), number))),
+        }
+    }
+
+    /// Only the lost history could have told of the requests that are no longer queued.
+    pub fn forget_hub(&mut self, is_queued: impl Fn(OpId) -> bool) {
         let span = self.edit();
+        span.provisional.retain(|id, _| is_queued(*id));
         (span.unsent, span.is_forgotten_in_doubt) = (span.kept.clone(), true);
         span.last_lost_notice = span.last_notice;
     }
@@ -190,9 +211,7 @@ impl Drive {
     pub(crate) fn remember_decided(&mut self, turn: Turn, index: u64, outcome: &Outcome) {
         let id = self.queue.ops[&turn].id;
         self.recovery.unanswered.remove(&id);
-        if let Some(number) = self.recovery.commits.provisional.remove(&id) {
-            self.recovery.commits.all.remove(&((), number));
-        }
+        self.recovery.commits.settle_provisional(id, None);
         if let Outcome::Decided { .. } = outcome {
             let op = &self.queue.ops[&turn];
             let sealed = op.content().and_then(|content| self.queue.uploads.sealed(content));
@@ -207,12 +226,14 @@ impl Drive {
         let commit = self.commit_of(op, None, self.standing.position.index, None);
         let commit = commit.filter(|it| it.submission.operation.change.lasts(&Verdict::Done));
         let commits = &mut self.recovery.commits;
-        if let Some(commit) = commit.filter(|_| !commits.provisional.contains_key(&op.id)) {
+        if let Some(commit) = commit.filter(|_| !commits.span[&()].provisional.contains_key(&op.id))
+        {
             let last = self.mirror.entry(op.file).and_then(|entry| entry.changed);
             let follows = Vec::from_iter(last.map(|stamp| stamp.by));
             let trace =
                 Trace { time: Time::NEVER, follows, was_late: false, is_out_of_order: false };
-            commits.provisional.insert(op.id, commits.span[&()].kept.end);
+            let span = commits.edit();
+            span.provisional.insert(op.id, span.kept.end);
             commits.push(Commit { trace: Some(trace), ..commit });
         }
     }

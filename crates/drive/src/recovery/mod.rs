@@ -85,13 +85,12 @@ impl Recovery {
 
     pub fn note_offline(&mut self, now: Duration) {
         self.offline_since.get_or_insert(now);
-        self.commits.provisional.clear();
     }
 }
 
 impl Drive {
     pub(crate) fn begin_recovery(&mut self, now: Now) {
-        self.recovery.commits.forget_hub();
+        self.recovery.commits.forget_hub(|id| self.queue.turn_of(id).is_some());
         self.restart_resending();
         self.doubt_everything();
         (self.recovery.waiting_since, self.recovery.offline_since) = (None, None);

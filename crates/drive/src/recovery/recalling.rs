@@ -56,6 +56,13 @@ impl Drive {
         !doubts.files.is_empty()
             || !doubts.reservations.is_empty()
             || self.recovery.commits.forgotten_in_doubt().is_some()
+            || self.dropped_requests().next().is_some()
+    }
+
+    /// Commands that failed here for want of an answer. One that the hub never had must not be
+    /// carried out by a later restore.
+    fn dropped_requests(&self) -> impl Iterator<Item = OpId> {
+        self.recovery.commits.provisional().filter(|id| self.queue.turn_of(*id).is_none())
     }
 
     pub(super) fn recall_now(&mut self) {
@@ -94,9 +101,9 @@ impl Drive {
             until: it.until,
             holder: it.holder.machine,
         });
-        let forgotten = self.recovery.commits.forgotten_in_doubt().map(Recollection::Operation);
+        let own = self.dropped_requests().chain(self.recovery.commits.forgotten_in_doubt());
         // They are asked from the end.
-        files.chain(forgotten).chain(reservations).collect()
+        files.chain(own.map(Recollection::Operation)).chain(reservations).collect()
     }
 
     pub(super) fn take_recall(&mut self, now: Now) -> Option<Submission> {
@@ -116,8 +123,12 @@ impl Drive {
             return None;
         }
         let (id, change) = (self.new_op_id(), Change::Recall(asked.clone()));
+        // One that is still on its way must not arrive after it has been forgotten.
+        let is_asked = |it: &OpId| asked.contains(&Recollection::Operation(*it));
+        let taken_back = self.dropped_requests().filter(is_asked).collect();
         self.recovery.recalling.asked = Some((id, asked));
-        Some(Operation { id, reservation: None, made: now.wall(), change }.into())
+        let operation = Operation { id, reservation: None, made: now.wall(), change };
+        Some(Submission { taken_back, ..operation.into() })
     }
 
     pub(super) fn recalled(&mut self, now: Now, answer: Option<(Position, Outcome)>) {
@@ -169,7 +180,13 @@ impl Drive {
                 (Recollection::Reservation { id, .. }, _) => {
                     self.settle_reservation(now, at, id, fate)
                 }
-                (Recollection::Operation(_), _) => self.settle_forgotten(now, fate),
+                (Recollection::Operation(id), _) => {
+                    let commits = &mut self.recovery.commits;
+                    commits.settle_provisional(id, (fate == Fate::Back).then_some(at.index));
+                    if commits.forgotten_in_doubt() == Some(id) {
+                        self.settle_forgotten(now, fate)
+                    }
+                }
             }
         }
         missing.into_values().for_each(|(place, count)| self.tell_missing(now, &place, count));

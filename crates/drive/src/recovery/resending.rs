@@ -8,8 +8,7 @@ use std::time::Duration;
 use rushes_format::codec;
 use rushes_ledger::limits::MAX_SUBMISSIONS;
 use rushes_ledger::{
-    Change, FileId, Hold, OpId, Outcome, Patience, Position, Resent, Spot, Submission, Trace,
-    Verdict,
+    Change, FileId, Hold, OpId, Outcome, Patience, Position, Spot, Submission, Trace, Verdict,
 };
 
 use super::commits::Commit;
@@ -196,7 +195,7 @@ impl Drive {
             let submission = Submission {
                 receipt: evidence.map(|(_, receipt)| receipt),
                 after: after.into_iter().collect(),
-                resent: commit.trace.clone().map(|trace| Box::new(Resent { trace, waits_for })),
+                resent: commit.resent(waits_for),
                 ..commit.submission.clone()
             };
             bytes += codec::encode(&submission).len();

@@ -22,6 +22,7 @@ mod resending;
 mod reservations;
 mod restarting;
 mod restored;
+mod restored_faults;
 mod restored_in_any_order;
 mod reviving;
 mod saving;

@@ -7,25 +7,25 @@ use rushes_ledger::{Action, Position, Reservation};
 
 use crate::support::*;
 
-const PATIENCE: Duration = Duration::from_secs(10 * 60);
-const DAY: Duration = Duration::from_secs(24 * 3600);
+pub const PATIENCE: Duration = Duration::from_secs(10 * 60);
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Every workstation is cut off, and the hub is restored.
-fn lose(hub: &Hub, backup: Backup, stations: [&mut Station; 2]) {
+pub fn lose(hub: &Hub, backup: Backup, stations: [&mut Station; 2]) {
     stations.into_iter().for_each(Station::disconnect);
     hub.restore(backup);
 }
 
-fn come_back(station: &mut Station) {
+pub fn come_back(station: &mut Station) {
     station.connect();
     (0..3).for_each(|_| station.sync());
 }
 
-fn settle(a: &mut Station, b: &mut Station) {
+pub fn settle(a: &mut Station, b: &mut Station) {
     (0..6).for_each(|_| sync(a, b));
 }
 
-fn reserve(hub: &Hub, station: &mut Station, text: &str, term: Duration) -> Reservation {
+pub fn reserve(hub: &Hub, station: &mut Station, text: &str, term: Duration) -> Reservation {
     match station.request(Change::Reserve { scope: hub.entry(text).id, term }) {
         Verdict::Reserved(reservation) => *reservation,
         other => panic!("{other:?}"),

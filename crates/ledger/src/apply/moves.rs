@@ -8,8 +8,8 @@ use crate::limits::MAX_PAGE_ITEMS;
 use crate::rows::Rows;
 use crate::tree::{Departed, Stored, Tree};
 use crate::{
-    Access, Base, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Purpose, Refusal, Seen,
-    TablesMut, Verdict, Version, VersionKind, keys,
+    Access, Base, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Purpose, Refusal,
+    Reservation, Seen, TablesMut, Verdict, Version, VersionKind, keys,
 };
 
 impl<T: TablesMut> Step<'_, T> {
@@ -19,6 +19,7 @@ impl<T: TablesMut> Step<'_, T> {
         from: &Seen,
         to: &Place,
         is_render: bool,
+        refused_by: Option<Box<Reservation>>,
     ) -> Result<Verdict, Stop> {
         let (start, site) = (self.site(from.at.folder)?, self.site(to.folder)?);
         op.caller.require(Access::Viewer, start.file_project())?;
@@ -31,14 +32,15 @@ impl<T: TablesMut> Step<'_, T> {
         if is_claim(seen.purpose) != is_claim(stored.entry.purpose) {
             return Ok(Verdict::Done);
         }
-        let result = match self.file_at(&site, &to.name) {
-            Some(other) if other.entry.id != stored.entry.id => {
+        let result = match (refused_by, self.file_at(&site, &to.name)) {
+            (Some(reservation), _) => Err(Refusal::Reserved(reservation).into()),
+            (_, Some(other)) if other.entry.id != stored.entry.id => {
                 let over_backup = backed_up(from, to)
                     .and_then(|of| self.base_over_backup(&site, &other, &of.at, Base::Nothing));
                 self.collide(op, from, &other, &seen, over_backup.unwrap_or(Base::Nothing))
             }
             // Someone else has made the same move.
-            Some(_) if !self.is_at(&stored, &start, &from.at.name) => {
+            (_, Some(_)) if !self.is_at(&stored, &start, &from.at.name) => {
                 Ok(Verdict::Committed { file: stored.entry.id })
             }
             _ => {

@@ -112,8 +112,8 @@ impl<T: TablesMut> Step<'_, T> {
             }
         }
         let meets = meets.into_iter().map(|it| it.by).collect();
-        let first_binding =
-            submission.resent.as_ref().map_or(0, |_| self.recovery().first_new_reservation);
+        let answered = submission.resent.as_ref().filter(|it| it.was_answered());
+        let first_binding = answered.map_or(0, |_| self.recovery().first_new_reservation);
         let stamp = Stamp { time, by };
         self.footprint = Some(Footprint { stamp, changes, meets, has_given_up, first_binding });
     }

@@ -144,7 +144,10 @@ impl<T: TablesMut> Step<'_, T> {
         match &submission.operation.change {
             Change::Put(put) => self.put(op, put, submission),
             Change::Clear(seen) => self.clear(op, seen, submission.outdated_base.is_some()),
-            Change::Move { from, to, is_render } => self.move_file(op, from, to, *is_render),
+            Change::Move { from, to, is_render } => {
+                let refused_by = submission.resent.as_ref().and_then(|it| it.refused_by.clone());
+                self.move_file(op, from, to, *is_render, refused_by)
+            }
             Change::SetAttributes { of, patch } => self.set_attributes(op, of, patch),
             Change::MakeFolder { folder, place, attributes } => {
                 self.make_folder(op, *folder, place, attributes)

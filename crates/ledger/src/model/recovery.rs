@@ -3,7 +3,9 @@
 use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Entry, FileId, OpId, Place, Refusal, ReservationId, Time, Verdict};
+use crate::{
+    Change, Entry, FileId, OpId, Place, Refusal, Reservation, ReservationId, Time, Verdict,
+};
 
 /// An operation of any machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +52,15 @@ pub struct Trace {
 pub struct Resent {
     pub trace: Trace,
     pub waits_for: Patience,
+    /// A move that this refused is refused again, whatever has become of the reservation.
+    pub refused_by: Option<Box<Reservation>>,
+}
+
+impl Resent {
+    /// If not, it is a command whose answer was lost, and no hub need ever have had it.
+    pub fn was_answered(&self) -> bool {
+        self.trace.time != Time::NEVER
+    }
 }
 
 /// Whose earlier operations one that is sent again still waits for.

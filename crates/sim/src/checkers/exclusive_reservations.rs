@@ -5,13 +5,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, Fate, FileId, News, OpId, Outcome, Recollection, Reply, Reservation,
+    Applied, Change, Fate, FileId, News, OpId, Outcome, Recollection, Refusal, Reply, Reservation,
     ReservationId, SaveKind, Submission, Time, Update, Verdict,
 };
 
 use super::names::Step;
 use super::require;
 use crate::editing::record::{Bytes, Grant, Record, Writing, grant};
+
+/// How an operation was carried out, in whatever history.
+#[derive(Clone, Copy)]
+struct First {
+    time: Time,
+    was_late: bool,
+}
 
 /// Its own account of the tree and of who holds what, kept from the hub's verdicts and feed.
 #[derive(Clone, Default)]
@@ -26,19 +33,21 @@ pub struct Scopes {
     decided: BTreeSet<OpId>,
     /// When the hub was last restored. What is sent again came before or after each earlier grant.
     restored: Time,
-    /// The operations that the last entry decided for a second time, each with its first time.
-    resent: BTreeMap<OpId, Time>,
+    /// It outlives a restore, so that no workstation's word is taken for what was lost.
+    firsts: BTreeMap<OpId, First>,
+    /// The operations of the last entry that a lost history had carried out.
+    resent: BTreeMap<OpId, First>,
 }
 
 impl Scopes {
-    pub fn note_restore(&mut self, time: Time) {
-        self.restored = time;
+    pub fn note_restore(&mut self, time: Time, lost: Self) {
+        (self.restored, self.firsts) = (time, lost.firsts);
     }
 
     /// Before the operations of an entry are checked.
     pub fn note_sent(&mut self, sent: &[Submission]) {
-        let first_time = |it: &Submission| Some((it.operation.id, it.resent.as_ref()?.trace.time));
-        self.resent = sent.iter().filter_map(first_time).collect();
+        let resent = sent.iter().filter(|it| it.resent.is_some()).map(|it| it.operation.id);
+        self.resent = resent.filter_map(|id| Some((id, *self.firsts.get(&id)?))).collect();
     }
 
     pub fn observe(
@@ -48,9 +57,14 @@ impl Scopes {
         applied: &Applied,
     ) -> Result<(), String> {
         self.active.retain(|_, it| it.until > applied.time);
+        let mut is_all_resent = !sent.is_empty();
         if let [Reply::Outcomes(outcomes)] = &applied.replies[..] {
             for (submission, outcome) in sent.iter().zip(outcomes) {
                 if let Outcome::Decided { verdict, .. } = outcome {
+                    let id = submission.operation.id;
+                    is_all_resent &= self.resent.contains_key(&id)
+                        || self.decided.contains(&id)
+                        || matches!(verdict, Verdict::Refused(_));
                     self.observe_verdict(machine, submission, verdict, applied)?;
                 }
             }
@@ -58,7 +72,7 @@ impl Scopes {
         self.follow_refilled_scopes(machine, applied)?;
         for event in &applied.events {
             match &event.news {
-                News::File(update) => self.observe_update(machine, update)?,
+                News::File(update) => self.observe_update(machine, update, is_all_resent)?,
                 News::ReservationEnded(it) => {
                     require!(!self.active.contains_key(&it.id), "{:?} ended early", it.id);
                 }
@@ -106,6 +120,13 @@ impl Scopes {
         if !self.decided.insert(operation.id) {
             return Ok(());
         }
+        self.decided.extend(&sent.taken_back);
+        let was_late = operation.reservation.is_some_and(|id| !self.is_held_by(machine, id));
+        let first = self.resent.get(&operation.id).copied();
+        let first = first.unwrap_or(First { time: applied.time, was_late });
+        if !matches!(verdict, Verdict::Refused(Refusal::Reserved(_))) {
+            self.firsts.insert(operation.id, first);
+        }
         match (&operation.change, verdict) {
             (_, Verdict::Reserved(granted)) => {
                 self.ends.insert(grant(granted), granted.until);
@@ -116,10 +137,7 @@ impl Scopes {
             }
             (Change::Put(save), Verdict::Committed { .. }) if save.kind == SaveKind::Ordinary => {
                 require!(
-                    sent.resent.as_ref().map_or_else(
-                        || operation.reservation.is_none_or(|id| self.is_held_by(machine, id)),
-                        |it| !it.trace.was_late
-                    ),
+                    !first.was_late,
                     "{:?} committed after its reservation had ended",
                     operation.id
                 )
@@ -156,7 +174,12 @@ impl Scopes {
         }
     }
 
-    fn observe_update(&mut self, machine: MachineId, update: &Update) -> Result<(), String> {
+    fn observe_update(
+        &mut self,
+        machine: MachineId,
+        update: &Update,
+        is_resent: bool,
+    ) -> Result<(), String> {
         let file = update.file();
         let is_change = match update {
             Update::Present(entry) => {
@@ -165,9 +188,9 @@ impl Scopes {
             }
             Update::Absent { .. } => true,
         };
-        let other = self.over(file).find(|it| {
-            it.holder.machine != machine && (self.resent.is_empty() || it.granted > self.restored)
-        });
+        let other = self
+            .over(file)
+            .find(|it| it.holder.machine != machine && (!is_resent || it.granted > self.restored));
         require!(
             !is_change || other.is_none(),
             "workstation {} changed {file:?} inside {other:?}",
@@ -191,7 +214,7 @@ impl Scopes {
     /// From the program's side: what it wrote under a reservation, and the hub first hears of after
     /// that has expired, is no version.
     pub fn check_lateness(&mut self, record: &Record, step: &Step) -> Result<(), String> {
-        let time = self.resent.get(&step.op).copied().unwrap_or(step.time);
+        let time = self.resent.get(&step.op).map_or(step.time, |first| first.time);
         // A restore is a person's new choice of something that history already had.
         for turn in step.turns.iter().filter(|_| step.choice.is_none()) {
             let Some(new) = turn.after.as_ref().filter(|it| !self.heard.contains(&it.bytes)) else {

@@ -95,9 +95,9 @@ impl Hub {
     }
 
     pub fn restore(&mut self, backup: Self, now: Duration) {
-        *self = Self { era: self.era + 1, ..backup };
+        let lost = std::mem::replace(self, Self { era: self.era + 1, ..backup });
         self.manage(Action::BeginRecovery, now);
-        self.scopes.note_restore(EPOCH + now);
+        self.scopes.note_restore(EPOCH + now, lost.scopes);
     }
 
     pub fn manage(&mut self, action: Action, now: Duration) {
