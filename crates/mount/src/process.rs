@@ -195,7 +195,11 @@ impl Closer {
         let stat = is_exiting.then(|| Stat::of_process(thread)).flatten();
         let ending = stat.map_or(Ending::None, |stat| match stat.wait_status & SIGNAL_BITS {
             0 => Ending::None,
-            SIGTERM => Ending::Stopped { is_fork: stat.flags & FORKED_WITHOUT_EXEC != 0 },
+            SIGTERM => Ending::Stopped {
+                is_fork: stat.flags & FORKED_WITHOUT_EXEC != 0,
+                // POSIX has a script's background jobs ignore it.
+                is_background: stat.ignored_signals & (1 << (libc::SIGQUIT - 1)) != 0,
+            },
             _ => Ending::Killed,
         });
         Self { pid, ending, is_exiting, is_starting }
@@ -227,6 +231,7 @@ struct Stat {
     parent: u32,
     flags: u32,
     started: u64,
+    ignored_signals: u64,
     wait_status: u32,
 }
 
@@ -249,6 +254,7 @@ impl Stat {
             parent: field(4)?.parse().ok()?,
             flags: field(9)?.parse().ok()?,
             started: field(22)?.parse().ok()?,
+            ignored_signals: field(33)?.parse().ok()?,
             wait_status: field(52)?.parse().ok()?,
         })
     }
@@ -287,7 +293,10 @@ mod tests {
         let fields: Vec<_> = (4..=52).map(|number| number.to_string()).collect();
         let stat = Stat::parse(&format!("7 (a) R 9 (b) S {}\n", fields.join(" ")));
         let name = "a) R 9 (b".into();
-        assert_eq!(stat, Some(Stat { name, parent: 4, flags: 9, started: 22, wait_status: 52 }));
+        let (ignored_signals, wait_status) = (33, 52);
+        let expected =
+            Stat { name, parent: 4, flags: 9, started: 22, ignored_signals, wait_status };
+        assert_eq!(stat, Some(expected));
     }
 
     #[test]

@@ -28,6 +28,8 @@ pub enum Ending {
     /// By SIGTERM, as a program ends its helpers. A fork has run no program of its own.
     Stopped {
         is_fork: bool,
+        /// A script has started it with `&`.
+        is_background: bool,
     },
     /// It serves a client, which has gone.
     Disconnected,

@@ -170,7 +170,9 @@ impl Handle {
         // no more. But a shell does not notice that one of its commands has failed.
         let is_finished_by_opener = !self.is_closed
             && match ending {
-                Ending::Stopped { is_fork } => is_fork || has_opener_written || is_followed,
+                Ending::Stopped { is_fork, is_background } => {
+                    is_fork || is_followed || (has_opener_written && (is_background || !is_shell))
+                }
                 _ => has_opener_written && !is_shell,
             };
         (has_written && !is_finished_by_opener).then_some(Cut::Child)

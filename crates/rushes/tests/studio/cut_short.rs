@@ -205,10 +205,20 @@ fn w20_stores_that_a_full_disk_refused_are_not_read_as_the_version() {
 }
 
 #[test]
-#[should_panic(expected = "half became the version")]
-fn known_bug_w2_a_command_that_sigterm_stops_under_a_shell_that_wrote_leaves_the_last_save() {
+fn w2_sigterm_cuts_a_shells_command_short_unless_that_is_a_background_job() {
     let (_studio, a) = alone_with_file();
-    a.shell("{ printf head; sh -c 'printf half; kill $$' || true; } > p/f");
+    a.shell("{ printf head; env --default-signal sh -c 'printf half; kill $$' || true; } > p/f");
+    assert_story(&a, "p/f", &["old", "unfinished:headhalf"]);
+    a.shell("{ printf head; sh -c 'printf job; kill $$' & wait; } > p/f");
+    assert_story(&a, "p/f", &["old", "unfinished:headhalf", "headjob"]);
+}
+
+#[test]
+#[should_panic(expected = "half became the version")]
+fn known_bug_w2_sigterm_cuts_short_a_command_of_a_script_that_is_itself_in_the_background() {
+    let (_studio, a) = alone_with_file();
+    // As such a script does.
+    a.shell("trap '' INT QUIT; { printf head; sh -c 'printf half; kill $$' || true; } > p/f");
     a.sync();
     assert_eq!(a.text("p/f"), "old", "half became the version");
 }
