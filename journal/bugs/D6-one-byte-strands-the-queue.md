@@ -11,8 +11,9 @@ number is never given to another.
 **Left.** The unit of loss is a commit or a page, so saves that shared a sync go into `set-aside` together. A queue with a whole
 file missing, or with a database older than its logs, is still refused.
 
-Damage to one of the few upper pages of a table loses the way to all the rows below it. That is reported, and they are in the
-database that is set aside, but nothing digs them out.
+**Upper pages.** Going by key lost every row below a damaged upper page: 199 of 200 for a table's top. A start now also reads each
+page that SQLite's pointer map says is in use, as if it were the top. Scanning the whole file would bring deleted rows back from
+free pages. A database from before the map, which has never been shrunk, is still gone through by key alone.
 
 **Test.** The journal's `damage_tests`; `queue_faults::one_bad_byte_in_the_log_*`. The test that a damaged commit is an error is
 replaced by one that it is set aside.

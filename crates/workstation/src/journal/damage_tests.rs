@@ -1,6 +1,7 @@
 //! Damage to the queue is noticed, and costs only what it touched.
 
 use std::fs;
+use std::ops::Range;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -163,6 +164,49 @@ fn a_damaged_header_or_schema_costs_no_row() {
         fs::write(copy.path().join("queue.db"), bytes).unwrap();
         let started = open(copy.path()).unwrap_or_else(|error| panic!("{number}: {error:#}"));
         assert_eq!(keys(&started), [0, 1, 2, 3, 4], "{number}");
+        started.close();
+    }
+}
+
+#[test]
+fn damage_to_an_upper_page_costs_no_row_below_it_and_brings_no_deleted_one_back() {
+    const DELETED: Range<u8> = 100..150;
+    let folder = TempDir::new().unwrap();
+    let journal = open(folder.path()).unwrap();
+    let fold = || {
+        journal.durable_blocking(journal.append([put(0, &[0; 300])]));
+        journal.disk.empty_log(&mut journal.log.lock());
+    };
+    for key in 0..250 {
+        let record = vec![key; 300];
+        journal.append([
+            put(key, &record),
+            Write::PutSnapshot { id: key.into(), spooled: false, record },
+        ]);
+    }
+    fold();
+    for key in DELETED {
+        let row = Write::Row { table: Table::Pins, key: vec![key], value: None };
+        journal.append([row, Write::DeleteSnapshot(key.into())]);
+    }
+    // Until the log no longer has them.
+    (0..3).for_each(|_| fold());
+
+    let stored = fs::read(folder.path().join("queue.db")).unwrap();
+    let is_upper = |at: &usize| matches!(stored[*at], 2 | 5);
+    let uppers = Vec::from_iter((PAGE_BYTES..stored.len()).step_by(PAGE_BYTES).filter(is_upper));
+    assert!(uppers.len() >= 2);
+    for (page, is_wiped) in uppers.into_iter().flat_map(|page| [(page, true), (page, false)]) {
+        let (started, _copy) =
+            with_damage((&journal, &folder), "queue.db", |bytes| match is_wiped {
+                true => bytes[page..page + PAGE_BYTES].fill(0),
+                false => bytes[page + 4] /= 2,
+            });
+        let (keys, snapshots) = (keys(&started), started.snapshots().unwrap());
+        // An upper page of `rows` has some of its own.
+        assert!(keys.len() > 200 - 15, "page at {page}: {} rows", keys.len());
+        assert!(!keys.iter().any(|key| DELETED.contains(key)), "page at {page}");
+        assert_eq!(snapshots.len(), 200, "page at {page}");
         started.close();
     }
 }

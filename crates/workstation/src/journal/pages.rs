@@ -176,7 +176,7 @@ fn reserve(file: &File, end: u64) -> io::Result<()> {
     headroom::reserve(file, end).or_else(|error| file.set_len(len).and(Err(error)))
 }
 
-fn number(connection: &Connection, pragma: &str) -> rusqlite::Result<u64> {
+pub(super) fn number(connection: &Connection, pragma: &str) -> rusqlite::Result<u64> {
     connection.pragma_query_value(None, pragma, |row| row.get::<_, i64>(0).map(|it| it as u64))
 }
 

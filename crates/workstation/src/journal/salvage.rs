@@ -16,7 +16,7 @@ use rusqlite::{Connection, ErrorCode, Row};
 use super::database::{self, Database, checked, checksum};
 use super::log::LogFiles;
 use super::pages::Pages;
-use super::{Table, Write, seal, set_aside};
+use super::{Table, Write, cut_off, seal, set_aside};
 
 type Key = Vec<u8>;
 
@@ -142,6 +142,11 @@ fn rebuild(folder: &Path, damaged: Pages, set_aside: &Path) -> anyhow::Result<()
     new.verify()??;
     let transaction = new.0.unchecked_transaction()?;
     [ROWS, SNAPSHOTS].iter().try_for_each(|source| source.copy(&old.0, &transaction))?;
+    for page in cut_off::lower_pages(&old.0, &path)? {
+        // The page is of one table at most, and gives the other no sound row.
+        let copy = |it: &Source| it.copy_run(&old.0, &transaction, it.select, None).map(drop);
+        cut_off::with_top_at(&old.0, page, || [ROWS, SNAPSHOTS].iter().try_for_each(copy))?;
+    }
     transaction.pragma_update(None, "user_version", old.version()?)?;
     transaction.commit()?;
     new.0.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?;
