@@ -11,3 +11,7 @@ renamed over that. A conflict between symlinks alone is refused. Afterwards the 
 **Test.** `truthful::a_merged_file_replaces_a_symlink_*` and `a_conflict_stays_open_*`.
 
 **Cost.** If the current version is no ordinary file, a side is current for a moment.
+
+**A save as the conflict ends.** The command asked for the file's version after the resolve, and took whatever it found for the
+resolved one. A colleague's save in those two round trips was replaced by FILE, and nobody was told. Any save or restore later
+than the version that was in conflict now stops the copy: `truthful::a_merged_file_does_not_bury_*`.

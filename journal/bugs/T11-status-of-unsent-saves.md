@@ -8,6 +8,6 @@
 **Fix.** `status` lists them, and any `set-aside` folder, as `not_sent`. While there is such a save it is not safe to shut down,
 and `sync --archived` above it fails.
 
-**Left.** A plain `sync` still succeeds: it waits for the queue, which the save has left.
+**Left.** A plain `sync` still succeeds: it waits for the queue, which the save has left (`queue_faults::known_bug_t11_*`).
 
 **Test.** `queue_faults::a_save_that_was_not_sent_*`.

@@ -8,8 +8,8 @@ had changed.
 **Fix.** `Query::Occupants` gives all that has a path or was deleted from it, through deleted folders too. `trash` and `restore
 --at` take all of them, `restore` the last deleted, and `history` the live one or else the last deleted.
 
-**Left.** `history` lists one file, since version numbers are a file's own. What was renamed away is restored under its new
-name, and the refusal says so.
+**Left.** `history` lists one file, since version numbers are a file's own (`truthful::known_bug_t6_*`). What was renamed away
+is restored under its new name, and the refusal says so.
 
 **Test.** `truthful::a_path_that_was_made_again_*`.
 

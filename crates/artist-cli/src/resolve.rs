@@ -63,13 +63,14 @@ fn keep_merged(session: &Session, merged: &Path, copy: &Path) -> Result<Vec<Stri
     Ok(resolved.paths)
 }
 
-fn replace(session: &Session, copy: &Path, resolved_version: u64) -> Result<()> {
+fn replace(session: &Session, copy: &Path, seen_version: u64) -> Result<()> {
     let no_link = OFlags::NOFOLLOW.bits() as i32;
     let mut resolved = File::options().read(true).custom_flags(no_link).open(&session.path)?;
     // Loading the resolved version makes it the base of this save.
     io::copy(&mut resolved, &mut io::sink())?;
     let history: Vec<Version> = session.call(Command::History)?;
-    let is_newer = |it: &Version| it.version > resolved_version && it.kind == "saved";
+    let is_newer =
+        |it: &Version| it.version > seen_version && matches!(&*it.kind, "saved" | "restored");
     ensure!(!history.iter().any(is_newer), "someone has saved it since");
     copy_user_attributes(&resolved, &File::open(copy)?)?;
     fs::set_permissions(copy, resolved.metadata()?.permissions())?;

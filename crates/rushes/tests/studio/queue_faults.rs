@@ -321,3 +321,17 @@ fn status_says_when_another_program_has_filled_the_disk() {
     assert_eq!(errno(fs::write(a.path("p/cut"), random_bytes(1, 2 * MIB))), libc::ENOSPC);
     assert_told(&a, "full disk");
 }
+
+#[test]
+#[should_panic(expected = "sync succeeded, though the save was not sent")]
+fn known_bug_t11_a_plain_sync_succeeds_after_a_save_was_set_aside() {
+    let ((studio, a, _b), reel) = (offline_pair(), random_bytes(1, MIB));
+    a.write("p/reel", &reel);
+    studio.stop(&[&a.name]).unwrap();
+    alter(&a.data.join("staging"), &reel[5000..5032]);
+    studio.start(&[&a.name]).unwrap();
+    studio.go_online(&a);
+    assert_told(&a, "was not sent");
+    let synced = rushes(&["sync"]).arg(a.path("p")).output().unwrap();
+    assert!(!synced.status.success(), "sync succeeded, though the save was not sent");
+}

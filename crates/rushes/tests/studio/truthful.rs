@@ -336,3 +336,88 @@ fn l5_a_late_save_at_the_name_of_a_deleted_scope_is_a_conflict() {
     sync(&a, &b);
     assert_eq!(b.conflicts().len(), 1);
 }
+
+#[test]
+fn a_merged_file_does_not_bury_a_save_made_just_as_the_conflict_ends() {
+    let mut spec = Studio::spec(&[("soho", 1), ("leith", 1)]);
+    spec.links.rtt = Some(std::time::Duration::from_millis(200));
+    let studio = Studio::up(&spec);
+    let (a, b) = (studio.workstation("soho-1"), studio.workstation("leith-1"));
+    let merged = outside(&studio, "merged", "merged");
+    share(&b, &a, ["p/cut"]);
+    let mut open = fs::File::options().read(true).write(true).open(a.path("p/cut")).unwrap();
+    b.write("p/cut", "by b");
+    b.sync();
+    open.write_all(b"by a").and_then(|()| open.sync_all()).unwrap();
+    drop(open);
+    sync(&a, &b);
+
+    let mut resolve = rushes(&["resolve", "p/cut", "--keep", &merged]);
+    let mut resolve = resolve.current_dir(&a.mount).stderr(Stdio::null()).spawn().unwrap();
+    // Both hear of its end at once, and A is held up before it has asked what is left.
+    let (began, file) = (std::time::Instant::now(), b.path("p/cut"));
+    while fs::File::options().write(true).open(&file).is_err() {
+        assert!(began.elapsed() < PATIENCE, "the conflict has not ended");
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    studio.pause(&[&a.name]).unwrap();
+    b.text("p/cut");
+    b.write("p/cut", "next");
+    b.sync();
+    studio.resume(&[&a.name]).unwrap();
+    resolve.wait().unwrap();
+    converge(&a, &b);
+    let texts = Vec::from_iter(names_in(b.path("p")).iter().map(|it| b.text(format!("p/{it}"))));
+    assert!(texts.contains(&"next".into()), "{texts:?}");
+}
+
+#[test]
+fn c17_a_resolve_does_not_cover_a_conflict_that_took_the_place_of_the_one_listed() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    race(&studio, (&a, "echo -n a > p/cut"), (&b, "echo -n b > p/cut"));
+    b.conflicts();
+    a.rushes(&["resolve", "p/cut", "--keep", "mine"]);
+    sync(&a, &b);
+    assert_eq!([&a, &b].map(|it| it.text("p/cut")), ["a"; 2]);
+    race(&studio, (&a, "echo -n unseen > p/cut"), (&b, "echo -n later > p/cut"));
+    assert!(b.rushes_fails(&["resolve", "p/cut", "--keep", "current"]).contains("has arrived"));
+    assert_conflict(&[&b], "p/cut", "later", &["unseen"]);
+    b.rushes(&["resolve", "p/cut", "--keep", "current"]);
+}
+
+#[test]
+#[should_panic(expected = "it covered a side that came after the listing")]
+fn known_bug_t12_a_restart_forgets_which_sides_were_listed() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    let mut open = fs::File::options().read(true).write(true).open(a.path("p/cut")).unwrap();
+    b.write("p/cut", "by b");
+    sync(&b, &a);
+    let mut save = |text: &[u8]| {
+        open.write_all(text).and_then(|()| open.sync_all()).unwrap();
+        sync(&a, &b);
+    };
+    save(b"first");
+    assert_eq!(b.conflicts().len(), 1);
+    studio.crash_and_restart(&b.name);
+    save(b", more");
+    let mut resolve = rushes(&["resolve", "p/cut", "--keep", "current"]);
+    let resolved = resolve.current_dir(&b.mount).output().unwrap();
+    assert!(!resolved.status.success(), "it covered a side that came after the listing");
+}
+
+#[test]
+#[should_panic(expected = "the earlier file's versions are not listed")]
+fn known_bug_t6_history_leaves_out_the_earlier_files_at_a_path() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/shots/cut"]);
+    a.shell("rm -r p/shots");
+    sync(&a, &b);
+    b.write("p/shots/cut", "new");
+    b.sync();
+    assert!(
+        story(&b, "p/shots/cut").contains(&"v1".into()),
+        "the earlier file's versions are not listed"
+    );
+}

@@ -114,8 +114,9 @@ pub(super) async fn resolve(context: &Context<'_>, choice: &Choice) -> anyhow::R
     }
 
     let results = stream::iter(conflicts).map(|(path, entry)| async move {
-        let version = resolve_one(context, &path, &entry, choice).await;
-        Ok((context.absolute(&path), version.with_context(|| format!("{path} was not resolved"))?))
+        let resolved = resolve_one(context, &path, &entry, choice).await;
+        resolved.with_context(|| format!("{path} was not resolved"))?;
+        Ok((context.absolute(&path), entry.version))
     });
     let results = results.buffered(RESOLVES_AT_ONCE).collect().await;
     let _ = follow::catch_up(context.parts).await;
@@ -123,13 +124,12 @@ pub(super) async fn resolve(context: &Context<'_>, choice: &Choice) -> anyhow::R
     Ok(Resolved { paths, copy_needed: false, version: versions.last().copied().unwrap_or(0) })
 }
 
-/// Returns the number of the version that it leaves.
 async fn resolve_one(
     context: &Context<'_>,
     path: &DrivePath,
     entry: &Entry,
     choice: &Choice,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<()> {
     let keep =
         choose(context, path, entry, choice)?.context("that file is not one of its sides")?;
     let (file, seen) = (entry.id, entry.sides.iter().map(|side| side.op).collect());
@@ -139,7 +139,7 @@ async fn resolve_one(
     let left = ask::file(context.parts, Query::File(file)).await?.entry;
     ensure!(!left.is_conflicted(), "another side arrived meanwhile; see `rushes conflicts`");
     context.parts.shown_conflicts.forget(entry.id);
-    Ok(left.version)
+    Ok(())
 }
 
 /// An earlier side would pass for a merged file, and so discard the one that carried it on.

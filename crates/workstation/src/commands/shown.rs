@@ -8,12 +8,7 @@ use rushes_ledger::{Entry, FileId, OpId, Side};
 
 const MAX_REMEMBERED: usize = 100_000;
 
-pub(crate) struct ShownConflicts(Mutex<LruCache<FileId, Shown>>);
-
-struct Shown {
-    current: OpId,
-    sides: Vec<OpId>,
-}
+pub(crate) struct ShownConflicts(Mutex<LruCache<FileId, Vec<OpId>>>);
 
 impl Default for ShownConflicts {
     fn default() -> Self {
@@ -24,18 +19,18 @@ impl Default for ShownConflicts {
 impl ShownConflicts {
     pub(super) fn note(&self, entry: &Entry) {
         let sides = entry.sides.iter().map(|side| side.op).collect();
-        self.0.lock().insert(entry.id, Shown { current: entry.made_by, sides });
+        self.0.lock().insert(entry.id, sides);
     }
 
     pub(super) fn forget(&self, file: FileId) {
         self.0.lock().remove(&file);
     }
 
-    /// The sides that have arrived since it was shown.
+    /// The sides that have arrived since it was shown, also in a later conflict of the same file.
     pub(super) fn unseen<'a>(&self, entry: &'a Entry) -> Vec<&'a Side> {
         let all = self.0.lock();
-        let shown = all.peek(&entry.id).filter(|shown| shown.current == entry.made_by);
-        let is_unseen = |side: &&Side| shown.is_some_and(|shown| !shown.sides.contains(&side.op));
+        let shown = all.peek(&entry.id);
+        let is_unseen = |side: &&Side| shown.is_some_and(|shown| !shown.contains(&side.op));
         entry.sides.iter().filter(is_unseen).collect()
     }
 }

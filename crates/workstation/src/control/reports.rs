@@ -143,7 +143,7 @@ pub struct Resolved {
     pub paths: Vec<String>,
     /// The file to keep was not part of the conflict, so the caller has still to copy it over.
     pub copy_needed: bool,
-    /// The number of the version that the last of them was left at.
+    /// The number of the last one's version while it was in conflict. Any later save is unseen.
     pub version: u64,
 }
 
