@@ -28,7 +28,9 @@ def a_draft_is_shared(a: Desk, b: Desk, outdated: str) -> None:
         for writer in (first, second) if name == "g" else (second, first):
             writer("close", name)
         kind = "saved" if outdated == "neither" else "side"
-        a.editor.awaits(name, ["saved b1", "saved b2", f"{kind} 2211"])
+        # A close beside another's unfinished replacement saves the closer's bytes alone (S15).
+        earlier = [f"{kind} 22"] if name == "f" else []
+        a.editor.awaits(name, ["saved b1", "saved b2", *earlier, f"{kind} 2211"])
 
 
 def a_writer_is_killed(a: Desk, b: Desk, purpose: str) -> None:

@@ -7,6 +7,9 @@ and so saved nowhere.
 
 **Fix.** The process that last emptied a name may fill it, by writing or by renaming, and joins the conflict.
 
+That was at first too wide: the audit showed a program that had deleted a file, and later read what a colleague had put
+back, opening it to write during the conflict. Reading another version there now ends the exemption.
+
 **Tests.** `o26_*` in `crates/drive/tests/rules/racing_names.rs`.
 
 **Cost.** It is remembered in memory, for at least the last 65,536 removals. A script whose two steps are different

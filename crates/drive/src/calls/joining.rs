@@ -42,7 +42,7 @@ impl Drive {
             delay(&mut op, now);
         }
         self.touch(from.folder, now.wall_ns);
-        self.sweeps.emptiers.note_emptied(from.spot(), caller.process);
+        self.sweeps.emptiers.note_emptied(from.spot(), caller.process, removed);
         self.queue.push_save(op);
     }
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use rushes_ledger::Spot;
+use rushes_ledger::{OpId, Spot};
 
 use crate::ProcessId;
 
@@ -12,17 +12,17 @@ const MAX_EMPTIED: usize = 65_536;
 
 #[derive(Default)]
 pub(crate) struct Emptiers {
-    current: BTreeMap<Spot, ProcessId>,
+    current: BTreeMap<Spot, (ProcessId, Option<OpId>)>,
     /// Kept until `current` is full again.
-    older: BTreeMap<Spot, ProcessId>,
+    older: BTreeMap<Spot, (ProcessId, Option<OpId>)>,
 }
 
 impl Emptiers {
-    pub fn note_emptied(&mut self, spot: Spot, process: ProcessId) {
+    pub fn note_emptied(&mut self, spot: Spot, process: ProcessId, removed: Option<OpId>) {
         if self.current.len() >= MAX_EMPTIED {
             self.older = std::mem::take(&mut self.current);
         }
-        self.current.insert(spot, process);
+        self.current.insert(spot, (process, removed));
     }
 
     pub fn note_filled(&mut self, spot: &Spot) {
@@ -30,7 +30,10 @@ impl Emptiers {
         self.older.remove(spot);
     }
 
-    pub fn is_last(&self, spot: &Spot, process: ProcessId) -> bool {
-        self.current.get(spot).or_else(|| self.older.get(spot)) == Some(&process)
+    /// `known` is the version now at the name, if the process has read that. Unless it is the one that
+    /// the process removed, it has seen the name filled again, and its next save is a new one.
+    pub fn is_half_way(&self, spot: &Spot, process: ProcessId, known: Option<OpId>) -> bool {
+        let last = self.current.get(spot).or_else(|| self.older.get(spot));
+        last.is_some_and(|&(by, removed)| by == process && (known.is_none() || known == removed))
     }
 }

@@ -74,6 +74,21 @@ fn o26_a_save_that_has_emptied_its_name_joins_a_conflict_however_slow_it_is() {
 }
 
 #[test]
+fn o26_a_program_that_has_read_the_name_since_it_emptied_it_is_refused_like_any_other() {
+    for (reader_is_editor, expected) in [(true, Err(Errno::Busy)), (false, Ok(()))] {
+        let (_hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.unlink_as(&editor, "p/f").unwrap();
+        b.write(&process(), "p/f", "bob");
+        sync(&mut a, &mut b);
+        sync(&mut a, &mut b);
+        let reader = if reader_is_editor { editor.clone() } else { process() };
+        assert_eq!(a.read(&reader, "p/f"), "bob");
+        assert_eq!(a.save(&editor, "p/f", "ann", Style::Truncate).map(drop), expected);
+    }
+}
+
+#[test]
 fn o29_the_same_rename_on_two_machines_leaves_either_as_a_base() {
     let (hub, mut a, mut b) = pair_with_file();
     let (mut c, editor) = (third(&hub), process());
