@@ -119,6 +119,11 @@ pub fn former_places(folder: FileId) -> Key {
     [b"x", &folder.0[..]].concat()
 }
 
+/// Where a folder was when one above it came to its present project, if it has moved since.
+pub fn place_on_arrival(folder: FileId) -> Key {
+    [b"x", &folder.0[..], b"a"].concat()
+}
+
 /// When a user was last told that their frames in a folder are being rendered again.
 pub fn rerendered(folder: FileId, user: &str) -> Key {
     [b"r", &folder.0[..], &label(user)].concat()

@@ -129,3 +129,33 @@ fn o30_a_refused_save_commits_once_it_is_renamed() {
     a.sync();
     assert_eq!(hub.history("p/rescued"), ["work"]);
 }
+
+#[test]
+fn a9_what_is_done_to_a_folder_in_a_closed_project_neither_shows_nor_holds_a_save() {
+    for to in ["archive/shots/secret title", "archive/secret title"] {
+        let (_hub, mut a, mut b) = with_closed_project();
+        a.write(&process(), "p/shots/one/cut", "v2");
+        b.rename(&process(), "p/shots", "archive/shots").unwrap();
+        b.rename(&process(), "archive/shots/one", to).unwrap();
+        b.rename(&process(), to, &format!("{to} 2")).unwrap();
+        b.sync();
+        a.connect();
+        sync(&mut a, &mut b);
+        assert_eq!((a.status().queued, b.names("p/shots")), (0, vec!["one".into()]), "{to}");
+        assert_eq!(a.peek("p/shots/one/cut"), "v2");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the save is held")]
+fn known_bug_a9_a_save_is_held_if_an_earlier_release_moved_its_folder_to_a_closed_project() {
+    let (hub, mut a, mut b) = with_closed_project();
+    a.write(&process(), "p/shots/one/cut", "v2");
+    b.rename(&process(), "p/shots", "archive/shots").unwrap();
+    b.sync();
+    // Earlier releases did not record where a folder had been.
+    hub.0.borrow_mut().log.tables.retain(|key, _| key[0] != b'x');
+    a.connect();
+    sync(&mut a, &mut b);
+    assert!(a.status().queued == 0, "the save is held");
+}

@@ -130,3 +130,26 @@ fn o24_a_folder_that_merged_does_not_take_a_colleagues_files_along() {
         assert_eq!(a.was_told("was not moved"), is_shared);
     }
 }
+
+#[test]
+fn o12_a_save_that_follows_the_news_of_a_refused_move_is_no_conflict() {
+    let styles = [Style::Vim, Style::Blender, Style::Tar, Style::Truncate];
+    for (file, style) in
+        ["p/cut", "p/mix.temp.wav"].into_iter().flat_map(|it| styles.map(|style| (it, style)))
+    {
+        let (hub, mut a, mut b) = pair();
+        a.write(&process(), file, "v1");
+        sync(&mut a, &mut b);
+        a.disconnect();
+        a.rename(&process(), file, "p/approved").unwrap();
+        b.mkdir("p/approved").unwrap();
+        b.sync();
+        a.connect();
+        sync(&mut a, &mut b);
+        let editor = process();
+        assert_eq!(a.read(&editor, file), "v1");
+        a.save(&editor, file, "v2", style).unwrap();
+        sync(&mut a, &mut b);
+        assert_eq!(hub.history(file), ["v1", "v2"], "{file}, {style:?}");
+    }
+}

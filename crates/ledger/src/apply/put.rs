@@ -43,7 +43,9 @@ impl<T: TablesMut> Step<'_, T> {
         let (path, anchor) = (submission.folder_path.as_ref(), submission.path_from);
         let refilled = path.and_then(|it| self.refilled_site(op, &own, (anchor, it), put));
         let site = refilled.as_ref().unwrap_or(&own);
-        let amended = self.as_refill_of_unmoved(op, site, put);
+        // A sender that saw a file there has heard that its move was refused.
+        let found_none = submission.attributes_seen.is_none();
+        let amended = self.as_refill_of_unmoved(op, site, put).filter(|_| found_none);
         let amended = amended.or_else(|| self.as_backup(site, put));
         let put = amended.as_ref().unwrap_or(put);
         if put.kind == SaveKind::Exclusive && self.occupant(site, &put.at.name).is_some() {

@@ -6,11 +6,12 @@
 use super::folders::Site;
 use super::waiting::{places, subject};
 use super::{Op, Step, Stop};
+use crate::limits::MAX_FOLDER_DEPTH;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Access, Attributes, Change, FileId, Hold, Name, NoticeKind, Place, Refusal, SaveKind, Seen,
-    Submission, TablesMut, Verdict, Version, keys,
+    Access, Attributes, Change, Entry, FileId, Hold, Name, NoticeKind, Place, Refusal, SaveKind,
+    Seen, Submission, TablesMut, Verdict, Version, keys,
 };
 
 /// How many of a folder's moves between projects a queued change outlasts.
@@ -30,6 +31,24 @@ impl<T: TablesMut> Step<'_, T> {
         places.insert(0, from);
         places.truncate(MAX_FORMER_PLACES);
         self.tables.put_row(&key, &places);
+    }
+
+    /// `folder` is about to move. If it came with a folder from another project, those who knew it
+    /// there must be shown no later name.
+    pub(super) fn note_place_on_arrival(&mut self, folder: &Entry) {
+        let above = self.lineage(folder.parent);
+        let Some(&project) = above.ids.first() else { return };
+        let has_moved = |id: FileId| self.place_on_arrival(id, project).is_some();
+        if !has_moved(folder.id)
+            && above.ids.iter().any(|&id| self.has_former_place(id) || has_moved(id))
+        {
+            self.tables.put_row(&keys::place_on_arrival(folder.id), &(project, folder.place()));
+        }
+    }
+
+    fn place_on_arrival(&self, folder: FileId, project: FileId) -> Option<Place> {
+        let row: (FileId, Place) = self.tables.row(&keys::place_on_arrival(folder))?;
+        (row.0 == project).then_some(row.1)
     }
 
     pub(super) fn has_former_place(&self, folder: FileId) -> bool {
@@ -160,17 +179,20 @@ impl<T: TablesMut> Step<'_, T> {
     /// Where the sender knew `folder`. It is held unless that was in another project, its own still.
     fn former(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> Result<Former, Hold> {
         let lineage = self.lineage(folder);
-        let mut below = Vec::new();
-        if lineage.ids.first().is_some_and(|project| !known.contains(project)) {
-            for (id, name) in lineage.ids.iter().zip(&lineage.names).rev() {
-                let places: Vec<Place> =
-                    self.tables.row(&keys::former_places(*id)).unwrap_or_default();
-                let mut places = places.into_iter().filter(|it| known.contains(&it.folder));
-                if let Some(place) = places.find(|it| self.may_write_in(op, it.folder)) {
-                    return Ok(Former { place, below });
-                }
-                below.splice(..0, known.contains(id).then(|| name.clone()));
+        let project = lineage.ids.first().filter(|it| !known.contains(it));
+        let (&project, &last) = project.zip(lineage.ids.last()).ok_or(Hold::Forbidden)?;
+        let (mut id, mut below) = (last, Vec::new());
+        for _ in 0..MAX_FOLDER_DEPTH {
+            let places: Vec<Place> = self.tables.row(&keys::former_places(id)).unwrap_or_default();
+            let mut places = places.into_iter().filter(|it| known.contains(&it.folder));
+            if let Some(place) = places.find(|it| self.may_write_in(op, it.folder)) {
+                return Ok(Former { place, below });
             }
+            let first = self.place_on_arrival(id, project).filter(|it| known.contains(&it.folder));
+            let place = first.or_else(|| Some(self.tables.stored(id)?.entry.place()));
+            let Some(Place { folder, name }) = place.filter(|_| id != project) else { break };
+            below.splice(..0, known.contains(&id).then_some(name));
+            id = folder;
         }
         Err(Hold::Forbidden)
     }

@@ -167,6 +167,9 @@ impl<T: TablesMut> Step<'_, T> {
         let stays = old.is_some_and(Stored::is_live) && new.is_live() && !has_moved;
         self.touch(old, new);
         self.count(old, new);
+        if let Some(old) = old.filter(|_| has_moved && entry.is_folder()) {
+            self.note_place_on_arrival(&old.entry);
+        }
 
         if let Some(old) = old.filter(|old| old.is_live() && !stays) {
             self.tables.delete(&keys::child(old.entry.parent, &old.entry.name));
