@@ -76,3 +76,16 @@ fn c15_c22_a_save_at_the_path_that_a_folder_was_refused_conflicts_there() {
     converge(&a, &b);
     assert_conflict(&[&a, &b], "p/old/f", "bob", &["ann"]);
 }
+
+#[test]
+#[should_panic(expected = "the file is missing")]
+fn known_bug_o31_a_program_killed_between_the_steps_of_a_save_leaves_no_file() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/shot.blend"]);
+    let mut program = studio.program();
+    program.read(a.path("p/shot.blend")).unwrap();
+    program.rename(a.path("p/shot.blend"), a.path("p/shot.blend1")).unwrap();
+    program.kill().unwrap();
+    converge(&a, &b);
+    assert!(b.path("p/shot.blend").exists(), "the file is missing");
+}
