@@ -46,6 +46,8 @@ struct Asked {
     /// The other folder of the call that waits for this one, which must not be forgotten meanwhile.
     companion: Option<FileId>,
     outdated: u32,
+    /// It may be older than news that was not believed, so another follows it.
+    is_superseded: bool,
 }
 
 struct Failure {
@@ -154,6 +156,7 @@ impl Drive {
                 begun_at: None,
                 companion: None,
                 outdated: 0,
+                is_superseded: false,
             };
             self.listings.asked.insert(folder, asked);
             self.tasks.push_back(Task::List(folder));
@@ -171,6 +174,12 @@ impl Drive {
             self.listings.failed.remove(&folder);
             self.ask_for(folder);
         }
+    }
+
+    /// As [`Self::list_again`], but a listing that is already on its way will not do.
+    pub(crate) fn list_anew(&mut self, folder: FileId) {
+        self.listings.asked.entry(folder).and_modify(|it| it.is_superseded = true);
+        self.list_again(folder);
     }
 
     /// A folder made here is known to be empty, so programs need not wait for its first listing.
@@ -235,9 +244,13 @@ impl Drive {
             (listing.complete, listing.freshness) = (true, Freshness::Followed);
             listing.used.get_or_insert(now.steady);
         }
-        self.listings.companion = self.listings.asked.remove(&folder).and_then(|it| it.companion);
+        let asked = self.listings.asked.remove(&folder);
+        self.listings.companion = asked.as_ref().and_then(|it| it.companion);
         self.listings.failed.remove(&folder);
         self.stop_doubting(folder);
+        if asked.is_some_and(|it| it.is_superseded) {
+            self.list_again(folder);
+        }
         self.continue_walks(folder);
         self.evict_folders(folder);
     }

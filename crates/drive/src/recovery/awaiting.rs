@@ -6,6 +6,7 @@ use rushes_ledger::limits::MAX_SUBMISSIONS;
 use rushes_ledger::{Entry, FileId, Reservation, ReservationId, Update};
 
 use super::doubts::Sighting;
+use crate::state::mirror::Freshness;
 use crate::{Drive, Now};
 
 /// A file that one batch changes many times gets a millisecond for each, and so can look later than
@@ -79,8 +80,9 @@ impl Drive {
     }
 
     fn disbelieve(&mut self, now: Now, folder: FileId, file: FileId, seen: Sighting) {
-        self.recovery.doubts.disbelieved.insert(folder);
-        match self.recovery.doubts.await_file(file, seen) {
+        // The feed has said nothing of a folder that was not followed, so its files may be back.
+        let is_first = self.recovery.doubts.disbelieved.insert(folder);
+        match self.recovery.doubts.await_file(file, seen) || is_first {
             true => self.recall_now(),
             false => self.recall_soon(now),
         }
@@ -90,6 +92,24 @@ impl Drive {
     pub(crate) fn stop_awaiting(&mut self, file: FileId) {
         if self.recovery.doubts.stop_awaiting(file).is_some() {
             self.reopen_gate();
+            if self.recovery.doubts.files.is_empty() {
+                // A stale one is listed at its next use.
+                self.recovery.doubts.disbelieved.retain(|folder| {
+                    let listing = self.mirror.listings.get(folder);
+                    self.listings.is_asked(*folder)
+                        || listing.is_some_and(|it| it.freshness != Freshness::Stale)
+                });
+                self.list_disbelieved();
+            }
+        }
+    }
+
+    /// Asks again for what was not believed, if a wait has ended since.
+    pub(super) fn list_disbelieved(&mut self) {
+        if std::mem::take(&mut self.recovery.doubts.has_settled) {
+            for folder in std::mem::take(&mut self.recovery.doubts.disbelieved) {
+                self.list_anew(folder);
+            }
         }
     }
 
@@ -106,7 +126,11 @@ impl Drive {
         let files = Vec::from_iter(updates.iter().map(Update::file).chain(occupants));
         // A project also leaves the view with its user's access, and comes back unchanged.
         let is_project = |it: &Entry| it.parent == FileId::ROOT && it.is_folder();
-        let seen = |file| self.mirror.entry(file).filter(|it| !is_project(it)).map(Sighting::of);
+        // Those of an unfinished listing are never doubted, so they also go when the hub has lost them.
+        let is_listed =
+            |it: &Entry| self.mirror.listings.get(&it.parent).is_some_and(|it| it.complete);
+        let is_noted = |it: &&Entry| !is_project(it) && is_listed(it);
+        let seen = |file| self.mirror.entry(file).filter(is_noted).map(Sighting::of);
         let before = Vec::from_iter(files.into_iter().map(|file| (file, seen(file))));
         apply(self, updates);
         for (file, seen) in before {

@@ -52,6 +52,8 @@ pub(super) struct Doubts {
     pub let_go: BTreeSet<FileId>,
     /// Folders of which the hub has said something that was not believed.
     pub disbelieved: BTreeSet<FileId>,
+    /// A wait has ended since those were last listed.
+    pub has_settled: bool,
     /// Folders in doubt whose own fate is known, so that the hub's word on them counts.
     pub explained: BTreeSet<FileId>,
 }
@@ -92,6 +94,7 @@ impl Doubts {
     pub fn stop_awaiting(&mut self, file: FileId) -> Option<Sighting> {
         let seen = self.files.remove(&file)?;
         self.at_hub.remove(&file);
+        self.has_settled = true;
         self.let_go.extend((!seen.has_left).then_some(file));
         self.spots.remove(&(seen.place.spot(), file));
         Some(seen)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rushes_ledger::{Age, FileId, Hold, Patience, Submission};
+use rushes_ledger::{Age, FileId, Hold, Patience, Submission, Time};
 
 use crate::state::queue::Op;
 use crate::{Drive, Now};
@@ -107,17 +107,22 @@ impl Drive {
                 && doubts.at_hub.get(file).is_none_or(|it| it.is_behind(*age))
         };
         let spots = || op.places().map(|it| it.spot()).chain(op.replaced_spot());
+        let marks_work = |made_by| {
+            op.marker.is_some() && spots().any(|it| resending.has_work_in(it.folder, made_by))
+        };
         let is_built_on_lost =
             op.reservation.is_some_and(|id| doubts.reservations.contains_key(&id))
                 || spots().any(|spot| resending.has_work_at(&spot))
                 || match self.recovery.unanswered.get(&op.id) {
                     // What has been seen there since may be its own effect, or wait for it.
-                    Some(met) => met.iter().any(is_lacking),
+                    Some(met) => {
+                        let made = Now { wall_ns: op.queued_ns, ..now }.wall();
+                        met.iter().any(is_lacking) || marks_work(made)
+                    }
                     None => {
                         doubts.files.contains_key(&op.file)
                             || spots().any(|spot| doubts.awaits_at(&spot))
-                            || (op.marker.is_some()
-                                && spots().any(|it| resending.has_work_in(it.folder)))
+                            || marks_work(Time::NEVER)
                     }
                 };
         (is_patient && is_built_on_lost).then_some(Obstacle::Lost)

@@ -192,11 +192,9 @@ impl Drive {
         missing.into_values().for_each(|(place, count)| self.tell_missing(now, &place, count));
         if self.recovery.doubts.files.len() < awaited {
             self.recovery.stirred_at = now.steady;
-            for folder in std::mem::take(&mut self.recovery.doubts.disbelieved) {
-                self.list_again(folder);
-            }
             self.reopen_gate();
         }
+        self.list_disbelieved();
     }
 
     fn settle_file(&mut self, now: Now, file: FileId, fate: Fate) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rushes_format::codec;
 use rushes_ledger::limits::MAX_SUBMISSIONS;
 use rushes_ledger::{
-    Change, FileId, Hold, OpId, Outcome, Patience, Position, Spot, Submission, Trace, Verdict,
+    Change, FileId, Hold, OpId, Outcome, Patience, Position, Spot, Submission, Time, Trace, Verdict,
 };
 
 use super::commits::Commit;
@@ -70,10 +70,10 @@ impl Resending {
         self.spots.range((spot.clone(), 0)..=(spot.clone(), u64::MAX)).next().is_some()
     }
 
-    pub fn has_work_in(&self, folder: FileId) -> bool {
-        self.window
-            .values()
-            .any(|it| it.commit.folders.iter().rev().take(2).any(|it| *it == folder))
+    pub fn has_work_in(&self, folder: FileId, made_by: Time) -> bool {
+        let commits = self.window.values().map(|it| &it.commit);
+        let mut earlier = commits.filter(|it| it.submission.operation.made <= made_by);
+        earlier.any(|it| it.folders.iter().rev().take(2).any(|it| *it == folder))
     }
 
     pub fn next_retry(&self) -> Option<Duration> {

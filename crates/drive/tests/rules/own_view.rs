@@ -1,5 +1,7 @@
 //! The view is always a tree that shows this workstation's queued saves.
 
+mod restored;
+
 use rushes_ledger::{Access, Action};
 
 use crate::support::*;
@@ -112,6 +114,22 @@ fn v5_a_folder_that_a_program_stands_in_outlasts_eviction() {
             assert_eq!(a.call(|drive, now| drive.list(now, comp, None, 9)).unwrap().len(), 1);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "the open file cannot be locked")]
+fn known_bug_v5_a_file_that_is_open_to_read_cannot_be_locked_after_eviction() {
+    let large = ["p/1", "p/2", "p/3", "p/4", "p/5"];
+    let (hub, mut a, _b) = pair_with_small_view(&large);
+    a.read(&process(), "p/1/0");
+    let file = a.stat("p/1/0").unwrap();
+    for folder in large {
+        hub.pass(std::time::Duration::from_secs(1));
+        a.names(folder);
+    }
+    let seen = Locker::Version(file.saved.unwrap().version);
+    let locked = a.call(|drive, now| drive.lock(now, file.node, seen, LockMode::Shared));
+    assert!(locked.is_ok(), "the open file cannot be locked: {locked:?}");
 }
 
 #[test]

@@ -14,8 +14,8 @@ use crate::limits::MAX_LISTED_IDS;
 use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree};
 use crate::{
-    Change, Deed, FileId, Hold, Name, Patience, Resent, Reservation, Stamp, Submission, TablesMut,
-    Time, Trace, keys,
+    Access, Change, Deed, FileId, Hold, Name, Patience, Resent, Reservation, Stamp, Submission,
+    TablesMut, Time, Trace, keys,
 };
 
 /// A machine that is sending its changes again is heard from far more often than this.
@@ -29,6 +29,8 @@ pub(super) struct Footprint {
     /// The marks that it only depends on.
     meets: BTreeSet<Deed>,
     has_given_up: bool,
+    /// It stamps even what it leaves as it was.
+    has_failed: bool,
     /// Colleagues' reservations with lower numbers do not bind it.
     first_binding: u64,
 }
@@ -115,7 +117,14 @@ impl<T: TablesMut> Step<'_, T> {
         let answered = submission.resent.as_ref().filter(|it| it.was_answered());
         let first_binding = answered.map_or(0, |_| self.recovery().first_new_reservation);
         let stamp = Stamp { time, by };
-        self.footprint = Some(Footprint { stamp, changes, meets, has_given_up, first_binding });
+        self.footprint = Some(Footprint {
+            stamp,
+            changes,
+            meets,
+            has_given_up,
+            has_failed: false,
+            first_binding,
+        });
     }
 
     /// The log time at which the operation in hand counts.
@@ -153,6 +162,19 @@ impl<T: TablesMut> Step<'_, T> {
         changes.iter().for_each(|key| self.tables.put_row(key, &stamp));
     }
 
+    /// The operation in hand was sent again, and is now refused. Workstations that saw it succeed
+    /// hide what it removed until that has a later stamp.
+    pub(super) fn stamp_survivors(&mut self, caller: &Caller, change: &Change) {
+        let Some(footprint) = &mut self.footprint else { return };
+        footprint.has_failed = true;
+        let named = places(change).filter_map(|it| self.tables.child(it.folder, &it.name));
+        for id in Vec::from_iter(named.map(|it| it.entry.id).chain(subject(change))) {
+            if let Ok(stored) = self.live(caller, id, Access::Editor) {
+                self.store(Some(&stored), &stored);
+            }
+        }
+    }
+
     /// `new` as it is to be stored in place of `old`.
     pub(super) fn stamped(&mut self, old: Option<&Stored>, new: &Stored) -> Stored {
         let (mut new, earlier) =
@@ -170,7 +192,7 @@ impl<T: TablesMut> Step<'_, T> {
         let last = earlier.as_ref().and_then(|it| it.entry.changed);
         new.entry.changed = last;
         let is_same = earlier.is_some_and(|it| it.entry == new.entry && it.deleted == new.deleted);
-        if !is_same && last.is_none_or(|last| last.by != stamp.by) {
+        if (!is_same || footprint.has_failed) && last.is_none_or(|last| last.by != stamp.by) {
             let least = last.map_or(Time::ZERO, |last| last.time + Duration::from_millis(1));
             new.entry.changed = Some(Stamp { time: stamp.time.max(least), ..stamp });
         }

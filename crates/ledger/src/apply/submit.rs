@@ -85,6 +85,8 @@ impl<T: TablesMut> Step<'_, T> {
         };
         if operation.change.lasts(&verdict) {
             self.leave_marks(caller, submission, is_late);
+        } else if submission.resent.as_ref().is_some_and(|it| it.was_answered()) {
+            self.stamp_survivors(caller, &operation.change);
         }
         if !matches!(operation.change, Change::RenewLocks { .. } | Change::Recall(_)) {
             self.tables.put_row(&key, &verdict);

@@ -261,9 +261,11 @@ fn judge(world: &World, hub: &mut Hub, step: &Step, knows_of_hold: bool) {
     world.check(Promise::OneOrder, one_order::check_step(&record, step));
     world.check(Promise::OneOrder, hub.notices.check_step(&record, step));
     world.check(Promise::WholeReads, whole_reads::check_step(&record, step));
-    if !knows_of_hold {
-        world.check(Promise::WholeReads, whole_reads::check_marker(&record, step, &hub.decided));
+    // A marker that has passed a held save keeps that place when the hub gets both again.
+    if let Some(saves) = record.markers.get_mut(&step.op).filter(|_| knows_of_hold) {
+        saves.retain(|save| hub.decided.contains(save));
     }
+    world.check(Promise::WholeReads, whole_reads::check_marker(&record, step, &hub.decided));
     world.check(Promise::ExclusiveReservations, hub.scopes.check_lateness(&record, step));
 }
 

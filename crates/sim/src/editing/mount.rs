@@ -317,7 +317,9 @@ impl Process {
                             (it.to_folder, it.to.as_ref()) != (Some(at.folder), Some(&name))
                         })
                         .last();
-                    last.is_some_and(|it| it.process == self.caller.process)
+                    last.is_some_and(|it| {
+                        it.process == self.caller.process && it.refilled.is_none()
+                    })
                 };
                 if stat.conflicted && !has_claimed && !has_emptied {
                     self.world
