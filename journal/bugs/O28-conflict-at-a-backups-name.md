@@ -14,3 +14,10 @@ refused.
 
 **Cost.** A slow rename onto someone's real work at such a name is still a conflict, as it must be. The simulator's
 checker now allows a backup over an earlier backup, and nothing else.
+
+**Found afterwards.** A slow rename carries a colleague's newer save to the backup's name, and deleting the backup then conflicted
+there too. It now goes to the trash if the save's own conflict shows that version. `late_saves::c11_removals_*` expected the second
+conflict, and was changed.
+
+**Left.** The deletion still conflicts if it overtakes the save's upload. So does a slow rename onto a backup's name that holds a
+colleague's save which an earlier slow rename carried there.

@@ -121,7 +121,9 @@ fn c11_removals_do_not_follow_a_rename_and_do_not_bury_the_edit_that_did() {
     b.connect();
     sync(&mut b, &mut a);
     assert_eq!(hub.history("p/f"), ["ann", "side:bob"]);
-    assert_eq!(hub.history("p/f.bak"), ["v1", "ann", "side:deleted"]);
+    // The conflict shows Ann's edit at its own name, so the backup just goes.
+    assert_eq!(hub.history("p/f.bak"), ["v1", "ann", "deleted"]);
+    assert_eq!(hub.conflicts(), ["/p/f"]);
     assert_eq!(b.peek("p/f"), "ann");
 }
 

@@ -176,3 +176,41 @@ fn o28_slow_saves_leave_no_conflict_at_the_backups_name() {
         assert_eq!(hub.conflicts(), [""; 0]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the save is in no history")]
+fn known_bug_o1_a_small_file_with_a_locks_name_that_is_deleted_unsent_is_not_in_the_trash() {
+    let (hub, mut a, _b) = pair_with_file();
+    a.disconnect();
+    a.write(&process(), "p/cut.lock", "picture lock notes");
+    a.unlink("p/cut.lock").unwrap();
+    a.connect();
+    a.sync();
+    assert!(hub.everything().contains_key("/p/cut.lock"), "the save is in no history");
+}
+
+#[test]
+fn o28_a_slow_backup_that_took_a_colleagues_save_goes_only_if_the_conflict_shows_that() {
+    for is_refilled in [true, false] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        a.disconnect();
+        b.write(&process(), "p/f", "bob");
+        b.sync();
+        a.rename(&editor, "p/f", "p/f~").unwrap();
+        a.sync();
+        if is_refilled {
+            a.write(&editor, "p/f", "ann");
+        }
+        a.unlink_as(&editor, "p/f~").unwrap();
+        a.connect();
+        sync(&mut a, &mut b);
+        if is_refilled {
+            assert_eq!(hub.conflicts(), ["/p/f"]);
+            assert_eq!((b.peek("p/f"), b.sides("p")), ("bob".into(), vec!["ann".into()]));
+        } else {
+            assert_eq!((hub.conflicts(), b.peek("p/f~")), (vec!["/p/f~".into()], "bob".into()));
+        }
+    }
+}

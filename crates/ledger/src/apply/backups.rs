@@ -83,6 +83,17 @@ impl<T: TablesMut> Step<'_, T> {
         row.is_some_and(|it| it.version == entry.made_by)
     }
 
+    /// Whether `seen` was made a backup by a move that brought a colleague's newer version instead,
+    /// and the save's conflict now shows that one at its own name.
+    pub(super) fn is_redundant_backup(&self, entry: &Entry, seen: OpId) -> bool {
+        let row = self.tables.row::<Backup>(&keys::backup(entry.parent, &entry.name));
+        let of = row.filter(|it| it.version == seen).and_then(|it| Name::new(it.of.0).ok());
+        of.and_then(|name| self.tables.child(entry.parent, &name)).is_some_and(|file| {
+            let shown = self.tables.version_made_by(&file, entry.made_by);
+            shown.is_some_and(|it| it.content.as_ref() == Some(&entry.content))
+        })
+    }
+
     fn backup_at(&self, site: &Site, name: &Name, version: OpId) -> Option<Backup> {
         let row = self.tables.row::<Backup>(&keys::backup(site.folder(), name));
         row.filter(|it| it.version == version)

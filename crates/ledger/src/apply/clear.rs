@@ -81,6 +81,7 @@ impl<T: TablesMut> Step<'_, T> {
         {
             return Verdict::Done;
         }
+        let is_outdated = is_outdated && !self.is_redundant_backup(&stored.entry, seen.version);
         let outdated = is_outdated.then_some(ConflictReason::EditedAndDeleted);
         if let Some(reason) = objection(op, &stored, outdated) {
             let item = self.item(op, VersionKind::Deleted, None, &Attributes::default());

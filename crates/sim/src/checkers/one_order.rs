@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_format::MachineId;
 use rushes_ledger::{
-    Applied, Change, ConflictReason, Entry, FileId, News, NoticeKind, OpId, Submission, Update,
-    VersionKind,
+    Applied, Change, ConflictReason, Entry, FileId, Name, NameKey, News, NoticeKind, OpId,
+    Submission, Update, VersionKind,
 };
 
 use super::names::{Choice, Shown, Step, Taken, Turn};
@@ -86,6 +86,22 @@ fn check_choice(turn: &Turn, current: Option<OpId>, seen: &[OpId]) -> Result<(),
     Ok(())
 }
 
+pub fn note_contested(record: &mut Record, step: &Step) {
+    for turn in step.turns.iter().filter(|_| step.conflict.is_some()) {
+        record.contested.extend(step.shown.iter().map(|it| (turn.name.clone(), it.clone())));
+    }
+}
+
+/// The machine renamed a file to its backup's name, and a conflict has shown `bytes` at the file's own.
+fn is_contested_backup(record: &Record, machine: MachineId, at: &NameKey, bytes: &Bytes) -> bool {
+    let name = |key: &NameKey| Name::new(key.0.clone()).expect("a key is a valid name");
+    record.removals.iter().filter(|it| it.machine == machine).any(|it| {
+        it.to.as_ref() == Some(at)
+            && name(at).is_backup_of(&name(&it.name))
+            && record.contested.contains(&(it.name.clone(), bytes.clone()))
+    })
+}
+
 /// A name changes only as a program asked, and loses only what that program knew.
 fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
     let writings = |new: &Shown| step.writings(record, &new.bytes, turn);
@@ -118,7 +134,9 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
         // A rename carries the newest version, seen or not.
         (Some(old), None) => require!(
             record.removals(step.machine, &turn.name).any(|it| {
-                it.shown.contains(&old.bytes) || it.to.is_some() && step.shown.contains(&old.bytes)
+                it.shown.contains(&old.bytes)
+                    || it.to.is_some() && step.shown.contains(&old.bytes)
+                    || is_contested_backup(record, step.machine, &turn.name, &old.bytes)
             }),
             "{:?} was removed unseen",
             old.bytes

@@ -258,6 +258,7 @@ fn judge(world: &World, hub: &mut Hub, step: &Step, knows_of_hold: bool) {
     record.decided.insert(step.op);
     whole_reads::note_superseded(&mut record, step);
     whole_reads::note_cleared(&mut record, step);
+    one_order::note_contested(&mut record, step);
     world.check(Promise::OneOrder, one_order::check_step(&record, step));
     world.check(Promise::OneOrder, hub.notices.check_step(&record, step));
     world.check(Promise::WholeReads, whole_reads::check_step(&record, step));

@@ -198,6 +198,8 @@ pub struct Record {
     pub decided: BTreeSet<OpId>,
     /// Versions that the hub has taken from a name and left it no content, before a restore too.
     pub cleared: BTreeSet<(NameKey, OpId)>,
+    /// What a conflict has shown at each name.
+    pub contested: BTreeSet<(NameKey, Bytes)>,
     /// Reservations that their holder has asked to give back, which makes open files ordinary.
     pub released: BTreeSet<Grant>,
     /// What each path that only one program touches may hold now. `None` is no file.
