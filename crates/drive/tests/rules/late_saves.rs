@@ -466,3 +466,27 @@ fn a_slow_save_shows_what_it_removed_however_often_others_have_emptied_the_name(
     a.write(&editor, "p/f", "ann");
     assert_eq!(a.sides("p"), ["ann", "bob"]);
 }
+
+#[test]
+#[should_panic(expected = "the wait has changed the check")]
+fn known_bug_o34_a_slow_refill_commits_over_a_version_that_its_author_has_deleted() {
+    let conflicts = [false, true].map(|is_slow| {
+        let (hub, mut a, mut b) = pair_with_file();
+        let editor = process();
+        a.read(&editor, "p/f");
+        a.disconnect();
+        a.unlink_as(&editor, "p/f").unwrap();
+        if is_slow {
+            a.sync();
+        }
+        a.write(&editor, "p/f", "ann");
+        b.write(&process(), "p/f", "bob");
+        b.sync();
+        b.unlink("p/f").unwrap();
+        b.sync();
+        a.connect();
+        sync(&mut a, &mut b);
+        hub.conflicts()
+    });
+    assert!(conflicts[0] == conflicts[1], "the wait has changed the check: {conflicts:?}");
+}

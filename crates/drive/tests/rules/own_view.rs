@@ -218,3 +218,20 @@ fn v10_a_listing_from_before_the_feed_began_again_is_asked_for_again() {
     a.drive.handle_page(a.now(), folder, outdated, Vec::new(), true);
     assert_eq!(a.names("p/d"), ["f"]);
 }
+
+#[test]
+#[should_panic(expected = "the folder shows nowhere")]
+fn known_bug_v11_a_folder_that_moved_during_an_absence_can_show_nowhere_offline() {
+    let (_hub, mut a, mut b) = pair_with(&["p/x", "p/x/d", "p/y"]);
+    a.write(&process(), "p/x/d/f", "v1");
+    sync(&mut a, &mut b);
+    a.disconnect();
+    b.rename(&process(), "p/x/d", "p/y/d").unwrap();
+    b.sync();
+    a.restart();
+    a.connect();
+    a.names("p/x");
+    a.sync();
+    a.disconnect();
+    assert!(a.stat("p/x/d/f").is_ok() || a.stat("p/y/d/f").is_ok(), "the folder shows nowhere");
+}

@@ -126,19 +126,21 @@ fn v9_a_folder_that_has_merged_leaves_no_listing_behind() {
     b.write(&process(), "p/d/lost", "bob");
     sync(&mut b, &mut a);
     a.names("p/d");
-    let old = a.stat("p/d").unwrap().node;
+    let old = hub.entry("p/d").id;
+    let has_listing = |station: &Station| {
+        station.disk.rows.keys().any(|key| key[0] == b'f' && key.ends_with(&old.0))
+    };
+    assert!(has_listing(&a));
     a.disconnect();
     a.write(&process(), "p/d/notes", "ann");
     hub.restore(backup);
     // Bob never returns, so Ann's workstation makes the folder again, and Cy has been quicker.
-    come_back(&mut c);
+    [&mut a, &mut c].into_iter().for_each(come_back);
+    a.is_lagging = true;
     c.mkdir("p/d").unwrap();
     c.sync();
-    come_back(&mut a);
     hub.pass(Duration::from_secs(20 * 60));
     (0..4).for_each(|_| a.sync());
     assert_eq!(hub.history("p/d/notes"), ["ann"]);
-    a.disconnect();
-    a.restart();
-    assert!(a.call(|drive, now| drive.list(now, old, None, 9)).is_err());
+    assert!(hub.entry("p/d").id != old && !has_listing(&a));
 }
