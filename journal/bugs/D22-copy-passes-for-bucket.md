@@ -24,3 +24,4 @@ a sibling's latest, once it has found that in its own bucket. Stamping on a sibl
 copy could then have the real bucket refused. Also, an accepted copy was refused again at the next start, unless a block
 had been stored. Tests: `a_store_that_has_only_stood_by_*` and `an_older_copy_that_has_been_accepted_*`. What is left needs
 the hub to keep stamps, and is `known_bug_D22_*`.
+The test that counts a small change's requests left out checks of the id, and now leaves out their lookups of the stamp too.

@@ -116,7 +116,9 @@ fn a_huge_files_receipt_is_walked_in_parallel_and_one_changed_byte_costs_few_req
     open().write_all_at(b"y", 10).unwrap();
     author.sync();
     let requests = s3.proxy.take_answered().into_iter().map(|answer| answer.request);
-    let requests: Vec<_> = requests.filter(|request| !request.contains("/v1/id")).collect();
+    // Probes check the bucket's id and its stamp, so their number goes by the time that this takes.
+    let is_check = |it: &str| it.contains("/v1/id") || it.starts_with("HEAD /footage/v1/stamps/");
+    let requests: Vec<_> = requests.filter(|request| !is_check(request)).collect();
     assert!(requests.len() <= 12, "{requests:#?}");
 }
 
