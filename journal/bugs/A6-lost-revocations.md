@@ -15,3 +15,5 @@ and shows a hub those that its roster lacks; the hub then revokes them again. A 
 Stores and peers never do. Changes of rights in the lost stretch are not brought back.
 
 **Costs.** One file on each node, and one request whenever the roster's revocations change.
+
+`backup::returning::known_bug_a6_*` shows what is left.

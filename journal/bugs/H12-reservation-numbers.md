@@ -13,3 +13,6 @@ come back ([H11](H11-lost-reservations.md)) and an extension never shortens, so 
 **Left.** The numbers of notices, audit records and versions go on from the backup. No rule depends on the first two ([H16](H16-old-notices.md)), and a version that returns in order gets its old number.
 
 **Costs.** Longer numbers after a restore.
+
+**Also left (H32, rank 2).** A lone replica whose disk is put back, and that is started with no override, cannot know, and gives numbers out again. A lost reservation whose
+number has been given out is dropped with no notice; its holder's queued saves become conflicts. `restored_faults::known_bug_h32_*` shows it, and `known_bug_h12_*` the versions' numbers.

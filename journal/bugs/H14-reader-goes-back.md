@@ -15,3 +15,7 @@ A version that was made and deleted in one batch, and so never seen, can show un
 A save on a version that never returns becomes a conflict, beside the older version.
 
 **Costs.** A row for each deletion seen, and a question to the hub each minute while something is missing.
+
+`restored_faults::known_bug_h14_*` show the folder that left the view, and the deletion that is undone.
+
+A deletion that returned while the feed lagged was not noted again, so a second restore showed the file. `b2_the_hub_is_restored_again_*` found that, and it is fixed.

@@ -11,4 +11,4 @@ sent, since it leaves the queue if its answer is lost. It returns in its old pla
 
 **Found on the way.** The simulator lost a resolve's answer, and everyone then waited for a change that nobody remembered.
 
-**Costs.** A command that never reached the hub may be carried out after a restore, if its file is still exactly as it was then.
+**Costs.** A command that never reached the hub could be carried out after a restore; see [H30](H30-failed-command-returns.md).

@@ -18,3 +18,8 @@ At first, an operation whose answer was lost with the hub waited for its own eff
 Changes made through a hub's own folder are in no workstation's memory, and are lost; the audit log says where history was cut.
 
 **Costs.** Two more rows at the hub for each new file, a stamp in each entry, and a trace in each answer.
+
+`restored_faults::known_bug_h5_*` shows the wait that is left.
+
+**Found later, by the audit.** Sending again could stop for good. A marker waited for every change that was remembered before it, and one of those can have followed it
+at the hub, when two answers overtake each other. A marker now waits only for what the hub decided first (`restored_faults::h5_*`).

@@ -97,6 +97,7 @@ impl Drive {
         let reservations = reservations.map(|it| Recollection::Reservation {
             id: it.id,
             scope: it.scope,
+            ancestors: it.ancestors.clone(),
             granted: it.granted,
             until: it.until,
             holder: it.holder.machine,
@@ -203,7 +204,10 @@ impl Drive {
         if doubts.folders.contains_key(&file) {
             doubts.explained.insert(file);
         }
-        if fate == Fate::Over {
+        if fate == Fate::Back {
+            // The hub has it, so if it goes now, somebody has deleted it.
+            doubts.let_go.remove(&file);
+        } else {
             doubts.forget_departure(file);
             let text = "may have gone back in time: its last change was lost with the hub's \
                         history, and has not come back as it was";

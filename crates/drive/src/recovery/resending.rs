@@ -106,8 +106,10 @@ impl Resending {
 struct Pass {
     /// Those that later ones may go behind. One that was held will probably be held again.
     leaders: BTreeSet<OpId>,
-    /// For each folder, what a marker there must go behind.
-    marked: BTreeMap<FileId, Vec<OpId>>,
+    /// For each folder, what a marker there must go behind, each with its time at the hub.
+    marked: BTreeMap<FileId, Vec<(OpId, Option<Time>)>>,
+    /// Those that were answered before one that they followed, which may be a marker.
+    early: BTreeSet<OpId>,
     /// An earlier release kept no order but its own.
     last_untraced: Option<OpId>,
 }
@@ -182,6 +184,9 @@ impl Drive {
             let mut after =
                 BTreeSet::from_iter(own.filter(|it| resending.numbers.contains_key(it)));
             after.extend(pass.last_untraced);
+            if after.iter().any(|it| resending.numbers[it] > number || pass.early.contains(it)) {
+                pass.early.insert(commit.id());
+            }
             after.extend(pass.add(commit));
             let is_lost = resending.first_lost.is_some_and(|first| first <= number);
             let content = commit.blocks().filter(|_| is_lost).map(Content::Blocks);
@@ -353,11 +358,19 @@ impl Pass {
         if commit.trace.is_none() {
             self.last_untraced = Some(commit.id());
         }
+        let time = commit.trace.as_ref().map(|trace| trace.time);
         let own = commit.folders.last().filter(|_| commit.is_marker);
-        let earlier = own.and_then(|folder| self.marked.remove(folder));
-        for folder in commit.folders.iter().rev().take(2) {
-            self.marked.entry(*folder).or_default().push(commit.id());
+        let own = own.and_then(|folder| self.marked.get_mut(folder));
+        // What the hub decided later may be waiting for it, behind a colleague's change.
+        let is_earlier = |it: &(OpId, Option<Time>)| time.is_none() || it.1 <= time;
+        let earlier =
+            Vec::from_iter(own.iter().flat_map(|it| it.iter().copied().filter(is_earlier)));
+        if !self.early.contains(&commit.id()) {
+            own.into_iter().for_each(|all| all.retain(|it| !is_earlier(it)));
+            for folder in commit.folders.iter().rev().take(2) {
+                self.marked.entry(*folder).or_default().push((commit.id(), time));
+            }
         }
-        earlier.unwrap_or_default()
+        earlier.into_iter().map(|(id, _)| id).collect()
     }
 }

@@ -115,6 +115,7 @@ fn l2_with_no_restore_no_claim_of_lost_history_passes_or_ends_a_reservation() {
     let recall = |id| Recollection::Reservation {
         id: ReservationId(id),
         scope: held.scope,
+        ancestors: held.ancestors.clone(),
         granted: Time::ZERO,
         until: held.until + DAY,
         holder: MachineId(2),
@@ -241,4 +242,72 @@ fn known_bug_h12_a_new_version_gets_a_new_number() {
     b.sync();
     assert_eq!(hub.history("p/d/f"), ["v1", "bob"]);
     assert_ne!(hub.entry("p/d/f").version, lost, "it has the lost version's number");
+}
+
+/// Two batches' answers can overtake each other.
+#[test]
+fn h5_a_marker_does_not_wait_for_a_change_that_followed_it_and_was_answered_first() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.disconnect();
+    ["one", "two"].iter().for_each(|text| a.write(&process(), "p/DONE", text));
+    hub.pass(DAY);
+    a.connect();
+    a.divert_next_batch = true;
+    a.sync();
+    let submissions = std::mem::take(&mut a.diverted);
+    let ids = Vec::from_iter(submissions.iter().map(|it| it.operation.id));
+    let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+    let Reply::Outcomes(outcomes) = reply else { panic!("{reply:?}") };
+    assert_eq!(outcomes.len(), 2);
+    a.drive.handle_outcomes(a.now(), hub.position(), ids.into_iter().zip(outcomes).rev());
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    assert_eq!(a.status().queued, 0);
+    assert_eq!(hub.history("p/DONE"), ["one", "two"]);
+}
+
+#[test]
+fn h5_a_marker_does_not_wait_for_what_followed_a_colleagues_change_to_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.divert_next_batch = true;
+    a.write(&process(), "p/DONE", "one");
+    a.sync();
+    let submissions = std::mem::take(&mut a.diverted);
+    let id = submissions[0].operation.id;
+    let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+    let Reply::Outcomes(outcomes) = reply else { panic!("{reply:?}") };
+    b.sync();
+    b.rename(&process(), "p/DONE", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    a.write(&process(), "p/g", "two");
+    a.sync();
+    a.drive.handle_outcomes(a.now(), hub.position(), [id].into_iter().zip(outcomes));
+    sync(&mut a, &mut b);
+    let before = hub.everything();
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    assert_eq!((a.status().queued, b.status().queued), (0, 0));
+    assert_eq!(hub.everything(), before);
+}
+
+#[test]
+fn h31_a_scope_whose_move_was_lost_does_not_end_the_reservation_of_its_old_folder() {
+    let (hub, mut a, mut b) = pair();
+    ["p/d", "p/d/x"].iter().for_each(|folder| drop(a.mkdir(folder).unwrap()));
+    sync(&mut a, &mut b);
+    let backup = hub.back_up();
+    a.rename(&process(), "p/d/x", "p/x").unwrap();
+    sync(&mut a, &mut b);
+    let held = [reserve(&hub, &mut b, "p/d", DAY).id, reserve(&hub, &mut a, "p/x", DAY).id];
+    b.sync();
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    for station in [&a, &b] {
+        assert_eq!(Vec::from_iter(station.drive.reservations().map(|it| it.id)), held);
+        assert!(!station.was_told("no longer reserved"));
+    }
 }

@@ -92,7 +92,7 @@ fn sync_all(stations: &mut [Station]) {
     (0..2).for_each(|_| stations.iter_mut().for_each(Station::sync));
 }
 
-fn trial(seed: u64, order: [usize; 3]) {
+fn trial(seed: u64, order: [usize; 3], is_interrupted: bool) {
     let (rng, (hub, a, b)) = (&mut StdRng::seed_from_u64(seed), pair());
     let mut stations = [a, b, third(&hub)];
     let (mut backup, backed_up_at) = (hub.back_up(), rng.random_range(0..20));
@@ -123,6 +123,17 @@ fn trial(seed: u64, order: [usize; 3]) {
     let (before, shown) = (hub.everything(), stations.each_mut().map(state));
     let context = format!("seed {seed}, in the order {order:?}");
 
+    if is_interrupted {
+        stations.iter_mut().for_each(Station::disconnect);
+        hub.restore(backup.clone());
+        for &back in &order[rng.random_range(1..=2)..] {
+            stations[back].connect();
+            (0..rng.random_range(1..4)).for_each(|_| stations[back].sync());
+            if rng.random() {
+                backup = hub.back_up();
+            }
+        }
+    }
     // The second time, the hub loses what it had only just got back.
     for _ in 0..rng.random_range(1..=2) {
         stations.iter_mut().for_each(Station::disconnect);
@@ -149,8 +160,19 @@ fn trial(seed: u64, order: [usize; 3]) {
     }
 }
 
+fn trials(is_interrupted: bool) {
+    let seeds = std::env::var("RUSHES_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        ORDERS.into_iter().for_each(|order| trial(seed, order, is_interrupted));
+    }
+}
+
 #[test]
 fn b2_the_tree_and_the_histories_end_as_they_were() {
-    let seeds = std::env::var("RUSHES_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
-    (0..seeds).for_each(|seed| ORDERS.into_iter().for_each(|order| trial(seed, order)));
+    trials(false);
+}
+
+#[test]
+fn b2_the_hub_is_restored_again_before_everyone_is_back() {
+    trials(true);
 }

@@ -104,7 +104,7 @@ impl<T: TablesMut> Step<'_, T> {
                     fate => fate,
                 }
             }
-            Recollection::Reservation { id, scope, granted, until, holder } => {
+            Recollection::Reservation { id, scope, ref ancestors, granted, until, holder } => {
                 let ended: Option<(MachineId, Time)> =
                     self.tables.row(&keys::ended_reservation(id));
                 if self.reservation(id).is_some_and(|it| it.until >= until) {
@@ -114,7 +114,7 @@ impl<T: TablesMut> Step<'_, T> {
                 {
                     Fate::Over
                 } else if holder == caller.author.machine {
-                    self.grant_again(caller, id, scope, granted, until)
+                    self.grant_again(caller, id, scope, ancestors, granted, until)
                 } else {
                     Fate::Missing
                 }
@@ -143,6 +143,7 @@ impl<T: TablesMut> Step<'_, T> {
         caller: &Caller,
         id: ReservationId,
         scope: FileId,
+        ancestors: &[FileId],
         granted: Time,
         until: Time,
     ) -> Fate {
@@ -159,6 +160,10 @@ impl<T: TablesMut> Step<'_, T> {
             && shorter.as_ref().is_none_or(|it| it.holder.machine == caller.author.machine);
         if !is_possible {
             return Fate::Over;
+        }
+        // They may overlap only until a lost move is back.
+        if !others.is_empty() && lineage.ids != ancestors {
+            return Fate::Missing;
         }
         // Two never overlapped, so one with a lower number had ended before this one was granted.
         let first_new = self.recovery().first_new_reservation;

@@ -114,6 +114,7 @@ pub enum Recollection {
     Reservation {
         id: ReservationId,
         scope: FileId,
+        ancestors: Vec<FileId>,
         granted: Time,
         until: Time,
         holder: MachineId,
