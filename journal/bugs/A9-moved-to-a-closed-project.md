@@ -10,6 +10,9 @@ remembers where it was in the projects that it has left, and each change says wh
 made in the old project, it lands in a folder of the same name there. Work that was made in the project that was
 lost is held, and never leaves it.
 
+The new folders took the names that the moved ones had by then, which showed names from the closed project, and a folder that
+had been moved again in there still held its saves. A folder's first move after such an arrival now records where it was.
+
 **Tests.** `a9_*` in `crates/drive/tests/rules/lost_access.rs`.
 
 **Cost.** `Submission::ancestors`, 16 bytes or so for each folder above a change, and one hub row for each folder

@@ -10,6 +10,12 @@ those that then go back. Reads go on working, as the store has the blocks.
 
 **Tests.** `restored::h14_*`, `restored_in_any_order`. Two tests in `resending` relied on reading the old version, and now give up first.
 
+**Found afterwards,** by one simulator seed in a thousand, and tested in `own_view::restored`:
+- A folder whose deletion was sent again and refused stayed hidden, with a colleague's new work in it. What outlasts a refused repeat now gets a new stamp.
+- A deletion that was not believed was never asked for again if an older listing was on its way. Another listing now follows that one.
+- After a restart, a file that had come back and gone showed until the next question to the hub. A folder's first contradiction now asks at once.
+- A lost file in an unfinished listing was taken for deleted, and hidden after a second restore.
+
 **Left.** A folder that was pushed out of the view (`max-view-entries`) has nothing to compare with. A deletion is hidden for twice `resend-wait-seconds`, since its author is unknown, and only the last 65,536 are.
 A version that was made and deleted in one batch, and so never seen, can show until its deletion is back.
 A save on a version that never returns becomes a conflict, beside the older version.

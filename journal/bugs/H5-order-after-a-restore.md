@@ -23,3 +23,6 @@ Changes made through a hub's own folder are in no workstation's memory, and are 
 
 **Found later, by the audit.** Sending again could stop for good. A marker waited for every change that was remembered before it, and one of those can have followed it
 at the hub, when two answers overtake each other. A marker now waits only for what the hub decided first (`restored_faults::h5_*`).
+
+**Found afterwards.** A marker whose answer had been lost went ahead of the lost frames beside it. It now waits for those that were
+made before it (`own_view::restored::a_marker_*`).

@@ -13,3 +13,6 @@ of merging, and saves in it are not led back by their path. Its refill of a file
 
 **Cost.** One hub row for each name that a machine failed to move. The new folder is `cut (user)`, and its author is
 told.
+
+**Found afterwards.** The row outlived the news of the refusal, so the next save of a file with a temporary name, such as
+`mix.temp.wav`, was a needless conflict. It now binds only a sender that found the name empty.
