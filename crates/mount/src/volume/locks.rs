@@ -14,7 +14,8 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::deadlocks::Waits;
-use super::{Handle, Locked, Volume};
+use super::loading::Load;
+use super::{Handle, Locked, Volume, Writer};
 use crate::failure::{Failure, Result, found};
 use crate::inodes::Shows;
 use crate::lock_table::{Family, Lock, LockTable, Owner};
@@ -177,7 +178,12 @@ impl Volume {
                 self.unlock(&handle, request.owner, request.range(), Unlocking::Implied).await?;
             }
             match (&attempt, &interrupted) {
-                (Attempt::Granted, _) => return Ok(()),
+                (Attempt::Granted, _) => {
+                    if lock.first == 0 && lock.last >= i64::MAX as u64 {
+                        self.watch_afresh(&handle).await;
+                    }
+                    return Ok(());
+                }
                 (Attempt::HeldHere(obstacle), None) => {
                     // Other handles' releases wake this too.
                     let waited = first_refused.get_or_insert_with(Instant::now).elapsed();
@@ -196,6 +202,24 @@ impl Volume {
                     }
                 }
             }
+        }
+    }
+
+    /// The handle has locked the whole file. Those who share its draft may have saved since it was
+    /// opened, so what it reads from now on is a load of its own, and must not come from the cache.
+    async fn watch_afresh(&self, handle: &Handle) {
+        let writer = handle.writer.as_ref().filter(|it| it.access == libc::O_RDWR);
+        let Some(Writer { draft, .. }) = writer else { return };
+        if !draft.is_shared.load(Ordering::SeqCst)
+            || self.workstation.with_drive(|drive, _| drive.reading_of_draft(draft.id)).is_none()
+        {
+            return;
+        }
+        self.note_close(handle);
+        let is_direct = handle.direct_reads.get().is_some();
+        *handle.load.lock() = Some(Load::new(None, draft.bytes.len(), is_direct));
+        if !is_direct {
+            self.kernel().drop_pages(handle.inode).await;
         }
     }
 

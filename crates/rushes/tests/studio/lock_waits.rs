@@ -164,3 +164,33 @@ fn l9_of_two_connections_that_try_to_write_in_step_one_gets_its_turn() {
     };
     assert!((0..50).any(attempt));
 }
+
+#[test]
+fn l9_a_program_that_peeks_then_locks_and_loads_builds_on_what_was_saved_meanwhile() {
+    let (_studio, a, b) = Studio::pair();
+    a.shell("mkdir p; head -c 20000 /dev/zero > p/f");
+    let script = "import fcntl, os
+def turn(file, change):
+    fcntl.flock(file, fcntl.LOCK_EX)
+    new = change(b''.join(os.pread(file, 4096, at) for at in range(0, os.fstat(file).st_size, 4096)))
+    os.pwrite(file, new, 0); os.ftruncate(file, len(new)); os.close(file)
+go, done = os.pipe(), os.pipe()
+if not os.fork():
+    os.close(go[1])
+    while os.read(go[0], 1):
+        turn(os.open('p/f', os.O_RDWR), lambda old: old[-5000:] + b'a'); os.write(done[1], b'.')
+    os._exit(0)
+os.close(done[1])
+if not os.fork():
+    open('p/f', 'rb').read()
+    for _ in range(3):
+        file = os.open('p/f', os.O_RDWR); os.pread(file, 100, 0)
+        os.write(go[1], b'.'); os.read(done[0], 1)
+        turn(file, lambda old: old * 4 + b'b')
+    os._exit(0)
+os.close(go[1]); os.wait(); os.wait()";
+    a.shell(&format!("python3 -c \"{script}\""));
+    sync(&a, &b);
+    assert_no_conflicts(&[&a, &b]);
+    assert!(b.text("p/f").ends_with("ababab"));
+}
