@@ -66,15 +66,24 @@ impl OpenFile {
     /// Whether the thread has a shared mapping of the file. It waits for the process's other threads
     /// to finish mapping and unmapping, which may need this mount.
     pub fn is_mapped_by(&self, thread: u32) -> bool {
-        let Ok(maps) = File::open(format!("/proc/{thread}/maps")) else { return false };
+        self.has_mapping(thread, |access| access.ends_with('s')) == Some(true)
+    }
+
+    /// Whether it surely has none of any kind. That waits in the same way.
+    pub fn is_unmapped_by(&self, thread: u32) -> bool {
+        self.has_mapping(thread, |_| true) == Some(false)
+    }
+
+    fn has_mapping(&self, thread: u32, is_of_kind: impl Fn(&str) -> bool) -> Option<bool> {
+        let maps = File::open(format!("/proc/{thread}/maps")).ok()?;
         let device = format!("{:02x}:{:02x}", self.device.0, self.device.1);
-        BufReader::new(maps).split(b'\n').map_while(Result::ok).any(|line| {
+        Some(BufReader::new(maps).split(b'\n').map_while(Result::ok).any(|line| {
             let line = String::from_utf8_lossy(&line);
             let fields: Vec<_> = line.split_ascii_whitespace().take(5).collect();
-            matches!(fields[..], [_, access, _, on, number] if access.ends_with('s')
+            matches!(fields[..], [_, access, _, on, number] if is_of_kind(access)
                 && on == device
                 && number.parse().is_ok_and(|it| self.numbers.contains(&it)))
-        })
+        }))
     }
 }
 

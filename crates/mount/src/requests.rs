@@ -306,7 +306,7 @@ impl Filesystem for Requests {
         let is_call = owner.is_some();
         let (thread, _turn) = (request.pid(), self.solo.begin(request.pid(), len as usize));
         self.start(async move |volume| {
-            answer!(reply, unless_doomed(thread, volume.read(handle, offset, len, is_call)).await, parts => {
+            answer!(reply, unless_doomed(thread, volume.read(thread, handle, offset, len, is_call)).await, parts => {
                 reply.data_vectored(&parts.iter().map(|part| IoSlice::new(part)).collect::<Vec<_>>());
             });
         });

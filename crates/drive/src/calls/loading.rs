@@ -189,7 +189,7 @@ impl Memory {
         let old = self.of(owner, now);
         let is_behind = self.behind_of(owner).is_some();
         let is_same = old.is_some_and(|it| it.base.version() == Some(seen.version));
-        let needed = self.behind_of(owner).map(|it| it.had_read).or(old.map(|it| it.extent));
+        let needed = self.behind_of(owner).or(old.as_ref().map(Behind::of)).map(|it| it.had_read);
         let is_load = seen.extent == Extent::Most
             || matches!(needed, Some(Extent::Bytes(bytes)) if seen.bytes >= bytes.max(1));
         let mut has_caught_up = old.is_some_and(|it| is_same && it.has_caught_up);
@@ -210,7 +210,8 @@ impl Memory {
         }
         let extent = old.filter(|_| is_same).map_or(seen.extent, |it| it.extent.max(seen.extent));
         let record = Record::by(caller, owner, Base::Edited(seen.version), Origin::Reading);
-        self.set(Record { extent, has_caught_up, ..record });
+        let had_read = needed.filter(|it| *it > extent && !is_load);
+        self.set(Record { extent, had_read, has_caught_up, ..record });
     }
 
     /// A shell that has run a command to load the file does not save for the program that started it.

@@ -245,7 +245,9 @@ impl Drive {
             .find(|(_, it)| it.is_new() && it.basis.knows_no_file() && !it.live.written);
         let Some((id, draft)) = blank else { return };
         let (modified_ns, changes) = (draft.attributes.modified_ns, draft.live.changes);
+        let (spot, creators) = (draft.place.spot(), draft.live.authors.clone());
         let Some(version) = self.take_save_id(id, changes) else { return };
+        creators.iter().for_each(|it| self.note_placed(it, &spot, Some(version)));
         self.settle(id, Part::Whole, None, changes);
         let mark = Mark::edit(Saved { version, content: Content::Empty }, modified_ns);
         self.queue_draft(now, id, mark, SaveKind::Exclusive);

@@ -39,6 +39,9 @@ pub(crate) struct Record {
     pub has_claimed: bool,
     #[serde(default, skip_serializing_if = "Extent::is_most")]
     pub extent: Extent,
+    /// If that was only a peek: how much it had read of the version that it last loaded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub had_read: Option<Extent>,
     /// A user was behind, and one of its programs has loaded this version. The others may not have.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_caught_up: bool,
@@ -92,6 +95,7 @@ impl Record {
             until_ns: None,
             has_claimed: false,
             extent: Extent::Most,
+            had_read: None,
             has_caught_up: false,
             is_preview: false,
             uid: None,

@@ -36,7 +36,7 @@ impl Behind {
         Self {
             owner: record.owner,
             knew: record.base.version().unwrap_or(OpId::NONE),
-            had_read: record.extent,
+            had_read: record.had_read.unwrap_or(record.extent),
             is_reader: record.origin == Origin::Reading,
             has_peeked: false,
             missed_render: false,

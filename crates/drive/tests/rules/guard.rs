@@ -203,6 +203,27 @@ fn l10_a_lock_is_a_turn_only_for_the_program_that_took_it_and_its_children() {
 }
 
 #[test]
+fn l10_a_file_that_was_made_to_be_locked_can_be_written_through_another_open() {
+    for was_known in [false, true] {
+        let (hub, mut a, _b) = pair();
+        if was_known {
+            a.write(&process(), "p/f", "old");
+            a.read(&process(), "p/f");
+            a.unlink("p/f").unwrap();
+            a.sync();
+            hub.pass(Duration::from_secs(3600));
+        }
+        let flock = process();
+        a.look(&flock, "p/f").unwrap_err();
+        let held = a.open(&flock, "p/f", APPEND).unwrap();
+        lock(&mut a, &held);
+        a.write(&child_of(&flock, shell()), "p/f", "ann");
+        a.release(&held);
+        assert_committed(&hub, &mut a, "p/f");
+    }
+}
+
+#[test]
 fn o4_truncating_ends_an_appenders_exemption() {
     for (size, appends_first) in [(0, false), (1, false), (0, true)] {
         let editor = process();
@@ -229,6 +250,25 @@ fn o5_a_peek_is_no_load() {
         a.save(&editor, "p/f", "ann", style).unwrap();
         assert_refused(&hub, &mut a, "p/f", style);
     }
+}
+
+#[test]
+fn o5_a_peek_does_not_lower_how_much_makes_a_load() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = process();
+    a.read(&editor, "p/f");
+    b.write(&process(), "p/f", "bob");
+    b.sync();
+    a.disconnect();
+    a.write(&process(), "p/f", "outdated");
+    read_part(&mut a, &editor, "p/f", PEEK);
+    a.connect();
+    sync(&mut a, &mut b);
+    keep_current(&hub, &mut b);
+    a.sync();
+    read_part(&mut a, &editor, "p/f", PEEK);
+    a.write(&editor, "p/f", "ann");
+    assert_refused(&hub, &mut a, "p/f", ());
 }
 
 #[test]

@@ -21,13 +21,16 @@ const MAX_THREADS_PER_HANDLE: usize = 64;
 impl Volume {
     pub async fn read(
         &self,
+        thread: u32,
         handle: FileHandle,
         offset: u64,
         len: u32,
         is_call: bool,
     ) -> Result<Vec<Bytes>> {
         let handle = self.handle(handle)?;
-        self.note_read(&handle, offset, len.into(), is_call);
+        if is_call || !self.is_only_prefetch(&handle, thread).await {
+            self.note_read(&handle, offset, len.into(), is_call);
+        }
         let end = offset.saturating_add(len.into());
         let ends = |stat: &mut Stat| stat.content().is_some_and(|it| it.size() <= end);
         if let Some(stat) = handle.unfinished_read.lock().take_if(ends) {

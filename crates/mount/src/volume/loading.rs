@@ -2,14 +2,20 @@
 //! based on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::Errno;
 use rushes_drive::{BytesRead, Caller, Reach, Reading};
 
 use super::{Handle, Volume, Writer};
+use crate::descriptors::OpenFile;
 use crate::failure::Result;
+use crate::kernel_waits;
 use crate::process::{Sender, lack_of_descriptors};
 use crate::ranges::Ranges;
+
+/// A look at a process's mappings can wait for the very read that asks for it.
+const MAX_WAIT_FOR_MAPPINGS: Duration = Duration::from_secs(2);
 
 /// The reads of one open, until they amount to most of its file.
 pub(super) struct Load {
@@ -20,11 +26,20 @@ pub(super) struct Load {
     read: Ranges,
     /// How many bytes the drive last heard of.
     told: Option<u64>,
+    /// What goes to the page cache counts only once the file is known to be mapped.
+    pub doubts_fills: bool,
 }
 
 impl Load {
     pub fn new(reader: Option<(Arc<Caller>, Reading)>, file_bytes: u64, is_exact: bool) -> Self {
-        Self { reader, file_bytes, is_exact, read: Ranges::default(), told: None }
+        Self {
+            reader,
+            file_bytes,
+            is_exact,
+            read: Ranges::default(),
+            told: None,
+            doubts_fills: false,
+        }
     }
 }
 
@@ -83,6 +98,22 @@ impl Volume {
         }
         self.workstation.with_drive(|drive, now| drive.tell_of_unknown_program(now));
         Err(Errno::EPERM)
+    }
+
+    /// Whether the kernel is filling a cache that the program does not read from, as after
+    /// `posix_fadvise`. A later mapping of such a handle starts with that cache empty.
+    pub(super) async fn is_only_prefetch(&self, handle: &Handle, thread: u32) -> bool {
+        let is_doubted = handle.load.lock().as_ref().is_some_and(|it| it.doubts_fills);
+        let Some(device) = self.device.get().copied().flatten().filter(|_| is_doubted) else {
+            return false;
+        };
+        let numbers = [handle.inode.0, handle.node.inode_number()];
+        let file = OpenFile { device, numbers, access: libc::O_RDONLY };
+        let look = kernel_waits::PROCESSES.run(move || file.is_unmapped_by(thread));
+        let answer = tokio::time::timeout(MAX_WAIT_FOR_MAPPINGS, look).await;
+        let is_prefetch = answer.is_ok_and(|it| it.unwrap_or(false));
+        handle.load.lock().iter_mut().for_each(|it| it.doubts_fills &= is_prefetch);
+        is_prefetch
     }
 
     /// `is_call` is false where the kernel is filling its cache.

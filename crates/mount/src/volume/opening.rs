@@ -124,8 +124,9 @@ impl Volume {
         if let Some((watch, reading)) = reading {
             let is_trusted = watch == Watch::Trusting && !is_direct;
             let file_bytes = if is_trusted { 0 } else { file_bytes };
-            *handle.load.lock() =
-                Some(Load::new(Some((caller.clone(), reading)), file_bytes, is_direct));
+            let mut load = Load::new(Some((caller.clone(), reading)), file_bytes, is_direct);
+            load.doubts_fills = is_direct && watch == Watch::Exact;
+            *handle.load.lock() = Some(load);
             if file_bytes == 0 || (!is_direct && watch != Watch::Exact) {
                 self.note_open(&handle);
             }

@@ -4,6 +4,9 @@ use std::fs::{self, File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 
+use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_WILLNEED;
+use nix::fcntl::posix_fadvise;
+
 use crate::support::*;
 
 const PAGES: usize = 3 << 20;
@@ -101,6 +104,27 @@ fn o5_a_change_in_place_is_judged_by_how_much_it_replaces_unread() {
     converge(&a, &b);
     assert_eq!(conflicted(&b), ["body", "shorter"]);
     assert!(b.read("p/streamed") == version(b'B'));
+}
+
+#[test]
+fn o5_asking_the_kernel_to_read_ahead_is_no_load() {
+    let (_studio, a, b) = behind(&["p/advised", "p/mapped"]);
+    for name in ["p/advised", "p/mapped"] {
+        let file = File::open(a.path(name)).unwrap();
+        for offset in (0..PAGES as i64).step_by(1 << 16) {
+            posix_fadvise(&file, offset, 1 << 16, POSIX_FADV_WILLNEED).unwrap();
+        }
+        // A child's mapping waits until every page has come.
+        a.shell(&format!(
+            "python3 -c 'import mmap; f = open(\"{name}\"); mmap.mmap(f.fileno(), 0, prot=1)'"
+        ));
+        if name == "p/mapped" {
+            assert!(Mapping::new(&file, PAGES).bytes() == version(b'b'));
+        }
+        a.write(name, "ann");
+    }
+    converge(&a, &b);
+    assert_eq!(conflicted(&b), ["advised"]);
 }
 
 #[test]

@@ -23,6 +23,8 @@ enum Who {
 #[derive(Clone, Copy, Debug, Default)]
 struct Acquaintance {
     has_read: bool,
+    /// It has read all of some version.
+    has_loaded: bool,
     /// It has had all of a version, so a peek at the next is no load.
     has_had_all: bool,
 }
@@ -31,8 +33,8 @@ struct Acquaintance {
 #[derive(Clone, Debug)]
 struct Grounds {
     by: Who,
-    /// The program that made it had read the file itself.
-    is_own_read: bool,
+    /// The program that made it had loaded the file itself (C25).
+    is_own_load: bool,
     has_read: bool,
     loaded: BTreeSet<u32>,
 }
@@ -86,7 +88,9 @@ impl Guard {
             if is_whole || !known.has_had_all {
                 self.loaded.entry(who).or_default().extend(marks);
             }
-            *known = Acquaintance { has_read: true, has_had_all: known.has_had_all || is_whole };
+            known.has_read = true;
+            known.has_loaded |= is_whole;
+            known.has_had_all |= is_whole;
         }
     }
 
@@ -115,9 +119,20 @@ impl Guard {
         self.writers.insert((by.caller.process, name.clone()));
     }
 
-    pub fn note_saved(&mut self, by: Actor, name: &NameKey) {
+    /// `is_rewritten` says that nothing is left of what it opened.
+    pub fn note_saved(&mut self, by: Actor, name: &NameKey, marks: &[u32], is_rewritten: bool) {
         for who in by.selves() {
-            self.known.entry((who, name.clone())).or_default().has_had_all = true;
+            // A program with no base of its own has saved on its user's.
+            if !self.known.contains_key(&(who, name.clone())) {
+                let users = self.loaded.get(&Who::User(by.machine)).cloned();
+                self.loaded
+                    .entry(who)
+                    .or_default()
+                    .extend(users.into_iter().flatten().filter(|it| marks.contains(it)));
+            }
+            // Adding to a file does not raise how much was read of it (C24).
+            let known = self.known.entry((who, name.clone())).or_default();
+            known.has_had_all |= is_rewritten || !known.has_read;
         }
     }
 
@@ -150,7 +165,7 @@ impl Guard {
             let is_own_read = known.has_read && who == Who::Process(by.caller.process);
             Some(Grounds {
                 by: who,
-                is_own_read,
+                is_own_load: is_own_read && known.has_loaded,
                 has_read: if is_writer { is_own_read } else { known.has_read },
                 loaded: loaded.clone(),
             })
@@ -211,7 +226,7 @@ impl Guard {
         };
         let is_allowed = |grounds: &Option<Grounds>| {
             grounds.as_ref().is_none_or(|it| {
-                let is_told = !it.is_own_read && !self.told_of_deletion.is_empty();
+                let is_told = !it.is_own_load && !self.told_of_deletion.is_empty();
                 it.loaded.contains(mark) || (after.is_none() && is_told)
             })
         };

@@ -29,7 +29,9 @@ struct File {
     name: Option<Name>,
     appends: bool,
     is_locked: bool,
-    is_changed: bool,
+    /// What it held after the last write through this handle.
+    marks: Bytes,
+    is_rewritten: bool,
 }
 
 struct Desk {
@@ -202,7 +204,8 @@ impl Desk {
             self.run.machine.disk.borrow_mut().drafts.insert(opened.draft, start);
         }
         let (name, appends) = (Some(at), flags.append);
-        self.files.push(File { by, opened, name, appends, is_locked: false, is_changed: false });
+        let (is_locked, marks, is_rewritten) = (false, Bytes::new(), false);
+        self.files.push(File { by, opened, name, appends, is_locked, marks, is_rewritten });
         if is_new {
             self.write(self.files.len() - 1);
         }
@@ -228,13 +231,15 @@ impl Desk {
             "{machine} {} writes {bytes:?} to {name:?}, {appends}",
             describe(by)
         );
+        let marks = bytes.clone();
         drop(disk);
         if let Some(at) = name.as_ref().filter(|_| is_first) {
             self.note_deed(by, at, Deed::Save(mark));
         }
         name.iter().for_each(|at| self.note(by, |guard, by| guard.note_write(by, &at.key())));
         self.run.with_drive(|drive, now| drive.wrote(now, opened.handle, Some(by.process)));
-        self.files[file].is_changed = true;
+        self.files[file].marks = marks;
+        self.files[file].is_rewritten |= is_first;
     }
 
     fn note_deed(&self, by: &Caller, at: &Name, deed: Deed) {
@@ -284,10 +289,10 @@ impl Desk {
         self.note_saved(&file);
     }
 
-    fn note_saved(&self, File { by, name, is_changed, .. }: &File) {
+    fn note_saved(&self, File { by, name, marks, is_rewritten, .. }: &File) {
         let is_plain = |at: &&Name| !at.as_bytes().ends_with(b".tmp");
-        if let Some(at) = name.as_ref().filter(|it| *is_changed && is_plain(it)) {
-            self.note(by, |guard, by| guard.note_saved(by, &at.key()));
+        if let Some(at) = name.as_ref().filter(|it| !marks.is_empty() && is_plain(it)) {
+            self.note(by, |guard, by| guard.note_saved(by, &at.key(), marks, *is_rewritten));
         }
     }
 
