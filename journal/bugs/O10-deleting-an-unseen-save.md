@@ -12,3 +12,6 @@ colleague to save it is told, once for the folder. Backups, and locks that nobod
 **Test.** `telling::o10_*`, and the `calls` scenario.
 
 **Cost.** One optional field in a queued change, one kind of notice, and one row for each folder and user told.
+
+**Later.** A bare open of the older version counted as having loaded it, so `rm -r` beside an open file conflicted
+(`telling::o10_a_program_that_only_peeked_*`). The `calls` checker had the like fault (seed 1236).

@@ -17,3 +17,7 @@ that its program knew, and a save on top of a doomed one is left alone.
 
 **Cost.** One lookup of the bases for each new entry in the mirror. A program that appends to a shared log and later rewrites
 it unread now conflicts. `B` rows gain optional fields.
+
+**Later.** `calls` seed 1991: while the append was queued, any further news of the colleague's version, such as a side, was taken
+for a return to the version that was known, and ended the guard. It is now marked as never loaded (`guard::o2_more_news_*`).
+Seed 1735 was the checker's fault: it forgot that a first append goes by what its user has loaded.

@@ -12,3 +12,6 @@ deletion gives its program its base back.
 **Test.** `guard::o23_*`. `conflicts::c17_after_a_resolve_*` asserted the first fault, and now reads before it saves.
 
 **Cost.** None.
+
+**Later.** Forgetting was wrong too (`calls` seed 1678): after choosing their own version, a user replaced a colleague's next
+one with only a notice. Their base now becomes what they chose (`guard::o23_a_user_who_chose_*`).

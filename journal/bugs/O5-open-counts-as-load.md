@@ -15,3 +15,13 @@ that can write is told from a `read` by its missing lock owner, and is at most a
 **Cost.** The first open of a colleague's new version bypasses the page cache, and until this user next saves that file each
 new process starts with it uncached. Before Linux 6.6 read-ahead counts as reading, and a fault as a read. `rushes resolve
 --keep FILE` now reads the version that it replaces. A whole reload that is thrown away still cannot be told from a true one.
+
+**Later.** Three more ways to pass for a load, and one the other way round (`studio loading::o5_*`, `guard::o5_a_peek_does_*`):
+
+- A rewrite in place that left one byte was a change to a part. One that read each block before it wrote it was not, and
+  conflicted. What counts now is whether over half of the file went unread.
+- `posix_fadvise(WILLNEED)` sends the same requests as a page fault. They count only if `/proc` shows a mapping, or cannot
+  say within two seconds. A mapping's own read-ahead still counts.
+- A peek could lower how much a later load had to read (`calls` seeds 2601 and 3730).
+
+Seed 1611 was the checker's fault: it took an append for having had all of the file.
