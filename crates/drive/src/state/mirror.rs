@@ -75,15 +75,24 @@ pub(crate) struct Mirror {
 }
 
 impl Mirror {
+    /// A damaged disk can lose any row, or bring an old one back. An entry must still be at its name
+    /// or else unknown, since a listing passes over those that it finds unchanged.
     pub fn rebuild(&mut self) {
         self.kept.rebuild();
+        let mut nameless = Vec::new();
         for Mirrored { entry, .. } in self.entries.values().map(Box::as_ref) {
-            if let Some(listing) = self.listings.edit_volatile(&entry.parent) {
-                listing.names.insert(entry.name.key(), entry.id);
+            if !self.listings.contains_key(&entry.parent) {
+                self.listings.insert_volatile(entry.parent, Listing::default());
+            }
+            let listing = self.listings.edit_volatile(&entry.parent).expect("it has one now");
+            if *listing.names.entry(entry.name.key()).or_insert(entry.id) != entry.id {
+                nameless.push(entry.id);
+                continue;
             }
             self.read_only.add_sides(entry);
             self.conflicted.extend(entry.is_conflicted().then_some(entry.id));
         }
+        nameless.iter().for_each(|file| drop(self.entries.remove(file)));
     }
 
     pub fn entry(&self, file: FileId) -> Option<&Entry> {

@@ -197,3 +197,29 @@ fn s7_an_old_disk_does_not_make_a_step_that_was_taken_back() {
         assert_eq!(a.peek("p/f"), "v2");
     }
 }
+
+#[test]
+fn whichever_row_the_disk_loses_or_brings_back_the_view_is_the_hubs_again() {
+    for (number, is_lost) in (0..).flat_map(|number| [(number, true), (number, false)]) {
+        let (_hub, mut a, mut b) = pair_with_file();
+        a.record();
+        let earlier = a.disk.rows.clone();
+        b.mkdir("p/d").unwrap();
+        b.write(&process(), "p/d/g", "g");
+        b.rename(&process(), "p/f", "p/d/moved").unwrap();
+        b.mkdir("p/f").unwrap();
+        sync(&mut b, &mut a);
+        let view = |it: &mut Station| ["p", "p/d", "p/f"].map(|folder| it.list(folder));
+        assert_eq!(view(&mut a), view(&mut b));
+        a.record();
+        let Some(key) = a.disk.rows.keys().nth(number).cloned() else { return };
+        match earlier.get(&key).filter(|_| !is_lost) {
+            Some(value) => a.disk.rows.insert(key, value.clone()),
+            None => a.disk.rows.remove(&key),
+        };
+        a.start();
+        a.connect();
+        sync(&mut b, &mut a);
+        assert_eq!(view(&mut a), view(&mut b), "row {number}, {is_lost}");
+    }
+}
