@@ -111,8 +111,12 @@ impl Command {
                 "sync",
                 Link::Followed,
                 |session| {
-                    let sync =
-                        |it: &Session| it.call_within::<()>(Call::Sync { archived }, timeout);
+                    let sync = |it: &Session| {
+                        let unsent: Vec<String> =
+                            it.call_within(Call::Sync { archived }, timeout)?;
+                        unsent.iter().for_each(|warning| eprintln!("rushes: {}", inert(warning)));
+                        Ok(())
+                    };
                     target.link_beside(session).iter().chain([session]).try_for_each(sync)
                 },
                 |()| Ok(()),

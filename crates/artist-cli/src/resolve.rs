@@ -57,7 +57,7 @@ fn keep_merged(session: &Session, merged: &Path, copy: &Path) -> Result<Vec<Stri
             merged.display()
         )
     })?;
-    session.call::<()>(Command::Sync { archived: false })?;
+    session.call::<Vec<String>>(Command::Sync { archived: false })?;
     let open: Vec<OsString> = session.call(Command::Conflicted)?;
     ensure!(open.is_empty(), "someone saved it meanwhile; see `rushes conflicts`");
     Ok(resolved.paths)

@@ -302,7 +302,11 @@ impl Importer {
 
     fn wait_for_store(&self) -> Result<()> {
         let on_progress = |progress: &Progress| self.bar.set_message(inert(&progress.doing));
-        self.session.call_with::<()>(Command::Sync { archived: true }, None, on_progress)?;
+        self.session.call_with::<Vec<String>>(
+            Command::Sync { archived: true },
+            None,
+            on_progress,
+        )?;
         self.bar.set_message("importing");
         Ok(())
     }

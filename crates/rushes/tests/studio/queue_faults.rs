@@ -333,5 +333,6 @@ fn known_bug_t11_a_plain_sync_succeeds_after_a_save_was_set_aside() {
     studio.go_online(&a);
     assert_told(&a, "was not sent");
     let synced = rushes(&["sync"]).arg(a.path("p")).output().unwrap();
+    assert!(String::from_utf8_lossy(&synced.stderr).contains("on this workstation only"));
     assert!(!synced.status.success(), "sync succeeded, though the save was not sent");
 }

@@ -18,7 +18,8 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 /// How long a command that reports waits for this machine's own saves to show in its answer.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Result<()> {
+/// Returns a warning for each save under the path that has left the queue refused or damaged.
+pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Result<Vec<String>> {
     let (local, mut under) = (&context.parts.local, nearest_existing(context).await);
     let mark = local.with_drive(|drive, now| drive.hurry(now, under));
     loop {
@@ -36,7 +37,7 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
             }
             // Only now is it certain that whatever held a change has not just ended.
             Ok(follow::CaughtUp::Plainly) => drain(context, under).await?,
-            Err(_) if drained.is_err() => return drained,
+            Err(_) if let Err(held) = drained => return Err(held),
             Err(error)
                 if error.is_transient() || error == rushes_hub_api::HubError::HistoryLost =>
             {
@@ -48,12 +49,15 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
     }
     if archived {
         wait_for_archive(context).await;
-        let kept = local.peek(|drive| drive.saves_kept_here());
-        if let Some(path) = kept.iter().find(|path| is_within(path, &context.path)) {
-            bail!("{path} was not sent, and is on this workstation only; rename or delete it");
-        }
     }
-    Ok(())
+    let kept = local.peek(|drive| drive.saves_kept_here()).into_iter();
+    let warnings = Vec::from_iter(kept.filter(|path| is_within(path, &context.path)).map(|path| {
+        format!("{path} was not sent, and is on this workstation only; rename or delete it")
+    }));
+    match warnings.first() {
+        Some(warning) if archived => bail!("{warning}"),
+        _ => Ok(warnings),
+    }
 }
 
 /// Waits until what is queued under `under` now has been decided. Fails if any of it is held.
