@@ -221,6 +221,14 @@ impl Drive {
                 return Err(Errno::Busy.because(lost.to_string()));
             }
         }
+        if matches!(change, Change::Resolve { .. } | Change::Restore { .. } | Change::Clear(_))
+            && self.awaits_lost_change(file)
+        {
+            return Err(Errno::Busy.because(
+                "the hub has lost changes to it; try again when they are back, or after \
+                 `rushes admin give-up`",
+            ));
+        }
         // Delays are waited out: cutting one short could split a slow program's save in two.
         self.send_marks_under(now, file);
         if let Some((turn, _)) = self.queue.last_of(file)

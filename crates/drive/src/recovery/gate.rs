@@ -68,6 +68,11 @@ impl Drive {
         });
     }
 
+    /// A command goes by what the hub has, which would then be older than what is shown here.
+    pub(crate) fn awaits_lost_change(&self, file: FileId) -> bool {
+        self.recovery.doubts.files.contains_key(&file)
+    }
+
     fn awaiting(&self, now: Now) -> Option<Hold> {
         self.has_waited_long(now).then(|| Hold::Awaits("its author".into()))
     }

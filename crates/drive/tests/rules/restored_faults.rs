@@ -311,3 +311,31 @@ fn h31_a_scope_whose_move_was_lost_does_not_end_the_reservation_of_its_old_folde
         assert!(!station.was_told("no longer reserved"));
     }
 }
+
+#[test]
+fn h33_a_command_is_refused_while_the_hub_lacks_changes_to_its_file() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.disconnect();
+    a.write(&process(), "p/f", "ann");
+    b.write(&process(), "p/f", "bob");
+    a.sync();
+    come_back(&mut b);
+    a.sync();
+    let (backup, f) = (hub.back_up(), hub.entry("p/f"));
+    let resolve =
+        |keep| Change::Resolve { file: f.id, current: f.made_by, seen: vec![f.sides[0].op], keep };
+    a.request(resolve(Keep::Current));
+    a.write(&process(), "p/f", "later");
+    sync(&mut a, &mut b);
+    let before = hub.everything();
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    assert_eq!(b.peek("p/f"), "later");
+    let asked = b.call(|drive, now| drive.request(now, resolve(Keep::Side(f.sides[0].op))));
+    assert_eq!(asked, Err(Errno::Busy));
+    come_back(&mut a);
+    settle(&mut a, &mut b);
+    assert_eq!(hub.everything(), before);
+    let restore = Change::Restore { file: f.id, version: 1, base: Some(hub.entry("p/f").made_by) };
+    assert_eq!(b.request(restore), Verdict::Committed { file: f.id });
+}
