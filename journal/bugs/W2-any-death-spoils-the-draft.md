@@ -16,5 +16,8 @@ with EIO.
 **Tried.** Letting the opener's `close` excuse every child would publish `{ echo head; killed-command; } > f`, so the
 signal and the order of writes decide.
 
-**Cost.** A command that `timeout` stops with SIGTERM, under a shell that has itself written to the file, counts as a
-stopped helper.
+**Mended in review.** `{ echo head; timeout 1 command; } > f` published its half. A shell's own writes now excuse only
+a background job, which is known by its ignoring SIGQUIT.
+
+**Left.** In a script that was itself started with `&`, every command ignores SIGQUIT, unless `timeout` runs it. So one
+that SIGTERM stops still has its half saved (`cut_short::known_bug_w2_*`).

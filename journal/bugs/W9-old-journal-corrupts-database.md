@@ -22,3 +22,8 @@ A commit over several attached databases is not atomic across them under a kill.
 
 **Not traced.** Once in about 340 rounds with a crash, on one workstation in `TRUNCATE` mode (seed 113), a connection reported "malformed". The round
 ended before its database was checked. SQLite says so of any read that fails with EIO, but 32 readers whose mount was killed all said "disk I/O error".
+About 300 further crashes did not show it, and nor did races of direct and cached handles. A read from a dead mount gives ENOTCONN, not EIO.
+
+**Mended in review** (`w9_*` tests, each seen to fail). Other programs read a journal's last save, so a copy of an idle database with its log
+went back in time, and an unsynced hot journal looked empty: they now read it as it is. An open log counted as an unsent save, and failed
+`sync --archived`. Another program's file at a journal's name stayed here and was dropped, and so at a restart was a refused save with such a name.

@@ -165,13 +165,13 @@ fn l9_of_two_connections_that_try_to_write_in_step_one_gets_its_turn() {
     assert!((0..50).any(attempt));
 }
 
-#[test]
-fn l9_a_program_that_peeks_then_locks_and_loads_builds_on_what_was_saved_meanwhile() {
+/// Two programs take turns to load `p/f` and rewrite it, each under a lock on `guard`.
+fn take_turns_after_a_peek(guard: &str) {
     let (_studio, a, b) = Studio::pair();
     a.shell("mkdir p; head -c 20000 /dev/zero > p/f");
     let script = "import fcntl, os
 def turn(file, change):
-    fcntl.flock(file, fcntl.LOCK_EX)
+    guard = GUARD; fcntl.flock(guard, fcntl.LOCK_EX)
     new = change(b''.join(os.pread(file, 4096, at) for at in range(0, os.fstat(file).st_size, 4096)))
     os.pwrite(file, new, 0); os.ftruncate(file, len(new)); os.close(file)
 go, done = os.pipe(), os.pipe()
@@ -189,8 +189,19 @@ if not os.fork():
         turn(file, lambda old: old * 4 + b'b')
     os._exit(0)
 os.close(go[1]); os.wait(); os.wait()";
-    a.shell(&format!("python3 -c \"{script}\""));
+    a.shell(&format!("python3 -c \"{}\"", script.replace("GUARD", guard)));
     sync(&a, &b);
-    assert_no_conflicts(&[&a, &b]);
+    assert!(b.conflicts().is_empty(), "the turns conflict");
     assert!(b.text("p/f").ends_with("ababab"));
+}
+
+#[test]
+fn l9_a_program_that_peeks_then_locks_and_loads_builds_on_what_was_saved_meanwhile() {
+    take_turns_after_a_peek("file");
+}
+
+#[test]
+#[should_panic(expected = "the turns conflict")]
+fn known_bug_w27_turns_under_a_lock_on_another_file_do_not_conflict() {
+    take_turns_after_a_peek("open('p/guard', 'a')");
 }
