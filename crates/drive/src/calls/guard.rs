@@ -368,9 +368,26 @@ impl Drive {
             if !handle.guarded.appends || size.is_some_and(cuts) {
                 self.guard_change(now, id, Reach::Part);
             }
+            self.guard_kept_bytes(id);
             if is_first {
                 self.note_built_on_unloaded(now, id);
             }
+        }
+    }
+
+    /// A change in place keeps bytes of the version that its draft grew from. So it must not commit
+    /// on another that its writer knows, and that the hub has or may yet choose.
+    fn guard_kept_bytes(&mut self, id: HandleId) {
+        let Some(handle) = self.drafts.handles.get_mut(&id) else { return };
+        let Some(Unread { basis, current: None }) = &mut handle.unread else { return };
+        let draft = &self.drafts.all[&handle.draft];
+        let known = basis.base.version().filter(|it| draft.live.grown_from != Some(*it));
+        let entry = self.mirror.at(&draft.place.spot()).and_then(|it| self.mirror.entry(it));
+        let may_commit = entry.zip(known).is_some_and(|(entry, known)| {
+            entry.made_by == known || entry.sides.iter().any(|side| side.op == known)
+        });
+        if may_commit && draft.live.grew_from_content {
+            basis.base = Base::Edited(OpId::NONE);
         }
     }
 

@@ -542,6 +542,28 @@ fn o23_a_user_who_chose_a_version_still_knows_the_file() {
 }
 
 #[test]
+fn o36_a_patch_to_a_rejected_side_does_not_commit_on_its_writers_base() {
+    for writes_first in [false, true] {
+        let (outdated, patcher) = (process(), process());
+        let (hub, mut a, mut b) = behind_at("p/f", &outdated);
+        a.read(&patcher, "p/f");
+        a.disconnect();
+        a.write(&outdated, "p/f", "an");
+        let opened = a.open(&patcher, "p/f", OpenFlags::default()).unwrap();
+        if writes_first {
+            a.put(&opened, "ann");
+        }
+        a.connect();
+        sync(&mut a, &mut b);
+        keep_current(&hub, &mut b);
+        a.sync();
+        a.put(&opened, "ann");
+        a.close(&patcher, &opened);
+        assert_refused(&hub, &mut a, "p/f", writes_first);
+    }
+}
+
+#[test]
 fn o23_a_program_whose_deletion_was_contested_keeps_its_base() {
     let (hub, mut a, mut b) = pair_with_file();
     let editor = process();
