@@ -27,3 +27,6 @@ About 300 further crashes did not show it, and nor did races of direct and cache
 **Mended in review** (`w9_*` tests, each seen to fail). Other programs read a journal's last save, so a copy of an idle database with its log
 went back in time, and an unsynced hot journal looked empty: they now read it as it is. An open log counted as an unsent save, and failed
 `sync --archived`. Another program's file at a journal's name stayed here and was dropped, and so at a restart was a refused save with such a name.
+
+**Left.** A hot journal in a queue of 87b3e4c, or of a `nolock=1` connection, is sent as an ordinary file, and is then replayed over a
+colleague's later commit (`known_bug_w9_*`).

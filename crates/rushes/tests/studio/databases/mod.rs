@@ -236,3 +236,24 @@ fn w9_another_programs_file_at_the_name_of_an_open_databases_journal_is_shared()
         assert_eq!(b.text(format!("p/{mode}-journal")), "diary\n");
     }
 }
+
+/// With `nolock=1` a journal is queued as an ordinary file, as 87b3e4c queued every journal.
+#[test]
+#[should_panic(expected = "the old journal was replayed")]
+fn known_bug_w9_a_journal_that_was_queued_as_an_ordinary_file_spares_a_colleagues_commit() {
+    let (studio, a, b) = Studio::pair();
+    create(&a.path("p/db"), "delete");
+    converge(&a, &b);
+    studio.go_offline(&a);
+    let unlocked = format!("file:{}?nolock=1", a.path("p/db").display());
+    let mut ann = Connection::open(unlocked.as_ref());
+    assert_eq!(ann.run(BEGIN_LARGE_UPDATE), "");
+    studio.kill(&[&a.name]).unwrap();
+    drop(ann);
+    assert_eq!(sql(&b.path("p/db"), "update t set who = 'bob'"), "");
+    b.sync();
+    studio.start(&[&a.name]).unwrap();
+    studio.go_online(&a);
+    converge(&a, &b);
+    assert_eq!(sql(&b.path("p/db"), CHECK), "ok\nbob", "the old journal was replayed");
+}
