@@ -339,3 +339,26 @@ fn h33_a_command_is_refused_while_the_hub_lacks_changes_to_its_file() {
     let restore = Change::Restore { file: f.id, version: 1, base: Some(hub.entry("p/f").made_by) };
     assert_eq!(b.request(restore), Verdict::Committed { file: f.id });
 }
+
+#[test]
+fn h5_work_that_followed_a_deletion_goes_on_once_that_is_refused() {
+    let (hub, mut a, mut b) = pair();
+    let mut c = third(&hub);
+    a.mkdir("p/d").unwrap();
+    sync(&mut a, &mut b);
+    c.sync();
+    c.names("p/d");
+    c.disconnect();
+    assert_eq!(b.names("p"), ["d"]);
+    let backup = hub.back_up();
+    a.rmdir("p/d").unwrap();
+    sync(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    b.mkdir("p/d").unwrap();
+    b.write(&process(), "p/d/new", "bob");
+    c.write(&process(), "p/d/other", "cy");
+    [&mut c, &mut b, &mut a].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    assert!(a.was_told("did not take it again"));
+    assert_eq!((b.status().queued, b.names("p/d")), (0, vec!["new".into(), "other".into()]));
+}
