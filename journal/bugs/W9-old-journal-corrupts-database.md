@@ -20,7 +20,7 @@ first fix, both connections with no lock of their own; `s17_a_connection_that_ho
 **Cost.** The mount reads SQLite's two journal formats. A database's save does not reuse blocks that were sealed while it was being written.
 A commit over several attached databases is not atomic across them under a kill.
 
-**Not traced.** Once in about 340 rounds with a crash, on one workstation in `TRUNCATE` mode (seed 113), a connection reported "malformed". The round
+**Not traced (W29).** Once in about 340 rounds with a crash, on one workstation in `TRUNCATE` mode (seed 113), a connection reported "malformed". The round
 ended before its database was checked. SQLite says so of any read that fails with EIO, but 32 readers whose mount was killed all said "disk I/O error".
 About 300 further crashes did not show it, and nor did races of direct and cached handles. A read from a dead mount gives ENOTCONN, not EIO.
 
