@@ -117,9 +117,12 @@ fn a_huge_files_receipt_is_walked_in_parallel_and_one_changed_byte_costs_few_req
     author.sync();
     let requests = s3.proxy.take_answered().into_iter().map(|answer| answer.request);
     // Probes check the bucket's id and its stamp, so their number goes by the time that this takes.
-    let is_check = |it: &str| it.contains("/v1/id") || it.starts_with("HEAD /footage/v1/stamps/");
-    let requests: Vec<_> = requests.filter(|request| !is_check(request)).collect();
-    assert!(requests.len() <= 12, "{requests:#?}");
+    let (ids, requests): (Vec<_>, Vec<_>) = requests.partition(|it| it.contains("/v1/id"));
+    let (stamps, requests): (Vec<_>, Vec<_>) =
+        requests.into_iter().partition(|it| it.starts_with("HEAD /footage/v1/stamps/"));
+    // Lookups of the stamp beyond one for each check count like any other request.
+    let extra = stamps.len().saturating_sub(ids.len());
+    assert!(requests.len() + extra <= 12, "{requests:#?}, and {extra} for the stamp");
 }
 
 /// Some services ignore `If-None-Match`, and the write would give the bucket another id.

@@ -31,6 +31,7 @@ pub struct Scopes {
     /// Contents that have been a version or a side.
     heard: BTreeSet<Bytes>,
     decided: BTreeSet<OpId>,
+    taken_back: BTreeSet<OpId>,
     /// When the hub was last restored. What is sent again came before or after each earlier grant.
     restored: Time,
     /// It outlives a restore, so that no workstation's word is taken for what was lost.
@@ -57,13 +58,14 @@ impl Scopes {
         applied: &Applied,
     ) -> Result<(), String> {
         self.active.retain(|_, it| it.until > applied.time);
-        let mut is_all_resent = !sent.is_empty();
+        let mut is_all_resent = !self.resent.is_empty();
         if let [Reply::Outcomes(outcomes)] = &applied.replies[..] {
             for (submission, outcome) in sent.iter().zip(outcomes) {
                 if let Outcome::Decided { verdict, .. } = outcome {
                     let id = submission.operation.id;
                     is_all_resent &= self.resent.contains_key(&id)
                         || self.decided.contains(&id)
+                        || (self.taken_back.contains(&id) && *verdict == Verdict::Done)
                         || matches!(verdict, Verdict::Refused(_));
                     self.observe_verdict(machine, submission, verdict, applied)?;
                 }
@@ -120,7 +122,7 @@ impl Scopes {
         if !self.decided.insert(operation.id) {
             return Ok(());
         }
-        self.decided.extend(&sent.taken_back);
+        self.taken_back.extend(&sent.taken_back);
         let was_late = operation.reservation.is_some_and(|id| !self.is_held_by(machine, id));
         let first = self.resent.get(&operation.id).copied();
         let first = first.unwrap_or(First { time: applied.time, was_late });

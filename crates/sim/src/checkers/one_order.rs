@@ -88,7 +88,12 @@ fn check_choice(turn: &Turn, current: Option<OpId>, seen: &[OpId]) -> Result<(),
 
 pub fn note_contested(record: &mut Record, step: &Step) {
     for turn in step.turns.iter().filter(|_| step.conflict.is_some()) {
-        record.contested.extend(step.shown.iter().map(|it| (turn.name.clone(), it.clone())));
+        let is_only_elsewhere = |bytes: &Bytes| {
+            let has = |it: &Turn| it.after.as_ref().is_some_and(|after| after.bytes == *bytes);
+            !has(turn) && step.turns.iter().any(has)
+        };
+        let shown = step.shown.iter().filter(|it| !is_only_elsewhere(it));
+        record.contested.extend(shown.map(|it| (turn.name.clone(), it.clone())));
     }
 }
 
