@@ -14,6 +14,9 @@ workstations, a wiped or rolled-back replica, `hub restore` and `hub override --
 | A conflict at a slow save's backup | Open (O28) |
 | A moved folder nowhere offline; a slow refill with no conflict; `sync` with a damaged save | Open (V11, O34, T11) |
 
+Three more runs at `83f9752` (restore, override, wipes) lost no save, overwrote nothing and left no queue stuck. Each showed O28, and one a
+slow save that was refused half way (O26). O36's case passed, and so did 128 of the 129 scripts of rank 1; the other is T8's.
+
 One record is undecided: a closed save is in no history, and its write had raced another program's truncation within a millisecond.
 Not checked: the console's health, wrong clocks, TLS on the wire, scale and real power cuts.
 

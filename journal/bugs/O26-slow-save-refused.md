@@ -10,6 +10,9 @@ and so saved nowhere.
 That was at first too wide: the audit showed a program that had deleted a file, and later read what a colleague had put
 back, opening it to write during the conflict. Reading another version there now ends the exemption.
 
+One slow save was then refused during an override of the hub. By reading its record, the conflict showed its old base again, which
+passed for a new read. The base that it had is now exempt too. Only a unit test covers that, and the load has not been run since.
+
 **Tests.** `o26_*` in `crates/drive/tests/rules/racing_names.rs`.
 
 **Cost.** It is remembered in memory, for at least the last 65,536 removals. A script whose two steps are different

@@ -29,7 +29,8 @@ impl Drive {
         may_be_refilled: bool,
     ) {
         let removed = op.taken().map(|it| it.version);
-        op.outdated_base = self.known_version(now, caller, from).filter(|it| Some(*it) != removed);
+        let known = self.known_version(now, caller, from);
+        op.outdated_base = known.filter(|it| Some(*it) != removed);
         if let Action::Clear(seen) = &op.action {
             (op.outdated_base, op.is_outdated) = self.guard_deletion(now, caller, seen);
         }
@@ -42,7 +43,7 @@ impl Drive {
             delay(&mut op, now);
         }
         self.touch(from.folder, now.wall_ns);
-        self.sweeps.emptiers.note_emptied(from.spot(), caller.process, removed);
+        self.sweeps.emptiers.note_emptied(from.spot(), caller.process, [removed, known]);
         self.queue.push_save(op);
     }
 
