@@ -103,7 +103,8 @@ impl Drive {
                 (None, _) => (departure.map_or(Base::Nothing, |left| left.base(now)), None),
             },
         };
-        Basis { base, replaced, purpose: if is_render { Purpose::Render } else { Purpose::Edit } }
+        let purpose = if is_render { Purpose::Render } else { Purpose::Edit };
+        Basis { replaced, purpose, ..base.into() }
     }
 
     /// What the caller or its user knows of the path, and the replaced folder if it was learnt there.
@@ -279,6 +280,9 @@ impl Drive {
         let outdated =
             callers.iter().find_map(|it| source.of(*it, now)).filter(|it| !is_current(it));
         self.bases.update(&arrived.at.spot(), &family, |memory| {
+            let readers =
+                memory.records.iter().filter(|it| !is_backup && !callers.contains(&it.owner));
+            let readers = Vec::from_iter(readers.map(Behind::of).filter(|it| it.is_reader));
             for record in source.records.iter().filter(|it| !(is_backup && is_current(it))) {
                 if callers.contains(&record.owner) || memory.of(record.owner, now).is_none() {
                     let current = Base::Edited(arrived.version);
@@ -287,12 +291,36 @@ impl Drive {
                 }
             }
             // Nobody has read a backup, whose name programs clear as they please.
-            let carried = source.behind.iter();
-            carried.for_each(|it| {
-                memory.put_behind(Behind { is_reader: it.is_reader && !is_backup, ..*it })
-            });
+            for carried in &source.behind {
+                let mut behind = Behind { is_reader: carried.is_reader && !is_backup, ..*carried };
+                // What it had read of the file that was here counts too.
+                if let Some(own) = readers.iter().find(|it| it.owner == carried.owner) {
+                    (behind.is_reader, behind.had_read) = (true, behind.had_read.max(own.had_read));
+                }
+                memory.put_behind(behind);
+            }
             // It may be its user's, which its own save by renaming must not hide.
             outdated.inspect(|it| memory.learn(caller, callers[0], it.base, it.origin));
+        });
+    }
+
+    /// Only the draft of `left` goes to `to`, where it has `base`. The file's readers go along: those
+    /// that had its last save stand where the draft does, and the rest stay outdated.
+    pub(super) fn carry_readers(&mut self, caller: &Caller, left: &Shown, to: &Spot, base: Base) {
+        let family = family(caller);
+        let source = self.bases.get(&left.place.spot(), &family);
+        let readers = source.records.iter().filter(|it| has_loaded(it.owner, it.origin));
+        let current = if base == Base::Nothing { Base::Edited(OpId::NONE) } else { base };
+        self.bases.update(to, &family, |memory| {
+            for reader in readers {
+                let is_known = memory.records.iter().any(|it| it.owner == reader.owner);
+                let is_current = reader.base.version() == left.version();
+                if !is_known || reader.owner == Owner::Process(caller.process) {
+                    let base = if is_current { current } else { reader.base };
+                    memory.set(Record { base, ..*reader });
+                }
+                source.behind_of(reader.owner).into_iter().for_each(|it| memory.put_behind(it));
+            }
         });
     }
 

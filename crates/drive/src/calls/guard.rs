@@ -22,6 +22,8 @@ pub(super) struct Knowledge {
     pub owner: Owner,
     pub record: Option<Record>,
     pub behind: Option<Behind>,
+    /// It has only found the name missing, and an ancestor or its user has read the file.
+    is_readers_miss: bool,
     /// The folder that it was learnt in, if another has taken its path.
     replaced: Option<FileId>,
 }
@@ -141,10 +143,15 @@ impl Drive {
                     behind.is_removed_here |= self.took_along(formers[former], &place.name);
                 }
                 let replaced = formers.first().map(|it| it.folder).filter(|_| at > 0);
+                let has_read =
+                    |it| memory.of(it, now).is_some_and(|it| it.origin == Origin::Reading);
+                let is_readers_miss = record.is_some_and(|it| it.origin == Origin::Missing)
+                    && self.deciders(caller).any(has_read);
                 (is_known && self.speaks_for(owner, caller, memory)).then_some(Knowledge {
                     owner,
                     record,
                     behind,
+                    is_readers_miss,
                     replaced,
                 })
             })
@@ -172,12 +179,11 @@ impl Drive {
         if let Some(target) = target
             && self.is_turn_under_lock(caller, &known, target)
         {
-            if leaves_nothing {
-                self.start_afresh(caller, &place.spot());
-            }
             let is_known = basis.base.version() == Some(target.version);
             let base = if is_known { basis.base } else { Base::Unread(target.version) };
-            return Basis { base, replaced: None, ..basis };
+            let buries_since =
+                leaves_nothing.then(|| self.take_turn(now, caller, place, target)).flatten();
+            return Basis { base, replaced: None, buries_since, ..basis };
         }
         let Some(behind) = known.behind else { return known.told(target, reach, basis) };
         if target.is_some_and(|it| it.version == behind.knew) {
@@ -248,6 +254,14 @@ impl Drive {
         (is_missed.then_some(behind.knew), is_missed && has_loaded && !is_lock)
     }
 
+    /// Whom to judge when a rename takes `draft` away, and so deletes the version that it was to
+    /// replace: a writer that had loaded an older one, if there is any.
+    pub(super) fn deleter(&self, now: Now, caller: &Caller, draft: DraftId, of: &Shown) -> Caller {
+        let is_judged =
+            |by: &&Caller| of.seen().is_some_and(|it| self.guard_deletion(now, by, &it).1);
+        self.drafts.all[&draft].live.authors.iter().find(is_judged).unwrap_or(caller).clone()
+    }
+
     /// Nobody reads a lock in order to replace it. But `Cargo.lock` is no lock, and whoever has read a
     /// file at such a name is held to that.
     pub(super) fn lock_file_basis(
@@ -269,7 +283,41 @@ impl Drive {
 
     /// Writers that take turns under an exclusive lock, and never read the file, build on nothing.
     fn is_turn_under_lock(&self, caller: &Caller, known: &Knowledge, target: Target) -> bool {
-        self.locks.is_exclusive_for(target.file, &family(caller)) && !known.is_reader()
+        self.locks.is_exclusive_for(target.file, &family(caller))
+            && !known.is_reader()
+            && !known.is_readers_miss
+    }
+
+    /// A turn replaces all of `target`. If that was saved here, on top of what the caller has missed,
+    /// this returns what it last knew, and the caller stays behind until the turn is saved.
+    fn take_turn(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        place: &Place,
+        target: Target,
+    ) -> Option<OpId> {
+        let behind = self.knowledge(now, caller, place).and_then(|it| it.behind);
+        let missed =
+            behind.filter(|it| !it.is_local && !self.is_colleagues(target.file, target.version));
+        if missed.is_none() {
+            self.start_afresh(caller, &place.spot());
+        }
+        missed.map(|it| it.knew)
+    }
+
+    /// A save of the draft is being queued. If it buries what its writers had missed, that is over.
+    pub(super) fn finish_turn(&mut self, id: DraftId) {
+        let draft = &self.drafts.all[&id];
+        if draft.basis.buries_since.is_some() {
+            let savers = &draft.live.saved_by;
+            self.bases.update(&draft.place.spot(), savers, |memory| {
+                memory.behind.retain(|it| match it.owner {
+                    Owner::User(uid) => uid != draft.uid,
+                    Owner::Process(process) => it.is_reader || !savers.contains(&process),
+                });
+            });
+        }
     }
 
     /// The caller has just been granted an exclusive lock, perhaps on a file that it emptied first.
@@ -288,10 +336,13 @@ impl Drive {
                 && draft.mark.is_none()
                 && writers.iter().all(is_blind)
             {
-                self.drafts.relink(id, |it| it.basis = Base::Unread(target.version).into());
-                if self.drafts.is_being_replaced(id) {
-                    writers.iter().for_each(|it| self.start_afresh(it, &locked.place.spot()));
+                let mut basis = Basis::from(Base::Unread(target.version));
+                let replacers = if self.drafts.is_being_replaced(id) { &writers[..] } else { &[] };
+                for writer in replacers {
+                    let knew = self.take_turn(now, writer, &locked.place, target);
+                    basis.buries_since = basis.buries_since.or(knew);
                 }
+                self.drafts.relink(id, |it| it.basis = basis);
             }
         }
     }
@@ -328,7 +379,7 @@ impl Drive {
             let purpose = unread.map_or(Purpose::Edit, |it| it.basis.purpose);
             let basis = Basis { purpose, ..present };
             let guarded = self.guarded(now, &opener, &place, target, reach, basis);
-            if guarded.base.version() == Some(version) {
+            if guarded.base.version() == Some(version) && guarded.buries_since.is_none() {
                 return;
             }
             guarded

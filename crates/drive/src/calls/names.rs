@@ -136,6 +136,7 @@ impl Drive {
         self.touch(from.folder, now.wall_ns);
         // No name in it can be refilled now.
         self.queue.hasten_within(folder);
+        self.sweeps.emptiers.note_folder_removed(folder);
         self.note_folder_left(&from.spot(), folder, Some(now.wall_ns));
         self.note_removal(now, caller, &from);
         let since = self.sweeps.finish(folder, caller.process).unwrap_or_else(|| self.new_op_id());

@@ -121,6 +121,7 @@ impl Drive {
             _ => self.basis(now, caller, &to, target),
         };
         if !is_respelt && let Some(id) = self.unfinished_draft(caller, &source, target.is_some()) {
+            self.carry_readers(caller, &source, &to.spot(), basis.base);
             self.leave_last_save(now, caller, &source, id);
             let new = Shown { file: self.new_file_id(), ..source };
             self.bind_node(new.node, new.file);
@@ -180,6 +181,9 @@ impl Drive {
             match is_move {
                 true => self.note_placed(caller, &to.spot(), Some(placed)),
                 false => self.note_save(now, caller, &arrived, purpose),
+            }
+            if basis.buries_since.is_some() {
+                self.start_afresh(caller, &to.spot());
             }
             if source.purpose != Purpose::Placeholder {
                 self.carry_bases(now, caller, &left, &arrived, is_backup);
@@ -260,7 +264,7 @@ impl Drive {
         let is_unheard_of = !source.has_content() && self.mirror.entry(source.file).is_none();
         match self.unsent_creation(&spot).filter(|it| is_unheard_of && it.len() == 1) {
             Some(turns) => self.withdraw(now, Some(caller), &spot, turns),
-            None => self.clear(now, caller, source),
+            None => self.clear(now, &self.deleter(now, caller, id, source), source),
         }
         self.drafts.relink(id, |draft| {
             draft.attachment = Attachment::Introduces { has_lost_file: false };
@@ -338,6 +342,7 @@ pub(super) fn put_over(
         false => Put {
             base: basis.base,
             replaced: basis.replaced,
+            buries_since: basis.buries_since,
             is_creation: target.is_none(),
             ..creation
         },

@@ -99,6 +99,7 @@ impl Drive {
         for other in self.drafts.ids_at(&place.spot()).into_iter().filter(|it| *it != id) {
             self.send_mark(now, other);
         }
+        self.sweeps.emptiers.note_filled(&place.spot());
         self.queue.uploads.hold(&content);
         let has_content = content != Content::Empty;
         let mark = Mark { saved: Saved { version, content }, modified_ns, purpose, is_cut_short };
@@ -160,6 +161,7 @@ impl Drive {
             return;
         };
         let Saved { version, content } = mark.saved.clone();
+        self.finish_turn(id);
         self.queue_draft(now, id, mark, SaveKind::Ordinary);
         self.queue.uploads.let_go(&content);
         self.attach(id, version);
@@ -177,7 +179,7 @@ impl Drive {
 
     pub(super) fn queue_draft(&mut self, now: Now, id: DraftId, mark: Mark, kind: SaveKind) {
         let draft = &self.drafts.all[&id];
-        let (file, reservation, Basis { base, replaced, .. }) =
+        let (file, reservation, Basis { base, replaced, buries_since, .. }) =
             (draft.file, draft.reservation, draft.basis);
         let filling = Filling {
             node: draft.node,
@@ -191,6 +193,7 @@ impl Drive {
             false => Put {
                 base,
                 replaced,
+                buries_since,
                 is_creation: draft.is_new(),
                 is_cut_short: mark.is_cut_short,
                 ..put

@@ -49,6 +49,9 @@ pub(crate) struct Basis {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced: Option<FileId>,
     pub purpose: Purpose,
+    /// As in [`rushes_ledger::Put`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub buries_since: Option<OpId>,
 }
 
 impl Basis {
@@ -59,7 +62,7 @@ impl Basis {
 
 impl From<Base> for Basis {
     fn from(base: Base) -> Self {
-        Self { base, replaced: None, purpose: Purpose::Edit }
+        Self { base, replaced: None, purpose: Purpose::Edit, buries_since: None }
     }
 }
 
@@ -163,7 +166,13 @@ impl Draft {
 
     /// A handle makes its first change. A draft is current only if all its writers are, so if they
     /// know different versions, its base is none: whichever the hub has, one of them has missed it.
-    pub fn add_writer(&mut self, Unread { basis, current }: Unread) {
+    pub fn add_writer(&mut self, unread: Unread) {
+        let buries_since = self.basis.buries_since.or(unread.basis.buries_since);
+        self.agree_on_base(unread);
+        self.basis.buries_since = buries_since;
+    }
+
+    fn agree_on_base(&mut self, Unread { basis, current }: Unread) {
         let (Base::Edited(known) | Base::Refilled(known)) = self.basis.base else {
             self.basis = if current.is_none() { basis } else { self.basis };
             return;

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use rushes_ledger::{OpId, Spot};
+use rushes_ledger::{FileId, OpId, Spot};
 
+use super::start_of;
 use crate::ProcessId;
 
 /// A save outlasts at least this many other removals between its two steps.
@@ -31,6 +32,15 @@ impl Emptiers {
         self.older.remove(spot);
     }
 
+    /// Removing a folder ends every save in it, as on a local disk.
+    pub fn note_folder_removed(&mut self, folder: FileId) {
+        for emptied in [&mut self.current, &mut self.older] {
+            let inside = emptied.range(start_of(folder)..).map(|(spot, _)| spot);
+            let inside = Vec::from_iter(inside.take_while(|it| it.folder == folder).cloned());
+            inside.iter().for_each(|spot| _ = emptied.remove(spot));
+        }
+    }
+
     /// `known` is the version now at the name, if the process has read that. Unless it had that one
     /// before, it has seen the name filled again, and its next save is a new one.
     pub fn is_half_way(&self, spot: &Spot, process: ProcessId, known: Option<OpId>) -> bool {
@@ -41,7 +51,7 @@ impl Emptiers {
 
 #[cfg(test)]
 mod tests {
-    use rushes_ledger::{FileId, Name};
+    use rushes_ledger::Name;
 
     use super::*;
     use crate::state::spot_of;

@@ -43,7 +43,7 @@ pub fn read_part(station: &mut Station, caller: &Caller, file: &str, read: Bytes
     station.drive.note_read(station.now(), caller, &reading, read);
 }
 
-fn lock(station: &mut Station, opened: &Opened) {
+pub fn lock(station: &mut Station, opened: &Opened) {
     let (node, locker) = (opened.node, Locker::Draft(opened.draft));
     station.call(|drive, now| drive.lock(now, node, locker, LockMode::Exclusive)).unwrap();
 }
@@ -221,23 +221,6 @@ fn l10_a_file_that_was_made_to_be_locked_can_be_written_through_another_open() {
         a.release(&held);
         assert_committed(&hub, &mut a, "p/f");
     }
-}
-
-#[test]
-#[should_panic(expected = "Bob's version went, and he was not told")]
-fn known_bug_o33_a_turn_under_a_lock_forgives_an_append_to_an_unread_version() {
-    let (hub, mut a, mut b) = pair();
-    b.write(&process(), "p/f", "bob");
-    sync(&mut b, &mut a);
-    append(&mut a, &shell(), "p/f", "+note");
-    let job = shell();
-    let opened = a.open_empty(&job, "p/f").unwrap();
-    lock(&mut a, &opened);
-    a.put(&opened, "ann");
-    a.close(&job, &opened);
-    sync(&mut a, &mut b);
-    let is_told = !hub.conflicts().is_empty() || b.was_told("had not read it");
-    assert!(is_told, "Bob's version went, and he was not told");
 }
 
 #[test]
@@ -605,4 +588,24 @@ fn c9_saves_on_top_of_an_outdated_one_are_one_side() {
     a.connect();
     a.sync();
     assert_eq!(a.sides("p"), ["ann"]);
+}
+
+#[test]
+fn o39_a_peek_at_a_file_that_is_renamed_here_does_not_hide_a_load_of_this_one() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.write(&process(), "p/g", "g1");
+    read_part(&mut a, &editor, "p/g", PEEK);
+    a.read(&editor, "p/f");
+    sync(&mut a, &mut b);
+    b.write(&process(), "p/g", "g2");
+    sync(&mut b, &mut a);
+    a.rename(&process(), "p/g", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    b.read(&process(), "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    assert_eq!(hub.history("p/f"), ["v1", "g2", "bob"]);
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"]);
 }

@@ -142,3 +142,32 @@ fn o1_work_at_a_name_that_looks_like_a_locks_reaches_the_trash() {
     a.sync();
     assert_eq!(hub.history("p/Cargo.lock"), [&work, "deleted"]);
 }
+
+#[test]
+fn o38_a_slow_save_is_over_once_it_is_closed() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.read(&editor, "p/f");
+    a.unlink_as(&editor, "p/f").unwrap();
+    b.write(&process(), "p/f", "bob");
+    sync(&mut a, &mut b);
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "ann");
+    a.flush(&editor, &opened, false);
+    assert_eq!(a.open_empty(&editor, "p/f").map(drop), Err(Errno::Busy));
+}
+
+#[test]
+fn o38_removing_a_folder_ends_the_saves_that_had_emptied_its_names() {
+    let ((hub, mut a, mut b), editor) = (pair(), process());
+    a.mkdir("p/d").unwrap();
+    a.write(&editor, "p/d/f", "v1");
+    sync(&mut a, &mut b);
+    b.read(&process(), "p/d/f");
+    a.unlink_as(&editor, "p/d/f").unwrap();
+    a.rmdir("p/d").unwrap();
+    b.write(&process(), "p/d/f", "bob");
+    sync(&mut b, &mut a);
+    assert_eq!(hub.conflicts(), ["/p/d/f"]);
+    assert_eq!(a.open_empty(&editor, "p/d/f").map(drop), Err(Errno::Busy));
+}

@@ -100,6 +100,9 @@ impl<T: TablesMut> Step<'_, T> {
             let emptied_by = self.last_at(&own, &put.at).and_then(|it| it.emptied_by);
             self.leave_trail(&own, put, &verdict, emptied_by);
         }
+        if let (Verdict::Committed { file }, Some(since)) = (&verdict, put.buries_since) {
+            self.tell_of_burial(op, *file, since, &item);
+        }
         self.note_receipt_of(op, put, receipt, &verdict);
         if let (Verdict::Committed { .. }, Some(original)) = (&verdict, original(put)) {
             self.note_backup(site, &put.at.name, &original.at, op.id);

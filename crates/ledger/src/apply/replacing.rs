@@ -143,6 +143,16 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    /// `new` has replaced what its sender had added, unread, to the last colleague's version of `file`.
+    /// That is `since`, or a later one.
+    pub(super) fn tell_of_burial(&mut self, op: &Op, file: FileId, since: OpId, new: &Version) {
+        let Some(stored) = self.tables.stored(file) else { return };
+        let is_colleagues = |it: &Version| it.author.machine != op.caller.author.machine;
+        let buried = (self.tables.history_backwards(&stored))
+            .find(|it| it.kind.took_effect() && (it.op == since || is_colleagues(it)));
+        buried.iter().for_each(|old| self.tell_of_replacement(op, &stored.entry, old, new));
+    }
+
     /// Whether `old` needs a notice, where one covers all that its user had in the folder by then.
     /// `key` records when that was.
     pub(super) fn is_first_in_folder(&mut self, key: &[u8], old: &Version) -> bool {

@@ -204,6 +204,10 @@ pub struct Put {
     /// The version beside it that a program renamed here, before it refilled that name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup_of: Option<Seen>,
+    /// `base` is the sender's own addition to a colleague's version that it never loaded: this one,
+    /// or a later one. That colleague is told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub buries_since: Option<OpId>,
 }
 
 /// What a save is built on. A version is named by the operation that made it, queued or committed.
@@ -274,6 +278,7 @@ impl Put {
             replaced,
             is_cut_short,
             backup_of: None,
+            buries_since: None,
         }
     }
 }

@@ -1,12 +1,12 @@
 //! A marker says that the work beside it is finished, so it is sent only once that work is decided.
 //!
 //! It waits for every earlier change in its folder and one below, apart from those that are held:
-//! a reservation can last for weeks.
+//! a reservation can last for weeks. A wait for what the hub has lost ends by itself, so that counts.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushes_ledger::{FileId, Spot};
+use rushes_ledger::{FileId, Hold, Spot};
 use serde::{Deserialize, Serialize};
 
 use super::{Op, Queue, Turn};
@@ -33,8 +33,12 @@ impl Queue {
     ) -> Option<Option<Turn>> {
         let Some(folder) = marked_folder(&self.ops[&turn]) else { return Some(None) };
         let stuck = stuck.get_or_init(|| self.behind_holds());
+        let counts = |turn: &Turn| {
+            let hold = stuck.get(turn).and_then(|held| self.ops[held].progress.hold.as_ref());
+            hold.is_none_or(|it| matches!(it, Hold::Awaits(_)))
+        };
         let last = [&self.index.within, &self.index.one_below]
-            .map(|index| index.before(&folder, turn).rev().find(|it| !stuck.contains_key(it)));
+            .map(|index| index.before(&folder, turn).rev().find(counts));
         let Some(last) = last.into_iter().flatten().max() else { return Some(None) };
         if batch.contains(&last) && marked_folder(&self.ops[&last]) == Some(folder) {
             return Some(Some(last));

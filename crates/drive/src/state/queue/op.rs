@@ -123,6 +123,8 @@ pub(crate) struct Put {
     pub is_cut_short: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup_of: Option<Seen>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub buries_since: Option<OpId>,
     /// As in [`rushes_ledger::Submission`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub path_from: Option<FileId>,
@@ -144,6 +146,7 @@ impl Put {
             replaced: None,
             is_cut_short,
             backup_of: None,
+            buries_since: None,
             path_from: None,
             attributes_seen: None,
         }
@@ -311,6 +314,7 @@ impl Op {
                 replaced,
                 is_cut_short,
                 backup_of,
+                buries_since,
                 ..
             }) => {
                 let Filling { content, attributes, purpose, .. } = filling;
@@ -323,8 +327,8 @@ impl Op {
                 let spare_id = FileId::new(self.id.incarnation, self.id.sequence);
                 let new_file = if is_creation { self.file } else { spare_id };
                 let put = ledger::Put::new(new_file, base, at, content, attributes);
-                ledger::Put { kind: kind?, purpose, from, replaced, is_cut_short, backup_of, ..put }
-                    .into()
+                let put = ledger::Put { kind: kind?, purpose, from, replaced, is_cut_short, ..put };
+                ledger::Put { backup_of, buries_since, ..put }.into()
             }
             Action::Clear(seen) => {
                 let base = self.outdated_base.filter(|_| self.is_outdated);

@@ -1,0 +1,68 @@
+//! A file is renamed onto another while a program is rewriting it, so that only the draft moves.
+
+use crate::guard::behind_at;
+use crate::support::*;
+
+/// Another of Ann's programs is rewriting `p/f` when it is renamed over her `p/g`.
+fn rename_in_mid_save(a: &mut Station, mover: &Caller) -> (Caller, Opened) {
+    let writer = process();
+    a.write(&process(), "p/g", "old");
+    a.read(&writer, "p/f");
+    let opened = a.open_empty(&writer, "p/f").unwrap();
+    a.put(&opened, "bob, improved");
+    a.rename(mover, "p/f", "p/g").unwrap();
+    (writer, opened)
+}
+
+#[test]
+fn o37_an_outdated_base_goes_along_with_a_file_that_is_being_rewritten() {
+    for style in Style::ALL {
+        let editor = process();
+        let (hub, mut a, _b) = behind_at("p/f", &editor);
+        let (writer, opened) = rename_in_mid_save(&mut a, &process());
+        a.close(&writer, &opened);
+        a.save(&editor, "p/g", "stale", style).unwrap();
+        a.sync();
+        assert_eq!(a.peek("p/g"), "bob, improved", "{style:?}");
+        assert_eq!(hub.conflicts(), ["/p/g"], "{style:?}");
+    }
+}
+
+#[test]
+fn o37_a_reader_falls_behind_when_the_rewrite_is_saved_and_no_sooner() {
+    for is_saved in [true, false] {
+        let ((hub, mut a, _b), editor) = (pair_with_file(), process());
+        a.read(&editor, "p/f");
+        let (writer, opened) = rename_in_mid_save(&mut a, &editor);
+        if is_saved {
+            a.close(&writer, &opened);
+        }
+        a.save(&editor, "p/g", "ann", Style::Rsync).unwrap();
+        a.sync();
+        assert_eq!(hub.conflicts(), Vec::from_iter(is_saved.then_some("/p/g")));
+    }
+}
+
+#[test]
+fn o37_the_writer_goes_on_at_the_new_name() {
+    let (hub, mut a, _b) = pair_with_file();
+    let (writer, opened) = rename_in_mid_save(&mut a, &process());
+    a.close(&writer, &opened);
+    a.write(&writer, "p/g", "more");
+    a.sync();
+    assert_eq!(hub.history("p/g"), ["old", "bob, improved", "more"]);
+}
+
+#[test]
+fn o37_an_outdated_writer_is_judged_whoever_renames_its_draft() {
+    let editor = process();
+    let (hub, mut a, _b) = behind_at("p/f", &editor);
+    a.write(&process(), "p/g", "old");
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.put(&opened, "stale");
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    a.close(&editor, &opened);
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+    assert_eq!(a.peek("p/f"), "bob");
+}

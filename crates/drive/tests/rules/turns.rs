@@ -1,0 +1,92 @@
+//! L10: programs that never read a file take turns at it under a lock, and bury nothing in silence.
+
+use crate::guard::{append, lock};
+use crate::support::*;
+
+/// Ann has added to Bob's version without reading it.
+fn appended_unread(had_saved: bool) -> (Hub, Station, Station) {
+    let (hub, mut a, mut b) = if had_saved { pair_with_file() } else { pair() };
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    append(&mut a, &shell(), "p/f", "+note");
+    (hub, a, b)
+}
+
+/// Returns the open file, which holds `content`.
+fn begin_turn(station: &mut Station, job: &Caller, is_emptied_first: bool, text: &str) -> Opened {
+    let flags = OpenFlags { truncate: is_emptied_first, append: false };
+    let opened = station.open(job, "p/f", flags).unwrap();
+    lock(station, &opened);
+    station.drive.truncated(station.now(), opened.handle, None, 0);
+    station.put(&opened, text);
+    opened
+}
+
+fn take_turn(station: &mut Station, is_emptied_first: bool, text: &str) {
+    let job = shell();
+    let opened = begin_turn(station, &job, is_emptied_first, text);
+    station.close(&job, &opened);
+    station.drive.unlock(station.now(), opened.node);
+    station.sync();
+}
+
+#[test]
+fn o33_a_turn_that_buries_an_unread_version_under_an_append_tells_its_author() {
+    for (had_saved, is_emptied_first) in
+        [(false, true), (false, false), (true, true), (true, false)]
+    {
+        let (hub, mut a, mut b) = appended_unread(had_saved);
+        take_turn(&mut a, is_emptied_first, "ann");
+        b.sync();
+        assert!(b.was_told("had not read it"), "Bob's version went, and he was not told");
+
+        let notices = b.status().notices;
+        take_turn(&mut a, is_emptied_first, "again");
+        a.write(&shell(), "p/f", "unlocked");
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts(), b.peek("p/f")), (Vec::new(), "unlocked".into()));
+        assert_eq!(b.status().notices, notices);
+    }
+}
+
+#[test]
+fn o33_a_turn_that_is_never_saved_forgives_nobody() {
+    for is_emptied_first in [true, false] {
+        let (hub, mut a, mut b) = appended_unread(false);
+        let job = shell();
+        let opened = begin_turn(&mut a, &job, is_emptied_first, "half");
+        a.kill(&job, &opened);
+        a.drive.unlock(a.now(), opened.node);
+        a.write(&process(), "p/f", "ann");
+        sync(&mut a, &mut b);
+        assert_eq!((hub.conflicts(), b.peek("p/f")), (vec!["/p/f".into()], "bob+note".into()));
+    }
+}
+
+#[test]
+fn o33_a_turn_that_renames_its_file_into_place_tells_the_author_too() {
+    let ((hub, mut a, mut b), job) = (appended_unread(true), process());
+    let held = a.open(&job, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    lock(&mut a, &held);
+    a.save(&job, "p/f", "ann", Style::Rsync).unwrap();
+    a.release(&held);
+    a.write(&job, "p/f", "more");
+    sync(&mut a, &mut b);
+    assert!(b.was_told("had not read it"));
+    assert_eq!((hub.conflicts(), b.peek("p/f")), (Vec::new(), "more".into()));
+}
+
+#[test]
+fn o39_having_found_the_name_missing_does_not_hide_what_its_user_has_read() {
+    let ((hub, mut a, mut b), job) = (pair(), process());
+    a.look(&job, "p/f").unwrap_err();
+    b.write(&process(), "p/f", "v1");
+    sync(&mut b, &mut a);
+    a.read(&process(), "p/f");
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let opened = begin_turn(&mut a, &job, false, "ann");
+    a.close(&job, &opened);
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
+}
