@@ -36,6 +36,8 @@ struct Grounds {
     /// The program that made it had loaded the file itself (C25).
     is_own_load: bool,
     has_read: bool,
+    /// It was made under a lock by one that had only ever written the file, so a notice will do.
+    is_turn: bool,
     loaded: BTreeSet<u32>,
 }
 
@@ -122,18 +124,23 @@ impl Guard {
     /// `is_rewritten` says that nothing is left of what it opened.
     pub fn note_saved(&mut self, by: Actor, name: &NameKey, marks: &[u32], is_rewritten: bool) {
         for who in by.selves() {
-            // A program with no base of its own has saved on its user's.
+            // A program with no base of its own has saved on its parent's, or else its user's.
             if !self.known.contains_key(&(who, name.clone())) {
-                let users = self.loaded.get(&Who::User(by.machine)).cloned();
-                self.loaded
-                    .entry(who)
-                    .or_default()
-                    .extend(users.into_iter().flatten().filter(|it| marks.contains(it)));
+                let inherited = self.loaded.get(&self.sponsor(by, who, name)).cloned();
+                let inherited = inherited.into_iter().flatten().filter(|it| marks.contains(it));
+                self.loaded.entry(who).or_default().extend(inherited);
             }
             // Adding to a file does not raise how much was read of it (C24).
             let known = self.known.entry((who, name.clone())).or_default();
             known.has_had_all |= is_rewritten || !known.has_read;
         }
+    }
+
+    /// The next in the family after `who` that knows the name, or else the user.
+    fn sponsor(&self, by: Actor, who: Who, name: &NameKey) -> Who {
+        let mut above = by.family().into_iter().skip_while(|it| *it != who).skip(1);
+        let knows = |it: &Who| self.known.contains_key(&(*it, name.clone()));
+        above.find(knows).unwrap_or(Who::User(by.machine))
     }
 
     /// They know whatever has the name from now on no better than any other file.
@@ -144,7 +151,7 @@ impl Guard {
     /// Those that have only ever written a file may take turns at it under a lock.
     pub fn note_lock(&mut self, machine: MachineId, name: &NameKey) {
         let deeds = self.deeds.iter_mut().filter(|((on, at, _), _)| (*on, at) == (machine, name));
-        deeds.flat_map(|(_, all)| all).for_each(|it| _ = it.take_if(|it| !it.has_read));
+        deeds.flat_map(|(_, all)| all).flatten().for_each(|it| it.is_turn |= !it.has_read);
     }
 
     /// A power cut may lose a read.
@@ -158,15 +165,18 @@ impl Guard {
         let grounds = by.family().into_iter().find_map(|who| {
             loaded.extend(self.loaded.get(&who).into_iter().flatten());
             let known = self.known.get(&(who, name.clone()))?;
-            // One that has only appended to its own workstation's version goes by what its user knows.
-            if !known.has_read {
-                loaded.extend(self.loaded.get(&Who::User(by.machine)).into_iter().flatten());
+            // One that has only appended to its own workstation's version goes by its sponsor.
+            let mut blind = who;
+            while matches!(blind, Who::Process(_)) && !self.known[&(blind, name.clone())].has_read {
+                blind = self.sponsor(by, blind, name);
+                loaded.extend(self.loaded.get(&blind).into_iter().flatten());
             }
             let is_own_read = known.has_read && who == Who::Process(by.caller.process);
             Some(Grounds {
                 by: who,
                 is_own_load: is_own_read && known.has_loaded,
                 has_read: if is_writer { is_own_read } else { known.has_read },
+                is_turn: false,
                 loaded: loaded.clone(),
             })
         });
@@ -224,10 +234,13 @@ impl Guard {
         let Some(all) = self.deeds.get(&(step.machine, turn.name.clone(), deed)) else {
             return Ok(());
         };
+        let has_notice =
+            step.notices.iter().any(|it| matches!(it.kind, NoticeKind::ReplacedUnread { .. }));
         let is_allowed = |grounds: &Option<Grounds>| {
             grounds.as_ref().is_none_or(|it| {
                 let is_told = !it.is_own_load && !self.told_of_deletion.is_empty();
-                it.loaded.contains(mark) || (after.is_none() && is_told)
+                it.loaded.contains(mark)
+                    || if after.is_none() { is_told } else { it.is_turn && has_notice }
             })
         };
         let by = all.iter().flatten().map(|it| it.by).next();

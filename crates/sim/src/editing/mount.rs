@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rushes_drive::{
-    Caller, Content, Drive, Errno, Flush, Locker, NodeId, Now, OpenFlags, Opened, ProcessId, Stat,
-    Stop,
+    Caller, Content, Drive, Errno, Flush, Locker, NodeId, Now, OpenFlags, Opened, ProcessId, Start,
+    Stat, Stop,
 };
 use rushes_ledger::{Change, DrivePath, LockMode, Name, OpId, Outcome};
 
@@ -303,7 +303,10 @@ impl Process {
     pub async fn open(&self, at: &Location, flags: OpenFlags) -> Result<File, Errno> {
         self.open_with(at, flags, |drive, now| match optional(self.lookup(drive, now, at))? {
             Some(stat) => {
-                let opened = drive.open_write(now, &self.caller, stat.node, flags)?;
+                let opened = drive.begin_write(now, &self.caller, stat.node, flags)?;
+                if flags.truncate {
+                    self.truncate_at_open(drive, now, &opened);
+                }
                 // A renderer that has claimed a frame has begun its save.
                 let has_claimed = self.caller.program == super::renderer::PROGRAM
                     && self.memory.borrow().get(drive, at).missed.is_some();
@@ -318,7 +321,7 @@ impl Process {
                         })
                         .last();
                     last.is_some_and(|it| {
-                        it.process == self.caller.process && it.refilled.is_none()
+                        it.process == self.caller.process && !it.is_filled && !it.is_folder_gone
                     })
                 };
                 if stat.conflicted && !has_claimed && !has_emptied {
@@ -330,6 +333,21 @@ impl Process {
             None => Ok((None, drive.create(now, &self.caller, at.folder, &at.name, 0o644)?)),
         })
         .await
+    }
+
+    /// What a writer has closed is kept aside for its release. Writers that are still at work share
+    /// one set of bytes.
+    fn truncate_at_open(&self, drive: &mut Drive, now: Now, opened: &Opened) {
+        if !self.run.is_being_written(opened.draft) {
+            for (aside, start) in drive.route_change(opened.handle, true).copies {
+                let bytes = match start {
+                    Start::Draft(id) => self.run.machine.disk.borrow().drafts.get(&id).cloned(),
+                    Start::Saved(content) => self.bytes(&content),
+                };
+                self.run.machine.disk.borrow_mut().drafts.insert(aside, bytes.unwrap_or_default());
+            }
+        }
+        drive.truncate_at_open(now, opened.handle);
     }
 
     /// `O_CREAT | O_EXCL`.

@@ -134,6 +134,8 @@ pub struct Removal {
     pub to_folder: Option<NodeId>,
     /// Set once the save that it began has been made, if that refilled the name promptly.
     pub refilled: Option<Tick>,
+    /// A program there has saved at the name since, however late.
+    pub is_filled: bool,
     /// A program there has removed its folder since, which ends the save as on a local disk.
     pub is_folder_gone: bool,
     /// The machine's disk has been put back to before it.

@@ -230,7 +230,8 @@ impl Run {
     }
 
     pub fn snapshot(self: &Rc<Self>, ticket: Option<SnapshotTicket>) {
-        let Some(ticket) = ticket else { return };
+        let Some(mut ticket) = ticket else { return };
+        let next = ticket.next.take();
         let bytes = self.machine.disk.borrow().drafts.get(&ticket.draft).cloned();
         let content = bytes.map(|bytes| {
             let (snapshot, size) =
@@ -242,6 +243,7 @@ impl Run {
             Content::Staged { snapshot, size }
         });
         self.with_drive(|drive, now| drive.handle_snapshot(now, ticket, content));
+        self.snapshot(next.map(|it| *it));
     }
 
     /// Makes one call, and then does all that the drive asks.

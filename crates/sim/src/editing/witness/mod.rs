@@ -79,6 +79,10 @@ impl Run {
         Some((self.machine.id, drive.file_id(at.folder)?, at.name.key()))
     }
 
+    pub fn is_being_written(&self, draft: DraftId) -> bool {
+        self.open_files.borrow().values().any(|it| it.draft == draft)
+    }
+
     /// The file's program has died, or does not know where the file is.
     fn note_remains(&self, file: &OpenFile) {
         let mut record = self.world.record.borrow_mut();
