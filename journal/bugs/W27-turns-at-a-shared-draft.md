@@ -6,12 +6,12 @@
 **Cause.** An open's reads were measured against the file's size at the open, and only until they covered most of it. A turn
 that had shrunk the file meanwhile made the whole read under the lock look like a peek.
 
-**Fix.** When a read-write handle of a shared draft locks the whole file, its reads are counted afresh, and its cached pages are
-dropped so that they are seen (`mount/src/volume/locks.rs`). A lock alone still counts as no read.
+**Fix.** Each save of a shared draft is a version with its own size, so an open's reads are counted afresh after it (`follow_saves` in
+`mount/src/volume/loading.rs`). Only a load counts then, as a peek is no news to a program that sees the others' writes. When a handle locks the
+whole file, its cached pages are also dropped, so that its reads are seen. A lock alone still counts as no read.
 
-**Test.** `lock_waits::l9_a_program_that_peeks_then_locks_and_loads_…`, whose program conflicts on the build before.
+**Tried.** At first only that lock began a new count. Turns still conflicted under a lock on another file, or if a second handle did the writing.
 
-**Left.** Such turns can still conflict, with both contents kept, if the lock is on another file, or a second handle does the writing
-(`known_bug_w27_*`).
+**Tests.** `lock_waits::l9_a_program_that_peeks_then_locks_and_loads_…` and `lock_waits::w27_*`.
 
-**Cost.** A shared file is read again after each whole-file lock.
+**Cost.** A shared file is read again after each whole-file lock, and each read of a shared draft takes the drive's lock.

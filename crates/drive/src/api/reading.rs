@@ -10,7 +10,7 @@ pub struct Reading {
     pub(crate) node: NodeId,
     /// Where it was opened, in case it has no name by the time it is read.
     pub(crate) place: Place,
-    pub(crate) version: OpId,
+    pub version: OpId,
     /// Unsaved writes have replaced some of it, so no read is a load.
     pub(crate) is_rewritten: bool,
 }

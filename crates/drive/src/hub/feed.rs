@@ -21,6 +21,7 @@ impl Drive {
         }
         self.resume_recovery(now);
         self.ask_for_cut_off_folders();
+        self.resume_search();
         self.renew_locks(now);
     }
 

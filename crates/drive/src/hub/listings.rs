@@ -8,8 +8,9 @@ use std::time::Duration;
 use rushes_ledger::limits::MAX_FOLDER_DEPTH;
 use rushes_ledger::{Entry, FileId, Place, Position, Refusal, Update};
 
+use super::seeking::Search;
 use crate::state::mirror::{Freshness, Listing};
-use crate::{Drive, Errno, Invalidation, Need, Now, Stop, Task};
+use crate::{Drive, Errno, Invalidation, Need, NodeId, Now, Stop, Task};
 
 /// After a listing fails, its folder is used as it is for this long, as if offline.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -27,6 +28,9 @@ pub(crate) struct Listings {
     failed: BTreeMap<FileId, Failure>,
     /// Folders whose entries were forgotten, each with its parent. A program may be standing in one.
     evicted: BTreeMap<FileId, FileId>,
+    pub(super) search: Search,
+    /// How many times each file is open. Its folder stays, so that it can be locked and looked at.
+    open_files: BTreeMap<NodeId, usize>,
     /// The folder that was last found fresh, and when.
     last_visit: Option<(Duration, FileId)>,
     /// That of the listing that ended last.
@@ -252,6 +256,7 @@ impl Drive {
             self.list_again(folder);
         }
         self.continue_walks(folder);
+        self.note_searched(folder, true);
         self.evict_folders(folder);
     }
 
@@ -266,6 +271,7 @@ impl Drive {
         let is_gone = is_gone && !self.doubts_absence_of(now, folder);
         self.listings.failed.insert(folder, Failure { until: now.steady + RETRY_AFTER, is_gone });
         self.walks.give_up(folder);
+        self.note_searched(folder, refusal.is_some());
         if is_gone {
             let index = self.standing.position.index;
             let files = self.mirror.unconfirmed(folder, u64::MAX).into_iter();
@@ -350,6 +356,15 @@ impl Drive {
         }
     }
 
+    /// Call it for each open of a file, and again with `is_open` false at its release.
+    pub fn keep_file(&mut self, node: NodeId, is_open: bool) {
+        let opens = self.listings.open_files.entry(node).or_default();
+        *opens = if is_open { *opens + 1 } else { opens.saturating_sub(1) };
+        if *opens == 0 {
+            self.listings.open_files.remove(&node);
+        }
+    }
+
     /// Forgets the folders used longest ago, leaves before their parents.
     pub(super) fn evict_folders(&mut self, in_use: FileId) {
         let limit = self.settings.max_view_entries;
@@ -359,6 +374,8 @@ impl Drive {
         let listings = &self.mirror.listings;
         let parents = listings.keys().filter_map(|id| self.mirror.entry(*id)).map(|it| it.parent);
         let open = self.drafts.all.values().map(|draft| draft.place.folder);
+        let read = self.listings.open_files.keys().filter_map(|node| self.shown_as(*node));
+        let open = open.chain(read.map(|it| it.place.folder));
         let local = self.irreplaceable_files().map(|place| place.folder);
         let companions = self.listings.asked.values().filter_map(|it| it.companion);
         let companions = companions.chain(self.listings.companion);

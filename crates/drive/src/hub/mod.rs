@@ -4,6 +4,7 @@ mod feed;
 pub(crate) mod listings;
 mod outcomes;
 mod refused;
+mod seeking;
 mod sight;
 mod stranded;
 pub(crate) mod walks;
@@ -69,6 +70,7 @@ impl Drive {
                 self.leave_folder(folder);
                 self.drop_caches_in(folder);
             } else if !self.mirror.entries.contains_key(&folder) {
+                self.seek(folder);
                 self.note_cut_off(folder);
             }
         }

@@ -41,6 +41,9 @@ pub(crate) enum Freshness {
 pub(crate) struct Listing {
     /// False until the last page of its first listing.
     pub complete: bool,
+    /// Its folder has left its place, perhaps for one whose listing is stale.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_sought: bool,
     #[serde(skip)]
     pub freshness: Freshness,
     /// The log index of its latest whole listing's first page.

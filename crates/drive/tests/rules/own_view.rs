@@ -117,19 +117,20 @@ fn v5_a_folder_that_a_program_stands_in_outlasts_eviction() {
 }
 
 #[test]
-#[should_panic(expected = "the open file cannot be locked")]
-fn known_bug_v5_a_file_that_is_open_to_read_cannot_be_locked_after_eviction() {
+fn v5_a_file_that_is_open_to_read_can_be_locked_whatever_has_been_listed_since() {
     let large = ["p/1", "p/2", "p/3", "p/4", "p/5"];
     let (hub, mut a, _b) = pair_with_small_view(&large);
-    a.read(&process(), "p/1/0");
     let file = a.stat("p/1/0").unwrap();
-    for folder in large {
-        hub.pass(std::time::Duration::from_secs(1));
-        a.names(folder);
-    }
     let seen = Locker::Version(file.saved.unwrap().version);
-    let locked = a.call(|drive, now| drive.lock(now, file.node, seen, LockMode::Shared));
-    assert!(locked.is_ok(), "the open file cannot be locked: {locked:?}");
+    for is_open in [true, false] {
+        a.drive.keep_file(file.node, is_open);
+        for folder in &large[1..] {
+            hub.pass(std::time::Duration::from_secs(1));
+            a.names(folder);
+        }
+        let locked = a.call(|drive, now| drive.lock(now, file.node, seen, LockMode::Shared));
+        assert_eq!(locked.is_ok(), is_open, "its folder is forgotten only once it is closed");
+    }
 }
 
 #[test]
@@ -220,18 +221,30 @@ fn v10_a_listing_from_before_the_feed_began_again_is_asked_for_again() {
 }
 
 #[test]
-#[should_panic(expected = "the folder shows nowhere")]
-fn known_bug_v11_a_folder_that_moved_during_an_absence_can_show_nowhere_offline() {
-    let (_hub, mut a, mut b) = pair_with(&["p/x", "p/x/d", "p/y"]);
-    a.write(&process(), "p/x/d/f", "v1");
-    sync(&mut a, &mut b);
-    a.disconnect();
-    b.rename(&process(), "p/x/d", "p/y/d").unwrap();
-    b.sync();
-    a.restart();
-    a.connect();
-    a.names("p/x");
-    a.sync();
-    a.disconnect();
-    assert!(a.stat("p/x/d/f").is_ok() || a.stat("p/y/d/f").is_ok(), "the folder shows nowhere");
+fn v11_a_folder_that_moved_during_an_absence_shows_at_its_new_place_offline() {
+    for (is_while_away, is_interrupted) in [(true, false), (false, false), (true, true)] {
+        let (hub, mut a, mut b) = pair_with(&["p/x", "p/x/d", "p/y"]);
+        a.write(&process(), "p/x/d/f", "v1");
+        sync(&mut a, &mut b);
+        a.disconnect();
+        if is_while_away {
+            b.rename(&process(), "p/x/d", "p/y/d").unwrap();
+            b.sync();
+        }
+        a.restart();
+        a.connect();
+        a.slow_listing = is_interrupted.then(|| hub.entry("p/y").id);
+        a.names("p/x");
+        if !is_while_away {
+            b.rename(&process(), "p/x/d", "p/y/d").unwrap();
+            b.sync();
+        }
+        if a.slow_listing.take().is_some() {
+            a.restart();
+        }
+        a.sync();
+        a.disconnect();
+        assert!(a.stat("p/y/d/f").is_ok(), "the folder shows nowhere");
+        assert_eq!(a.names("p/x"), [""; 0]);
+    }
 }

@@ -2,12 +2,15 @@
 //! based on.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::Errno;
 use rushes_drive::{BytesRead, Caller, Reach, Reading};
+use rushes_ledger::OpId;
 
 use super::{Handle, Volume, Writer};
+use crate::body::{Body, OpenDraft};
 use crate::descriptors::OpenFile;
 use crate::failure::Result;
 use crate::kernel_waits;
@@ -28,17 +31,23 @@ pub(super) struct Load {
     told: Option<u64>,
     /// What goes to the page cache counts only once the file is known to be mapped.
     pub doubts_fills: bool,
+    /// For a draft, the version that it grew from when `read` was begun.
+    grown_from: Option<OpId>,
+    /// The drive has heard of most. Only a draft's is kept then, as that can be saved again.
+    is_over: bool,
 }
 
 impl Load {
     pub fn new(reader: Option<(Arc<Caller>, Reading)>, file_bytes: u64, is_exact: bool) -> Self {
         Self {
+            grown_from: reader.as_ref().map(|(_, it)| it.version),
             reader,
             file_bytes,
             is_exact,
             read: Ranges::default(),
             told: None,
             doubts_fills: false,
+            is_over: false,
         }
     }
 }
@@ -127,6 +136,12 @@ impl Volume {
         }
         let mut load = handle.load.lock();
         let Some(it) = load.as_mut() else { return };
+        if let Body::Draft(draft) = &handle.reader.body {
+            self.follow_saves(draft, it);
+        }
+        if it.is_over {
+            return;
+        }
         if !is_fault {
             it.read.add(offset..offset.saturating_add(len).min(it.file_bytes));
         }
@@ -134,6 +149,24 @@ impl Volume {
         let bytes = it.read.bytes();
         if it.told.is_none_or(|told| bytes > told.saturating_mul(2)) || it.bytes_read().is_most() {
             self.tell_of_load(handle, &mut load);
+        }
+    }
+
+    /// Those who share a draft save it in turn. Each save is a version, with a size of its own, and
+    /// an open that began before it can load it.
+    fn follow_saves(&self, draft: &OpenDraft, load: &mut Load) {
+        if load.grown_from.is_some() && !draft.is_shared.load(Ordering::SeqCst) {
+            return;
+        }
+        let Some(reading) = self.workstation.with_drive(|it, _| it.reading_of_draft(draft.id))
+        else {
+            return;
+        };
+        if load.grown_from.replace(reading.version) != Some(reading.version) {
+            (load.file_bytes, load.read) = (draft.bytes.len(), Ranges::default());
+            // Having looked before, it sees the others' writes as on a local disk. That is no peek.
+            (load.told, load.is_over) = (load.told.map(|_| u64::MAX), false);
+            load.reader.iter_mut().for_each(|(_, it)| *it = reading.clone());
         }
     }
 
@@ -157,8 +190,8 @@ impl Volume {
             (None, Some(writer)) => drive.note_read_through(now, writer.id, read),
             (None, None) => {}
         });
-        it.told = Some(read.bytes);
-        load.take_if(|_| read.is_most());
+        (it.told, it.is_over) = (Some(read.bytes), read.is_most());
+        load.take_if(|it| it.is_over && matches!(handle.reader.body, Body::Version(_)));
     }
 
     /// Call it before the drive hears of the change.

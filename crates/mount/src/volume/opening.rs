@@ -433,6 +433,7 @@ impl Volume {
         writer: Option<Writer>,
     ) -> FileHandle {
         locked.inodes.opened(inode, &body);
+        locked.drive.keep_file(node, true);
         let reader = BodyReader::new(body);
         let handle = Handle {
             inode,

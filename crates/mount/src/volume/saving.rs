@@ -92,6 +92,7 @@ impl Volume {
             self.locked(|locked| self.retire(locked, handle.inode, &writer.draft));
         }
         self.unlock_on_release(handle.node, number);
+        self.workstation.with_drive(|drive, _| drive.keep_file(handle.node, false));
         self.handle_released.notify_waiters();
     }
 

@@ -165,15 +165,16 @@ fn l9_of_two_connections_that_try_to_write_in_step_one_gets_its_turn() {
     assert!((0..50).any(attempt));
 }
 
-/// Two programs take turns to load `p/f` and rewrite it, each under a lock on `guard`.
-fn take_turns_after_a_peek(guard: &str) {
+/// Two programs take turns to load `p/f` and rewrite it, each under a lock on `guard` and through `output`.
+fn take_turns_after_a_peek(guard: &str, output: &str) {
     let (_studio, a, b) = Studio::pair();
     a.shell("mkdir p; head -c 20000 /dev/zero > p/f");
     let script = "import fcntl, os
 def turn(file, change):
     guard = GUARD; fcntl.flock(guard, fcntl.LOCK_EX)
     new = change(b''.join(os.pread(file, 4096, at) for at in range(0, os.fstat(file).st_size, 4096)))
-    os.pwrite(file, new, 0); os.ftruncate(file, len(new)); os.close(file)
+    out = OUTPUT; os.pwrite(out, new, 0); os.ftruncate(out, len(new))
+    for it in {out, file}: os.close(it)
 go, done = os.pipe(), os.pipe()
 if not os.fork():
     os.close(go[1])
@@ -189,7 +190,10 @@ if not os.fork():
         turn(file, lambda old: old * 4 + b'b')
     os._exit(0)
 os.close(go[1]); os.wait(); os.wait()";
-    a.shell(&format!("python3 -c \"{}\"", script.replace("GUARD", guard)));
+    a.shell(&format!(
+        "python3 -c \"{}\"",
+        script.replace("GUARD", guard).replace("OUTPUT", output)
+    ));
     sync(&a, &b);
     assert!(b.conflicts().is_empty(), "the turns conflict");
     assert!(b.text("p/f").ends_with("ababab"));
@@ -197,11 +201,15 @@ os.close(go[1]); os.wait(); os.wait()";
 
 #[test]
 fn l9_a_program_that_peeks_then_locks_and_loads_builds_on_what_was_saved_meanwhile() {
-    take_turns_after_a_peek("file");
+    take_turns_after_a_peek("file", "file");
 }
 
 #[test]
-#[should_panic(expected = "the turns conflict")]
-fn known_bug_w27_turns_under_a_lock_on_another_file_do_not_conflict() {
-    take_turns_after_a_peek("open('p/guard', 'a')");
+fn w27_turns_under_a_lock_on_another_file_do_not_conflict() {
+    take_turns_after_a_peek("open('p/guard', 'a')", "file");
+}
+
+#[test]
+fn w27_turns_that_write_through_a_second_handle_do_not_conflict() {
+    take_turns_after_a_peek("open('p/guard', 'a')", "os.open('p/f', os.O_WRONLY)");
 }
