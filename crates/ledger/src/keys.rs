@@ -124,6 +124,11 @@ pub fn place_on_arrival(folder: FileId) -> Key {
     [b"x", &folder.0[..], b"a"].concat()
 }
 
+/// A bound on how deep folders nest below this one.
+pub fn height(folder: FileId) -> Key {
+    [b"T", &folder.0[..]].concat()
+}
+
 /// When a user was last told that their frames in a folder are being rendered again.
 pub fn rerendered(folder: FileId, user: &str) -> Key {
     [b"r", &folder.0[..], &label(user)].concat()

@@ -153,7 +153,13 @@ impl Drive {
     fn project_objection(&self, project: Option<FileId>) -> Option<Objection> {
         let rights = self.standing.rights.as_ref()?;
         let is_admin = project.is_some_and(|it| rights.access(it) == Some(Access::Admin));
-        (!rights.may_create_projects() && !is_admin).then(forbidden)
+        // One that the hub does not have yet was made here.
+        let existing = project.filter(|it| self.parent_of(*it) == Some(FileId::ROOT));
+        let is_allowed = match existing.and_then(|it| self.mirror.entry(it)) {
+            Some(entry) => rights.controls(entry),
+            None => rights.may_create_projects() || is_admin,
+        };
+        (!is_allowed).then(forbidden)
     }
 
     /// Offline, the list may be out of date and the work may be urgent, so the save is taken and

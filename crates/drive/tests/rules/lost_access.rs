@@ -147,15 +147,42 @@ fn a9_what_is_done_to_a_folder_in_a_closed_project_neither_shows_nor_holds_a_sav
 }
 
 #[test]
-#[should_panic(expected = "the save is held")]
-fn known_bug_a9_a_save_is_held_if_an_earlier_release_moved_its_folder_to_a_closed_project() {
+fn a9_work_stays_in_its_project_if_an_earlier_release_moved_its_folder_to_a_closed_one() {
     let (hub, mut a, mut b) = with_closed_project();
     a.write(&process(), "p/shots/one/cut", "v2");
-    b.rename(&process(), "p/shots", "archive/shots").unwrap();
+    a.mkdir("p/shots/one/sub").unwrap();
+    a.write(&process(), "p/shots/one/sub/new", "new");
+    a.rename(&process(), "p/shots/one/cut", "p/shots/one/final").unwrap();
+    b.rename(&process(), "p/shots", "archive/secret title").unwrap();
     b.sync();
     // Earlier releases did not record where a folder had been.
     hub.0.borrow_mut().log.tables.retain(|key, _| key[0] != b'x');
     a.connect();
     sync(&mut a, &mut b);
     assert!(a.status().queued == 0, "the save is held");
+    let [kept] = &b.names("p")[..] else { panic!("{:?}", b.names("p")) };
+    assert!(kept.starts_with("moved folder") && a.was_told("where you may not write"));
+    let (cut, new) = (format!("p/{kept}/final"), format!("p/{kept}/sub/new"));
+    assert_eq!([a.peek(&cut), b.peek(&new)], ["v2", "new"]);
+    assert_eq!(hub.history("archive/secret title/one/cut"), ["v1"]);
+}
+
+#[test]
+fn a13_renaming_or_deleting_a_colleagues_project_fails_at_once() {
+    let (_hub, mut a, mut b) = pair();
+    a.mkdir("anns").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(b.rename(&process(), "anns", "taken"), Err(Errno::Forbidden));
+    assert_eq!(b.rmdir("anns"), Err(Errno::Forbidden));
+
+    b.disconnect();
+    b.mkdir("new").unwrap();
+    b.rename(&process(), "new", "bobs").unwrap();
+    b.mkdir("bobs/reel").unwrap();
+    b.connect();
+    b.sync();
+    b.rename(&process(), "bobs/reel", "reel").unwrap();
+    a.rmdir("anns").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(a.names(""), ["bobs", "p", "reel"]);
 }

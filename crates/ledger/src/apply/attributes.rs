@@ -16,6 +16,7 @@ impl<T: TablesMut> Step<'_, T> {
         patch: &AttributePatch,
     ) -> Result<Verdict, Stop> {
         let site = self.site(of.at.folder)?;
+        op.caller.require(Access::Viewer, site.file_project())?;
         let moved = || Some(self.last_at(&site, &of.at)?.file);
         let stored = self.file_at(&site, &of.at.name).or_else(moved).ok_or(Refusal::NotFound)?;
         self.patch(op, stored.entry.id, Some(of.version), patch)

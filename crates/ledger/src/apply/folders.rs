@@ -1,5 +1,6 @@
 //! Making and deleting folders, and finding where work lands when its folder has gone.
 
+use super::depth::too_deep;
 use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_FOLDER_DEPTH;
 use crate::rows::Rows;
@@ -133,7 +134,7 @@ impl<T: TablesMut> Step<'_, T> {
             let maker = maker.and_then(|key| self.tables.row::<User>(&key));
             let is_as_meant = self.project(&known.entry) == meant
                 || maker.is_some_and(|maker| maker.access(meant).is_some());
-            return match is_as_meant {
+            return match is_as_meant && op.caller.may(Access::Editor, meant) {
                 true => Ok(Verdict::Committed { file: known.entry.id }),
                 false => Err(Hold::Forbidden.into()),
             };
@@ -146,7 +147,7 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(Hold::Forbidden.into());
         }
         if site.ancestors.len() >= MAX_FOLDER_DEPTH {
-            return Err(invalid(format!("folders nest {MAX_FOLDER_DEPTH} deep at most")).into());
+            return Err(too_deep().into());
         }
         self.require_unreserved_name(op.caller, &site.ancestors, id, &place.name)
             .map_err(Hold::Reserved)?;
@@ -219,7 +220,7 @@ impl<T: TablesMut> Step<'_, T> {
     /// Renaming or deleting a project takes more than editing it.
     pub(super) fn require_project_control(&self, op: &Op, stored: &Stored) -> Result<(), Refusal> {
         let is_project = stored.entry.parent == FileId::ROOT && stored.entry.is_folder();
-        if is_project && !op.caller.user.may_create_projects() {
+        if is_project && !op.caller.user.controls(&stored.entry) {
             op.caller.require(Access::Admin, stored.entry.id)?;
         }
         Ok(())

@@ -6,6 +6,7 @@ mod attributes;
 mod backups;
 mod clear;
 mod conflicts;
+mod depth;
 mod folders;
 mod invitations;
 mod locks;

@@ -33,6 +33,9 @@ impl<T: TablesMut> Step<'_, T> {
             return Ok(Verdict::Done);
         }
         let result = match (refused_by, self.file_at(&site, &to.name)) {
+            _ if !op.caller.may(Access::Viewer, site.file_project()) => {
+                Err(Refusal::NotFound.into())
+            }
             (Some(reservation), _) => Err(Refusal::Reserved(reservation).into()),
             (_, Some(other)) if other.entry.id != stored.entry.id => {
                 let over_backup = backed_up(from, to)
@@ -78,6 +81,7 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Result<Verdict, Stop> {
         let stored = self.tables.stored(folder).filter(|stored| stored.entry.is_folder());
         let stored = stored.ok_or(Refusal::NotFound)?;
+        op.caller.require(Access::Viewer, self.project(&stored.entry))?;
         let result = self.site(to.folder).and_then(|site| {
             self.require_project_control(op, &stored)?;
             let is_alias = |id: &FileId| {
@@ -142,6 +146,9 @@ impl<T: TablesMut> Step<'_, T> {
         }
         if site.ancestors.contains(&entry.id) {
             return Err(Refusal::Cycle.into());
+        }
+        if entry.is_folder() {
+            self.require_depth(entry, site.ancestors.len())?;
         }
         self.require_movable(op, &old, site, name)?;
         if self.occupant(site, name).is_some_and(|other| other.entry.id != entry.id) {

@@ -135,7 +135,12 @@ impl<T: TablesMut> Step<'_, T> {
 
     pub(super) fn put_user(&mut self, user: User) {
         let key = keys::user(&user.name);
-        if self.tables.row(&key).as_ref() != Some(&user) {
+        let before = self.tables.row(&key);
+        if before.as_ref() != Some(&user) {
+            // First, while the feed still tells them of those projects.
+            if before.is_some() {
+                self.end_reservations_beyond(&user);
+            }
             self.tables.put_row(&key, &user);
             self.announce(Audience::User(user.name.clone()), News::Rights(user));
         }

@@ -15,7 +15,7 @@ use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree, project_of};
 use crate::{
     Access, Audience, Entry, FileId, Name, News, NoticeKind, Refusal, Reservation, ReservationId,
-    Tables, TablesMut, Time, Verdict, keys,
+    Tables, TablesMut, Time, User, Verdict, keys,
 };
 
 /// When log time must next advance for a reservation to be seen to end.
@@ -220,6 +220,17 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn end_reservations_of(&mut self, machine: MachineId) {
         for reservation in self.tables.all::<Reservation>(keys::RESERVATIONS) {
             if reservation.holder.machine == machine {
+                self.end_reservation(reservation);
+            }
+        }
+    }
+
+    /// Those that `user` holds where they may no longer write.
+    pub(super) fn end_reservations_beyond(&mut self, user: &User) {
+        for reservation in self.tables.all::<Reservation>(keys::RESERVATIONS) {
+            if reservation.holder.user == user.name
+                && user.access(self.project_of(&reservation)) < Some(Access::Editor)
+            {
                 self.end_reservation(reservation);
             }
         }

@@ -171,7 +171,8 @@ impl<T: TablesMut> Step<'_, T> {
     fn may_control(&self, op: &Op, folder: FileId, to: Option<&Place>) -> bool {
         self.tables.stored(folder).is_none_or(|stored| {
             let becomes_project = to.is_some_and(|to| to.folder == FileId::ROOT);
-            self.require_project_control(op, &stored).is_ok()
+            // An editor of all projects has lost no access, so the change's own rule refuses it.
+            (self.require_project_control(op, &stored).is_ok() || op.caller.user.all_projects)
                 && (!becomes_project || op.caller.may(Access::Editor, stored.entry.id))
         })
     }
@@ -194,7 +195,20 @@ impl<T: TablesMut> Step<'_, T> {
             below.splice(..0, known.contains(&id).then_some(name));
             id = folder;
         }
-        Err(Hold::Forbidden)
+        self.unrecorded_place(op, last, known).ok_or(Hold::Forbidden)
+    }
+
+    /// For a move that left no record: in the deepest folder that is still where the sender may write.
+    /// The name that `folder` has now may be the closed project's secret.
+    fn unrecorded_place(&mut self, op: &Op, folder: FileId, known: &[FileId]) -> Option<Former> {
+        let depth = |&id: &FileId| {
+            let lineage = self.lineage(id);
+            let is_open = known.contains(lineage.ids.first()?) && self.may_write_in(op, id);
+            is_open.then_some((lineage.ids.len(), id))
+        };
+        let (_, above) = known.iter().filter_map(depth).max()?;
+        let name = Name::new(format!("moved folder {}", &blake3::hash(&folder.0).to_hex()[..8]));
+        Some(Former { place: Place { folder: above, name: name.ok()? }, below: Vec::new() })
     }
 
     /// The folder that takes the sender's work for `folder`. It is made if need be.

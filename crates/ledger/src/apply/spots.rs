@@ -8,7 +8,9 @@ use super::{Op, Step};
 use crate::limits::MAX_HISTORY_SEARCH;
 use crate::rows::RowsMut;
 use crate::tree::{Departed, Stored, Tree};
-use crate::{Content, Deletion, FileId, Name, OpId, Place, Purpose, Put, TablesMut, Version, keys};
+use crate::{
+    Access, Content, Deletion, FileId, Name, OpId, Place, Purpose, Put, TablesMut, Version, keys,
+};
 
 /// What an empty name remembers.
 pub(super) struct Last {
@@ -71,7 +73,9 @@ impl<T: TablesMut> Step<'_, T> {
     /// A colleague's deletion that `put` contests. A file that has come back from the trash in
     /// another folder has left no trace of that at its old name, where it still counts as deleted.
     pub(super) fn deletion_unseen(&self, op: &Op, last: &Last, put: &Put) -> Option<Deletion> {
-        if last.is_emptied_by(op) {
+        let entry = &last.file.entry;
+        let project = self.tables.lineage(entry.parent).project_of(entry);
+        if last.is_emptied_by(op) || !op.caller.may(Access::Viewer, project) {
             return None;
         }
         self.deletion_of(last).or_else(|| {

@@ -192,6 +192,9 @@ impl<T: TablesMut> Step<'_, T> {
         }
         if new.is_live() && !stays {
             self.inherit_scope(entry);
+            if entry.is_folder() {
+                self.note_height(entry);
+            }
         }
         if !new.is_live()
             || moved_folder && self.tables.first::<FileId>(&keys::trash_in(entry.id)).is_some()

@@ -41,7 +41,7 @@ impl<T: TablesMut> Step<'_, T> {
         let judge = |submission: &'c Submission| {
             let result = self.judge(caller, submission, &waiting);
             if result.is_err() {
-                waiting.add(self.tables, &submission.operation);
+                waiting.add(self.tables, caller, &submission.operation);
             }
             let revived = std::mem::take(&mut self.revived);
             self.footprint = None;
@@ -64,7 +64,8 @@ impl<T: TablesMut> Step<'_, T> {
         let mut after = submission.after.iter().copied();
         let undecided =
             after.find(|&earlier| self.tables.get(&keys::verdict(sender, earlier)).is_none());
-        if let Some(earlier) = undecided.or_else(|| waiting.blocker(self.tables, operation)) {
+        if let Some(earlier) = undecided.or_else(|| waiting.blocker(self.tables, caller, operation))
+        {
             return Err(Hold::Behind(earlier));
         }
 

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use crate::access::Caller;
 use crate::tree::Tree;
-use crate::{Change, FileId, OpId, Operation, Place, ReservationId, Spot, Tables};
+use crate::{Access, Change, Entry, FileId, OpId, Operation, Place, ReservationId, Spot, Tables};
 
 /// The names that a change fills, empties or looks at.
 pub(super) fn places(change: &Change) -> impl Iterator<Item = &Place> {
@@ -49,8 +50,8 @@ enum Claim {
 pub(super) struct Waiting(BTreeMap<Claim, OpId>);
 
 impl Waiting {
-    pub fn add(&mut self, tables: &impl Tables, held: &Operation) {
-        let mut claims = claims(tables, &held.change);
+    pub fn add(&mut self, tables: &impl Tables, sender: &Caller, held: &Operation) {
+        let mut claims = claims(tables, sender, &held.change);
         for folder in folders(&claims) {
             claims.extend(tables.lineage(folder).ids.into_iter().chain([folder]).map(Claim::Below));
         }
@@ -58,11 +59,16 @@ impl Waiting {
         self.0.extend(claims.into_iter().map(|claim| (claim, held.id)));
     }
 
-    pub fn blocker(&self, tables: &impl Tables, operation: &Operation) -> Option<OpId> {
+    pub fn blocker(
+        &self,
+        tables: &impl Tables,
+        sender: &Caller,
+        operation: &Operation,
+    ) -> Option<OpId> {
         if self.0.is_empty() {
             return None;
         }
-        let mut needs = claims(tables, &operation.change);
+        let mut needs = claims(tables, sender, &operation.change);
         needs.extend(folders(&needs).into_iter().map(Claim::File));
         match operation.change {
             Change::DeleteFolder { folder, .. } | Change::MoveFolder { folder, .. } => {
@@ -77,9 +83,11 @@ impl Waiting {
     }
 }
 
-fn claims(tables: &impl Tables, change: &Change) -> Vec<Claim> {
-    let current =
-        subject(change).and_then(|id| tables.stored(id)).map(|stored| stored.entry.place());
+fn claims(tables: &impl Tables, sender: &Caller, change: &Change) -> Vec<Claim> {
+    // A wait at a name that the sender may not see would confirm a guess at it.
+    let is_seen = |it: &Entry| sender.may(Access::Viewer, tables.lineage(it.parent).project_of(it));
+    let entry = subject(change).and_then(|id| tables.stored(id)).map(|stored| stored.entry);
+    let current = entry.filter(is_seen).map(|entry| entry.place());
     let names = places(change).chain(&current).map(|place| Claim::Name(place.spot()));
     names.chain(subject(change).map(Claim::File)).collect()
 }

@@ -6,7 +6,7 @@ use rushes_format::{BlockId, Holder, MachineId, Role};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Audience, Author, DrivePath, FileId, Time};
+use crate::{Audience, Author, DrivePath, Entry, FileId, Time};
 
 /// Who is acting: the authenticated machine, with its enrolled user's rights.
 ///
@@ -85,7 +85,7 @@ pub struct User {
     pub name: String,
     /// Runs the studio, and is an admin of every project.
     pub admin: bool,
-    /// Creates, renames and deletes projects, and is an editor of all of them.
+    /// Is an editor of every project, creates them, and renames and deletes their own.
     pub all_projects: bool,
     /// A project is a folder in the root. [`FileId::ROOT`] stands for the files directly in it.
     pub projects: BTreeMap<FileId, Access>,
@@ -103,6 +103,12 @@ impl User {
 
     pub fn may_create_projects(&self) -> bool {
         self.admin || self.all_projects
+    }
+
+    /// Whether they may rename or delete a project. Whoever brings one back has made it.
+    pub fn controls(&self, project: &Entry) -> bool {
+        self.access(project.id) == Some(Access::Admin)
+            || (self.may_create_projects() && project.author.user == self.name)
     }
 
     pub fn admits(&self, audience: &Audience) -> bool {

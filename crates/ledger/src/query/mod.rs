@@ -4,6 +4,9 @@ mod occupants;
 mod outline;
 mod walk;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
 pub use self::outline::outline;
 use self::walk::{Reach, walk};
 use crate::access::Caller;
@@ -88,9 +91,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
             Answer::Audit(records)
         }
         Query::WarmOrders { from } => {
-            Answer::WarmOrders(tables.page(keys::WARM_ORDERS, from).filter_map(
-                |order: WarmOrder| Some(WarmOrder { path: view.find(order.scope)?.path, ..order }),
-            ))
+            Answer::WarmOrders(view.page_of(keys::WARM_ORDERS, from, |order: WarmOrder| {
+                Some(WarmOrder { path: view.find(order.scope)?.path, ..order })
+            }))
         }
         Query::Unarchived { from } => Answer::Unarchived(
             tables.page(keys::UNARCHIVED, from).keep(|it: &Unarchived| view.sees(it.file)),
@@ -167,18 +170,26 @@ impl<T: Tables> View<'_, T> {
 
     fn conflicts(&self, under: FileId, from: &Cursor) -> Result<Page<Located>, Refusal> {
         let under = self.start(under)?;
+        let is_under =
+            |&id: &FileId| under == FileId::ROOT || self.tables.lineage(id).ids.contains(&under);
+        Ok(self.page_of(keys::CONFLICTS, from, |id| self.find(Some(id).filter(is_under)?)))
+    }
+
+    /// A page that is sized by what `show` makes of the rows under `prefix`.
+    fn page_of<Row: DeserializeOwned, Item: Serialize>(
+        &self,
+        prefix: &[u8],
+        from: &Cursor,
+        show: impl Fn(Row) -> Option<Item>,
+    ) -> Page<Item> {
         let mut budget = walk::Budget::default();
         let (mut items, mut next) = (Vec::new(), Some(from.clone()));
         while let Some(from) = next.as_ref().filter(|_| budget.spend_row()) {
-            let row = self.tables.rows::<FileId>(keys::CONFLICTS, from, 1);
-            let is_under = |&id: &FileId| {
-                under == FileId::ROOT || self.tables.lineage(id).ids.contains(&under)
-            };
-            let found = row.items.into_iter().filter(is_under).filter_map(|id| self.find(id));
-            items.extend(found.inspect(|found| budget.spend_bytes(found)));
+            let row = self.tables.rows(prefix, from, 1).filter_map(&show);
+            items.extend(row.items.into_iter().inspect(|item| budget.spend_bytes(item)));
             next = row.next;
         }
-        Ok(Page { items, next })
+        Page { items, next }
     }
 
     fn restore_plan(

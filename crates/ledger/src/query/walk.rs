@@ -6,7 +6,7 @@ use rushes_format::codec;
 use serde::{Deserialize, Serialize};
 
 use super::View;
-use crate::limits::{MAX_FOLDER_DEPTH, MAX_PAGE_BYTES, MAX_PAGE_ITEMS};
+use crate::limits::{MAX_PAGE_BYTES, MAX_PAGE_ITEMS};
 use crate::rows::decode;
 use crate::tree::{Stored, Tree};
 use crate::{ByteBuf, Cursor, FileId, Page, Refusal, Tables, keys};
@@ -49,6 +49,7 @@ struct Frame {
 }
 
 /// A cursor comes from the asker and may name any folder, so `visit` checks rights for each stored file.
+/// Only the size of a request bounds its depth, as earlier releases let moves nest folders without end.
 pub(super) fn walk<T: Tables, Item: Serialize>(
     view: &View<T>,
     under: FileId,
@@ -62,9 +63,6 @@ pub(super) fn walk<T: Tables, Item: Serialize>(
     } else {
         stack =
             codec::decode(&from.0).map_err(|_| Refusal::Invalid("the cursor is damaged".into()))?;
-        if stack.len() > 4 * MAX_FOLDER_DEPTH {
-            return Err(Refusal::Invalid("the folders nest too deeply to walk".into()));
-        }
     }
 
     let (mut items, mut budget) = (Vec::new(), Budget::default());

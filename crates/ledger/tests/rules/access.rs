@@ -181,3 +181,21 @@ fn a_replacement_never_revokes_someone_elses_machine_that_has_taken_the_name() {
     studio.join(invitation(1).id, GUEST, "laptop");
     assert!(rights(&studio.tables, &MachineId(10).into()).is_ok());
 }
+
+#[test]
+fn a13_an_editor_of_all_projects_renames_and_deletes_only_those_that_they_made() {
+    let mut studio = Studio::new();
+    let (film, own) = (studio.file(studio.project).entry, studio.folder(B, FileId::ROOT, "own"));
+    for change in
+        [rename_of(&film, FileId::ROOT, "x"), rename_of(&film, own.id, "x"), delete_of(&film)]
+    {
+        // As a program's, which must not be held for a right that it never had.
+        let sent = Submission { ancestors: vec![FileId::ROOT], ..studio.submission(change) };
+        assert_eq!(studio.resend(B, &sent), Ok(Verdict::Refused(Refusal::Forbidden)));
+    }
+    let own = studio.commit(B, rename_of(&own, FileId::ROOT, "renamed"));
+    studio.commit(B, delete_of(&own));
+    let access = Some(Access::Admin);
+    studio.manage(HUB, Action::Grant { user: "bob".into(), project: film.id, access });
+    studio.commit(B, delete_of(&film));
+}
