@@ -78,8 +78,17 @@ class Recorder:
             found = None
             if (descriptor := files.open_to_read(self.project / path)) is not None:
                 with files.closing(descriptor):
-                    found = content.identify(files.read_rest(descriptor))
+                    found = content.identify(self.read_rest(call, descriptor))
             call.result["content"] = self.bases[path] = found
+
+    def read_rest(self, call: Call, descriptor: int) -> bytes:
+        """A read that fails after some bytes was a stream, which is promised more."""
+        start = os.lseek(descriptor, 0, os.SEEK_CUR)
+        try:
+            return files.read_rest(descriptor)
+        except OSError:
+            call.result["had_bytes"] = os.lseek(descriptor, 0, os.SEEK_CUR) > start
+            raise
 
     def hold(self) -> None:
         """Reads the start of a file now, and the rest many saves later."""
@@ -100,7 +109,7 @@ class Recorder:
         call.result["resumed_s"] = time.monotonic()
         with self.log.ending(call), files.closing(descriptor):
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-            call.result["content"] = content.identify(start + files.read_rest(descriptor))
+            call.result["content"] = content.identify(start + self.read_rest(call, descriptor))
 
     def edit(self, path: str, style: str | None = None, vacant_s: float = 0) -> None:
         """Saves, sometimes from a read that was long ago."""

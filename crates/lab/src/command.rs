@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
-use crate::studio::{Lab, Spec, delay_line, temporary};
+use crate::studio::{Lab, Spec, delay_line, hung_disk, temporary};
 use crate::{bench, chaos, demo, load, pictures};
 
 #[derive(clap::Subcommand)]
@@ -56,6 +56,8 @@ pub enum Command {
     Room(load::room::commands::Command),
     #[command(hide = true)]
     DelayLine(delay_line::Arguments),
+    #[command(hide = true)]
+    Hang(hung_disk::Arguments),
     #[command(hide = true)]
     Janitor(Folder),
     #[command(hide = true)]
@@ -112,6 +114,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Read(arguments) => load::commands::read(arguments),
         Command::Room(command) => load::room::commands::run(command),
         Command::DelayLine(arguments) => delay_line::run(arguments),
+        Command::Hang(arguments) => hung_disk::run(arguments),
         Command::Janitor(lab) => temporary::run_janitor(&lab.dir),
         Command::Program => load::program::serve(),
     }

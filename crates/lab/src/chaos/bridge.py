@@ -34,8 +34,9 @@ def failed_reads(evidence: Evidence) -> Iterator[Json]:
             continue
         met = (save for save in large if save.path == call.path)
         authors = {"unarchived_by": [save.machine for save in met if save.started_s < call.ended_s]}
-        held = {"Held": authors | {"since": call.started_s}}
-        reading = held if call.action == "held-read" else {"Once": authors}
+        once = authors | {"had_bytes": call.result.get("had_bytes", False)}
+        held = {"Held": once | {"since": call.started_s}}
+        reading = held if call.action == "held-read" else {"Once": once}
         yield {
             "node": call.machine,
             "began": call.result.get("resumed_s", call.started_s),

@@ -9,6 +9,8 @@ use crate::Role;
 const RECOVERY_SECONDS: f64 = 4.0;
 /// Reads wait for this much of an outage, which may be a chain of faults.
 const PATIENCE_SECONDS: f64 = 30.0;
+/// A read that is no stream waits this long for a block that the store has yet to receive.
+const UNARCHIVED_SECONDS: f64 = 8.0;
 /// Two seconds of hearing nobody, of which the first half second may be a gap between probes.
 const DEAF_SECONDS: f64 = 1.5;
 const STEP_SECONDS: f64 = 0.05;
@@ -53,9 +55,13 @@ impl<'a> Faults<'a> {
         }
         let is_offline = meanwhile(&|at| self.is_offline(desk, at));
         let is_unpromised = match reading {
-            // R4, and a save of which every copy is out of reach.
-            Reading::Once { unarchived_by } | Reading::Held { unarchived_by, .. } => {
-                let is_away = |author: &String| meanwhile(&|at| self.hides_save(author, desk, at));
+            // R4, and a save of which every copy is out of reach for as long as it is waited for.
+            Reading::Once { unarchived_by, had_bytes }
+            | Reading::Held { unarchived_by, had_bytes, .. } => {
+                let wait = if *had_bytes { PATIENCE_SECONDS } else { UNARCHIVED_SECONDS };
+                let is_away = |author: &String| {
+                    moments(end - wait, end).all(|at| self.hides_save(author, desk, at))
+                };
                 is_offline || unarchived_by.iter().any(is_away)
             }
             // R11: a stream must have begun before the silence, and each frame is a new open. Once
@@ -67,7 +73,8 @@ impl<'a> Faults<'a> {
             // R5 and R12: the desk must have its listings, and reach a peer with the blocks.
             Reading::Warmed { holder } => {
                 let is_apart = |at| {
-                    self.is_away_but_for(holder, at, &[Kind::Starve]) || self.is_unplugged(desk, at)
+                    self.is_away_but_for(holder, at, &[Kind::Starve, Kind::Congest])
+                        || self.is_unplugged(desk, at)
                 };
                 let is_lost = |name| self.has_lost_its_disk(name, end);
                 is_offline && (meanwhile(&is_apart) || is_lost(holder) || is_lost(desk))
@@ -166,10 +173,11 @@ impl<'a> Faults<'a> {
     }
 
     fn has_no_store(&self, desk: &str, at: f64) -> bool {
+        let takes_bucket = |kind| matches!(kind, Kind::Unmount | Kind::Hang);
         self.is_unplugged(desk, at)
             || self.is_uplink_cut(desk, at)
             || self.with_role(Role::Store).all(|store| self.is_away(store, at))
-            || self.with_role(Role::Store).any(|it| self.suffers(it, at, |it| it == Kind::Unmount))
+            || self.with_role(Role::Store).any(|it| self.suffers(it, at, takes_bucket))
     }
 
     fn has_heard_nobody(&self, desk: &str, at: f64) -> bool {
@@ -230,11 +238,12 @@ mod tests {
             ("movie", Reading::Stream { since: 15.0, was_opening_frame: false }),
             ("frames", Reading::Stream { since: 15.0, was_opening_frame: true }),
             ("late", Reading::Stream { since: 22.6, was_opening_frame: false }),
-            ("once", Reading::Once { unarchived_by: vec![] }),
-            ("render", Reading::Once { unarchived_by: vec!["leith-1".into()] }),
+            ("once", Reading::Once { unarchived_by: vec![], had_bytes: false }),
+            ("render", Reading::Once { unarchived_by: vec!["leith-1".into()], had_bytes: false }),
             ("warmed", Reading::Warmed { holder: "soho-2".into() }),
         ];
         let (all, uplink) = ("movie frames late once render warmed", (CutUplink, "soho", 21.0));
+        let long_cut = [(CutUplink, "leith", 14.0), (CutUplink, "leith", 19.0)];
         for (faults, excused) in [
             (&[][..], ""),
             (&[(Kill, "store-1", 21.0), (Throttle, "store-2", 21.0)], ""),
@@ -252,7 +261,10 @@ mod tests {
             (&[(Unmount, "store-1", 21.0), (ReadOnly, "soho-1", 21.0)], ""),
             (&[uplink, (Wipe, "soho-1", 1.0)], "late once render warmed"),
             (&[uplink, (Cut, "soho-2", 21.0), (Cut, "soho-3", 21.0)], &all[6..]),
-            (&[(CutUplink, "leith", 21.0)], "render"),
+            (&[uplink, (Congest, "soho-2", 21.0)], "late once render"),
+            (&[(Hang, "store-1", 21.0), (Hang, "soho-1", 21.0), (Hang, "soho-2", 21.0)], ""),
+            (&[(CutUplink, "leith", 21.0)], ""),
+            (&long_cut, "render"),
             (&[(Cut, "soho-1", 22.5)], "late once render warmed"),
             (&[(NewAddress, "soho-1", 21.0)], &all[6..]),
             (&[(Kill, "soho-1", 21.0)], all),
@@ -261,6 +273,8 @@ mod tests {
             let found = readings.iter().filter(|(_, it)| is_excused(libc::EIO, it, faults));
             assert_eq!(Vec::from_iter(found.map(|it| it.0)).join(" "), excused, "{faults:?}");
         }
+        let streamed = Reading::Once { unarchived_by: vec!["leith-1".into()], had_bytes: true };
+        assert!(!is_excused(libc::EIO, &streamed, &long_cut));
         let (_, movie) = &readings[0];
         assert!(is_excused(libc::ENOTCONN, movie, &[(Kill, "soho-1", 18.0)]));
         assert!(!is_excused(libc::EMFILE, movie, &[(UseUpDescriptors, "soho-1", 21.0), uplink]));

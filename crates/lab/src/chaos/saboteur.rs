@@ -32,6 +32,8 @@ const MAX_OFFICE_DISKS_LOST: usize = 2;
 const MEAN_GAP_SECONDS: f64 = 1.2;
 /// Some faults pass before any timeout notices them, and some outlast gossip's verdict and an election.
 const FAULT_SECONDS: std::ops::Range<f64> = 0.05..8.0;
+/// A cache may hang for longer than a read waits, so that a read which depends on it fails.
+const HUNG_CACHE_FACTOR: f64 = 5.0;
 /// How often a store's fault strikes every store, and a workstation's a quarter of an office.
 const WIDE_CHANCE: f64 = 0.4;
 const OFFLINE_AFTER_RESTART: Duration = Duration::from_secs(1);
@@ -78,9 +80,11 @@ pub enum Kind {
     Unmount,
     /// The bucket, or a workstation's cache, turns read-only.
     ReadOnly,
+    /// Calls on the bucket, or on a workstation's cache, do not return.
+    Hang,
 }
 
-const KINDS: [(Kind, u32); 20] = [
+const KINDS: [(Kind, u32); 21] = [
     (Kind::Kill, 5),
     (Kind::KillOffline, 3),
     (Kind::Stop, 1),
@@ -101,6 +105,7 @@ const KINDS: [(Kind, u32); 20] = [
     (Kind::DeleteBlocks, 6),
     (Kind::Unmount, 6),
     (Kind::ReadOnly, 2),
+    (Kind::Hang, 4),
 ];
 
 impl Kind {
@@ -110,7 +115,8 @@ impl Kind {
     }
 
     fn strikes_blocks(self) -> bool {
-        matches!(self, Kind::Damage | Kind::DeleteBlocks | Kind::Unmount | Kind::ReadOnly)
+        use Kind::*;
+        matches!(self, Damage | DeleteBlocks | Unmount | ReadOnly | Hang)
     }
 
     fn can_strike(self, role: Role, has_s3: bool) -> bool {
@@ -119,7 +125,7 @@ impl Kind {
             Throttle | Falter => role == Role::Store && has_s3,
             CutUplink | NewAddress | UseUpDescriptors | Congest => role == Role::Workstation,
             // Replicas hold no blocks.
-            Damage | ReadOnly => role != Role::Hub,
+            Damage | ReadOnly | Hang => role != Role::Hub,
             DeleteBlocks | Unmount => role == Role::Store,
             _ => true,
         }
@@ -156,8 +162,11 @@ pub fn plan(
         let weight =
             |&(kind, weight): &(Kind, u32)| weight * u32::from(kind.can_strike(role, has_s3));
         let kind = KINDS.choose_weighted(random, weight)?.0;
-        let lasts_seconds =
+        let mut lasts_seconds =
             FAULT_SECONDS.start + FAULT_SECONDS.end * random.random::<f64>().powi(2);
+        if (kind, role) == (Kind::Hang, Role::Workstation) {
+            lasts_seconds *= HUNG_CACHE_FACTOR;
+        }
         let mut victims = vec![node];
         if random.random_bool(WIDE_CHANCE) {
             victims.extend(fellow_victims(kind, node, &candidates));
@@ -230,7 +239,9 @@ fn is_survivable(kind: Kind, node: &Node, nodes: &[Node], earlier: &[Fault]) -> 
 
 /// Carries the faults out, and returns once the last is undone.
 pub fn strike(episode: &Episode, faults: &[Fault]) -> Result<()> {
-    let nodes = episode.lab.state()?.nodes;
+    let mut nodes = episode.lab.state()?.nodes;
+    // Looking into a cache that hangs would put other faults off.
+    nodes.retain(|node| !faults.iter().any(|it| it.kind == Kind::Hang && it.target == node.name));
     let targets: BTreeSet<&String> = faults.iter().map(|fault| &fault.target).collect();
     let start = now();
     parallel::at_once(&Vec::from_iter(targets), |&target| {
@@ -307,7 +318,7 @@ impl Fault {
                 // A server may stop rather than run on a disk that it cannot write.
                 if lab.node(&self.target)?.office.is_none() { restart() } else { Ok(()) }
             }
-            Kind::Damage | Kind::DeleteBlocks | Kind::Unmount | Kind::ReadOnly => {
+            Kind::Damage | Kind::DeleteBlocks | Kind::Unmount | Kind::ReadOnly | Kind::Hang => {
                 let node = lab.node(&self.target)?;
                 // Every store uses the first one's bucket.
                 let (node, folder) = match node.role {
@@ -317,6 +328,7 @@ impl Fault {
                 match self.kind {
                     Kind::Unmount => disk_faults::unmount(&folder, wait),
                     Kind::ReadOnly => disk_faults::make_read_only(&folder, wait),
+                    Kind::Hang => lab.hang_folder(&folder, wait),
                     _ => self.damage(&node, wait),
                 }
             }

@@ -91,7 +91,7 @@ impl<'a> Viewer<'a> {
                             since,
                             was_opening_frame: reel.has_frames && !was_open,
                         },
-                        None => Reading::Once { unarchived_by: Vec::new() },
+                        None => Reading::Once { unarchived_by: Vec::new(), had_bytes: false },
                     };
                     timeline.record(self.workstation, began, What::FailedRead { errno, reading });
                 }

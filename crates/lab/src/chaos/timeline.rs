@@ -32,9 +32,9 @@ pub enum What {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reading {
     /// A recorder's. It may have met a save by one of these that the store did not have yet.
-    Once { unarchived_by: Vec<String> },
+    Once { unarchived_by: Vec<String>, had_bytes: bool },
     /// The same, through a handle that was opened earlier.
-    Held { since: f64, unarchived_by: Vec<String> },
+    Held { since: f64, unarchived_by: Vec<String>, had_bytes: bool },
     /// The viewer's, which had read on and on since its first byte.
     Stream { since: f64, was_opening_frame: bool },
     /// Of warmed footage, which this neighbour has pinned.

@@ -8,6 +8,7 @@ pub(crate) mod delay_line;
 pub mod dns;
 mod faults;
 pub mod folder_s3;
+pub(crate) mod hung_disk;
 mod mounts;
 mod network;
 pub(crate) mod process;
