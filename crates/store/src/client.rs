@@ -218,16 +218,10 @@ impl StoreClient {
         self.walk(root, Rigour::Present, Duration::ZERO).await
     }
 
-    /// As [`Self::receipt`], but large subtrees that the store has found whole, and has noticed no
-    /// loss since, are not looked at again. Whoever has blocks of the file must `put` them first.
-    pub async fn receipt_of_change(&self, root: BlockId) -> Result<Walked, StoreError> {
-        self.walk(root, Rigour::Unmarked, Duration::ZERO).await
-    }
-
-    /// As [`Self::receipt_of_change`], but it waits out an outage as the uploads before it did.
+    /// As [`Self::receipt`], but it waits out an outage as the uploads before it did.
     /// Their last answers can arrive before the news that the outage is over.
     pub async fn receipt_of_upload(&self, root: BlockId) -> Result<Walked, StoreError> {
-        self.walk(root, Rigour::Unmarked, UPLOAD_PATIENCE).await
+        self.walk(root, Rigour::Present, UPLOAD_PATIENCE).await
     }
 
     /// Like [`Self::receipt`], but the store reads and hashes every block.

@@ -98,8 +98,6 @@ pub enum Request {
 /// Which blocks of a file the store looks at before it gives a receipt.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rigour {
-    /// All but those under a mark. For a caller that has just offered every block that it could send.
-    Unmarked,
     /// It finds every one in the bucket.
     Present,
     /// It reads and hashes every one.
@@ -155,7 +153,7 @@ pub struct Condition {
 pub struct News {
     /// Now on stable storage.
     pub stored: Vec<BlockId>,
-    /// Some that were stored have not been told, or some have been lost.
+    /// Some that were stored have not been told.
     pub has_gap: bool,
     pub needs: Needs,
     /// The bucket has an object of this name, and a copy of the bucket may not.

@@ -96,7 +96,7 @@ pub(crate) async fn tell(
     wanted: &Wanted,
 ) -> Result<std::convert::Infallible> {
     let (mut arrivals, mut told, mut told_at) = (bucket.arrivals(), Needs::default(), None);
-    let (mut told_losses, mut told_stamp) = (None, None);
+    let mut told_stamp = None;
     loop {
         let mut needs = wanted.own_needs();
         let awaited = needs.wanted.iter().map(|(id, _)| *id).filter(|id| bucket.is_damaged(*id));
@@ -104,8 +104,7 @@ pub(crate) async fn tell(
         needs.damaged.extend(bucket.damaged(MAX_LISTED - needs.damaged.len()));
         needs.damaged.sort();
         needs.damaged.dedup();
-        let (losses, stamp) = (bucket.recorded_losses(), bucket.stamp().map(Stamp::to_be_bytes));
-        let has_gap = told_losses.replace(losses) != Some(losses);
+        let (has_gap, stamp) = (told_at.is_none(), bucket.stamp().map(Stamp::to_be_bytes));
         let mut news = News { stored: Vec::new(), has_gap, needs, stamp };
         while news.stored.len() < MAX_IDS / 2 {
             match arrivals.try_recv() {

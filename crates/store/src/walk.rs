@@ -1,5 +1,6 @@
 //! Finds which blocks of a file the bucket lacks. A receipt is given only when there are none.
 //!
+//! Every block is looked for, however little of the file has changed, since a bucket can lose any.
 //! A tree is walked a level at a time, so a walk takes a few of the bucket's round trips however
 //! wide the file is.
 
@@ -7,7 +8,6 @@ use std::collections::HashSet;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rushes_format::{BlockId, BlockKind, MAX_HEIGHT};
 use tokio::sync::Semaphore;
@@ -17,29 +17,22 @@ use crate::protocol::{MAX_IDS, Rigour};
 
 /// For one walk, so that a huge file's never holds up a small one's.
 const REQUESTS_AT_ONCE: usize = 128;
-/// Marking a subtree costs a synced write, which pays only if it saves this many checks.
-const MIN_MARKED_CHILDREN: usize = 32;
 /// A movie with much sound has an index block for each frame, and this is a day of them.
 const MAX_INDEXES_WALKED: usize = 1 << 21;
 
 pub struct Walk<'a> {
     bucket: &'a Bucket,
-    /// Reads and hashes every block, and believes nothing that is marked or remembered.
+    /// Reads and hashes every block, and believes nothing that is remembered.
     is_thorough: bool,
     /// A block that was last seen before then is looked for again.
     since: Option<Instant>,
-    /// What marks must hold. Without it, none is believed or made.
-    loss: Option<Bytes>,
-    believes_marks: bool,
     room: Semaphore,
 }
 
 /// What was found in one index block, before looking into the index blocks that it names.
-#[derive(Default)]
 struct Opened {
     missing: Vec<BlockId>,
     indexes: Vec<BlockId>,
-    is_worth_marking: bool,
 }
 
 /// Up to [`MAX_IDS`] missing blocks. If there are none, the bucket itself has just said so.
@@ -50,13 +43,11 @@ pub async fn missing(bucket: &Bucket, root: BlockId, rigour: Rigour) -> Result<V
     } else {
         // A file that is being archived is asked about often, and memory can say that it is not in.
         let since = walk.since.take();
-        walk.loss = bucket.last_loss().await;
         let missing = walk.missing(root).await?;
         if !missing.is_empty() {
             return Ok(missing);
         }
         walk.since = since;
-        walk.believes_marks = rigour == Rigour::Unmarked;
     }
     let missing = walk.missing(root).await?;
     bucket.confirm().await?;
@@ -69,32 +60,27 @@ pub async fn missing(bucket: &Bucket, root: BlockId, rigour: Rigour) -> Result<V
 impl<'a> Walk<'a> {
     pub fn new(bucket: &'a Bucket) -> Self {
         let (since, room) = (Some(Instant::now()), Semaphore::new(REQUESTS_AT_ONCE));
-        Self { bucket, is_thorough: false, since, loss: None, believes_marks: true, room }
+        Self { bucket, is_thorough: false, since, room }
     }
 
     /// What lies under a missing index block cannot be seen.
     async fn missing(&self, root: BlockId) -> Result<Vec<BlockId>> {
         // A file may repeat one subtree any number of times.
         let (mut reached, mut next) = (HashSet::from([root]), vec![root]);
-        let (mut levels, mut missing) = (Vec::new(), Vec::new());
+        let (mut depth, mut missing) = (0, Vec::new());
         while !next.is_empty() && missing.len() < MAX_IDS {
-            ensure!(levels.len() <= MAX_HEIGHT.into(), "the tree under block {root} is too deep");
-            let open = |id| async move { anyhow::Ok((id, self.open(id, id == root).await?)) };
+            ensure!(depth <= MAX_HEIGHT, "the tree under block {root} is too deep");
+            let open = |id| self.open(id);
             let mut opening =
                 stream::iter(std::mem::take(&mut next)).map(open).buffered(REQUESTS_AT_ONCE);
-            let mut level = Vec::new();
             while missing.len() < MAX_IDS
-                && let Some((id, opened)) = opening.try_next().await?
+                && let Some(opened) = opening.try_next().await?
             {
                 next.extend(opened.indexes.iter().filter(|index| reached.insert(**index)));
                 ensure!(reached.len() <= MAX_INDEXES_WALKED, "the file has too many blocks");
                 missing.extend(&opened.missing);
-                level.extend(opened.missing.is_empty().then_some((id, opened)));
             }
-            levels.push(level);
-        }
-        if let Some(loss) = self.loss.as_ref().filter(|_| self.since.is_some()) {
-            self.mark_whole_subtrees(levels, loss).await;
+            depth += 1;
         }
         missing.truncate(MAX_IDS);
         Ok(missing)
@@ -117,18 +103,13 @@ impl<'a> Walk<'a> {
         checked.try_filter_map(async |id| Ok(id)).try_collect().await
     }
 
-    async fn open(&self, id: BlockId, is_root: bool) -> Result<Opened> {
+    async fn open(&self, id: BlockId) -> Result<Opened> {
         let room = self.room.acquire().await?;
-        if let Some(loss) = self.loss.as_ref().filter(|_| self.believes_marks && !is_root)
-            && self.bucket.is_whole(id, loss).await
-        {
-            return Ok(Opened::default());
-        }
         let is_unsound = self.is_thorough && self.bucket.get_settled(id).await?.is_none();
         let children = if is_unsound { None } else { self.bucket.children(id, self.since).await? };
         drop(room);
         let Some(children) = children else {
-            return Ok(Opened { missing: vec![id], ..Opened::default() });
+            return Ok(Opened { missing: vec![id], indexes: Vec::new() });
         };
         let of_kind = |kind| -> Vec<BlockId> {
             let mut seen = HashSet::new();
@@ -138,20 +119,6 @@ impl<'a> Walk<'a> {
         Ok(Opened {
             missing: self.lacking(of_kind(BlockKind::Data)).await?,
             indexes: of_kind(BlockKind::Index),
-            is_worth_marking: !is_root && children.len() >= MIN_MARKED_CHILDREN,
         })
-    }
-
-    /// `levels` holds, from the root down, the index blocks that lack no data of their own.
-    async fn mark_whole_subtrees(&self, levels: Vec<Vec<(BlockId, Opened)>>, loss: &Bytes) {
-        let (mut whole, mut marked) = (HashSet::new(), Vec::new());
-        for (id, opened) in levels.into_iter().rev().flatten() {
-            if opened.indexes.iter().all(|index| whole.contains(index)) {
-                whole.insert(id);
-                marked.extend(opened.is_worth_marking.then_some(id));
-            }
-        }
-        let marks = stream::iter(marked).map(|id| self.bucket.mark_whole(id, loss));
-        marks.buffer_unordered(REQUESTS_AT_ONCE).collect().await
     }
 }

@@ -1,5 +1,6 @@
 //! R10: the store over a real S3 service, with the moods of one.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -83,46 +84,42 @@ fn a_render_that_is_read_while_it_is_archived_is_neither_polled_for_nor_read_bac
 }
 
 #[test]
-fn a_huge_files_receipt_is_walked_in_parallel_and_one_changed_byte_costs_few_requests() {
-    const FILE_GIB: u64 = 8;
+fn one_changed_byte_of_a_huge_file_costs_a_lookup_for_each_block_and_they_run_in_parallel() {
+    const BLOCK_COUNT: u64 = 400;
     let s3 = S3::start().unwrap();
     let studio = Studio::up(&Studio::spec(&[("soho", 1)]).over_s3(s3.proxy.address));
     let author = studio.workstation("soho-1");
     author.write(REEL, "");
-    let marked_at = Arc::new(std::sync::Mutex::new(Vec::new()));
-    let marks = marked_at.clone();
-    let latency = Duration::from_millis(200);
-    s3.proxy.set(move |request| {
-        if !request.starts_with("PUT") || !request.contains("/whole/") {
-            return AT_ONCE;
-        }
-        marks.lock().unwrap().push(Instant::now());
-        Treatment::Delay(latency)
-    });
     let open = || File::options().write(true).open(author.path(REEL)).unwrap();
     let file = open();
-    // Sparse, with enough blocks under each index block for it to be marked, and no two alike.
-    for mib in (0..FILE_GIB * KIB).step_by(4) {
-        let text = if mib % 256 == 4 { mib.to_string() } else { "x".into() };
-        file.write_all_at(text.repeat(20_000).as_bytes(), mib * MIB + 100_000).unwrap();
+    // Sparse, with no two blocks alike.
+    for number in 0..BLOCK_COUNT {
+        file.write_all_at(&random_bytes(number, 20_000), number * 16 * MIB + 100_000).unwrap();
     }
     drop(file);
-    author.sync();
-    let marked_at = marked_at.lock().unwrap().clone();
-    let (count, span) = (marked_at.len() as u32, *marked_at.last().unwrap() - marked_at[0]);
-    assert!(count >= 8 && span < latency * count / 2, "{count} marks took {span:?}");
+    author.rushes(&["sync", ".", "--archived"]);
 
+    let (latency, (asking, asked_at)) = (Duration::from_millis(200), mpsc::channel());
     s3.proxy.take_answered();
+    s3.proxy.set(move |request| {
+        if !request.starts_with("HEAD /footage/v1/blocks/") {
+            return AT_ONCE;
+        }
+        let _ = asking.send(Instant::now());
+        Treatment::Delay(latency)
+    });
     open().write_all_at(b"y", 10).unwrap();
     author.sync();
+    let asked_at = Vec::from_iter(asked_at.try_iter());
+    let span = *asked_at.last().unwrap() - asked_at[0];
+    assert!(span < latency * BLOCK_COUNT as u32 / 4, "the lookups took {span:?}");
+    // A late request is made twice.
     let requests = s3.proxy.take_answered().into_iter().map(|answer| answer.request);
-    // Probes check the bucket's id and its stamp, so their number goes by the time that this takes.
-    let (ids, requests): (Vec<_>, Vec<_>) = requests.partition(|it| it.contains("/v1/id"));
-    let (stamps, requests): (Vec<_>, Vec<_>) =
-        requests.into_iter().partition(|it| it.starts_with("HEAD /footage/v1/stamps/"));
-    // Lookups of the stamp beyond one for each check count like any other request.
-    let extra = stamps.len().saturating_sub(ids.len());
-    assert!(requests.len() + extra <= 12, "{requests:#?}, and {extra} for the stamp");
+    let requests = BTreeSet::from_iter(requests.filter(|it| it.contains("/v1/blocks/")));
+    let (lookups, others): (Vec<_>, Vec<_>) =
+        requests.iter().partition(|it| it.starts_with("HEAD"));
+    assert!(lookups.len() as u64 >= BLOCK_COUNT, "it looked for {} blocks", lookups.len());
+    assert!(others.len() <= 8, "{others:#?}");
 }
 
 /// Some services ignore `If-None-Match`, and the write would give the bucket another id.

@@ -3,8 +3,6 @@
 //! ```text
 //! v1/id                 a random name for this bucket
 //! v1/blocks/ab/abcd…    one sealed block, under its id
-//! v1/whole/ab/abcd…     a mark: every block under this index block is present
-//! v1/loss               a random name for the last loss, which voided the marks before it
 //! v1/stamps/ab/abcd…    empty: tells the bucket from an older copy of it
 //! v1/objects/NAME       the hub's backups
 //! ```
@@ -15,14 +13,12 @@
 mod flow;
 mod folder;
 mod health;
-mod marks;
 mod objects;
 mod records;
 mod stamps;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -164,7 +160,7 @@ impl Bucket {
     /// Returns once the block is on stable storage. Replaces a damaged copy.
     pub(crate) async fn put(&self, block: &VerifiedBlock) -> Result<()> {
         let id = block.id();
-        let written = self.objects.write(&path("blocks", id), block.bytes()).await;
+        let written = self.objects.write(&path(id), block.bytes()).await;
         written.with_context(|| format!("cannot store block {id}"))?;
         if let (Ok(BlockKind::Index), Ok(children)) = (block.kind(), block.children()) {
             self.children.insert(id, children.into());
@@ -180,10 +176,7 @@ impl Bucket {
                 self.record_found(id);
                 self.present.insert(id, Instant::now());
             }
-            Arrival::Unknown => {
-                self.absent_since.clear();
-                self.records.marks.forget();
-            }
+            Arrival::Unknown => self.absent_since.clear(),
         }
         let _ = self.arrivals.send(arrival);
     }
@@ -195,7 +188,7 @@ impl Bucket {
     /// `None` if there is no sound copy.
     pub(crate) async fn get(&self, id: BlockId) -> Result<Option<VerifiedBlock>> {
         let began = Instant::now();
-        let block = match self.objects.read(&path("blocks", id)).await {
+        let block = match self.objects.read(&path(id)).await {
             Ok(None) => {
                 self.record_missing(id, began);
                 return Ok(None);
@@ -278,7 +271,7 @@ impl Bucket {
 
     async fn look_up(&self, id: BlockId, is_right: impl Fn(u64) -> bool) -> Result<bool> {
         let began = Instant::now();
-        let size = match self.objects.size(&path("blocks", id)).await {
+        let size = match self.objects.size(&path(id)).await {
             Err(error) if error.is::<Unreadable>() => None,
             size => size?,
         };
@@ -294,7 +287,7 @@ impl Bucket {
             self.absent_since.insert(id, Instant::now());
             return Ok(false);
         } else if !self.present.contains_key(&id) {
-            self.objects.settle(&path("blocks", id)).await?;
+            self.objects.settle(&path(id)).await?;
         }
         self.present.insert(id, Instant::now());
         Ok(true)
@@ -314,14 +307,6 @@ impl Bucket {
             self.present.remove(&id);
             self.ask_offices_for(id);
         }
-        self.records.is_loss_unrecorded.store(true, Relaxed);
-        self.records.marks.void();
-        self.records.has_lost.notify_one();
-    }
-
-    /// Rises when this store has voided the bucket's marks.
-    pub(crate) fn recorded_losses(&self) -> u64 {
-        self.records.recorded_losses.load(Relaxed)
     }
 
     fn record_found(&self, id: BlockId) {
@@ -346,26 +331,6 @@ impl Bucket {
         damaged.range(from..).chain(damaged.range(..from)).take(limit).copied().collect()
     }
 
-    /// What marks must hold in order to count. `None` while none does.
-    pub(crate) async fn last_loss(&self) -> Option<Bytes> {
-        let loss = self.records.marks.last_loss(&self.objects).await.ok();
-        loss.filter(|_| !self.records.is_loss_unrecorded.load(Relaxed))
-    }
-
-    pub(crate) async fn is_whole(&self, index: BlockId, loss: &Bytes) -> bool {
-        // With its children at hand, it is most likely new.
-        let is_new =
-            || self.recall(index, None) == Some(false) || self.children.contains_key(&index);
-        let marks = &self.records.marks;
-        marks.remembers(index, loss) || !is_new() && marks.has(&self.objects, index, loss).await
-    }
-
-    pub(crate) async fn mark_whole(&self, index: BlockId, loss: &Bytes) {
-        if !self.records.marks.remembers(index, loss) {
-            self.records.marks.set(&self.objects, index, loss).await;
-        }
-    }
-
     pub(crate) async fn put_object(&self, name: &str, bytes: Bytes) -> Result<()> {
         self.objects.write(&object_path(name)?, &bytes).await
     }
@@ -387,8 +352,8 @@ impl Bucket {
     }
 }
 
-fn path(shelf: &str, id: BlockId) -> Path {
-    format!("v1/{shelf}/{:02x}/{id}", id.0[0]).into()
+fn path(id: BlockId) -> Path {
+    format!("v1/blocks/{:02x}/{id}", id.0[0]).into()
 }
 
 fn object_path(name: &str) -> Result<Path> {

@@ -31,8 +31,6 @@ use super::stamps::{self, Stamp, StampFile, Stamps};
 
 pub const ID_PATH: &str = "v1/id";
 pub const WRONG_ID: &str = "its v1/id is gone or changed; check that its disk is mounted";
-/// A longer object is timed as a block.
-const MAX_MARK_BYTES: usize = 32;
 /// A wrong address or key is reported this soon.
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 /// Longer than two stores that both find a bucket unnamed take to name it.
@@ -81,8 +79,6 @@ pub struct Objects {
     reads: Latency,
     writes: Latency,
     /// Empty writes, which are quicker than a block's and slower than a lookup.
-    marks: Latency,
-    /// Nobody waits for one, so they must not set the time after which a mark is hedged.
     stampings: Latency,
     lookups: Latency,
 }
@@ -105,7 +101,7 @@ impl Objects {
             }
         };
         let opening = async {
-            let (id, stamps, health, reads, writes, marks, stampings, lookups) = Default::default();
+            let (id, stamps, health, reads, writes, stampings, lookups) = Default::default();
             let mut objects = Self {
                 store: store?,
                 folder,
@@ -116,7 +112,6 @@ impl Objects {
                 hedges: Semaphore::new(MAX_HEDGES),
                 reads,
                 writes,
-                marks,
                 stampings,
                 lookups,
             };
@@ -278,8 +273,7 @@ impl Objects {
 
     /// Returns once the object is on stable storage, in the studio's bucket.
     pub async fn write(&self, path: &Path, bytes: &Bytes) -> Result<()> {
-        let latency = if bytes.len() <= MAX_MARK_BYTES { &self.marks } else { &self.writes };
-        self.write_timed(latency, path, bytes).await
+        self.write_timed(&self.writes, path, bytes).await
     }
 
     async fn write_timed(&self, latency: &Latency, path: &Path, bytes: &Bytes) -> Result<()> {
@@ -308,7 +302,7 @@ impl Objects {
             let name = name_of(path);
             self.in_folder(move |folder| Ok(folder.settle(&name)?))
         };
-        self.counted(&self.health.writing, self.request(&self.marks, settle)).await
+        self.counted(&self.health.writing, self.request(&self.stampings, settle)).await
     }
 
     pub async fn list(&self, prefix: &Path, offset: &Path) -> Result<Vec<ObjectMeta>> {

@@ -140,9 +140,7 @@ async fn an_older_copy_that_has_been_accepted_once_stays_accepted() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it vouches for a block that is gone")]
-#[allow(non_snake_case)]
-async fn known_bug_D2_a_small_change_to_a_large_file_gets_no_receipt_over_a_lost_block() {
+async fn a_small_change_to_a_large_file_gets_no_receipt_over_a_lost_block() {
     let (rig, (file, blocks)) = (Rig::start().await, file(300 << 20));
     let store = async |block| rig.client.put(block, Due::Save).await.unwrap();
     futures::future::join_all(blocks.iter().map(store)).await;

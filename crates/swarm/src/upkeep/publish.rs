@@ -168,11 +168,8 @@ impl Publication {
         let delivered = self.progress.lock().delivered.clone();
         if delivered.values().all(Vec::is_empty) {
             let store = self.swarm.store();
-            let walked = if delivered.is_empty() {
-                // A copy has offered nothing, so nothing else would show that its blocks are lost.
+            let walked = if delivered.is_empty() || self.swarm.can_stand_in_for_store() {
                 store.receipt(root).await
-            } else if self.swarm.can_stand_in_for_store() {
-                store.receipt_of_change(root).await
             } else {
                 store.receipt_of_upload(root).await
             };

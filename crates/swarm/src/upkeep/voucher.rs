@@ -82,9 +82,7 @@ impl Swarm {
             let open = |id| async move {
                 // That the store has an index block says nothing of what lies under it.
                 let is_inherited = id != root && !known.contains_key(&id);
-                if is_inherited
-                    && matches!(self.0.store.receipt_of_change(id).await, Ok(Walked::Whole(_)))
-                {
+                if is_inherited && matches!(self.0.store.receipt(id).await, Ok(Walked::Whole(_))) {
                     return Ok((id, None));
                 }
                 let children = self.fetch_to_publish(id).await?.children();

@@ -196,15 +196,19 @@ fn s9_a_small_save_does_not_wait_behind_copies_of_files_whose_blocks_are_out_of_
 }
 
 #[test]
-fn a_copy_of_a_large_file_is_not_archived_on_the_word_of_an_old_mark() {
-    let studio = Studio::with_offices(&[("soho", 1)]);
+fn a_copy_or_a_small_edit_of_a_large_file_is_not_archived_over_blocks_that_the_bucket_has_lost() {
+    // The author's cache has every block, and so can make any loss good.
+    let studio = Studio::up(&Spec { cache_bytes: 512 * MIB, ..Studio::spec(&[("soho", 1)]) });
     let (author, bucket) = (studio.workstation("soho-1"), studio.node("store-1").unwrap().bucket());
     archive(&author, REEL, &random_bytes(1, 300 * MIB));
-    assert!(bucket.join("v1/whole").exists());
-    let find = || succeed(Command::new("find").arg(&bucket).args(["-size", "+900k"]));
-    let large = find();
-    large.lines().take(3).for_each(|block| fs::remove_file(block).unwrap());
-    author.shell(&format!("cp {REEL} show/copy.mov"));
-    author.rushes(&["sync", ".", "--archived"]);
-    assert_eq!(find().lines().count(), large.lines().count());
+    let large = succeed(Command::new("find").arg(&bucket).args(["-size", "+900k"]));
+    let large = Vec::from_iter(large.lines().map(Path::new));
+    let changes = [format!("echo more >> {REEL}"), format!("cp {REEL} show/copy.mov")];
+    for (change, lost) in changes.iter().zip(large.chunks(10)) {
+        lost.iter().for_each(|block| fs::remove_file(block).unwrap());
+        author.shell(change);
+        author.rushes(&["sync", ".", "--archived"]);
+        // The append replaces the last block, so no new version needs that one.
+        assert!(lost.iter().filter(|block| !block.exists()).count() <= 1, "after `{change}`");
+    }
 }
