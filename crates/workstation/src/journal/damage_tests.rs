@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -208,5 +209,71 @@ fn damage_to_an_upper_page_costs_no_row_below_it_and_brings_no_deleted_one_back(
         assert!(!keys.iter().any(|key| DELETED.contains(key)), "page at {page}");
         assert_eq!(snapshots.len(), 200, "page at {page}");
         started.close();
+    }
+}
+
+const SECTOR_BYTES: usize = 512;
+
+/// A log's file just before and after its last commit, which follows one of `earlier` bytes, if any.
+/// The file has held an older generation.
+fn around_a_commit(logs: &LogFiles, folder: &Path, earlier: Option<usize>) -> [Vec<u8>; 2] {
+    logs.start(1).unwrap().write(&[put(9, &[9; 5000])]).unwrap();
+    let mut log = logs.start(3).unwrap();
+    match earlier {
+        Some(bytes) => log.write(&[put(1, &vec![1; bytes])]).unwrap(),
+        None => log.blank_through(1).unwrap(),
+    }
+    let image = || fs::read(folder.join("queue.log1")).unwrap()[..2 * PAGE_BYTES].to_vec();
+    let before = image();
+    log.write(&[put(2, &[0; 1460])]).unwrap();
+    [before, image()]
+}
+
+/// In place, since a file system may flush a file that is emptied and written again.
+fn overwrite(folder: &Path, bytes: &[u8]) {
+    let log = fs::File::options().write(true).open(folder.join("queue.log1")).unwrap();
+    log.write_all_at(bytes, 0).and_then(|()| log.set_len(bytes.len() as u64)).unwrap();
+}
+
+#[test]
+fn a_commit_that_a_power_cut_tore_is_no_damage() {
+    let folder = TempDir::new().unwrap();
+    let logs = LogFiles::create(folder.path(), 7).unwrap();
+    // So that the frame begins and ends at every place around a sector's edge.
+    for earlier in (400..480).map(Some).chain([None]) {
+        let [before, after] = around_a_commit(&logs, folder.path(), earlier);
+        for written in 0..1 << 5 {
+            let sectors = before.chunks(SECTOR_BYTES).zip(after.chunks(SECTOR_BYTES)).enumerate();
+            let torn =
+                sectors.map(|(at, (old, new))| if written >> at & 1 == 1 { new } else { old });
+            overwrite(folder.path(), &Vec::from_iter(torn).concat());
+            let replay = logs.replay(3, 4).unwrap();
+            assert!(replay.damaged.is_none(), "after {earlier:?}, sectors {written:b}");
+            assert!(replay.writes.len() >= earlier.iter().count());
+            assert!(logs.replay(5, 4).unwrap().damaged.is_none());
+        }
+    }
+}
+
+#[test]
+fn damage_to_the_last_commit_never_passes_for_a_tear() {
+    let folder = TempDir::new().unwrap();
+    let logs = LogFiles::create(folder.path(), 7).unwrap();
+    for earlier in [None, Some(100)] {
+        let [_, whole] = around_a_commit(&logs, folder.path(), earlier);
+        let damages: [fn(&mut [u8]); 4] = [
+            |from| from[0] ^= 0x10,
+            |from| from[0] ^= 0x01,
+            |from| from[..SECTOR_BYTES].fill(0xff),
+            |from| from.fill(0),
+        ];
+        for (at, damage) in (0..1800).flat_map(|at| damages.map(|damage| (at, damage))) {
+            let mut bytes = whole.clone();
+            damage(&mut bytes[at..]);
+            overwrite(folder.path(), &bytes);
+            let replay = logs.replay(3, 4).unwrap();
+            let is_all_there = replay.writes.len() == earlier.iter().count() + 1;
+            assert!(is_all_there || replay.damaged.is_some(), "after {earlier:?}, at {at}");
+        }
     }
 }

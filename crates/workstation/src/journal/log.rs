@@ -1,6 +1,6 @@
 //! The journal's newest writes: checksummed frames in two files that are used in turn.
 //!
-//! A commit is one write over space that the file already has, and one sync. Generation `n` is in
+//! Most commits are one write over space that the file has, and one sync. Generation `n` is in
 //! file `n % 2`, and overwrites generation `n - 2`, which the database has taken in by then.
 //!
 //! ```text
@@ -10,7 +10,11 @@
 //!
 //! Each frame is written with an end mark after it, which the next frame overwrites. So a last
 //! frame that the disk has wiped does not look like the end of the log. A file that has had no
-//! frame starts with the end mark of generation 0, so that a wiped file does not look unused.
+//! frame starts with an end mark, so that a wiped file does not look unused.
+//!
+//! Frames go only where blanks have been written and synced. A crash leaves each sector old or new,
+//! and no damage makes a blank. So a last frame with a blank in it was never acknowledged, and any
+//! other that is not whole is damaged.
 
 use std::fs::{self, File};
 use std::io;
@@ -26,12 +30,16 @@ use super::headroom::reserve;
 
 const HEADER_BYTES: usize = 24;
 
-/// Syncing a file that has grown costs twice as much, so it grows in steps.
+/// The size of an end mark and of a blank. They and frames start at multiples of it, so that no
+/// mark, and no frame's generation and length, is in two sectors.
+const CELL_BYTES: usize = 16;
+
+/// Blanks cost a sync of their own, so they are written in steps.
 const GROWTH_BYTES: u64 = 256 << 10;
 
 /// The kernel caches a file in pieces as large as the writes that made it, and a small commit
 /// makes it scan the whole piece.
-static ZEROS: [u8; 16 << 10] = [0; 16 << 10];
+const PIECE_BYTES: usize = 16 << 10;
 
 /// Each file keeps this many blocks, so that commits go on when the disk is full.
 const ROOM_BYTES: u64 = 4 << 20;
@@ -51,8 +59,7 @@ pub(super) struct LogFiles {
 pub(super) struct Replay {
     /// Those of every whole commit, in order.
     pub writes: Vec<Write>,
-    /// The file, if some commit is not whole. Of the last, nothing tells whether a crash tore it or
-    /// the disk damaged it afterwards.
+    /// The file, if a commit that may have been acknowledged is not whole.
     pub damaged: Option<Vec<u8>>,
 }
 
@@ -61,7 +68,8 @@ pub(super) struct Log {
     pub generation: u64,
     pub len: u64,
     file: File,
-    file_len: u64,
+    /// How far the disk has this generation's blanks, or frames in their place.
+    blanked_len: u64,
     salt: u64,
 }
 
@@ -84,7 +92,7 @@ impl LogFiles {
     /// It changes nothing on disk, where the file may still hold a generation that is needed.
     pub fn start(&self, generation: u64) -> io::Result<Log> {
         let file = File::options().write(true).open(self.path(generation))?;
-        Ok(Log { generation, len: 0, file_len: file.metadata()?.len(), file, salt: self.salt })
+        Ok(Log { generation, len: 0, blanked_len: 0, file, salt: self.salt })
     }
 
     /// Gives a sound start to each file that lacks one. The database must hold all that they do.
@@ -107,17 +115,15 @@ impl LogFiles {
             (end..bytes.len()).find_map(|at| Some((at, self.frame_at(&bytes, at, generation)?)))
         {
             writes.append(&mut codec::decode(body)?);
-            is_whole &= start == end;
+            is_whole &= start <= end.next_multiple_of(CELL_BYTES);
             end = start + HEADER_BYTES + body.len();
         }
         // Earlier releases logged records that the database cannot take.
         is_whole &= writes.extract_if(.., |write| write.bytes() > MAX_WRITE_BYTES).count() == 0;
-        let is_marked = |at: usize| {
-            bytes[at..].starts_with(&(!generation).to_le_bytes())
-                && bytes[at..].starts_with(&end_mark(self.salt, generation, at as u64))
-        };
-        is_whole &= match (end..bytes.len()).find(|&at| is_marked(at)) {
-            Some(marked_end) => marked_end == end,
+        is_whole &= match self.marked_end(&bytes, end, generation) {
+            Some(marked_end) if marked_end <= end.next_multiple_of(CELL_BYTES) => true,
+            _ if self.is_torn(&bytes, end.next_multiple_of(CELL_BYTES), generation) => true,
+            Some(_) => false,
             None if version >= 4 => end == 0 && self.starts_soundly(&bytes),
             None => {
                 (version == 1 || end == 0)
@@ -136,13 +142,37 @@ impl LogFiles {
         })
     }
 
+    fn marked_end(&self, bytes: &[u8], from: usize, generation: u64) -> Option<usize> {
+        (from..bytes.len()).find(|&at| {
+            bytes[at..].starts_with(&(!generation).to_le_bytes())
+                && bytes[at..].starts_with(&end_mark(self.salt, generation, at as u64))
+        })
+    }
+
+    /// Whether what follows the last whole frame, at `start`, is a write that a crash cut short.
+    fn is_torn(&self, bytes: &[u8], start: usize, generation: u64) -> bool {
+        let blanks = Blanks::new(self.salt, generation);
+        let is_blank = |at| bytes.get(at..at + CELL_BYTES) == Some(&blanks.at(at as u64));
+        let stated_end = || {
+            let len = bytes.get(start..)?.strip_prefix(&generation.to_le_bytes())?.first_chunk()?;
+            let len = u64::from_le_bytes(*len) as usize;
+            (len < bytes.len()).then(|| (start + HEADER_BYTES + len).next_multiple_of(CELL_BYTES))
+        };
+        // A damaged length could reach past the mark, to the blanks that follow every log.
+        let end = stated_end().map(|it| self.marked_end(bytes, start, generation).unwrap_or(it));
+        (start..=end.unwrap_or(start)).step_by(CELL_BYTES).any(is_blank)
+    }
+
     fn starts_soundly(&self, bytes: &[u8]) -> bool {
-        bytes.starts_with(&end_mark(self.salt, 0, 0)) || self.first_generation(bytes).is_some()
+        self.first_generation(bytes).is_some()
     }
 
     fn first_generation(&self, bytes: &[u8]) -> Option<u64> {
         let named = u64::from_le_bytes(*bytes.first_chunk()?);
-        self.frame_at(bytes, 0, named).map(|_| named)
+        if bytes.starts_with(&end_mark(self.salt, !named, 0)) {
+            return Some(!named);
+        }
+        (self.frame_at(bytes, 0, named).is_some() || self.is_torn(bytes, 0, named)).then_some(named)
     }
 
     /// With zeros for what the disk cannot read.
@@ -182,32 +212,70 @@ impl LogFiles {
 impl Log {
     /// After a failure it may be called again, with the same writes.
     pub fn write(&mut self, writes: &[Write]) -> io::Result<()> {
-        if self.len == 0 && self.file_len > MAX_KEPT_BYTES {
-            self.file.set_len(ROOM_BYTES)?;
-            self.file_len = ROOM_BYTES;
-        }
-        let body = codec::encode(writes);
-        let checksum = frame_checksum(self.salt, self.generation, self.len, &body);
-        let end = self.len + (HEADER_BYTES + body.len()) as u64;
+        let (body, start) = (codec::encode(writes), self.len.next_multiple_of(CELL_BYTES as u64));
+        let end = start + (HEADER_BYTES + body.len()) as u64;
+        let marked_end = end.next_multiple_of(CELL_BYTES as u64);
         let frame = [
             &self.generation.to_le_bytes()[..],
             &(body.len() as u64).to_le_bytes(),
-            &checksum,
+            &frame_checksum(self.salt, self.generation, start, &body),
             &body,
-            &end_mark(self.salt, self.generation, end),
+            &[0; CELL_BYTES][..(marked_end - end) as usize],
+            &end_mark(self.salt, self.generation, marked_end),
         ]
         .concat();
-        while self.file_len < (self.len + frame.len() as u64).next_multiple_of(GROWTH_BYTES) {
-            self.file.write_all_at(&ZEROS, self.file_len)?;
-            self.file_len += ZEROS.len() as u64;
-        }
-        self.file.write_all_at(&frame, self.len)?;
+        self.blank_through(start + frame.len() as u64)?;
+        self.file.write_all_at(&frame, start)?;
         self.len = end;
+        Ok(())
+    }
+
+    /// After a failure it writes all of them again, so a failed sync leaves nothing in doubt.
+    pub(super) fn blank_through(&mut self, end: u64) -> io::Result<()> {
+        if end <= self.blanked_len {
+            return Ok(());
+        }
+        if self.blanked_len == 0 {
+            // The file must start soundly while its last generation is being overwritten.
+            self.file.write_all_at(&end_mark(self.salt, self.generation, 0), 0)?;
+            self.sync()?;
+            self.blanked_len = CELL_BYTES as u64;
+            if self.file.metadata()?.len() > MAX_KEPT_BYTES {
+                self.file.set_len(ROOM_BYTES)?;
+            }
+        }
+        let blanks = Blanks::new(self.salt, self.generation);
+        let (mut at, end) = (self.blanked_len, end.next_multiple_of(GROWTH_BYTES));
+        while at < end {
+            let next = (at + 1).next_multiple_of(PIECE_BYTES as u64);
+            let piece = Vec::from_iter((at..next).step_by(CELL_BYTES).map(|at| blanks.at(at)));
+            self.file.write_all_at(piece.as_flattened(), at)?;
+            at = next;
+        }
+        self.sync()?;
+        self.blanked_len = end;
         Ok(())
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+}
+
+/// What one generation's space holds until a frame is written there. Each depends on its offset, so
+/// a saved copy of the log cannot pass for blanks.
+struct Blanks(u128);
+
+impl Blanks {
+    fn new(salt: u64, generation: u64) -> Self {
+        let half = |part: &[u8]| frame_checksum(salt, generation, u64::MAX, part);
+        Self(u128::from_le_bytes(
+            [half(b"low"), half(b"high")].concat().try_into().expect("16 bytes"),
+        ))
+    }
+
+    fn at(&self, offset: u64) -> [u8; CELL_BYTES] {
+        (self.0 ^ u128::from(offset) << 64).to_le_bytes()
     }
 }
 
