@@ -10,3 +10,5 @@ deleted on another".
 **Tests.** `o27_*` in `crates/ledger/tests/rules/names.rs`.
 
 **Cost.** None. A name that was emptied by a rename still has no author, but a refill there never followed it.
+
+Its script, which upgrades a running studio from a build of 8cbe9d0, passes.

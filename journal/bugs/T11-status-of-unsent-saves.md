@@ -1,14 +1,16 @@
-# T11: `status` called a save archived that was never sent
+# T11: `status` and `sync` passed over a save that was never sent
 
-**Seen.** With a damaged save kept on the workstation, `status` said that everything was archived, and `sync --archived` exited
-0.
+**Seen.** With a damaged save kept on the workstation, `status` said that everything was archived, and `sync` exited 0.
 
 **Cause.** A refused or damaged save became a local file, which nothing counted.
 
-**Fix.** `status` lists them, and any `set-aside` folder, as `not_sent`. While there is such a save it is not safe to shut down,
-and `sync --archived` above it fails.
+**Fix.** `status` lists them, and any `set-aside` folder, as `not_sent`. While there is such a save it is not safe to shut down.
+`sync` waits for the rest, and then fails: above the save, and at the name that it was saved under, which its new name does not
+lie under. It fails at every path while there is a `set-aside` folder, since nothing says where a lost save was made.
 
-**Left.** A plain `sync` names the save on standard error, but still succeeds (`queue_faults::known_bug_t11_*`). It waits for the
-queue, which the save has left, and callers rely on it to wait for the saves that come after one that was set aside.
+**What failed.** At first a plain `sync` only warned, so that callers could wait for later saves. A script cannot see a warning.
 
-**Test.** `queue_faults::a_save_that_was_not_sent_*`.
+**Test.** `queue_faults::t11_*`, `a_save_that_was_not_sent_*` and `a_save_whose_row_is_damaged_*`.
+
+**Cost.** `sync` and `import` fail until someone deletes or renames what was kept. D5's first script needs `sync` to succeed after
+a save is lost, and so no longer sets up.

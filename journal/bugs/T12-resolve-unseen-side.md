@@ -7,10 +7,17 @@
 **Fix.** The workstation remembers the sides that `rushes conflicts` last showed. Any resolve is refused if another machine's
 has arrived since, and a superseded side is never taken for a merged file.
 
-**Left.** A conflict that was never listed, or not since a restart, is taken as seen in its folder
-(`truthful::known_bug_t12_*`).
+**A restart** forgot the listing. It is now in the queue's database before `conflicts` answers, unless the disk is full.
+
+**A folder.** `resolve FOLDER` covered conflicts that had begun since the listing. A listed folder is now remembered too, and
+resolving it, or one inside, leaves those open.
+
+**No listing.** The user may have seen the sides in their folder, so those count that the hub had as the command began. It used to
+cover any that came while it waited for an upload.
 
 **A later conflict.** The listing was first dropped when the file's version changed. So if a colleague resolved it and another
 conflict opened, that one was resolved unseen. A listing now holds until this workstation lists or resolves the file again.
 
-**Test.** `truthful::c17_*`.
+**Test.** `truthful::c17_*` and `truthful::unseen_sides::*`.
+
+**Cost.** A sync for each listing that shows something new, and one more query for each resolve.

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::resolve::resolve;
-use crate::session::{Link, Session};
+use crate::session::{Link, Session, all_sent};
 use crate::show;
 
 #[derive(clap::Args)]
@@ -84,15 +84,15 @@ pub enum Command {
         #[arg(long, value_name = "current|mine|both|FILE")]
         keep: PathBuf,
     },
-    /// List a file's versions, oldest first, with a path that opens each
+    /// List the versions at a path, oldest first, with a path that opens each
     History(Named),
     /// Bring back a version, a folder as it was, or something from the trash
     Restore {
         #[command(flatten)]
         named: Named,
         /// A number from `rushes history`
-        #[arg(long, value_name = "N", conflicts_with = "at")]
-        version: Option<u64>,
+        #[arg(long, value_name = "N", conflicts_with = "at", allow_negative_numbers = true)]
+        version: Option<i64>,
         /// As it was at this time, as in 14:30 or "2h ago". Newer files go to the trash
         #[arg(long, value_name = "TIME", value_parser = typed::past_time)]
         at: Option<(Timestamp, bool)>,
@@ -111,12 +111,8 @@ impl Command {
                 "sync",
                 Link::Followed,
                 |session| {
-                    let sync = |it: &Session| {
-                        let unsent: Vec<String> =
-                            it.call_within(Call::Sync { archived }, timeout)?;
-                        unsent.iter().for_each(|warning| eprintln!("rushes: {}", inert(warning)));
-                        Ok(())
-                    };
+                    let sync =
+                        |it: &Session| all_sent(it.call_within(Call::Sync { archived }, timeout)?);
                     target.link_beside(session).iter().chain([session]).try_for_each(sync)
                 },
                 |()| Ok(()),

@@ -69,8 +69,9 @@ fn replace(session: &Session, copy: &Path, seen_version: u64) -> Result<()> {
     // Loading the resolved version makes it the base of this save.
     io::copy(&mut resolved, &mut io::sink())?;
     let history: Vec<Version> = session.call(Command::History)?;
-    let is_newer =
-        |it: &Version| it.version > seen_version && matches!(&*it.kind, "saved" | "restored");
+    let is_newer = |it: &Version| {
+        it.version > seen_version as i64 && matches!(&*it.kind, "saved" | "restored")
+    };
     ensure!(!history.iter().any(is_newer), "someone has saved it since");
     copy_user_attributes(&resolved, &File::open(copy)?)?;
     fs::set_permissions(copy, resolved.metadata()?.permissions())?;

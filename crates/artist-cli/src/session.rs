@@ -131,6 +131,15 @@ impl Session {
     }
 }
 
+/// For the answer to [`Command::Sync`].
+pub fn all_sent(complaints: Vec<String>) -> Result<()> {
+    match &complaints[..] {
+        [] => Ok(()),
+        [only] => bail!("{only}"),
+        [first, others @ ..] => bail!("{first}. `rushes status` lists {} more", others.len()),
+    }
+}
+
 /// Absolute, with no symlinks, except as `link` says. Its last names need not exist.
 pub fn resolve(given: &Path, link: Link) -> Result<PathBuf> {
     let mut absolute =

@@ -165,7 +165,9 @@ pub fn resolved(paths: Vec<String>) -> Result<()> {
     say(paths.iter().map(|path| format!("Resolved {path}")))
 }
 
-pub fn history(all: Vec<Version>) -> Result<()> {
+pub fn history(mut own: Vec<Version>) -> Result<()> {
+    let earlier = own.first_mut().map(|first| std::mem::take(&mut first.earlier));
+    let all = [earlier.unwrap_or_default(), own].concat();
     let row = |v: Version| {
         [
             v.version.to_string(),

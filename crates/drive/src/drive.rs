@@ -64,6 +64,7 @@ pub struct Drive {
     /// When a name in each folder last changed. The hub does not keep that.
     pub(crate) touched_ns: BTreeMap<FileId, i64>,
     pub(crate) kept_folders: BTreeSet<FileId>,
+    pub(crate) ordered_copies: VecDeque<FileId>,
     pub(crate) next_warning_check: Option<Duration>,
     pub(crate) tasks: VecDeque<Task>,
     pub(crate) view_changed: bool,
@@ -122,6 +123,7 @@ impl Drive {
             walks: Walks::default(),
             touched_ns: BTreeMap::new(),
             kept_folders: BTreeSet::new(),
+            ordered_copies: VecDeque::new(),
             next_warning_check: None,
             tasks: VecDeque::new(),
             view_changed: false,

@@ -83,16 +83,3 @@ impl Memory {
         self.departure.take_if(|it: &mut Departure| is_unused && it.has_expired(now));
     }
 }
-
-impl Drive {
-    /// The user has ordered a file replaced, whatever it holds. A program of theirs that has no base
-    /// of its own then saves it as one that was never read, so its author is told.
-    pub fn forget_users_base(&mut self, uid: u32, file: rushes_ledger::FileId) {
-        let Some(place) = self.place_of(file) else { return };
-        self.bases.update(&place.spot(), &[], |memory| {
-            memory.records.retain(|record| record.owner != Owner::User(uid));
-            memory.misses.retain(|(user, _)| *user != uid);
-            memory.catch_up(Owner::User(uid));
-        });
-    }
-}

@@ -15,6 +15,7 @@ use rushes_reader::Readers;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::commands::ShownConflicts;
 use crate::follow::{self, Following};
 use crate::local::{Errand, Local};
 use crate::publish::archive::{self, Archive};
@@ -71,6 +72,7 @@ impl Workstation {
             mount: config.mount.clone(),
             data,
             control_socket,
+            shown_conflicts: ShownConflicts::load(&local.journal)?,
             local,
             hub,
             following: Following::new(&feed),
@@ -80,7 +82,6 @@ impl Workstation {
             publisher: Publisher::new(Sealer::new(secret)),
             archive,
             scopes: Scopes::new(config.auto_warm),
-            shown_conflicts: Default::default(),
             stopped: Default::default(),
             _data_lock: data_lock,
         });

@@ -122,7 +122,7 @@ impl Copied {
             let flags =
                 if self.file.replaces { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
             if self.file.replaces {
-                session.at(&self.file.destination).call::<()>(Command::Overwrite)?;
+                session.at(&hidden).call::<()>(Command::Overwrite)?;
             }
             renameat_with(CWD, &hidden, CWD, &self.file.destination, flags)
                 .map_err(|errno| explained(errno.into()))

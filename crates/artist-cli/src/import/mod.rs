@@ -302,11 +302,8 @@ impl Importer {
 
     fn wait_for_store(&self) -> Result<()> {
         let on_progress = |progress: &Progress| self.bar.set_message(inert(&progress.doing));
-        self.session.call_with::<Vec<String>>(
-            Command::Sync { archived: true },
-            None,
-            on_progress,
-        )?;
+        let sync = Command::Sync { archived: true };
+        session::all_sent(self.session.call_with(sync, None, on_progress)?)?;
         self.bar.set_message("importing");
         Ok(())
     }

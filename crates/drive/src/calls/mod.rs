@@ -15,6 +15,7 @@ pub(crate) mod locks;
 mod markers;
 mod names;
 mod opening;
+mod ordered;
 mod reading;
 mod renaming;
 mod replaced_folders;

@@ -57,6 +57,7 @@ impl Drive {
             self.move_drafts(source.node, source.file, &to, None);
             return Ok(());
         }
+        self.follow_order(caller, source.file, &to);
         let target = match occupant {
             Some(occupant) => self.displace(now, caller, &occupant),
             None if is_respelt => None,

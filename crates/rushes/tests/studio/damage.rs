@@ -179,7 +179,7 @@ fn a_queued_save_that_the_disk_has_altered_is_set_aside_and_later_saves_go() {
         studio.go_online(&author);
 
         assert_told(&author, "the disk has altered");
-        sync(&author, &colleague);
+        crate::queue_faults::sync_the_rest(&author, &colleague, "was not sent");
         // The later save is based on one that the hub has never seen.
         match is_new {
             true => assert_eq!(story(&colleague, FILE), ["later"]),

@@ -43,6 +43,14 @@ fn alter(folder: &Path, bytes: &[u8]) {
     File::options().write(true).open(path).unwrap().write_all_at(&[bytes[0] ^ 1], at).unwrap();
 }
 
+/// A sync that waits for all that can be sent, and then fails with that complaint.
+#[track_caller]
+pub fn sync_the_rest(from: &Workstation, to: &Workstation, words: &str) {
+    let complaint = from.rushes_fails(&["sync", "--timeout", "60s"]);
+    assert!(complaint.contains(words), "{complaint}");
+    to.sync();
+}
+
 /// Whether it succeeded, and each file's path and text.
 fn export(studio: &Studio, workstation: &Workstation) -> (bool, Vec<String>) {
     let folder = studio.scratch().join("rescued");
@@ -117,7 +125,7 @@ fn one_bad_byte_in_the_log_costs_one_save_and_is_reported() {
     studio.start(&[&a.name]).unwrap();
     a.write("p/later", "later");
     studio.go_online(&a);
-    sync(&a, &b);
+    sync_the_rest(&a, &b, "was not sent");
     assert!((0..20).all(|number| number == 3 || b.text(format!("p/{number}")) == text(number)));
     assert!(!b.path("p/3").exists());
     assert_told(&a, "the disk damaged");
@@ -142,11 +150,13 @@ fn a_save_whose_row_is_damaged_is_set_aside_with_its_bytes() {
 
     studio.start(&[&a.name]).unwrap();
     studio.go_online(&a);
-    sync(&a, &b);
+    sync_the_rest(&a, &b, "set-aside");
     assert_eq!(b.text("p/other"), "other");
     assert_told(&a, "the disk damaged");
     let found = ["-rxl", "an afternoon", "--include=save-*"];
     succeed(Command::new("grep").args(found).arg(a.data.join("set-aside")));
+    fs::remove_dir_all(a.data.join("set-aside")).unwrap();
+    a.sync();
 }
 
 #[test]
@@ -160,7 +170,7 @@ fn a_damaged_small_save_lets_later_ones_go() {
     a.write("p/cut.edl", "saved again");
     a.write("p/DONE", "done");
     studio.go_online(&a);
-    sync(&a, &b);
+    sync_the_rest(&a, &b, "was not sent");
     assert_eq!((b.text("p/cut.edl"), b.text("p/DONE")), ("saved again".into(), "done".into()));
     assert_told(&a, "was not sent");
 }
@@ -188,7 +198,7 @@ fn a_copy_of_a_file_with_a_lost_block_gives_way_to_the_next_save_at_its_name() {
     b.shell("cp p/plate.mov p/cut.mov; cp p/plate.mov p/kept.mov");
     wait_until("the copies are stuck", || b.status()["changes"].to_string().contains("neither"));
     b.write("p/cut.mov", "my own");
-    b.rushes(&["sync", "p/cut.mov", "--timeout", "60s"]);
+    assert!(b.rushes_fails(&["sync", "p/cut.mov", "--timeout", "60s"]).contains("was not sent"));
     assert_eq!(story(&b, "p/cut.mov"), ["my own"]);
     assert_told(&b, "was not sent");
     // Nothing waits for the other, and the block may yet come back.
@@ -323,8 +333,7 @@ fn status_says_when_another_program_has_filled_the_disk() {
 }
 
 #[test]
-#[should_panic(expected = "sync succeeded, though the save was not sent")]
-fn known_bug_t11_a_plain_sync_succeeds_after_a_save_was_set_aside() {
+fn t11_sync_fails_for_a_save_that_was_set_aside_and_only_for_its_path() {
     let ((studio, a, _b), reel) = (offline_pair(), random_bytes(1, MIB));
     a.write("p/reel", &reel);
     studio.stop(&[&a.name]).unwrap();
@@ -332,7 +341,8 @@ fn known_bug_t11_a_plain_sync_succeeds_after_a_save_was_set_aside() {
     studio.start(&[&a.name]).unwrap();
     studio.go_online(&a);
     assert_told(&a, "was not sent");
-    let synced = rushes(&["sync"]).arg(a.path("p")).output().unwrap();
-    assert!(String::from_utf8_lossy(&synced.stderr).contains("on this workstation only"));
-    assert!(!synced.status.success(), "sync succeeded, though the save was not sent");
+    for path in [".", "p", "p/reel"] {
+        assert!(a.rushes_fails(&["sync", path]).contains("on this workstation only"), "{path}");
+    }
+    a.rushes(&["sync", "p/first"]);
 }

@@ -1,5 +1,9 @@
 //! A command reports what it has checked afterwards, and follows a symlink or refuses it on purpose.
 
+mod earlier_files;
+mod importing;
+mod unseen_sides;
+
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -384,40 +388,4 @@ fn c17_a_resolve_does_not_cover_a_conflict_that_took_the_place_of_the_one_listed
     assert!(b.rushes_fails(&["resolve", "p/cut", "--keep", "current"]).contains("has arrived"));
     assert_conflict(&[&b], "p/cut", "later", &["unseen"]);
     b.rushes(&["resolve", "p/cut", "--keep", "current"]);
-}
-
-#[test]
-#[should_panic(expected = "it covered a side that came after the listing")]
-fn known_bug_t12_a_restart_forgets_which_sides_were_listed() {
-    let (studio, a, b) = Studio::pair();
-    share(&a, &b, ["p/cut"]);
-    let mut open = fs::File::options().read(true).write(true).open(a.path("p/cut")).unwrap();
-    b.write("p/cut", "by b");
-    sync(&b, &a);
-    let mut save = |text: &[u8]| {
-        open.write_all(text).and_then(|()| open.sync_all()).unwrap();
-        sync(&a, &b);
-    };
-    save(b"first");
-    assert_eq!(b.conflicts().len(), 1);
-    studio.crash_and_restart(&b.name);
-    save(b", more");
-    let mut resolve = rushes(&["resolve", "p/cut", "--keep", "current"]);
-    let resolved = resolve.current_dir(&b.mount).output().unwrap();
-    assert!(!resolved.status.success(), "it covered a side that came after the listing");
-}
-
-#[test]
-#[should_panic(expected = "the earlier file's versions are not listed")]
-fn known_bug_t6_history_leaves_out_the_earlier_files_at_a_path() {
-    let (_studio, a, b) = Studio::pair();
-    share(&a, &b, ["p/shots/cut"]);
-    a.shell("rm -r p/shots");
-    sync(&a, &b);
-    b.write("p/shots/cut", "new");
-    b.sync();
-    assert!(
-        story(&b, "p/shots/cut").contains(&"v1".into()),
-        "the earlier file's versions are not listed"
-    );
 }

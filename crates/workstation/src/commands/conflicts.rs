@@ -1,13 +1,15 @@
 //! `rushes conflicts` and `rushes resolve`.
 
+use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use rushes_drive::side_name;
-use rushes_ledger::{self as ledger, Answer, Change, DrivePath, Entry, FileId, Keep, Query};
+use rushes_ledger::{self as ledger, Answer, Change, DrivePath, Entry, FileId, Keep, OpId, Query};
 
 use super::settling::settle_or_fail;
+use super::shown::sides_of;
 use super::{Context, drive_path};
 use crate::control::Choice;
 use crate::control::reports::{Conflict, Resolved, Side};
@@ -46,9 +48,16 @@ pub(super) async fn count(context: &Context<'_>) -> anyhow::Result<u64> {
 }
 
 pub(super) async fn list(context: &Context<'_>) -> anyhow::Result<Vec<Conflict>> {
-    let conflicts = open_under(context, context.file_or_deleted().await?).await?;
-    conflicts.iter().for_each(|(_, entry)| context.parts.shown_conflicts.note(entry));
+    let (parts, under) = (context.parts, context.file_or_deleted().await?);
+    let conflicts = open_under(context, under).await?;
+    let mut shown = Vec::from_iter(conflicts.iter().map(|(_, entry)| sides_of(entry)));
+    shown.extend(is_folder(context).await.then_some((under, Vec::new())));
+    parts.shown_conflicts.note(&parts.local.journal, shown).await;
     Ok(conflicts.iter().map(|(path, entry)| describe(context, path, entry)).collect())
+}
+
+async fn is_folder(context: &Context<'_>) -> bool {
+    matches!(context.stat(&context.path).await, Ok(Some((stat, _))) if stat.is_folder())
 }
 
 pub(super) async fn paths(context: &Context<'_>) -> anyhow::Result<Vec<OsString>> {
@@ -92,7 +101,46 @@ fn side_file(context: &Context<'_>, entry: &Entry, side: &ledger::Side) -> Strin
     )
 }
 
+/// The sides that the user may know without `rushes conflicts`: those that a folder shows as the
+/// command begins. But to resolve a whole folder that was listed means the conflicts of that list.
+async fn seen_unlisted(context: &Context<'_>) -> anyhow::Result<HashMap<FileId, Vec<OpId>>> {
+    if is_folder(context).await {
+        for depth in 0..=context.path.0.len() {
+            let above = context.stat(&DrivePath(context.path.0[..depth].into())).await?;
+            if above.is_some_and(|(_, it)| context.parts.shown_conflicts.sides(it).is_some()) {
+                return Ok(HashMap::new());
+            }
+        }
+    }
+    // If it is not there yet, nothing of it was seen. Any other failure is met again afterwards.
+    let Ok(under) = context.file_or_deleted().await else { return Ok(HashMap::new()) };
+    Ok(open_under(context, under).await?.iter().map(|(_, entry)| sides_of(entry)).collect())
+}
+
+/// The conflict with only the sides that were seen, which include this machine's own. If it was
+/// listed, the user chose among those very sides, so it fails if there is any other.
+fn seen_part(
+    context: &Context<'_>,
+    entry: &Entry,
+    unlisted: &HashMap<FileId, Vec<OpId>>,
+) -> anyhow::Result<Entry> {
+    let listed = context.parts.shown_conflicts.sides(entry.id);
+    let ops = listed.as_ref().or(unlisted.get(&entry.id));
+    let (sides, unseen): (Vec<_>, Vec<_>) = entry.sides.iter().cloned().partition(|side| {
+        side.author.machine == context.parts.member.id
+            || ops.is_some_and(|it| it.contains(&side.op))
+    });
+    match unseen.first() {
+        Some(side) if listed.is_some() || sides.is_empty() => bail!(
+            "a side by {} has arrived meanwhile; look at `rushes conflicts` again",
+            side.author.user
+        ),
+        _ => Ok(Entry { sides, ..entry.clone() }),
+    }
+}
+
 pub(super) async fn resolve(context: &Context<'_>, choice: &Choice) -> anyhow::Result<Resolved> {
+    let (parts, unlisted) = (context.parts, &seen_unlisted(context).await?);
     // This machine's queued saves join the conflict first, so that `mine` means the latest.
     settle_or_fail(context, &context.path).await?;
     let under = context.file_or_deleted().await?;
@@ -107,15 +155,18 @@ pub(super) async fn resolve(context: &Context<'_>, choice: &Choice) -> anyhow::R
     if let (Choice::File(file), [(path, entry)]) = (choice, &conflicts[..])
         && choose(context, path, entry, choice)?.is_none()
     {
+        let entry = &seen_part(context, entry, unlisted)?;
         refuse_superseded_side(context, entry, file).await?;
         choose(context, path, entry, &Choice::Merged)?;
-        context.parts.shown_conflicts.note(entry);
+        parts.shown_conflicts.note(&parts.local.journal, vec![sides_of(entry)]).await;
         return Ok(Resolved { paths: Vec::new(), copy_needed: true, version: entry.version });
     }
 
     let results = stream::iter(conflicts).map(|(path, entry)| async move {
-        let resolved = resolve_one(context, &path, &entry, choice).await;
-        resolved.with_context(|| format!("{path} was not resolved"))?;
+        let resolving = async {
+            resolve_one(context, &path, &seen_part(context, &entry, unlisted)?, choice).await
+        };
+        resolving.await.with_context(|| format!("{path} was not resolved"))?;
         Ok((context.absolute(&path), entry.version))
     });
     let results = results.buffered(RESOLVES_AT_ONCE).collect().await;
@@ -132,13 +183,13 @@ async fn resolve_one(
 ) -> anyhow::Result<()> {
     let keep =
         choose(context, path, entry, choice)?.context("that file is not one of its sides")?;
-    let (file, seen) = (entry.id, entry.sides.iter().map(|side| side.op).collect());
+    let (file, seen) = sides_of(entry);
     let verdict = context.request(Change::Resolve { file, current: entry.made_by, seen, keep });
     let file = verdict.await?.file().unwrap_or(file);
     follow::catch_up(context.parts).await?;
     let left = ask::file(context.parts, Query::File(file)).await?.entry;
     ensure!(!left.is_conflicted(), "another side arrived meanwhile; see `rushes conflicts`");
-    context.parts.shown_conflicts.forget(entry.id);
+    context.parts.shown_conflicts.forget(&context.parts.local.journal, entry.id);
     Ok(())
 }
 
@@ -175,13 +226,6 @@ fn choose(
     choice: &Choice,
 ) -> anyhow::Result<Option<Keep>> {
     let member = &context.parts.member;
-    let unseen = context.parts.shown_conflicts.unseen(entry);
-    if let Some(side) = unseen.iter().find(|side| side.author.machine != member.id) {
-        bail!(
-            "a side by {} has arrived since it was listed; look at `rushes conflicts` again",
-            side.author.user
-        );
-    }
     Ok(Some(match choice {
         Choice::Current => Keep::Current,
         Choice::Mine => {

@@ -1,28 +1,69 @@
 //! `rushes history` and `rushes trash`.
 
 use anyhow::{Context as _, ensure};
-use rushes_ledger::{self as ledger, FileId, Located, Query, VersionKind};
+use futures::{StreamExt, TryStreamExt, stream};
+use rushes_hub_api::HubError;
+use rushes_ledger::{self as ledger, FileId, Located, Query, Refusal, VersionKind};
 
 use super::{Context, sync};
 use crate::ask;
 use crate::control::reports::{Trashed, Version};
+
+const HISTORIES_AT_ONCE: usize = 64;
+
+/// One line of a path's history.
+pub(super) struct Item {
+    /// A file's own numbers are for the one that has the path, or had it last. The items of those
+    /// that were deleted from it earlier count back from -1.
+    pub number: i64,
+    pub file: FileId,
+    pub version: ledger::Version,
+}
+
+/// Those of the files that were deleted from the path before `latest` had it, oldest first.
+pub(super) async fn earlier_items(
+    context: &Context<'_>,
+    latest: FileId,
+) -> anyhow::Result<Vec<Item>> {
+    let occupants = ask::pages(context.parts, |_| Query::Occupants(context.path.clone())).await;
+    let earlier = or_none_yet(occupants)?.into_iter().rev().filter(|it: &Located| {
+        it.deleted.is_some() && it.entry.id != latest && !it.entry.is_folder()
+    });
+    let files = Vec::from_iter(earlier.map(|it| it.entry.id));
+    let histories = stream::iter(files).map(|file| items_of(context, file));
+    let mut items = histories.buffered(HISTORIES_AT_ONCE).try_concat().await?;
+    items.iter_mut().rev().zip(1..).for_each(|(item, back): (_, i64)| item.number = -back);
+    Ok(items)
+}
+
+async fn items_of(context: &Context<'_>, file: FileId) -> Result<Vec<Item>, HubError> {
+    let versions = ask::pages(context.parts, |from| Query::History { file, from }).await?;
+    let item = |version: ledger::Version| Item { number: version.number as i64, file, version };
+    Ok(versions.into_iter().map(item).collect())
+}
+
+/// For what may be so new that it is only in this machine's queue.
+fn or_none_yet<T>(answer: Result<Vec<T>, HubError>) -> Result<Vec<T>, HubError> {
+    match answer {
+        Err(HubError::Refused(Refusal::NotFound)) => Ok(Vec::new()),
+        answer => answer,
+    }
+}
 
 pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version>> {
     sync::settle(context).await;
     let file = context.file_or_deleted().await?;
     let is_queued = context.parts.local.peek(|drive| drive.status(file).queued > 0);
     let name = context.path.0.last().context("the top of the drive has no history; name a file")?;
-    let versions = match ask::pages(context.parts, |from| Query::History { file, from }).await {
-        Err(rushes_hub_api::HubError::Refused(ledger::Refusal::NotFound)) if is_queued => {
-            Vec::new()
-        }
-        versions => versions?,
-    };
-    let describe = |version: ledger::Version| {
-        ensure!(
-            version.content != Some(ledger::Content::Folder),
-            "it is a folder; name a file, or see `rushes trash`"
-        );
+    let (earlier, own) = tokio::join!(earlier_items(context, file), items_of(context, file));
+    let (mut own, earlier) = (if is_queued { or_none_yet(own) } else { own }?, earlier?);
+    let is_folder = own.iter().any(|it| it.version.content == Some(ledger::Content::Folder));
+    ensure!(
+        !is_folder || !earlier.is_empty(),
+        "it is a folder; name a file, or see `rushes trash`"
+    );
+    own.retain(|_| !is_folder);
+    let describe = |Item { number, version, .. }| {
         let kind = match version.kind {
             VersionKind::Saved => "saved",
             VersionKind::Restored(_) => "restored",
@@ -32,8 +73,8 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
             VersionKind::Unfinished => "unfinished",
             VersionKind::Yielded => "placeholder",
         };
-        Ok(Version {
-            version: version.number,
+        Version {
+            version: number,
             user: version.author.user,
             workstation: version.author.workstation,
             time: version.committed.timestamp(),
@@ -42,9 +83,13 @@ pub(super) async fn history(context: &Context<'_>) -> anyhow::Result<Vec<Version
             file: version.content.map(|content| {
                 context.openable(name, version.op, content, version.attributes.modified_ns)
             }),
-        })
+            earlier: Vec::new(),
+        }
     };
-    versions.into_iter().map(describe).collect()
+    let [mut own, earlier] = [own, earlier].map(|it| Vec::from_iter(it.into_iter().map(describe)));
+    let Some(first) = own.first_mut() else { return Ok(earlier) };
+    first.earlier = earlier;
+    Ok(own)
 }
 
 /// Oldest deletion first.

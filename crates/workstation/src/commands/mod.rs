@@ -65,8 +65,8 @@ pub(crate) async fn run(
 }
 
 async fn overwrite(context: &Context<'_>) -> anyhow::Result<()> {
-    let (file, uid) = (context.file().await?, rustix::process::geteuid().as_raw());
-    context.parts.local.with_drive(|drive, _| drive.forget_users_base(uid, file));
+    let copy = context.file().await?;
+    context.parts.local.with_drive(|drive, _| drive.order_replacement(copy));
     Ok(())
 }
 

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context as _, bail, ensure};
 use futures::{StreamExt, stream};
 use jiff::{SignedDuration, Timestamp};
-use rushes_ledger::{self as ledger, Change, FileId, Located, Query, RestoreStep, Time, Verdict};
+use rushes_ledger::{
+    self as ledger, Change, FileId, Located, Query, Refusal, RestoreStep, Seen, Time, Verdict,
+};
 
 use super::Context;
-use super::history::deleted_under;
+use super::history::{deleted_under, earlier_items};
 use super::settling::settle_or_fail;
 use crate::control::RestorePoint;
 use crate::control::reports::Restored;
@@ -29,11 +31,7 @@ pub(super) async fn restore(
     let steps = match point {
         RestorePoint::At(time) => plan(context, on_hubs_clock(context, time, false).await?).await?,
         RestorePoint::Ago(time) => plan(context, on_hubs_clock(context, time, true).await?).await?,
-        RestorePoint::Version(version) => {
-            let located = located(context, context.file_or_deleted().await?).await?;
-            ensure!(!located.entry.is_folder(), "it is a folder; restore it with --at TIME");
-            vec![step(located, version)]
-        }
+        RestorePoint::Version(number) => numbered(context, number).await?,
         RestorePoint::Undeleted => undelete(context).await?,
     };
     context.report(format!("restoring {} files", steps.len()));
@@ -94,6 +92,26 @@ async fn on_hubs_clock(
         Time::from(now)
     );
     Ok(time.into())
+}
+
+/// `number` is one that `history` gives. For an earlier file, the present one goes to the trash.
+async fn numbered(context: &Context<'_>, number: i64) -> anyhow::Result<Vec<RestoreStep>> {
+    let latest = located(context, context.file_or_deleted().await?).await?;
+    if let Ok(version) = number.try_into() {
+        ensure!(!latest.entry.is_folder(), "it is a folder; restore it with --at TIME");
+        return Ok(vec![step(latest, version)]);
+    }
+    let mut earlier = earlier_items(context, latest.entry.id).await?.into_iter();
+    let item = earlier.find(|it| it.number == number && it.version.content.is_some());
+    let item = item.with_context(|| {
+        format!("it has no version {number} with content; see `rushes history`")
+    })?;
+    let Located { entry, path, deleted } = latest;
+    ensure!(!entry.is_conflicted(), Refusal::Conflicted);
+    let change = Change::Clear(Seen { at: entry.place(), version: entry.made_by });
+    let clear = (deleted.is_none() && !entry.is_folder()).then_some(RestoreStep { path, change });
+    let restore = step(located(context, item.file).await?, item.version.number);
+    Ok(clear.into_iter().chain([restore]).collect())
 }
 
 /// The path stands for everything that has had it: newer files go, and older ones come back.

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{anyhow, bail};
-use rushes_ledger::{FileId, Query};
+use rushes_ledger::{DrivePath, FileId, Query};
 use tokio::time::{sleep, timeout};
 
 use super::{Context, is_within};
 use crate::control::Progress;
+use crate::journal::set_aside;
 use crate::{ask, follow};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -18,7 +19,7 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 /// How long a command that reports waits for this machine's own saves to show in its answer.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns a warning for each save under the path that has left the queue refused or damaged.
+/// Returns a complaint for each save under the path that has left the queue refused or damaged.
 pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Result<Vec<String>> {
     let (local, mut under) = (&context.parts.local, nearest_existing(context).await);
     let mark = local.with_drive(|drive, now| drive.hurry(now, under));
@@ -50,14 +51,30 @@ pub(super) async fn sync(context: &Context<'_>, archived: bool) -> anyhow::Resul
     if archived {
         wait_for_archive(context).await;
     }
-    let kept = local.peek(|drive| drive.saves_kept_here()).into_iter();
-    let warnings = Vec::from_iter(kept.filter(|path| is_within(path, &context.path)).map(|path| {
+    Ok(unsent(context))
+}
+
+fn unsent(context: &Context<'_>) -> Vec<String> {
+    let mut kept = context.parts.local.peek(|drive| drive.saves_kept_here());
+    kept.retain(|path| is_within(path, &context.path) || is_kept_beside(path, &context.path));
+    let kept = kept.iter().map(|path| {
         format!("{path} was not sent, and is on this workstation only; rename or delete it")
-    }));
-    match warnings.first() {
-        Some(warning) if archived => bail!("{warning}"),
-        _ => Ok(warnings),
-    }
+    });
+    // Nothing says where a save was made that the queue has lost, so it counts for every path.
+    let aside = context.parts.data.join(set_aside::FOLDER);
+    let lost = aside.exists().then(|| format!("{} {}", aside.display(), set_aside::EXPLANATION));
+    kept.chain(lost).collect()
+}
+
+/// Whether `kept` is `file` with a note in its name, as a save of that file gets when it is not sent.
+fn is_kept_beside(kept: &DrivePath, file: &DrivePath) -> bool {
+    let Some((noted, name)) = kept.0.last().zip(file.0.last()) else { return false };
+    let text = String::from_utf8_lossy(noted.as_bytes());
+    let mut notes = text.split(" (").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
+    notes.any(|note| {
+        let beside = [&file.0[..file.0.len() - 1], &[name.with_note(note)]].concat();
+        is_within(kept, &DrivePath(beside))
+    })
 }
 
 /// Waits until what is queued under `under` now has been decided. Fails if any of it is held.

@@ -24,7 +24,7 @@ pub struct Request {
 pub enum Command {
     /// `Status`.
     Status,
-    /// Nothing.
+    /// `Vec<String>`: what the wait could not cover, as it has left the queue unsent.
     Sync { archived: bool },
     /// `Kept`.
     Pin,
@@ -44,8 +44,8 @@ pub enum Command {
     Conflicts,
     /// `Vec<OsString>`: the absolute paths of the open conflicts, with no side shown to anyone.
     Conflicted,
-    /// Nothing. The user has ordered the file replaced, whatever it holds, so their next save of it
-    /// is no conflict. It counts as unread, and its author is told.
+    /// Nothing. The user has ordered that this file replace the one that it is next renamed over,
+    /// whatever that holds. It counts as unread, and its author is told.
     Overwrite,
     /// `Resolved`.
     Resolve(Choice),
@@ -75,7 +75,7 @@ pub enum Choice {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum RestorePoint {
-    Version(u64),
+    Version(i64),
     At(Timestamp),
     /// A time that was typed as so long ago. It is on this machine's clock, which may be wrong.
     Ago(Timestamp),

@@ -149,7 +149,8 @@ pub struct Resolved {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Version {
-    pub version: u64,
+    /// Negative for the files that had the path earlier, counting back from the last of their items.
+    pub version: i64,
     pub user: String,
     pub workstation: String,
     pub time: Timestamp,
@@ -158,6 +159,10 @@ pub struct Version {
     pub kind: String,
     /// Opens this version's content. A deletion has none.
     pub file: Option<String>,
+    /// On a file's first item: those of the files that had its path before. They are apart, so that
+    /// a script can take the list for one file's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<Version>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

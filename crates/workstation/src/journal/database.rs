@@ -35,10 +35,12 @@ pub(crate) enum Table {
     Drive = 0,
     Pins = 1,
     Unarchived = 2,
+    ShownConflicts = 3,
 }
 
 impl Table {
-    pub(super) const ALL: [Self; 3] = [Self::Drive, Self::Pins, Self::Unarchived];
+    pub(super) const ALL: [Self; 4] =
+        [Self::Drive, Self::Pins, Self::Unarchived, Self::ShownConflicts];
 
     fn stored_key(self, key: &[u8]) -> Vec<u8> {
         [&[self as u8], key].concat()

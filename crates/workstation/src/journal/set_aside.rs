@@ -1,7 +1,6 @@
-//! What is kept when a start finds the queue damaged, or its last commit broken. Either may have
-//! cost an acknowledged save.
+//! What is kept when a start finds the queue damaged, which may have cost an acknowledged save.
 //!
-//! Only the user deletes this folder, and `rushes status` points to it for as long as it is there.
+//! Only the user deletes this folder. Until then `rushes status` points to it, and `rushes sync` fails.
 
 use std::fs::{self, File};
 use std::io;
@@ -9,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 pub(crate) const FOLDER: &str = "set-aside";
 
-pub(crate) const EXPLANATION: &str = "holds what is left of a change that a crash cut short or \
-    the disk damaged. Check the last files saved before this time, then delete the folder";
+pub(crate) const EXPLANATION: &str = "holds what is left of changes that the disk damaged, so a \
+    save may be lost. Check the last files saved before this time, then delete the folder";
 
 /// There until the staged bytes that nothing claims have been moved in beside it.
 const UNFINISHED: &str = "unfinished";

@@ -1,0 +1,57 @@
+//! A path's history covers the files that were deleted from it, and each number restores its line.
+
+use crate::support::*;
+
+/// Each line that the command prints for people: its number, and its content or else its kind.
+fn lines(workstation: &Workstation, file: &str) -> Vec<String> {
+    let line = |line: &str| {
+        let content = line.find('/').map(|at| workstation.text(line[at..].trim_end()));
+        let words = Vec::from_iter(line.split_whitespace());
+        format!("{} {}", words[0], content.as_deref().unwrap_or(words[3]))
+    };
+    workstation.rushes(&["history", file]).lines().skip(1).map(line).collect()
+}
+
+#[test]
+fn t6_history_lists_every_file_that_was_deleted_from_a_path() {
+    const CUT: &str = "p/shots/cut";
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, [CUT]);
+    for (script, by) in [
+        ("rm -r p/shots", &a),
+        ("mkdir p/shots; echo -n second > p/shots/cut", &b),
+        ("rm p/shots/cut", &b),
+        ("echo -n third > p/shots/cut", &a),
+    ] {
+        by.shell(script);
+        converge(by, if by.name == a.name { &b } else { &a });
+    }
+    assert_eq!(lines(&b, CUT), ["-4 v1", "-3 deleted", "-2 second", "-1 deleted", "1 third"]);
+    let oldest = &b.history(CUT)[0]["earlier"][0];
+    assert_eq!(
+        (&oldest["version"], b.text(oldest["file"].as_str().unwrap())),
+        (&json!(-4), "v1".into())
+    );
+
+    for empty in ["-1", "-5", "0"] {
+        assert!(b.rushes_fails(&["restore", CUT, "--version", empty]).contains("no version"));
+        assert_eq!(b.text(CUT), "third");
+    }
+    b.rushes(&["restore", CUT, "--version", "-4"]);
+    a.sync();
+    assert_eq!((a.text(CUT), names_in(a.path("p/shots")).len()), ("v1".into(), 1));
+    assert_eq!(lines(&a, CUT)[..4], ["-4 second", "-3 deleted", "-2 third", "-1 deleted"]);
+    assert_eq!(story(&a, CUT), ["v1", "deleted", "restored:v1"]);
+}
+
+#[test]
+fn t6_a_folder_does_not_hide_the_file_that_had_its_name() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/cut"]);
+    a.shell("rm p/cut; mkdir p/cut; echo -n inside > p/cut/frame");
+    sync(&a, &b);
+    assert_eq!(story(&b, "p/cut"), ["v1", "deleted"]);
+    let restored = b.json(&["restore", "p/cut", "--version", "-2"]);
+    assert_eq!(b.text(restored[0]["path"].as_str().unwrap()), "v1");
+    assert_eq!(b.text("p/cut/frame"), "inside");
+}
