@@ -252,13 +252,18 @@ impl Drive {
             .and_then(|it| self.mirror.entry(it))
             .is_none_or(|it| it.content.size() == 0);
         self.bases.update(spot, &family, |memory| {
-            // A name that a colleague has emptied is a fresh start.
-            memory.behind.retain(|it| it.is_removed_here || !replaces_nothing);
-            memory.note_filled_for(version, |uid| uid == caller.uid);
-            memory.records.retain(|record| match record.owner {
+            let is_others = |owner| match owner {
                 Owner::Process(process) => !family.contains(&process),
                 Owner::User(uid) => uid != caller.uid,
+            };
+            // A name that a colleague has emptied is a fresh start, but not for others who had its file.
+            memory.behind.retain(|it| {
+                it.is_removed_here
+                    || !replaces_nothing
+                    || (is_others(it.owner) && it.knew != OpId::NONE)
             });
+            memory.note_filled_for(version, |uid| uid == caller.uid);
+            memory.records.retain(|record| is_others(record.owner));
         });
     }
 
@@ -292,11 +297,11 @@ impl Drive {
             }
             // Nobody has read a backup, whose name programs clear as they please.
             for carried in &source.behind {
-                let mut behind = Behind { is_reader: carried.is_reader && !is_backup, ..*carried };
-                // What it had read of the file that was here counts too.
-                if let Some(own) = readers.iter().find(|it| it.owner == carried.owner) {
-                    (behind.is_reader, behind.had_read) = (true, behind.had_read.max(own.had_read));
-                }
+                let behind = match readers.iter().find(|it| it.owner == carried.owner) {
+                    // Its base stays the file that it had read here.
+                    Some(own) => Behind { is_local: carried.is_local, ..*own },
+                    None => Behind { is_reader: carried.is_reader && !is_backup, ..*carried },
+                };
                 memory.put_behind(behind);
             }
             // It may be its user's, which its own save by renaming must not hide.

@@ -12,7 +12,8 @@ use super::bases::{Target, family};
 use super::renaming::unread_basis;
 use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
-use crate::state::drafts::{Basis, Unread};
+use crate::state::drafts::{Basis, Draft, Unread};
+use crate::state::queue::Action;
 use crate::state::spot_of;
 use crate::view::Shown;
 use crate::{Caller, DraftId, Drive, HandleId, Now, Reach};
@@ -48,7 +49,7 @@ impl Drive {
                     continue;
                 };
                 // If its own side is chosen, it has missed nothing that still counts.
-                let is_side = sides.contains(&known.knew);
+                let is_side = sides.contains(&known.knew) && record.had_read.is_none();
                 let was_behind = is_side && memory.catch_up(record.owner);
                 if is_missed || was_behind {
                     memory.fall_behind(known);
@@ -112,10 +113,8 @@ impl Drive {
             .drafts
             .at(spot)
             .filter_map(|(_, draft)| Some((draft.mark.as_ref()?.saved.version, draft.basis.base)));
-        let queued = self.queue.index.names.all(spot).rev().filter_map(|turn| {
-            let op = &self.queue.ops[&turn];
-            Some((op.id, op.put()?.base))
-        });
+        let ops = || self.queue.index.names.all(spot).rev().map(|turn| &self.queue.ops[&turn]);
+        let queued = ops().filter_map(|op| Some((op.id, op.put()?.base)));
         let entry = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
         let (current, mut built_on) = (entry.map(|it| it.made_by), version);
         for (save, base) in marked.chain(queued) {
@@ -123,8 +122,23 @@ impl Drive {
                 built_on = base.version().unwrap_or(OpId::NONE);
             }
         }
+        let is_moving_in = ops().any(|op| {
+            matches!(&op.action, Action::Move { from, to, .. }
+                if to.spot() == *spot && from.version == built_on)
+        });
         let leaves_out_current = entry.is_some_and(|it| !self.is_built_on_here(it));
-        Some(built_on) != current && (built_on == knew || leaves_out_current)
+        Some(built_on) != current && !is_moving_in && (built_on == knew || leaves_out_current)
+    }
+
+    /// Whether a save on `version` carries on a side of this workstation's, open or still to come.
+    fn is_own_side(&self, spot: &Spot, version: OpId, knew: OpId) -> bool {
+        let entry = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
+        let mut sides = entry.iter().flat_map(|it| &it.sides);
+        let is_marked = |it: &Draft| it.mark.as_ref().is_some_and(|it| it.saved.version == version);
+        let is_undecided = self.queue.turn_of(version).is_some()
+            || self.drafts.at(spot).any(|(_, draft)| is_marked(draft));
+        sides.any(|it| it.op == version && it.author.machine == self.machine)
+            || (is_undecided && self.is_outdated_save(spot, version, knew))
     }
 
     pub(super) fn knowledge(&self, now: Now, caller: &Caller, place: &Place) -> Option<Knowledge> {
@@ -218,16 +232,23 @@ impl Drive {
                 return Basis { base: Base::RefilledUnread(moved), replaced: None, ..basis };
             }
             let replaced = known.replaced.or(basis.replaced);
-            return Basis { base: Base::Refilled(behind.knew), replaced, ..basis };
+            return Basis { base: Base::Refilled(behind.base()), replaced, ..basis };
         };
-        if basis.base.version() != Some(version)
-            || self.is_outdated_save(&place.spot(), version, behind.knew)
-        {
+        let (spot, knew) = (place.spot(), behind.base());
+        let (is_safe, base) = match basis.base.version() {
+            Some(base) if base == version => (self.is_outdated_save(&spot, base, knew), knew),
+            // The hub may have that version, or come back to it, whatever the name shows now.
+            Some(base) => {
+                (base == knew || behind.is_local || self.is_own_side(&spot, base, knew), OpId::NONE)
+            }
+            None => return basis,
+        };
+        if is_safe {
             basis
         } else if reach == Reach::Part && behind.has_peeked {
             known.told(target, reach, basis)
         } else {
-            Basis { base: Base::Edited(behind.knew), replaced: known.replaced, ..basis }
+            Basis { base: Base::Edited(base), replaced: known.replaced, ..basis }
         }
     }
 
@@ -246,12 +267,12 @@ impl Drive {
         };
         let is_lock = self.settings.is_lock(&seen.at.name);
         let is_missed =
-            behind.knew != seen.version && !behind.is_local && (behind.is_reader || !is_lock);
+            behind.base() != seen.version && !behind.is_local && (behind.is_reader || !is_lock);
         let has_loaded = behind.is_reader
             && behind.had_read == Extent::Most
             && owner == Owner::Process(caller.process)
             && record.is_none_or(|it| !it.is_preview);
-        (is_missed.then_some(behind.knew), is_missed && has_loaded && !is_lock)
+        (is_missed.then_some(behind.base()), is_missed && has_loaded && !is_lock)
     }
 
     /// Whom to judge when a rename takes `draft` away, and so deletes the version that it was to
@@ -469,7 +490,10 @@ impl Drive {
                     it.extent == Extent::Most && it.base.version() == Some(version)
                 });
                 if !has_loaded && !behind.is_local {
-                    memory.put_behind(Behind { owner, is_reader: false, ..behind });
+                    // How little another had read does not make its own peek a load.
+                    let had_read =
+                        if owner == behind.owner { behind.had_read } else { Extent::Most };
+                    memory.put_behind(Behind { owner, is_reader: false, had_read, ..behind });
                 }
             }
         });

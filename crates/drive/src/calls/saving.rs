@@ -240,6 +240,7 @@ impl Drive {
         is_unheard_of: bool,
     ) {
         self.send_marks(now, &shown.place.spot());
+        self.sweeps.emptiers.note_filled(&shown.place.spot());
         let is_kept = !(is_unheard_of && self.is_only_writer(caller, shown.node));
         for id in self.drafts.ids_of(shown.node) {
             self.drafts.relink(id, |draft| draft.attachment = Attachment::Detached { is_kept });

@@ -46,6 +46,11 @@ impl Behind {
             is_unloaded: false,
         }
     }
+
+    /// The only version that it may still replace, if there is any.
+    pub fn base(&self) -> OpId {
+        if self.is_unloaded { OpId::NONE } else { self.knew }
+    }
 }
 
 impl Memory {

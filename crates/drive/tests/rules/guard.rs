@@ -7,7 +7,7 @@ use rushes_ledger::OpId;
 use crate::support::*;
 
 const APPEND: OpenFlags = OpenFlags { truncate: false, append: true };
-const PEEK: BytesRead = BytesRead { bytes: 16, file_bytes: 4096, is_exact: true };
+pub const PEEK: BytesRead = BytesRead { bytes: 16, file_bytes: 4096, is_exact: true };
 
 /// Ann's `editor` has read `file`, and Bob has saved it since.
 pub fn behind_at(file: &str, editor: &Caller) -> (Hub, Station, Station) {
@@ -608,4 +608,24 @@ fn o39_a_peek_at_a_file_that_is_renamed_here_does_not_hide_a_load_of_this_one() 
     a.unlink_as(&editor, "p/f").unwrap();
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f"]);
+}
+
+#[test]
+fn o39_a_reader_keeps_its_base_when_a_file_that_it_has_missed_fails_to_replace_this_one() {
+    let editor = process();
+    let (hub, mut a, mut b) = behind_at("p/g", &editor);
+    b.write(&process(), "p/f", "v1");
+    sync(&mut b, &mut a);
+    let mover = process();
+    a.read(&mover, "p/f");
+    b.write(&process(), "p/f", "v2");
+    sync(&mut b, &mut a);
+    a.read(&editor, "p/f");
+    a.rename(&mover, "p/g", "p/f").unwrap();
+    a.sync();
+    let entry = hub.entry("p/f");
+    let (file, current, seen) = (entry.id, entry.made_by, vec![entry.sides[0].op]);
+    a.request(Change::Resolve { file, current, seen, keep: Keep::Current });
+    a.write(&editor, "p/f", "ann");
+    assert_committed(&hub, &mut a, "p/f");
 }

@@ -34,3 +34,4 @@ mod stored;
 mod support;
 mod telling;
 mod turns;
+mod unloaded;

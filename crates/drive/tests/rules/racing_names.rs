@@ -171,3 +171,19 @@ fn o38_removing_a_folder_ends_the_saves_that_had_emptied_its_names() {
     assert_eq!(hub.conflicts(), ["/p/d/f"]);
     assert_eq!(a.open_empty(&editor, "p/d/f").map(drop), Err(Errno::Busy));
 }
+
+#[test]
+fn o38_a_slow_save_is_over_once_its_new_file_is_unlinked() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    let bobs = process();
+    b.read(&bobs, "p/f");
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.unlink("p/f").unwrap();
+    a.close(&editor, &opened);
+    b.write(&bobs, "p/f", "bob");
+    sync(&mut b, &mut a);
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+    assert_eq!(a.open_empty(&editor, "p/f").map(drop), Err(Errno::Busy));
+}
