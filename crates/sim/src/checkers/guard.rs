@@ -53,7 +53,10 @@ pub enum Deed {
 pub struct Guard {
     known: BTreeMap<(Who, NameKey), Acquaintance>,
     loaded: BTreeMap<Who, BTreeSet<u32>>,
-    writers: BTreeSet<(ProcessId, NameKey)>,
+    /// Those that have written some file, or whose children have.
+    writers: BTreeSet<ProcessId>,
+    /// Users that had only peeked when their workstation stopped, which it may remember.
+    peekers: BTreeSet<(Who, NameKey)>,
     /// One deed may be done several times, with `None` for someone who knew nothing.
     deeds: BTreeMap<(MachineId, NameKey, Deed), Vec<Option<Grounds>>>,
     /// Whose version brought each mark to each name.
@@ -87,8 +90,11 @@ impl Guard {
     pub fn note_read(&mut self, by: Actor, name: &NameKey, marks: &[u32], is_whole: bool) {
         for who in by.selves() {
             let known = self.known.entry((who, name.clone())).or_default();
-            if is_whole || !known.has_had_all {
+            if is_whole || !known.has_had_all || self.peekers.contains(&(who, name.clone())) {
                 self.loaded.entry(who).or_default().extend(marks);
+            }
+            if is_whole {
+                self.peekers.remove(&(who, name.clone()));
             }
             known.has_read = true;
             known.has_loaded |= is_whole;
@@ -117,8 +123,18 @@ impl Guard {
         }
     }
 
-    pub fn note_write(&mut self, by: Actor, name: &NameKey) {
-        self.writers.insert((by.caller.process, name.clone()));
+    pub fn note_write(&mut self, by: Actor) {
+        self.writers.extend(by.caller.ancestors.iter().chain([&by.caller.process]));
+    }
+
+    /// Renaming a file over another is saving its content there, unless that is a missed version.
+    pub fn note_renamed_over(&mut self, by: Actor, from: &NameKey, marks: &[u32]) {
+        let knows = |who: &Who| self.known.contains_key(&(*who, from.clone()));
+        let has_loaded =
+            |who| self.loaded.get(&who).is_some_and(|it| marks.iter().all(|m| it.contains(m)));
+        if by.family().into_iter().find(knows).is_none_or(has_loaded) {
+            by.family().into_iter().for_each(|it| self.loaded.entry(it).or_default().extend(marks));
+        }
     }
 
     /// `is_rewritten` says that nothing is left of what it opened.
@@ -156,11 +172,15 @@ impl Guard {
 
     /// A power cut may lose a read.
     pub fn note_start(&mut self, machine: MachineId) {
-        self.known.retain(|(who, _), _| *who != Who::User(machine));
+        let lost = self.known.extract_if(.., |(who, _), _| *who == Who::User(machine));
+        self.peekers.extend(lost.filter(|(_, it)| !it.has_had_all).map(|(key, _)| key));
     }
 
     pub fn note_deed(&mut self, by: Actor, name: &NameKey, deed: Deed) {
-        let is_writer = self.writers.contains(&(by.caller.process, name.clone()));
+        let is_writer = by
+            .family()
+            .iter()
+            .any(|it| matches!(it, Who::Process(it) if self.writers.contains(it)));
         let mut loaded = BTreeSet::new();
         let grounds = by.family().into_iter().find_map(|who| {
             loaded.extend(self.loaded.get(&who).into_iter().flatten());
@@ -175,7 +195,7 @@ impl Guard {
             Some(Grounds {
                 by: who,
                 is_own_load: is_own_read && known.has_loaded,
-                has_read: if is_writer { is_own_read } else { known.has_read },
+                has_read: known.has_read && !(is_writer && matches!(who, Who::User(_))),
                 is_turn: false,
                 loaded: loaded.clone(),
             })

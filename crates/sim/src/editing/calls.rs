@@ -162,7 +162,9 @@ impl Desk {
             }
         })?;
         let saved = stat.saved.map(|it| (it.version, self.bytes(&it.content)));
-        Ok(Found { node: stat.node, saved, is_open: stat.draft.is_some() })
+        let draft =
+            stat.draft.and_then(|it| self.run.machine.disk.borrow().drafts.get(&it).cloned());
+        Ok(Found { node: stat.node, saved, draft: draft.unwrap_or_default() })
     }
 
     fn bytes(&self, content: &rushes_drive::Content) -> Bytes {
@@ -236,7 +238,7 @@ impl Desk {
         if let Some(at) = name.as_ref().filter(|_| is_first) {
             self.note_deed(by, at, Deed::Save(mark));
         }
-        name.iter().for_each(|at| self.note(by, |guard, by| guard.note_write(by, &at.key())));
+        self.note(by, |guard, by| guard.note_write(by));
         self.run.with_drive(|drive, now| drive.wrote(now, opened.handle, Some(by.process)));
         self.files[file].marks = marks;
         self.files[file].is_rewritten |= is_first;
@@ -327,10 +329,19 @@ impl Desk {
             let is_free = self.lookup(drive, now, told, to).is_err();
             drive.rename(now, told, (self.folder, from), (self.folder, to), true)?;
             let marks = moved.saved.as_ref().map_or(&[][..], |it| &it.1);
-            if let Some(&first) = marks.first().filter(|_| !moved.is_open) {
-                self.note_deed(by, to, Deed::Save(first));
+            for content in [marks, &moved.draft] {
+                content.first().inspect(|it| self.note_deed(by, to, Deed::Save(**it)));
+            }
+            // If only a rewrite moves, its writer has taken away what it was to replace.
+            let writers = self.files.iter().filter(|it| it.name.as_ref() == Some(from));
+            for writer in writers.filter(|it| it.is_rewritten) {
+                let saved = moved.saved.iter();
+                saved.for_each(|it| self.note_deed(&writer.by, from, Deed::Deletion(it.0)));
             }
             self.note(by, |guard, by| {
+                if !is_free {
+                    guard.note_renamed_over(by, &from.key(), marks);
+                }
                 guard.note_taken(by, &from.key(), marks);
                 if is_free {
                     guard.note_fresh_start(by, &to.key());
@@ -361,7 +372,7 @@ impl Desk {
 struct Found {
     node: NodeId,
     saved: Option<(rushes_ledger::OpId, Bytes)>,
-    is_open: bool,
+    draft: Bytes,
 }
 
 fn describe(caller: &Caller) -> String {
