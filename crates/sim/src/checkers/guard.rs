@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushes_drive::{Caller, ProcessId};
 use rushes_format::MachineId;
-use rushes_ledger::{NameKey, NoticeKind, OpId};
+use rushes_ledger::{NoticeKind, OpId, Spot};
 
 use super::names::{Step, Turn};
 use super::require;
@@ -51,17 +51,26 @@ pub enum Deed {
 
 #[derive(Default)]
 pub struct Guard {
-    known: BTreeMap<(Who, NameKey), Acquaintance>,
+    known: BTreeMap<(Who, Spot), Acquaintance>,
     loaded: BTreeMap<Who, BTreeSet<u32>>,
     /// Those that have written some file, or whose children have.
     writers: BTreeSet<ProcessId>,
-    /// Users that had only peeked when their workstation stopped, which it may remember.
-    peekers: BTreeSet<(Who, NameKey)>,
+    /// Those whose last read may have been only a peek, so that another may be a load.
+    peekers: BTreeSet<(Who, Spot)>,
     /// One deed may be done several times, with `None` for someone who knew nothing.
-    deeds: BTreeMap<(MachineId, NameKey, Deed), Vec<Option<Grounds>>>,
+    deeds: BTreeMap<(MachineId, Spot, Deed), Vec<Option<Grounds>>>,
     /// Whose version brought each mark to each name.
-    authors: BTreeMap<(NameKey, u32), MachineId>,
+    authors: BTreeMap<(Spot, u32), MachineId>,
     told_of_deletion: BTreeSet<String>,
+}
+
+/// The new name of a file that is renamed.
+#[derive(Clone, Copy)]
+pub struct Arrival<'a> {
+    pub at: &'a Spot,
+    pub is_free: bool,
+    /// Anyone may replace what is there.
+    pub is_exempt: bool,
 }
 
 /// A program on a workstation.
@@ -87,7 +96,7 @@ impl Actor<'_> {
 }
 
 impl Guard {
-    pub fn note_read(&mut self, by: Actor, name: &NameKey, marks: &[u32], is_whole: bool) {
+    pub fn note_read(&mut self, by: Actor, name: &Spot, marks: &[u32], is_whole: bool) {
         for who in by.selves() {
             let known = self.known.entry((who, name.clone())).or_default();
             if is_whole || !known.has_had_all || self.peekers.contains(&(who, name.clone())) {
@@ -103,42 +112,60 @@ impl Guard {
     }
 
     /// It may or may not count as a read.
-    pub fn note_doubtful_read(&mut self, by: Actor, name: &NameKey, marks: &[u32]) {
+    pub fn note_doubtful_read(&mut self, by: Actor, name: &Spot, marks: &[u32]) {
         for who in by.selves() {
             self.loaded.entry(who).or_default().extend(marks);
-            self.known.entry((who, name.clone())).and_modify(|it| it.has_had_all = false);
+            self.peekers.insert((who, name.clone()));
         }
     }
 
     /// Whoever takes away a file of which they have missed nothing has finished with its name.
-    pub fn note_taken(&mut self, by: Actor, name: &NameKey, marks: &[u32]) {
+    pub fn note_taken(&mut self, by: Actor, name: &Spot, marks: &[u32]) {
+        for who in by.family() {
+            if self.has_missed_nothing(who, by, name, marks) {
+                self.known.remove(&(who, name.clone()));
+            }
+        }
+    }
+
+    fn has_missed_nothing(&self, who: Who, by: Actor, name: &Spot, marks: &[u32]) -> bool {
         let is_colleagues = |mark: &&u32| {
             self.authors.get(&(name.clone(), **mark)).is_some_and(|it| *it != by.machine)
         };
         let last = marks.iter().rfind(is_colleagues);
-        for who in by.family() {
-            if last.is_none_or(|mark| self.loaded.get(&who).is_some_and(|it| it.contains(mark))) {
-                self.known.remove(&(who, name.clone()));
-            }
-        }
+        last.is_none_or(|mark| self.loaded.get(&who).is_some_and(|it| it.contains(mark)))
     }
 
     pub fn note_write(&mut self, by: Actor) {
         self.writers.extend(by.caller.ancestors.iter().chain([&by.caller.process]));
     }
 
-    /// Renaming a file over another is saving its content there, unless that is a missed version.
-    pub fn note_renamed_over(&mut self, by: Actor, from: &NameKey, marks: &[u32]) {
-        let knows = |who: &Who| self.known.contains_key(&(*who, from.clone()));
-        let has_loaded =
-            |who| self.loaded.get(&who).is_some_and(|it| marks.iter().all(|m| it.contains(m)));
-        if by.family().into_iter().find(knows).is_none_or(has_loaded) {
+    /// `marks` are those of the file's last save, and `draft` what it holds if it is open.
+    pub fn note_rename(
+        &mut self,
+        by: Actor,
+        from: &Spot,
+        to: Arrival,
+        marks: &[u32],
+        draft: &[u32],
+    ) {
+        let firsts = [marks, draft].into_iter().filter_map(|it| it.first());
+        firsts.filter(|_| !to.is_exempt).for_each(|it| self.note_deed(by, to.at, Deed::Save(*it)));
+        // It has saved that content there, unless it had missed it at the old name.
+        let knower =
+            by.family().into_iter().find(|it| self.known.contains_key(&(*it, from.clone())));
+        if !to.is_free && knower.is_none_or(|it| self.has_missed_nothing(it, by, from, marks)) {
             by.family().into_iter().for_each(|it| self.loaded.entry(it).or_default().extend(marks));
+        }
+        self.note_taken(by, from, marks);
+        // They know whatever has a free name from now on no better than any other file.
+        if to.is_free {
+            by.family().into_iter().for_each(|who| _ = self.known.remove(&(who, to.at.clone())));
         }
     }
 
     /// `is_rewritten` says that nothing is left of what it opened.
-    pub fn note_saved(&mut self, by: Actor, name: &NameKey, marks: &[u32], is_rewritten: bool) {
+    pub fn note_saved(&mut self, by: Actor, name: &Spot, marks: &[u32], is_rewritten: bool) {
         for who in by.selves() {
             // A program with no base of its own has saved on its parent's, or else its user's.
             if !self.known.contains_key(&(who, name.clone())) {
@@ -153,19 +180,14 @@ impl Guard {
     }
 
     /// The next in the family after `who` that knows the name, or else the user.
-    fn sponsor(&self, by: Actor, who: Who, name: &NameKey) -> Who {
+    fn sponsor(&self, by: Actor, who: Who, name: &Spot) -> Who {
         let mut above = by.family().into_iter().skip_while(|it| *it != who).skip(1);
         let knows = |it: &Who| self.known.contains_key(&(*it, name.clone()));
         above.find(knows).unwrap_or(Who::User(by.machine))
     }
 
-    /// They know whatever has the name from now on no better than any other file.
-    pub fn note_fresh_start(&mut self, by: Actor, name: &NameKey) {
-        by.family().into_iter().for_each(|who| _ = self.known.remove(&(who, name.clone())));
-    }
-
     /// Those that have only ever written a file may take turns at it under a lock.
-    pub fn note_lock(&mut self, machine: MachineId, name: &NameKey) {
+    pub fn note_lock(&mut self, machine: MachineId, name: &Spot) {
         let deeds = self.deeds.iter_mut().filter(|((on, at, _), _)| (*on, at) == (machine, name));
         deeds.flat_map(|(_, all)| all).flatten().for_each(|it| it.is_turn |= !it.has_read);
     }
@@ -176,7 +198,7 @@ impl Guard {
         self.peekers.extend(lost.filter(|(_, it)| !it.has_had_all).map(|(key, _)| key));
     }
 
-    pub fn note_deed(&mut self, by: Actor, name: &NameKey, deed: Deed) {
+    pub fn note_deed(&mut self, by: Actor, name: &Spot, deed: Deed) {
         let is_writer = by
             .family()
             .iter()
@@ -218,7 +240,7 @@ impl Guard {
                 turn.after.iter().flat_map(|new| new.bytes.iter().map(|it| (it, new.author)))
             {
                 if turn.before.iter().all(|old| !old.bytes.contains(mark)) {
-                    self.authors.insert((turn.name.clone(), *mark), author);
+                    self.authors.insert((spot_of(turn), *mark), author);
                 }
             }
         }
@@ -228,9 +250,9 @@ impl Guard {
     /// A side that is chosen has missed nothing that still counts, nor has whoever wrote it.
     fn note_choice(&mut self, step: &Step, turn: &Turn) {
         if let Some(new) = &turn.after {
-            self.authors.extend(new.bytes.iter().map(|it| ((turn.name.clone(), *it), new.author)));
+            self.authors.extend(new.bytes.iter().map(|it| ((spot_of(turn), *it), new.author)));
             if new.author == step.machine {
-                self.known.remove(&(Who::User(step.machine), turn.name.clone()));
+                self.known.remove(&(Who::User(step.machine), spot_of(turn)));
             }
         }
     }
@@ -242,7 +264,7 @@ impl Guard {
         let is_emptied_here = turn.emptied.is_some_and(|it| it.by == step.machine && !it.is_chosen);
         let old = before.map(|it| &it.bytes).or(turn.last.first().filter(|_| is_emptied_here));
         let is_colleagues = |mark: &&u32| {
-            self.authors.get(&(turn.name.clone(), **mark)).is_some_and(|it| *it != step.machine)
+            self.authors.get(&(spot_of(turn), **mark)).is_some_and(|it| *it != step.machine)
         };
         let Some(mark) = old.into_iter().flatten().rfind(is_colleagues) else { return Ok(()) };
         let deed = match (after, before) {
@@ -251,7 +273,7 @@ impl Guard {
             (None, Some(old)) if !step.shown.contains(&old.bytes) => Deed::Deletion(old.op),
             (None, _) => return Ok(()),
         };
-        let Some(all) = self.deeds.get(&(step.machine, turn.name.clone(), deed)) else {
+        let Some(all) = self.deeds.get(&(step.machine, spot_of(turn), deed)) else {
             return Ok(());
         };
         let has_notice =
@@ -267,4 +289,8 @@ impl Guard {
         require!(all.iter().any(is_allowed), "{deed:?} of {by:?} took {mark} away, unloaded");
         Ok(())
     }
+}
+
+fn spot_of(turn: &Turn) -> Spot {
+    Spot { folder: turn.folder, key: turn.name.clone() }
 }

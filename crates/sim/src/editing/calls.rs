@@ -7,19 +7,20 @@ use std::rc::Rc;
 use rushes_drive::{
     BytesRead, Caller, Drive, Errno, Locker, NodeId, Now, OpenFlags, Opened, ProcessId, Stop,
 };
-use rushes_ledger::{Answer, Change, Keep, LockMode, Name, Query};
+use rushes_ledger::{Answer, Change, FileId, Keep, LockMode, Name, Query, Spot};
 
 use super::mount::{Process, name};
 use super::record::Bytes;
 use super::workstation::Run;
 use crate::Bug;
-use crate::checkers::guard::{Actor, Deed, Guard};
+use crate::checkers::guard::{Actor, Arrival, Deed, Guard};
 use crate::executor::trace;
 
 const NAMES: [&str; 9] = ["f.a", "f.a", "f.a", "f.a", "g", "f.new", "f.a~", "f.tmp", "f.lock"];
 const MAX_OPEN_FILES: usize = 3;
 /// A call that still needs the hub after this many is given up.
 const MAX_ATTEMPTS: usize = 20;
+const BACKUP: &str = "~";
 const SHELL: &str = "bash";
 
 struct File {
@@ -39,13 +40,13 @@ struct Desk {
     person: Process,
     run: Rc<Run>,
     folder: NodeId,
+    folder_id: FileId,
     editors: [Caller; 2],
     files: Vec<File>,
 }
 
 pub async fn work(run: Rc<Run>) {
     let (world, person) = (run.world.clone(), Process::new(run.clone(), "rushes"));
-    world.guard.borrow_mut().note_start(run.machine.id);
     let folder = loop {
         match person.locate("/mixed/f").await {
             Ok(at) => break at.folder,
@@ -53,8 +54,9 @@ pub async fn work(run: Rc<Run>) {
             Err(_) => world.pause_ms(50..200).await,
         }
     };
+    let folder_id = run.drive.borrow().file_id(folder).expect("it has just been found");
     let editors = [(); 2].map(|()| Process::new(run.clone(), "editor").caller);
-    let mut desk = Desk { person, run, folder, editors, files: Vec::new() };
+    let mut desk = Desk { person, run, folder, folder_id, editors, files: Vec::new() };
     while !world.is_calm.get() {
         world.pause_ms(if world.chance(0.08) { 0..3_000 } else { 0..120 }).await;
         // Refusals are part of the story.
@@ -184,10 +186,14 @@ impl Desk {
                 drive.note_read(now, told, &reading, read);
             }
             // It may be copying the file to a backup, which is no load.
-            let has_backup = self.files.iter().any(|it| it.by.process == by.process);
+            let mut own = self.files.iter().filter(|it| it.by.process == by.process);
+            let has_backup = own.any(|it| {
+                it.name.as_ref().is_none_or(|it| it.as_bytes().ends_with(BACKUP.as_bytes()))
+            });
+            trace!(self.run.world, "{} finds {marks:?} in {at}", self.run.machine.id.0);
             self.note(by, |guard, by| match has_backup {
-                true => guard.note_doubtful_read(by, &at.key(), &marks),
-                false => guard.note_read(by, &at.key(), &marks, is_whole),
+                true => guard.note_doubtful_read(by, &self.spot(at), &marks),
+                false => guard.note_read(by, &self.spot(at), &marks, is_whole),
             });
             Ok(())
         })
@@ -245,24 +251,27 @@ impl Desk {
     }
 
     fn note_deed(&self, by: &Caller, at: &Name, deed: Deed) {
-        // Locks are broken, and backups replaced, by whoever comes next.
-        let is_exempt = [".lock", "~"].iter().any(|it| at.as_bytes().ends_with(it.as_bytes()));
-        let is_locked = self.files.iter().any(|it| it.is_locked);
-        self.note(by, |guard, by| {
-            if !is_exempt {
-                guard.note_deed(by, &at.key(), deed);
-            }
-            if is_locked {
-                guard.note_lock(by.machine, &at.key());
-            }
-        });
+        if !is_exempt(at) {
+            self.note(by, |guard, by| guard.note_deed(by, &self.spot(at), deed));
+        }
+        self.note_turn(at);
+    }
+
+    fn note_turn(&self, at: &Name) {
+        if self.files.iter().any(|it| it.is_locked) {
+            self.run.world.guard.borrow_mut().note_lock(self.run.machine.id, &self.spot(at));
+        }
+    }
+
+    fn spot(&self, at: &Name) -> Spot {
+        Spot { folder: self.folder_id, key: at.key() }
     }
 
     async fn lock(&mut self, file: usize) -> Result<(), Errno> {
         let File { by, opened, name, .. } = &self.files[file];
         self.files.iter().all(|it| !it.is_locked).then_some(()).ok_or(Errno::Busy)?;
         if let Some(at) = name {
-            self.note(by, |guard, by| guard.note_lock(by.machine, &at.key()));
+            self.note(by, |guard, by| guard.note_lock(by.machine, &self.spot(at)));
         }
         let locker = Locker::Draft(opened.draft);
         let locked = self
@@ -294,7 +303,7 @@ impl Desk {
     fn note_saved(&self, File { by, name, marks, is_rewritten, .. }: &File) {
         let is_plain = |at: &&Name| !at.as_bytes().ends_with(b".tmp");
         if let Some(at) = name.as_ref().filter(|it| !marks.is_empty() && is_plain(it)) {
-            self.note(by, |guard, by| guard.note_saved(by, &at.key(), marks, *is_rewritten));
+            self.note(by, |guard, by| guard.note_saved(by, &self.spot(at), marks, *is_rewritten));
         }
     }
 
@@ -319,7 +328,7 @@ impl Desk {
             self.note_deed(by, at, Deed::Deletion(version));
         }
         let marks = found.saved.as_ref().map_or(&[][..], |it| &it.1);
-        self.note(by, |guard, by| guard.note_taken(by, &at.key(), marks));
+        self.note(by, |guard, by| guard.note_taken(by, &self.spot(at), marks));
     }
 
     async fn rename(&mut self, by: &Caller, from: &Name, to: &Name) -> Result<(), Errno> {
@@ -329,24 +338,17 @@ impl Desk {
             let is_free = self.lookup(drive, now, told, to).is_err();
             drive.rename(now, told, (self.folder, from), (self.folder, to), true)?;
             let marks = moved.saved.as_ref().map_or(&[][..], |it| &it.1);
-            for content in [marks, &moved.draft] {
-                content.first().inspect(|it| self.note_deed(by, to, Deed::Save(**it)));
-            }
             // If only a rewrite moves, its writer has taken away what it was to replace.
             let writers = self.files.iter().filter(|it| it.name.as_ref() == Some(from));
             for writer in writers.filter(|it| it.is_rewritten) {
                 let saved = moved.saved.iter();
                 saved.for_each(|it| self.note_deed(&writer.by, from, Deed::Deletion(it.0)));
             }
+            let onto = Arrival { at: &self.spot(to), is_free, is_exempt: is_exempt(to) };
             self.note(by, |guard, by| {
-                if !is_free {
-                    guard.note_renamed_over(by, &from.key(), marks);
-                }
-                guard.note_taken(by, &from.key(), marks);
-                if is_free {
-                    guard.note_fresh_start(by, &to.key());
-                }
+                guard.note_rename(by, &self.spot(from), onto, marks, &moved.draft)
             });
+            self.note_turn(to);
             Ok(())
         })
         .await?;
@@ -356,7 +358,7 @@ impl Desk {
 
     async fn resolve(&self) -> Result<(), Errno> {
         let (world, machine) = (&self.run.world, self.run.machine.id);
-        let under = rushes_ledger::FileId::ROOT;
+        let under = FileId::ROOT;
         let answer =
             world.hub.borrow().ask(machine, &Query::Conflicts { under, from: Default::default() });
         let Ok(Answer::Files(mut page)) = answer else { return Err(Errno::NotFound) };
@@ -367,6 +369,11 @@ impl Desk {
         self.person.request(Change::Resolve { file, current, seen, keep }).await;
         Ok(())
     }
+}
+
+/// Locks are broken, and backups replaced, by whoever comes next.
+fn is_exempt(name: &Name) -> bool {
+    [".lock", BACKUP].iter().any(|it| name.as_bytes().ends_with(it.as_bytes()))
 }
 
 struct Found {

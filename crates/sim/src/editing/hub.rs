@@ -251,8 +251,12 @@ pub fn submit(
 }
 
 fn judge(world: &World, hub: &mut Hub, step: &Step, knows_of_hold: bool) {
+    // The guard's checker goes by one history.
+    if hub.era == 0 {
+        world.check(Promise::OneOrder, world.guard.borrow_mut().check_step(step));
+    }
     if world.scenario == Scenario::Calls {
-        return world.check(Promise::OneOrder, world.guard.borrow_mut().check_step(step));
+        return;
     }
     let mut record = world.record.borrow_mut();
     record.decided.insert(step.op);

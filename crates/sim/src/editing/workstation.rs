@@ -98,6 +98,7 @@ impl Machine {
             programs: Cell::new(0),
         });
         self.run.replace(Rc::downgrade(&run));
+        world.guard.borrow_mut().note_start(self.id);
         run.recover();
         run.spawn(Run::stay_connected);
         if world.scenario == Scenario::Calls {

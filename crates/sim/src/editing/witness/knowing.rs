@@ -35,6 +35,7 @@ impl Process {
 
     pub fn note_read(&self, drive: &Drive, at: &Location, Shown { version, bytes, .. }: &Shown) {
         self.world.record.borrow_mut().meet(self.run.machine.id, bytes);
+        self.guard_read(drive, at, bytes);
         let known = Knowledge {
             contents: Some(only(bytes)),
             version: Some(*version),

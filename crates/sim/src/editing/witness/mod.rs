@@ -2,6 +2,7 @@
 //!
 //! It goes by names, as a program does, and knows nothing of the drive's bases or queue.
 
+mod guarding;
 mod knowing;
 mod removing;
 mod writing;
