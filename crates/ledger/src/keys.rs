@@ -51,7 +51,7 @@ pub fn removal_mark(folder: FileId, machine: MachineId) -> Key {
     [&removal_marks(folder)[..], &machine.0.to_be_bytes()].concat()
 }
 
-/// When a machine last sent a change again.
+/// When a machine last sent a change again, or was first heard after history was lost.
 pub fn resending(machine: MachineId) -> Key {
     [RECOVERY, b"m", &machine.0.to_be_bytes()].concat()
 }
@@ -59,6 +59,21 @@ pub fn resending(machine: MachineId) -> Key {
 /// The time up to which a reservation is known to have ended.
 pub fn ended_reservation(id: ReservationId) -> Key {
     [RECOVERY, b"r", &id.0.to_be_bytes()].concat()
+}
+
+/// The folders that a reservation's holder says that it is under, while the hub has it elsewhere.
+pub fn recalled_way(id: ReservationId) -> Key {
+    [RECOVERY, b"p", &id.0.to_be_bytes()].concat()
+}
+
+/// Marks an operation that a workstation has seen take effect, and the hub lacked.
+pub fn wanted(machine: MachineId, op: OpId) -> Key {
+    [RECOVERY, b"w", &verdict(machine, op)].concat()
+}
+
+/// How far workstations have seen a file go that the hub has older.
+pub fn awaited(file: FileId) -> Key {
+    [RECOVERY, b"a", &file.0].concat()
 }
 
 pub fn file(id: FileId) -> Key {

@@ -84,6 +84,7 @@ impl Drive {
             return Ok(());
         }
         self.find_again(now, folder)?;
+        self.bring_back_if_doubted(folder);
         let listing = self.mirror.listings.edit_volatile(&folder).filter(|it| it.complete);
         let freshness = listing.map(|listing| {
             listing.used = Some(now.steady);
@@ -168,6 +169,7 @@ impl Drive {
             if !self.mirror.listings.contains_key(&folder) {
                 self.mirror.listings.insert(folder, Listing::default());
             }
+            self.bring_back_if_doubted(folder);
         }
     }
 
@@ -252,6 +254,7 @@ impl Drive {
         self.listings.companion = asked.as_ref().and_then(|it| it.companion);
         self.listings.failed.remove(&folder);
         self.stop_doubting(folder);
+        self.forget_eviction(folder);
         if asked.is_some_and(|it| it.is_superseded) {
             self.list_again(folder);
         }
@@ -402,6 +405,7 @@ impl Drive {
             while self.listings.evicted.len() > MAX_EVICTED {
                 self.listings.evicted.pop_first();
             }
+            self.note_eviction(folder);
             self.leave_folder(folder);
             self.stop_doubting(folder);
             self.invalidate_folder(folder);

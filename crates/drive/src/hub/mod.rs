@@ -96,7 +96,7 @@ impl Drive {
         folders.map(|entry| (entry.place().spot(), entry.id)).collect()
     }
 
-    fn learn_entry(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) {
+    pub(crate) fn learn_entry(&mut self, entry: Entry, index: u64, now_ns: Option<i64>) {
         self.nodes.unmerge(entry.id);
         let node = self.nodes.node(entry.id);
         let file = entry.id;

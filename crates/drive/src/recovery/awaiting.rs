@@ -18,6 +18,7 @@ impl Drive {
         let doubts = &mut self.recovery.doubts;
         doubts.explained.clear();
         doubts.at_hub.clear();
+        self.recovery.evicted.doubt_all();
         let listed = self.mirror.listings.iter().filter(|(_, listing)| listing.complete);
         listed.for_each(|(folder, _)| doubts.folders.insert(*folder, ()));
         self.reservations.active.keys().for_each(|id| doubts.reservations.insert(*id, ()));
@@ -31,6 +32,9 @@ impl Drive {
 
     /// The updates that are not from before something that was seen here.
     pub(crate) fn believable(&mut self, now: Now, mut updates: Vec<Update>) -> Vec<Update> {
+        if !updates.is_empty() {
+            self.recovery.unanswered.note_news();
+        }
         if !self.recovery.doubts.is_empty() {
             updates.retain(|update| {
                 let Some((file, seen)) = self.contradiction(update) else { return true };
@@ -175,8 +179,14 @@ impl Drive {
             return true;
         }
         let seen = self.reservations.active.get(&id);
+        // The hub must hear from its holder that a move of its scope is still to come.
+        let is_elsewhere = |seen: &Reservation, it: &Reservation| {
+            seen.holder.machine == self.machine && seen.ancestors != it.ancestors
+        };
         let is_believed = self.reservations.releasing.contains(&id)
-            || seen.is_none_or(|seen| active.is_some_and(|it| it.until >= seen.until));
+            || seen.is_none_or(|seen| {
+                active.is_some_and(|it| it.until >= seen.until && !is_elsewhere(seen, it))
+            });
         if is_believed {
             self.recovery.doubts.reservations.remove(&id);
             self.reopen_gate();

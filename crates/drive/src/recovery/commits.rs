@@ -114,6 +114,10 @@ pub(super) struct Span {
     /// The numbers of the requests of which the hub has not said whether it has them.
     #[serde(default)]
     provisional: BTreeMap<OpId, u64>,
+    /// Those of which only a lost history could have said it. They failed for their user, so they
+    /// are sent again only if some workstation saw them take effect.
+    #[serde(default)]
+    doubtful: BTreeMap<OpId, u64>,
 }
 
 pub(super) struct Commits {
@@ -184,10 +188,36 @@ impl Commits {
         }
     }
 
+    pub fn doubtful(&self) -> impl Iterator<Item = OpId> {
+        self.span[&()].doubtful.keys().copied()
+    }
+
+    pub fn is_doubtful(&self, id: OpId) -> bool {
+        self.span[&()].doubtful.contains_key(&id)
+    }
+
+    /// It counts as unsent, and so does all that came after it.
+    pub fn confirm_doubtful(&mut self, id: OpId) {
+        let span = self.edit();
+        if let Some(number) = span.doubtful.remove(&id) {
+            span.unsent = span.unsent.start.min(number)..span.unsent.end.max(number + 1);
+        }
+    }
+
+    /// The next question takes it back, so that nobody goes on waiting for it.
+    pub fn withdraw_doubtful(&mut self, id: OpId) {
+        let span = self.edit();
+        span.provisional.extend(span.doubtful.remove_entry(&id));
+    }
+
+    pub fn is_in_question(&self, id: OpId) -> bool {
+        self.is_doubtful(id) || self.span[&()].provisional.contains_key(&id)
+    }
+
     /// Only the lost history could have told of the requests that are no longer queued.
     pub fn forget_hub(&mut self, is_queued: impl Fn(OpId) -> bool) {
         let span = self.edit();
-        span.provisional.retain(|id, _| is_queued(*id));
+        span.doubtful.extend(span.provisional.extract_if(.., |id, _| !is_queued(*id)));
         (span.unsent, span.is_forgotten_in_doubt) = (span.kept.clone(), true);
         span.last_lost_notice = span.last_notice;
     }
@@ -210,7 +240,7 @@ impl Drive {
     /// Call it before anything else is done with the outcome of the operation at `turn`.
     pub(crate) fn remember_decided(&mut self, turn: Turn, index: u64, outcome: &Outcome) {
         let id = self.queue.ops[&turn].id;
-        self.recovery.unanswered.remove(&id);
+        self.recovery.unanswered.remove(id);
         self.recovery.commits.settle_provisional(id, None);
         if let Outcome::Decided { .. } = outcome {
             let op = &self.queue.ops[&turn];
@@ -235,6 +265,27 @@ impl Drive {
             let span = commits.edit();
             span.provisional.insert(op.id, span.kept.end);
             commits.push(Commit { trace: Some(trace), ..commit });
+        }
+    }
+
+    /// Takes the requests whose effects have been shown here to have been carried out.
+    pub(super) fn confirm_commands_seen(&mut self) {
+        for (id, number) in self.recovery.commits.span[&()].doubtful.clone() {
+            let is_seen = |(_, it): (u64, Commit)| match it.submission.operation.change {
+                Change::Release { reservation } => {
+                    !self.reservations.active.contains_key(&reservation)
+                }
+                _ => match self.mirror.entry(it.file) {
+                    Some(entry) => entry.changed.is_some_and(|stamp| stamp.by.op == id),
+                    None => {
+                        matches!(it.submission.operation.change, Change::Clear(_))
+                            && self.recovery.doubts.departures.contains_key(&it.file)
+                    }
+                },
+            };
+            if self.recovery.commits.among(number..number + 1).any(is_seen) {
+                self.recovery.commits.confirm_doubtful(id);
+            }
         }
     }
 
@@ -303,6 +354,10 @@ impl Drive {
 
     /// Whether [`Self::handle_backed_up`] could forget anything.
     pub fn remembers_much(&self) -> bool {
+        self.has_many_commits() || self.recovery.evicted.is_large()
+    }
+
+    fn has_many_commits(&self) -> bool {
         let Span { kept, unsent, .. } = &self.recovery.commits.span[&()];
         unsent.is_empty() && kept.end - kept.start > MIN_REMEMBERED
     }
@@ -310,7 +365,10 @@ impl Drive {
     /// A backup has the hub's history up to `covered`, and that is the history of
     /// [`Self::position`]. Call it again while it returns `true`.
     pub fn handle_backed_up(&mut self, covered: Position) -> bool {
-        if !self.remembers_much() {
+        if self.recovery.evicted.forget_some(covered.index) {
+            return true;
+        }
+        if !self.has_many_commits() {
             return false;
         }
         let commits = &mut self.recovery.commits;

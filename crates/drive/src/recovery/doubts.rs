@@ -21,11 +21,15 @@ pub(super) struct Sighting {
     pub has_left: bool,
     /// Its user has been told that it is not back.
     pub is_told: bool,
+    /// The highest number that it showed in its history.
+    #[serde(default)]
+    pub versions: u64,
 }
 
 impl Sighting {
     pub fn of(entry: &Entry) -> Self {
-        Self { age: entry.age(), place: entry.place(), has_left: false, is_told: false }
+        let versions = entry.sides.iter().map(|side| side.version).fold(entry.version, u64::max);
+        Self { age: entry.age(), place: entry.place(), has_left: false, is_told: false, versions }
     }
 
     pub fn is_ahead_of(&self, entry: &Entry) -> bool {

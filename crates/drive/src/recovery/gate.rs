@@ -1,14 +1,59 @@
 //! Keeps new work behind the lost changes that it was built on.
 
+use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
-use rushes_ledger::{Age, FileId, Hold, Patience, Submission, Time};
+use rushes_ledger::{Age, FileId, Hold, OpId, Patience, Submission, Time};
 
 use crate::state::queue::Op;
-use crate::{Drive, Now};
+use crate::state::table::Table;
+use crate::{Drive, Now, Row, StoredRows};
 
 /// Most waits end with some news, and this is for those that end with time.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// The files at an operation's names when it was first sent.
+type Met = Vec<(FileId, Age)>;
+
+/// The queued operations that the hub may have decided. Most are answered before anything else is
+/// heard, so they are written only together with news that may be their own effect.
+#[derive(Default)]
+pub(super) struct Unanswered {
+    unwritten: BTreeMap<OpId, Met>,
+    written: Table<b'U', OpId, Met>,
+    has_news: bool,
+}
+
+impl Unanswered {
+    pub fn load(disk: &dyn StoredRows) -> io::Result<Self> {
+        let mut unanswered = Self::default();
+        unanswered.written.load(disk)?;
+        Ok(unanswered)
+    }
+
+    pub fn note_news(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn take_rows(&mut self, out: &mut Vec<Row>) {
+        if std::mem::take(&mut self.has_news) {
+            for (id, met) in std::mem::take(&mut self.unwritten) {
+                self.written.insert(id, met);
+            }
+        }
+        self.written.take_rows(out);
+    }
+
+    pub fn remove(&mut self, id: OpId) {
+        self.unwritten.remove(&id);
+        self.written.remove(&id);
+    }
+
+    fn get(&self, id: OpId) -> Option<&Met> {
+        self.unwritten.get(&id).or_else(|| self.written.get(&id))
+    }
+}
 
 enum Obstacle {
     /// This machine's own changes are going again.
@@ -33,8 +78,10 @@ impl Drive {
                 continue;
             }
             let files = op.places().filter_map(|it| self.mirror.entry(self.mirror.at(&it.spot())?));
-            let met = || files.map(|entry| (entry.id, entry.age())).collect();
-            self.recovery.unanswered.entry(id).or_insert_with(met);
+            if self.recovery.unanswered.get(id).is_none() {
+                let met = files.map(|entry| (entry.id, entry.age())).collect();
+                self.recovery.unanswered.unwritten.insert(id, met);
+            }
         }
         batch
     }
@@ -118,7 +165,7 @@ impl Drive {
         let is_built_on_lost =
             op.reservation.is_some_and(|id| doubts.reservations.contains_key(&id))
                 || spots().any(|spot| resending.has_work_at(&spot))
-                || match self.recovery.unanswered.get(&op.id) {
+                || match self.recovery.unanswered.get(op.id) {
                     // What has been seen there since may be its own effect, or wait for it.
                     Some(met) => {
                         let made = Now { wall_ns: op.queued_ns, ..now }.wall();

@@ -3,26 +3,29 @@
 //! It remembers its own changes until a backup covers them (`commits`), and sends them again in the
 //! hub's old order (`resending`). Those are never shown: the mirror has them already, or something
 //! newer. So the mirror keeps all that the hub now contradicts with something older (`doubts`,
-//! `awaiting`), and asks the hub when that is back (`recalling`). New work that was built on it
+//! `awaiting`, `evicted`), and asks the hub when that is back (`recalling`). New work that was built on it
 //! waits as long (`gate`).
 
 mod awaiting;
 mod commits;
 mod doubts;
+mod evicted;
 mod gate;
 mod recalling;
 mod resending;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use commits::Commits;
 use doubts::Doubts;
+use evicted::Evicted;
+use gate::Unanswered;
 use recalling::Recalling;
 use resending::Resending;
-use rushes_ledger::{Age, DrivePath, FileId, OpId, Outcome, Patience, Position, Submission};
+use rushes_ledger::{DrivePath, OpId, Outcome, Patience, Position, Submission};
 
 use crate::state::queue::Turn;
 use crate::{Drive, Now, Row, StoredRows};
@@ -38,8 +41,8 @@ pub(crate) struct Recovery {
     recalling: Recalling,
     /// Queued operations that wait for something lost.
     gated: BTreeSet<Turn>,
-    /// Those that the hub may have decided, each with the files at its names when it was first sent.
-    unanswered: BTreeMap<OpId, Vec<(FileId, Age)>>,
+    unanswered: Unanswered,
+    evicted: Evicted,
     /// When the wait for other workstations began. Time offline does not count.
     waiting_since: Option<Duration>,
     offline_since: Option<Duration>,
@@ -57,7 +60,8 @@ impl Recovery {
             doubts: Doubts::load(&**disk)?,
             recalling: Recalling::default(),
             gated: BTreeSet::new(),
-            unanswered: BTreeMap::new(),
+            unanswered: Unanswered::load(&**disk)?,
+            evicted: Evicted::load(disk)?,
             waiting_since: None,
             offline_since: None,
             stirred_at: Duration::ZERO,
@@ -68,6 +72,8 @@ impl Recovery {
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
         self.commits.take_rows(out);
         self.doubts.take_rows(out);
+        self.unanswered.take_rows(out);
+        self.evicted.take_rows(out);
     }
 
     pub fn has_batch(&self) -> bool {
@@ -91,6 +97,7 @@ impl Recovery {
 impl Drive {
     pub(crate) fn begin_recovery(&mut self, now: Now) {
         self.recovery.commits.forget_hub(|id| self.queue.turn_of(id).is_some());
+        self.confirm_commands_seen();
         self.restart_resending();
         self.doubt_everything();
         (self.recovery.waiting_since, self.recovery.offline_since) = (None, None);

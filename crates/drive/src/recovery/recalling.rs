@@ -56,7 +56,7 @@ impl Drive {
         !doubts.files.is_empty()
             || !doubts.reservations.is_empty()
             || self.recovery.commits.forgotten_in_doubt().is_some()
-            || self.dropped_requests().next().is_some()
+            || self.dropped_requests().chain(self.recovery.commits.doubtful()).next().is_some()
     }
 
     /// Commands that failed here for want of an answer. One that the hub never had must not be
@@ -90,7 +90,7 @@ impl Drive {
         let doubts = &self.recovery.doubts;
         let files = doubts.files.iter().map(|(&file, seen)| match seen.has_left {
             true => Recollection::Departure { file, age: seen.age, from: seen.place.clone() },
-            false => Recollection::File { file, age: seen.age },
+            false => Recollection::File { file, age: seen.age, versions: seen.versions },
         });
         let reservations =
             doubts.reservations.keys().filter_map(|it| self.reservations.active.get(it));
@@ -102,9 +102,11 @@ impl Drive {
             until: it.until,
             holder: it.holder.machine,
         });
-        let own = self.dropped_requests().chain(self.recovery.commits.forgotten_in_doubt());
+        let commands = self.dropped_requests().chain(self.recovery.commits.doubtful());
+        let forgotten = self.recovery.commits.forgotten_in_doubt().map(Recollection::Operation);
         // They are asked from the end.
-        files.chain(own.map(Recollection::Operation)).chain(reservations).collect()
+        let own = commands.map(Recollection::Command).chain(forgotten);
+        files.chain(own).chain(reservations).collect()
     }
 
     pub(super) fn take_recall(&mut self, now: Now) -> Option<Submission> {
@@ -125,7 +127,7 @@ impl Drive {
         }
         let (id, change) = (self.new_op_id(), Change::Recall(asked.clone()));
         // One that is still on its way must not arrive after it has been forgotten.
-        let is_asked = |it: &OpId| asked.contains(&Recollection::Operation(*it));
+        let is_asked = |it: &OpId| asked.contains(&Recollection::Command(*it));
         let taken_back = self.dropped_requests().filter(is_asked).collect();
         self.recovery.recalling.asked = Some((id, asked));
         let operation = Operation { id, reservation: None, made: now.wall(), change };
@@ -158,23 +160,28 @@ impl Drive {
         fates: impl Iterator<Item = (Recollection, Fate)>,
     ) {
         let (mut missing, awaited) = (BTreeMap::new(), self.recovery.doubts.files.len());
-        // Nobody knows who deleted a file, and so nobody can tell that they will never be back.
-        let hides_deletions =
+        // It may be for a machine that the hub has forgotten, and so does not count as away.
+        let is_patient =
             self.patience(now) < Patience::Nobody || self.recovery.resending.is_moving();
         for (recollection, fate) in fates {
             match (recollection, fate) {
-                (Recollection::File { file, .. }, Fate::Missing) if self.has_waited_long(now) => {
+                (Recollection::Command(id), _) => self.settle_command(at, id, fate, is_patient),
+                (Recollection::Departure { file, .. }, Fate::Unclaimed) if !is_patient => {
+                    self.settle_file(now, file, Fate::Over)
+                }
+                (
+                    Recollection::File { file, .. } | Recollection::Departure { file, .. },
+                    Fate::Missing | Fate::Unclaimed,
+                ) if self.has_waited_long(now) => {
                     if self.recovery.doubts.files.get(&file).is_some_and(|it| !it.is_told)
                         && let Some(seen) = self.recovery.doubts.files.edit(&file)
                     {
                         seen.is_told = true;
-                        missing.entry(seen.place.folder).or_insert((seen.place.clone(), 0)).1 += 1;
+                        let kind = (seen.place.folder, seen.has_left);
+                        missing.entry(kind).or_insert((seen.place.clone(), 0)).1 += 1;
                     }
                 }
-                (Recollection::Departure { file, .. }, Fate::Missing) if !hides_deletions => {
-                    self.settle_file(now, file, Fate::Over)
-                }
-                (_, Fate::Missing) => {}
+                (_, Fate::Missing | Fate::Unclaimed) => {}
                 (Recollection::File { file, .. } | Recollection::Departure { file, .. }, _) => {
                     self.settle_file(now, file, fate)
                 }
@@ -182,20 +189,35 @@ impl Drive {
                     self.settle_reservation(now, at, id, fate)
                 }
                 (Recollection::Operation(id), _) => {
-                    let commits = &mut self.recovery.commits;
-                    commits.settle_provisional(id, (fate == Fate::Back).then_some(at.index));
-                    if commits.forgotten_in_doubt() == Some(id) {
+                    if self.recovery.commits.forgotten_in_doubt() == Some(id) {
                         self.settle_forgotten(now, fate)
                     }
                 }
             }
         }
-        missing.into_values().for_each(|(place, count)| self.tell_missing(now, &place, count));
+        for ((_, has_left), (place, count)) in missing {
+            self.tell_missing(now, &place, has_left, count);
+        }
         if self.recovery.doubts.files.len() < awaited {
             self.recovery.stirred_at = now.steady;
             self.reopen_gate();
         }
         self.list_disbelieved();
+    }
+
+    fn settle_command(&mut self, at: Position, id: OpId, fate: Fate, is_patient: bool) {
+        let commits = &mut self.recovery.commits;
+        match fate {
+            _ if !commits.is_doubtful(id) => {
+                commits.settle_provisional(id, (fate == Fate::Back).then_some(at.index))
+            }
+            Fate::Back | Fate::Wanted => {
+                commits.confirm_doubtful(id);
+                self.restart_resending();
+            }
+            Fate::Missing if is_patient => {}
+            _ => commits.withdraw_doubtful(id),
+        }
     }
 
     fn settle_file(&mut self, now: Now, file: FileId, fate: Fate) {
@@ -215,13 +237,19 @@ impl Drive {
         }
     }
 
-    fn tell_missing(&mut self, now: Now, place: &Place, count: usize) {
+    fn tell_missing(&mut self, now: Now, place: &Place, has_left: bool, count: usize) {
         let others =
             if count > 1 { format!(", like {} more beside it,", count - 1) } else { String::new() };
-        let text = format!(
-            "is shown{others} as it was before the hub lost history. The workstation that changed \
-             it is not back; if it is gone for good, copy the file and run `rushes admin give-up`"
-        );
+        let text = match has_left {
+            true => format!(
+                "is hidden{others} as it was deleted before the hub lost history. The workstation \
+                 that deleted it is not back; if it is gone for good, run `rushes admin give-up`"
+            ),
+            false => format!(
+                "is shown{others} as it was before the hub lost history. The workstation that changed \
+                 it is not back; if it is gone for good, copy the file and run `rushes admin give-up`"
+            ),
+        };
         self.tell(now, self.path_to(place), text);
     }
 

@@ -142,7 +142,9 @@ impl Drive {
         let last = loaded.last().filter(|_| loaded.len() == room);
         resending.unloaded.start = last.map_or(resending.unloaded.end, |(number, _)| number + 1);
         for (number, commit) in loaded {
-            if self.queue.turn_of(commit.id()).is_some() {
+            if self.queue.turn_of(commit.id()).is_some()
+                || self.recovery.commits.is_in_question(commit.id())
+            {
                 continue;
             }
             commit.blocks().iter().for_each(|it| self.queue.uploads.hold(&Content::Blocks(*it)));
@@ -255,6 +257,9 @@ impl Drive {
                 self.resend_later(now, number, None, MAX_AWAITING_RETRY);
             }
             Hold::Awaits(_) | Hold::UnknownFolder(_) => {
+                if self.recovery.commits.doubtful().next().is_some() {
+                    self.recall_soon(now);
+                }
                 self.resend_later(now, number, Some(hold), MAX_AWAITING_RETRY)
             }
             _ => self.resend_later(now, number, Some(hold), MAX_RETRY),

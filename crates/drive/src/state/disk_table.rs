@@ -35,6 +35,11 @@ where
         Self { disk, changed: BTreeMap::new(), cached, key: PhantomData }
     }
 
+    /// For large rows that are seldom read.
+    pub fn uncached(disk: Arc<dyn StoredRows>) -> Self {
+        Self { cached: LruCache::new(1).into(), ..Self::new(disk) }
+    }
+
     pub fn get(&self, key: &(G, K)) -> Option<V> {
         let key = row_key(TAG, key);
         let mut cached = self.cached.borrow_mut();

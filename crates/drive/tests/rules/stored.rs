@@ -42,9 +42,13 @@ fn give_released_id(hub: &Hub, path: &str) {
     let id = hub.entry(path).id;
     let sorting = (id.as_u128() >> 64) as u64;
     let released = rushes_ledger::FileId::new(sorting >> 32, sorting & u64::from(u32::MAX));
+    replace_in_tables(hub, &id.0, &released.0);
+}
+
+fn replace_in_tables(hub: &Hub, old: &[u8], new: &[u8]) {
     let replace = |mut bytes: Vec<u8>| {
-        while let Some(at) = bytes.windows(id.0.len()).position(|it| it == id.0) {
-            bytes[at..][..id.0.len()].copy_from_slice(&released.0);
+        while let Some(at) = bytes.windows(old.len()).position(|it| it == old) {
+            bytes[at..][..old.len()].copy_from_slice(new);
         }
         bytes
     };
@@ -57,6 +61,9 @@ fn give_released_id(hub: &Hub, path: &str) {
 fn a_version_1_journal_loads_and_its_queue_commits() {
     let (hub, mut a) = busy_workstation();
     ["p/f", "p"].into_iter().for_each(|path| give_released_id(&hub, path));
+    // That release counted reservations from one.
+    let number = a.drive.reservations().next().unwrap().id.0;
+    replace_in_tables(&hub, &number.to_be_bytes(), &1u64.to_be_bytes());
     a.disk.rows = version_1_rows();
     a.start();
     assert_eq!(a.sides("p"), ["ann"]);

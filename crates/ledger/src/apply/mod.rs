@@ -3,6 +3,7 @@
 //! Each rule checks everything first and writes afterwards, so one that stops has changed no file.
 
 mod attributes;
+mod awaited;
 mod backups;
 mod clear;
 mod conflicts;
@@ -149,6 +150,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Command::TurnTimeBack(to) => {
                 self.head.totals.time = self.now().min(*to);
                 self.shorten_leases();
+                self.turn_recovery_back();
                 Ok(ready(Reply::Done))
             }
             Command::Archived { roots } => {
@@ -177,6 +179,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Action::ClaimBucket { id, replace } => self.claim_bucket(caller, id, *replace),
             Action::Warm { office, scope, at } => self.warm(caller, office.as_deref(), *scope, *at),
             Action::BeginRecovery => self.begin_recovery(caller),
+            Action::NoteLoss(reached) => self.note_loss(caller, *reached),
             Action::GiveUpRecovery => self.give_up_recovery(caller),
             Action::Unwarm { office, scope } => self.unwarm(caller, office.as_deref(), *scope),
         }

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A machine that is sending its changes again is heard from far more often than this.
-const PRESENCE: Duration = Duration::from_secs(60);
+pub(super) const PRESENCE: Duration = Duration::from_secs(60);
 
 /// The operation in hand.
 pub(super) struct Footprint {
@@ -29,6 +29,8 @@ pub(super) struct Footprint {
     /// The marks that it only depends on.
     meets: BTreeSet<Deed>,
     has_given_up: bool,
+    /// A lost history had it, and as far as is known it has met the same here.
+    is_in_order: bool,
     /// It stamps even what it leaves as it was.
     has_failed: bool,
     /// Colleagues' reservations with lower numbers do not bind it.
@@ -47,6 +49,7 @@ impl<T: TablesMut> Step<'_, T> {
         if self.recovery().is_given_up {
             return Ok(());
         }
+        resent.trace.follows.iter().for_each(|earlier| self.want(*earlier));
         for earlier in resent.trace.follows.iter().filter(|it| !self.has_decided(**it)) {
             let author = member(self.tables, earlier.machine);
             let heard: Option<Time> = self.tables.row(&keys::resending(earlier.machine));
@@ -106,10 +109,12 @@ impl<T: TablesMut> Step<'_, T> {
         }
 
         let (mut time, mut has_given_up) = (self.now(), false);
+        let mut is_in_order = self.is_wanted(by);
         if let Some(Resent { trace, .. }) = submission.resent.as_deref() {
             has_given_up = trace.follows.iter().any(|it| !self.has_decided(*it));
             let marks = self.marks(&changes);
-            if !has_given_up && marks.iter().all(|it| trace.follows.contains(&it.by)) {
+            is_in_order = !has_given_up && marks.iter().all(|it| trace.follows.contains(&it.by));
+            if is_in_order {
                 time = marks.iter().map(|it| it.time).fold(trace.time, Time::max).min(time);
             }
         }
@@ -122,6 +127,7 @@ impl<T: TablesMut> Step<'_, T> {
             changes,
             meets,
             has_given_up,
+            is_in_order,
             has_failed: false,
             first_binding,
         });
@@ -130,6 +136,10 @@ impl<T: TablesMut> Step<'_, T> {
     /// The log time at which the operation in hand counts.
     pub(super) fn op_time(&self) -> Time {
         self.footprint.as_ref().map_or(self.now(), |it| it.stamp.time)
+    }
+
+    pub(super) fn is_returning_in_order(&self) -> bool {
+        self.footprint.as_ref().is_some_and(|it| it.is_in_order)
     }
 
     /// An operation that the lost history had decided came before each of that history's

@@ -22,6 +22,9 @@ pub(super) struct Recovery {
     /// Reservations with lower numbers were granted before history was last lost.
     pub first_new_reservation: u64,
     pub is_given_up: bool,
+    /// When the loss was last noted. Zero if there has been none.
+    #[serde(default)]
+    pub began: Time,
 }
 
 impl<T: TablesMut> Step<'_, T> {
@@ -33,19 +36,44 @@ impl<T: TablesMut> Step<'_, T> {
         self.tables.put_row(&keys::ended_reservation(id), &(holder, until));
     }
 
-    fn highest_number(&self) -> u64 {
+    pub(super) fn highest_number(&self) -> u64 {
         self.head.last_reservation.max(self.now().0.saturating_mul(RESERVATIONS_PER_MS))
     }
 
-    pub(super) fn begin_recovery(&mut self, caller: &Caller) -> Result<(), Refusal> {
+    fn require_hub(&self, caller: &Caller) -> Result<(), Refusal> {
         if member(self.tables, caller.author.machine).is_none_or(|it| it.user.is_some()) {
             return Err(Refusal::Forbidden);
         }
-        caller.require_admin()?;
+        caller.require_admin()
+    }
+
+    /// The hub went back without knowing it, and may have granted reservations since.
+    pub(super) fn note_loss(&mut self, caller: &Caller, reached: Time) -> Result<(), Refusal> {
+        self.require_hub(caller)?;
+        if reached <= self.recovery().began {
+            return Ok(());
+        }
+        self.begin_recovery(caller)?;
+        let active = self.tables.all::<Reservation>(keys::RESERVATIONS);
+        if let Some(first) = active.iter().find(|it| it.granted > reached) {
+            let recovery = Recovery { first_new_reservation: first.id.0, ..self.recovery() };
+            self.tables.put_row(keys::RECOVERY, &recovery);
+        }
+        Ok(())
+    }
+
+    pub(super) fn turn_recovery_back(&mut self) {
+        if self.recovery().began > self.now() {
+            self.tables.put_row(keys::RECOVERY, &Recovery { began: self.now(), ..self.recovery() });
+        }
+    }
+
+    pub(super) fn begin_recovery(&mut self, caller: &Caller) -> Result<(), Refusal> {
+        self.require_hub(caller)?;
         self.head.last_reservation = self.highest_number();
         let first_new_reservation = self.head.last_reservation + 1;
-        self.tables
-            .put_row(keys::RECOVERY, &Recovery { first_new_reservation, is_given_up: false });
+        let recovery = Recovery { first_new_reservation, is_given_up: false, began: self.now() };
+        self.tables.put_row(keys::RECOVERY, &recovery);
         // The lost history may have withdrawn any of them, or revoked a machine that knows one.
         for invitation in self.tables.all::<Invitation>(keys::INVITATIONS) {
             if invitation.uses_left > 0 {
@@ -72,16 +100,25 @@ impl<T: TablesMut> Step<'_, T> {
             return Err(invalid(format!("{MAX_LISTED_IDS} things can be recalled at once")));
         }
         let is_given_up = self.recovery().is_given_up;
-        let fate = |it| match self.fate(caller, it) {
-            Fate::Missing if is_given_up => Fate::Over,
-            fate => fate,
+        let is_departure = |it: &Recollection| matches!(it, Recollection::Departure { .. });
+        let is_everyone_back = all.iter().any(is_departure) && self.is_everyone_back();
+        let fate = |it| {
+            let fate = self.fate(caller, it);
+            if fate != Fate::Back {
+                self.note_awaited(caller, it);
+            }
+            match fate {
+                Fate::Missing if is_given_up => Fate::Over,
+                Fate::Missing if is_everyone_back && is_departure(it) => Fate::Unclaimed,
+                fate => fate,
+            }
         };
         Ok(Verdict::Recalled(all.iter().map(fate).collect()))
     }
 
-    fn fate(&mut self, caller: &Caller, recollection: &Recollection) -> Fate {
+    pub(super) fn fate(&mut self, caller: &Caller, recollection: &Recollection) -> Fate {
         match *recollection {
-            Recollection::File { file, age } => {
+            Recollection::File { file, age, .. } => {
                 let stored = self.tables.stored(file);
                 let is_back = stored.is_some_and(|it| !it.entry.age().is_behind(age));
                 match age.changed.map_or(Fate::Missing, |stamp| self.fate_of(stamp.by)) {
@@ -108,6 +145,7 @@ impl<T: TablesMut> Step<'_, T> {
                 let ended: Option<(MachineId, Time)> =
                     self.tables.row(&keys::ended_reservation(id));
                 if self.reservation(id).is_some_and(|it| it.until >= until) {
+                    self.note_way(caller, id, ancestors);
                     Fate::Back
                 } else if until <= self.now()
                     || ended.is_some_and(|it| it.0 == holder && it.1 >= until)
@@ -123,6 +161,13 @@ impl<T: TablesMut> Step<'_, T> {
                 let is_known = self.has_decided(Deed { machine: caller.author.machine, op });
                 if is_known { Fate::Back } else { Fate::Over }
             }
+            Recollection::Command(op) => match (Deed { machine: caller.author.machine, op }) {
+                // One that was refused, or taken back, has a verdict and no trace.
+                deed if self.tables.get(&keys::trace(deed.machine, op)).is_some() => Fate::Back,
+                deed if self.has_decided(deed) => Fate::Over,
+                deed if self.is_wanted(deed) => Fate::Wanted,
+                _ => Fate::Missing,
+            },
         }
     }
 
@@ -134,7 +179,7 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    fn visible(&mut self, caller: &Caller, file: FileId) -> Option<Stored> {
+    pub(super) fn visible(&mut self, caller: &Caller, file: FileId) -> Option<Stored> {
         self.tables.stored(file).filter(|it| caller.may(Access::Viewer, self.project(&it.entry)))
     }
 
@@ -162,16 +207,22 @@ impl<T: TablesMut> Step<'_, T> {
             return Fate::Over;
         }
         // They may overlap only until a lost move is back.
-        if !others.is_empty() && lineage.ids != ancestors {
+        let is_displaced = |it: &Reservation| self.tables.get(&keys::recalled_way(it.id)).is_some();
+        if others.iter().any(|other| lineage.ids != ancestors || is_displaced(other)) {
             return Fate::Missing;
         }
-        // Two never overlapped, so one with a lower number had ended before this one was granted.
+        // Two never overlapped, so one with a lower number had ended before this one was granted,
+        // or had been moved away. Then its holder takes it back.
         let first_new = self.recovery().first_new_reservation;
         if others.iter().any(|other| other.id > id || id.0 >= first_new) {
             self.note_end_of(id, caller.author.machine, Time::NEVER);
             return Fate::Over;
         }
-        others.into_iter().for_each(|other| self.end_reservation(other));
+        for other in others {
+            let (id, holder) = (other.id, other.holder.machine);
+            self.end_reservation(other);
+            self.note_end_of(id, holder, Time::ZERO);
+        }
         shorter.iter().for_each(|shorter| self.unindex(shorter));
         self.head.last_reservation = self.head.last_reservation.max(id.0);
         let reservation = Reservation {
@@ -185,8 +236,24 @@ impl<T: TablesMut> Step<'_, T> {
             until,
         };
         self.index(&reservation);
+        self.note_way(caller, id, ancestors);
         self.audit(&caller.author, "reserve", format!("{} until {until}", reservation.path));
         Fate::Back
+    }
+
+    /// Its holder had it under `ancestors`. If the hub has it elsewhere, a lost move is to come.
+    fn note_way(&mut self, caller: &Caller, id: ReservationId, ancestors: &[FileId]) {
+        let own = self.reservation(id).filter(|it| it.holder.machine == caller.author.machine);
+        if own.is_some_and(|it| it.ancestors != ancestors) {
+            self.tables.put_row(&keys::recalled_way(id), &ancestors);
+        }
+    }
+
+    pub(super) fn note_if_in_place(&mut self, reservation: &Reservation) {
+        let key = keys::recalled_way(reservation.id);
+        if self.tables.row::<Vec<FileId>>(&key).is_some_and(|way| way == reservation.ancestors) {
+            self.tables.delete(&key);
+        }
     }
 }
 

@@ -171,7 +171,7 @@ impl<T: TablesMut> Step<'_, T> {
                 return Err(invalid("the studio has too many reservations; release some"));
             }
             None => {
-                self.head.last_reservation += 1;
+                self.head.last_reservation = self.highest_number() + 1;
                 Reservation {
                     id: ReservationId(self.head.last_reservation),
                     scope: entry.id,
@@ -303,6 +303,7 @@ impl<T: TablesMut> Step<'_, T> {
         let (from, to) = (self.project_of(&old), self.project_of(new));
         self.unindex(&old);
         self.index(new);
+        self.note_if_in_place(new);
         if from != to {
             self.announce(Audience::LeftBehind { from, to }, News::ReservationEnded(Box::new(old)));
         }

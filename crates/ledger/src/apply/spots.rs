@@ -81,9 +81,9 @@ impl<T: TablesMut> Step<'_, T> {
         self.deletion_of(last).or_else(|| {
             (put.base.version() == Some(last.version.op)).then_some(())?;
             let Version { op, number: version, author, committed, content, .. } =
-                (last.version.number + 1..)
+                (last.version.number + 1..=self.tables.stored(last.origin)?.history_length)
                     .take(MAX_HISTORY_SEARCH)
-                    .map_while(|number| self.tables.version(last.origin, number))
+                    .filter_map(|number| self.tables.version(last.origin, number))
                     .find(|it| it.kind.took_effect())?;
             let has_emptied_name = content.is_none() && last.emptied_by == Some(author.machine);
             has_emptied_name.then_some(Deletion { op, version, author, committed, since: None })

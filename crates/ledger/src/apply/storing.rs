@@ -66,7 +66,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn record(&mut self, stored: &mut Stored, item: Version) -> Version {
-        stored.history_length += 1;
+        stored.history_length = self.last_number(stored.entry.id, stored.history_length) + 1;
         let item = Version { number: stored.history_length, committed: self.op_time(), ..item };
         self.tables.put_row(&keys::history(stored.entry.id, item.number), &item);
         item

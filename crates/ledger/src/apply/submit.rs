@@ -37,6 +37,7 @@ impl<T: TablesMut> Step<'_, T> {
         if submissions.iter().any(|it| it.ancestors.len() > MAX_ANCESTORS) {
             return Err(invalid(format!("an operation is under {MAX_ANCESTORS} folders at most")));
         }
+        self.note_return_of(caller);
         let mut waiting = Waiting::default();
         let judge = |submission: &'c Submission| {
             let result = self.judge(caller, submission, &waiting);
@@ -135,6 +136,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     fn permitted_change(&mut self, op: &Op, sent: &Submission) -> Result<Verdict, Stop> {
+        self.require_nothing_awaited(op.caller, sent)?;
         let Some(change) = self.within_rights(op, sent)? else { return self.change(op, sent) };
         let mut judged = sent.clone();
         judged.operation.change = change;

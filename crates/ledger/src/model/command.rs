@@ -90,6 +90,8 @@ pub enum Action {
     },
     /// For hubs: the first thing that a restored or overridden one does.
     BeginRecovery,
+    /// For hubs: a machine has proved that the hub once got as far as this time, and has lost that.
+    NoteLoss(Time),
     /// Nothing waits any longer for the changes that the hub has lost.
     GiveUpRecovery,
 }

@@ -103,13 +103,11 @@ pub enum Recollection {
     File {
         file: FileId,
         age: Age,
+        /// The highest number that it had in its history.
+        versions: u64,
     },
     /// The file, which had got as far as `age`, then left this name.
-    Departure {
-        file: FileId,
-        age: Age,
-        from: Place,
-    },
+    Departure { file: FileId, age: Age, from: Place },
     /// The sender's own is granted again, under its number and until its time.
     Reservation {
         id: ReservationId,
@@ -121,6 +119,8 @@ pub enum Recollection {
     },
     /// One of the sender's own.
     Operation(OpId),
+    /// One of the sender's own that was never answered. It is back only if it took effect.
+    Command(OpId),
 }
 
 /// What has become of a [`Recollection`].
@@ -130,6 +130,10 @@ pub enum Fate {
     Back,
     /// Its author may still bring it.
     Missing,
+    /// As `Missing`, but its author is unknown, and every workstation that the hub knows has been back.
+    Unclaimed,
+    /// Some workstation saw the command take effect, so its author must send it again.
+    Wanted,
     /// Nobody will bring it. A reservation has ended.
     Over,
 }

@@ -62,6 +62,10 @@ fn stored_tables_and_log_entries_keep_their_meaning() {
         if let Ok(Answer::Files(page)) = &mut expected {
             page.items.iter_mut().for_each(|it| it.entry.changed = None);
         }
+        // It counted reservations from one.
+        if let Ok(Answer::Reservations(page)) = &mut expected {
+            page.items[0].id = ReservationId(1);
+        }
         assert_eq!(stored.ask(HUB, question), expected);
     }
     assert_eq!(stored.notices(A), fresh.notices(A));

@@ -1,0 +1,230 @@
+//! Commands whose answers were lost, and commands on files whose changes are not back.
+
+use std::collections::BTreeMap;
+
+use rushes_ledger::{Actor, Version};
+
+use super::*;
+
+/// Ann's diverted batch reaches the hub after all, and she hears no answer.
+fn arrive(hub: &Hub, ann: &mut Station) {
+    let submissions = std::mem::take(&mut ann.diverted);
+    hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+}
+
+/// The link fails, and the command never reaches the hub.
+fn ask_in_vain(station: &mut Station, change: Change) {
+    station.call(|drive, now| drive.request(now, change.clone())).unwrap();
+    station.divert_next_batch = true;
+    station.run();
+    station.disconnect();
+}
+
+/// Ann has saved `v2`, and tried in vain to go back to `v1`. The backup is from before.
+fn failed_restore() -> (Hub, Station, Station, Backup) {
+    let (hub, mut a, mut b) = pair_with_file();
+    a.write(&process(), "p/f", "v2");
+    sync(&mut a, &mut b);
+    let (backup, f) = (hub.back_up(), hub.entry("p/f"));
+    a.sync();
+    ask_in_vain(&mut a, Change::Restore { file: f.id, version: 1, base: Some(f.made_by) });
+    (hub, a, b, backup)
+}
+
+#[test]
+fn h30_a_command_that_failed_is_not_carried_out_by_a_later_restore() {
+    for restarts in [false, true] {
+        let (hub, mut a, mut b, backup) = failed_restore();
+        if restarts {
+            a.restart();
+        }
+        come_back(&mut a);
+        arrive(&hub, &mut a);
+        lose(&hub, backup, [&mut a, &mut b]);
+        come_back(&mut a);
+        assert_eq!(hub.history("p/f"), ["v1", "v2"]);
+    }
+}
+
+#[test]
+fn h30_a_command_whose_answer_alone_was_lost_is_still_remembered() {
+    let (hub, mut a, mut b, backup) = failed_restore();
+    arrive(&hub, &mut a);
+    come_back(&mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    assert_eq!(hub.history("p/f"), ["v1", "v2", "v1"]);
+}
+
+#[test]
+fn h30_a_release_that_failed_does_not_end_the_reservation_at_a_later_restore() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let held = reserve(&hub, &mut a, "p", DAY);
+    ask_in_vain(&mut a, Change::Release { reservation: held.id });
+    let backup = hub.back_up();
+    come_back(&mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    assert!(a.drive.reservations().eq([&held]) && b.drive.reservations().eq([&held]));
+}
+
+#[test]
+fn h30_a_command_that_was_never_answered_does_not_pass_a_reservation() {
+    let (hub, mut a, mut b, backup) = failed_restore();
+    arrive(&hub, &mut a);
+    b.sync();
+    reserve(&hub, &mut b, "p/f", DAY);
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut b, &mut a].into_iter().for_each(come_back);
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/f"), ["v1", "v2"]);
+    assert!(a.was_told("did not take it again"));
+}
+
+#[test]
+fn h33_a_command_is_refused_while_the_hub_lacks_changes_to_its_file() {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.disconnect();
+    a.write(&process(), "p/f", "ann");
+    b.write(&process(), "p/f", "bob");
+    a.sync();
+    come_back(&mut b);
+    a.sync();
+    let (backup, f) = (hub.back_up(), hub.entry("p/f"));
+    let resolve =
+        |keep| Change::Resolve { file: f.id, current: f.made_by, seen: vec![f.sides[0].op], keep };
+    a.request(resolve(Keep::Current));
+    a.write(&process(), "p/f", "later");
+    sync(&mut a, &mut b);
+    let before = hub.everything();
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    assert_eq!(b.peek("p/f"), "later");
+    let asked = b.call(|drive, now| drive.request(now, resolve(Keep::Side(f.sides[0].op))));
+    assert_eq!(asked, Err(Errno::Busy));
+    come_back(&mut a);
+    settle(&mut a, &mut b);
+    assert_eq!(hub.everything(), before);
+    let restore = Change::Restore { file: f.id, version: 1, base: Some(hub.entry("p/f").made_by) };
+    assert_eq!(b.request(restore), Verdict::Committed { file: f.id });
+}
+
+#[test]
+fn h30_a_command_that_nobody_saw_take_effect_is_not_carried_out() {
+    let (hub, mut a, mut b, backup) = failed_restore();
+    for _ in 0..2 {
+        lose(&hub, backup.clone(), [&mut a, &mut b]);
+        a.restart();
+        [&mut a, &mut b].into_iter().for_each(come_back);
+        assert_eq!((hub.history("p/f"), a.status().queued), (vec!["v1".into(), "v2".into()], 0));
+        hub.pass(PATIENCE * 3);
+        settle(&mut a, &mut b);
+    }
+    assert_eq!(hub.history("p/f"), ["v1", "v2"]);
+}
+
+#[test]
+fn h30_a_release_that_failed_just_before_the_hub_was_lost_ends_nothing() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let held = reserve(&hub, &mut a, "p", DAY);
+    let backup = hub.back_up();
+    a.sync();
+    ask_in_vain(&mut a, Change::Release { reservation: held.id });
+    lose(&hub, backup, [&mut a, &mut b]);
+    [&mut a, &mut b].into_iter().for_each(come_back);
+    assert!(a.drive.reservations().eq([&held]) && b.drive.reservations().eq([&held]));
+}
+
+#[test]
+fn h30_a_command_that_was_taken_back_is_forgotten_though_that_answer_was_lost_too() {
+    let (hub, mut a, mut b, backup) = failed_restore();
+    a.lose_next_reply = true;
+    come_back(&mut a);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    assert_eq!(hub.history("p/f"), ["v1", "v2"]);
+}
+
+#[test]
+fn h30_an_unanswered_command_returns_if_a_colleague_saw_it_or_followed_it() {
+    for (follows, is_author_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (hub, mut a, mut b, backup) = failed_restore();
+        arrive(&hub, &mut a);
+        b.sync();
+        if follows {
+            b.write(&process(), "p/f", "bob");
+            b.sync();
+        }
+        let before = hub.everything();
+        lose(&hub, backup, [&mut a, &mut b]);
+        come_back(if is_author_first { &mut a } else { &mut b });
+        come_back(if is_author_first { &mut b } else { &mut a });
+        settle(&mut a, &mut b);
+        let ops = |all: BTreeMap<_, Vec<(Located, Vec<Version>)>>| {
+            Vec::from_iter(
+                all.into_values().flatten().flat_map(|it| it.1).map(|it| (it.number, it.op)),
+            )
+        };
+        assert_eq!(ops(hub.everything()), ops(before));
+        assert!(!b.was_told("another order") && !b.was_told("gone back"));
+    }
+}
+
+/// The backup has a conflict, which Ann has since resolved. Returns how the console would resolve it.
+fn lost_resolve() -> (Hub, Station, Station, impl Fn(&Hub) -> Verdict) {
+    let (hub, mut a, mut b) = pair_with_file();
+    b.disconnect();
+    a.write(&process(), "p/f", "ann");
+    b.write(&process(), "p/f", "bob");
+    a.sync();
+    come_back(&mut b);
+    a.sync();
+    let (backup, f) = (hub.back_up(), hub.entry("p/f"));
+    let side = f.sides[0].op;
+    let resolve =
+        move |keep| Change::Resolve { file: f.id, current: f.made_by, seen: vec![side], keep };
+    a.request(resolve(Keep::Current));
+    a.write(&process(), "p/f", "later");
+    sync(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    let in_console = move |hub: &Hub| {
+        let (id, change) = ((9, hub.position().index).into(), resolve(Keep::Side(side)));
+        let submissions =
+            vec![Operation { id, reservation: None, made: hub.time(), change }.into()];
+        let actor = Actor { machine: MachineId(100), user: Some("bob".into()) };
+        match hub.run(Command::Submit { actor, submissions }) {
+            Reply::Outcomes(all) => match &all[0] {
+                Outcome::Decided { verdict, .. } => verdict.clone(),
+                held => panic!("{held:?}"),
+            },
+            other => panic!("{other:?}"),
+        }
+    };
+    (hub, a, b, in_console)
+}
+
+#[test]
+fn h33_the_console_cannot_resolve_a_conflict_whose_lost_resolve_is_on_its_way() {
+    let (hub, mut a, mut b, in_console) = lost_resolve();
+    assert!(matches!(in_console(&hub), Verdict::Refused(_)), "before anyone is back");
+    come_back(&mut b);
+    hub.pass(DAY);
+    assert!(matches!(in_console(&hub), Verdict::Refused(_)), "while Bob shows a later version");
+    come_back(&mut a);
+    assert_eq!((hub.history("p/f").pop().unwrap(), hub.conflicts().len()), ("later".into(), 0));
+    assert!(!a.was_told("did not take it again"));
+}
+
+#[test]
+fn h33_a_conflict_can_be_resolved_once_the_wait_is_over_or_given_up() {
+    for is_given_up in [false, true] {
+        let (hub, _a, mut b, in_console) = lost_resolve();
+        if is_given_up {
+            come_back(&mut b);
+            hub.manage(Action::GiveUpRecovery);
+        } else {
+            hub.pass(PATIENCE);
+        }
+        assert!(matches!(in_console(&hub), Verdict::Committed { .. }));
+    }
+}

@@ -1,0 +1,140 @@
+//! What a workstation has seen does not go back, and its number is not given to something else.
+
+use super::*;
+
+/// Bob has read Ann's `v2` of `p/d/f`, and the backup has only `v1`.
+fn seen_since_the_backup() -> (Hub, Station, Station, Backup) {
+    let (hub, mut a, mut b) = pair();
+    a.mkdir("p/d").unwrap();
+    a.write(&process(), "p/d/f", "v1");
+    a.sync();
+    let backup = hub.back_up();
+    a.write(&process(), "p/d/f", "v2");
+    sync(&mut a, &mut b);
+    assert_eq!(b.read(&process(), "p/d/f"), "v2");
+    (hub, a, b, backup)
+}
+
+#[test]
+fn h14_a_folder_that_left_the_view_does_not_go_back() {
+    let (hub, mut a, mut b, backup) = seen_since_the_backup();
+    a.mkdir("p/e").unwrap();
+    (0..40).for_each(|number| drop(a.symlink(&format!("p/e/{number}"), "x").unwrap()));
+    b.settings.max_view_entries = 20;
+    b.restart();
+    sync(&mut a, &mut b);
+    b.names("p/e");
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    assert!(b.stat("p/d/f").is_err() || b.peek("p/d/f") == "v2", "it went back a version");
+}
+
+#[test]
+fn h14_a_deleted_file_stays_hidden_until_its_deleter_is_back() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.unlink("p/f").unwrap();
+    sync(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    assert!(b.names("p").is_empty());
+    hub.pass(PATIENCE * 3);
+    (0..2).for_each(|_| b.sync());
+    assert!(b.names("p").is_empty(), "the deleted file is back");
+}
+
+#[test]
+fn h12_a_new_version_gets_a_new_number() {
+    let (hub, mut a, mut b, backup) = seen_since_the_backup();
+    let lost = hub.entry("p/d/f").version;
+    lose(&hub, backup, [&mut a, &mut b]);
+    hub.manage(Action::GiveUpRecovery);
+    come_back(&mut b);
+    let editor = process();
+    b.read(&editor, "p/d/f");
+    b.write(&editor, "p/d/f", "bob");
+    b.sync();
+    assert_eq!(hub.history("p/d/f"), ["v1", "bob"]);
+    assert_ne!(hub.entry("p/d/f").version, lost, "it has the lost version's number");
+}
+
+/// Fills Bob's view, so that it forgets `p/d`.
+fn crowd_out(a: &mut Station, b: &mut Station, folder: &str) {
+    a.mkdir(folder).unwrap();
+    (0..40).for_each(|number| drop(a.symlink(&format!("{folder}/{number}"), "x").unwrap()));
+    b.settings.max_view_entries = 20;
+    b.restart();
+    sync(a, b);
+    b.names(folder);
+    b.record();
+}
+
+#[test]
+fn h14_a_folder_that_left_the_view_shows_lost_files_until_their_author_is_back() {
+    let (hub, mut a, mut b, backup) = seen_since_the_backup();
+    a.mkdir("p/d/new").unwrap();
+    a.write(&process(), "p/d/new/g", "v1");
+    sync(&mut a, &mut b);
+    assert_eq!(b.peek("p/d/new/g"), "v1");
+    ["p/e", "p/ee"].iter().for_each(|folder| crowd_out(&mut a, &mut b, folder));
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    for _ in 0..2 {
+        assert_eq!([b.peek("p/d/f"), b.peek("p/d/new/g")], ["v2", "v1"]);
+        // It leaves the view again, while it is awaited.
+        ["p/e", "p/ee"].iter().for_each(|folder| assert_eq!(b.names(folder).len(), 40));
+        b.restart();
+    }
+    come_back(&mut a);
+    a.write(&process(), "p/d/f", "v3");
+    a.unlink("p/d/new/g").unwrap();
+    settle(&mut a, &mut b);
+    assert_eq!((b.peek("p/d/f"), b.names("p/d/new").len()), ("v3".into(), 0));
+}
+
+#[test]
+fn h14_a_folder_that_left_the_view_shows_what_changed_meanwhile_and_was_not_lost() {
+    let (hub, mut a, mut b, _) = seen_since_the_backup();
+    crowd_out(&mut a, &mut b, "p/e");
+    a.rename(&process(), "p/d/f", "p/d/g").unwrap();
+    a.write(&process(), "p/d/g", "v3");
+    a.sync();
+    let backup = hub.back_up();
+    b.sync();
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    assert_eq!((b.names("p/d"), b.peek("p/d/g")), (vec!["g".into()], "v3".into()));
+}
+
+#[test]
+fn h14_a_hidden_file_is_named_and_is_shown_once_an_admin_gives_up() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    a.unlink("p/f").unwrap();
+    sync(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    hub.pass(DAY);
+    (0..2).for_each(|_| b.sync());
+    assert!(b.names("p").is_empty() && b.was_told("rushes admin give-up"));
+    hub.manage(Action::GiveUpRecovery);
+    hub.pass(PATIENCE);
+    (0..2).for_each(|_| b.sync());
+    assert_eq!(b.names("p"), ["f"]);
+}
+
+#[test]
+#[should_panic(expected = "the lost version's number")]
+fn known_bug_h12_a_number_that_only_an_absent_workstation_saw_is_not_used_again() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.disconnect();
+    a.write(&process(), "p/f", "v2");
+    a.sync();
+    let lost = hub.entry("p/f").version;
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut b);
+    b.write(&process(), "p/f", "bob");
+    b.sync();
+    assert_ne!(hub.entry("p/f").version, lost, "it has the lost version's number");
+}

@@ -1,0 +1,127 @@
+//! What the hub knows to be on its way back, from what workstations recall and from who has returned.
+
+use std::time::Duration;
+
+use rushes_format::Role;
+use serde::{Deserialize, Serialize};
+
+use super::order::PRESENCE;
+use super::{Step, invalid};
+use crate::access::{Caller, members};
+use crate::rows::{Rows, RowsMut};
+use crate::{
+    Change, Deed, Fate, FileId, Member, Recollection, Refusal, Submission, TablesMut, Time, keys,
+};
+
+/// As long as a workstation waits, by default, for a change that its own followed.
+const RESOLVE_WAIT: Duration = Duration::from_secs(10 * 60);
+/// Searches of a history step through a gap, and a workstation's word sets its size.
+const MAX_SKIPPED_VERSIONS: u64 = 1 << 16;
+
+#[derive(Serialize, Deserialize)]
+struct Awaited {
+    /// It counts only in the recovery that began then.
+    began: Time,
+    latest: Recollection,
+    /// No number up to this one is given to a new item of its history.
+    versions: u64,
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn note_return_of(&mut self, caller: &Caller) {
+        let (began, key) = (self.recovery().began, keys::resending(caller.author.machine));
+        if began > self.tables.row(&key).unwrap_or_default() {
+            self.tables.put_row(&key, &self.now().max(began));
+        }
+    }
+
+    /// Whether every workstation has been heard since history was lost, and none is still sending.
+    pub(super) fn is_everyone_back(&self) -> bool {
+        let began = self.recovery().began;
+        let is_back = |member: &Member| {
+            let heard: Option<Time> = self.tables.row(&keys::resending(member.id));
+            heard.is_some_and(|at| at >= began && self.now().since(at) >= PRESENCE)
+        };
+        let all = members(self.tables);
+        all.iter().filter(|it| it.role == Role::Workstation && it.revoked.is_none()).all(is_back)
+    }
+
+    pub(super) fn want(&mut self, deed: Deed) {
+        if !self.has_decided(deed) && !self.is_wanted(deed) {
+            self.tables.put_row(&keys::wanted(deed.machine, deed.op), &());
+        }
+    }
+
+    pub(super) fn is_wanted(&self, deed: Deed) -> bool {
+        self.tables.get(&keys::wanted(deed.machine, deed.op)).is_some()
+    }
+
+    /// For something of which the hub has only an older state.
+    pub(super) fn note_awaited(&mut self, caller: &Caller, recollection: &Recollection) {
+        let (file, age, versions) = match *recollection {
+            Recollection::File { file, age, versions } => (file, age, versions),
+            Recollection::Departure { file, age, .. } => (file, age, 0),
+            _ => return,
+        };
+        age.changed.iter().for_each(|stamp| self.want(stamp.by));
+        let Some(stored) = self.visible(caller, file) else { return };
+        let (began, key) = (self.recovery().began, keys::awaited(stored.entry.id));
+        let old: Option<Awaited> = self.tables.row(&key);
+        let versions = versions.min(stored.history_length + MAX_SKIPPED_VERSIONS);
+        let versions = versions.max(old.as_ref().map_or(0, |it| it.versions));
+        let is_later = |it: &Recollection| match it {
+            Recollection::File { age: other, .. } => age.time() < other.time(),
+            Recollection::Departure { age: other, .. } => age.time() <= other.time(),
+            _ => false,
+        };
+        let earlier = old.filter(|it| it.began == began).map(|it| it.latest).filter(is_later);
+        let latest = earlier.unwrap_or_else(|| recollection.clone());
+        self.tables.put_row(&key, &Awaited { began, latest, versions });
+    }
+
+    /// The number after which the file's next item of history comes. A change that returns to its
+    /// old place gets its old number, and no other gets one that a workstation has shown.
+    pub(super) fn last_number(&self, file: FileId, history_length: u64) -> u64 {
+        if history_length == 0 || self.is_returning_in_order() {
+            return history_length;
+        }
+        let awaited: Option<Awaited> = self.tables.row(&keys::awaited(file));
+        history_length.max(awaited.map_or(0, |it| it.versions))
+    }
+
+    /// A command goes by what the hub has, so a new one must not come before a lost change to its file.
+    pub(super) fn require_nothing_awaited(
+        &mut self,
+        caller: &Caller,
+        sent: &Submission,
+    ) -> Result<(), Refusal> {
+        let (file, is_resolve) = match sent.operation.change {
+            Change::Resolve { file, .. } => (file, true),
+            Change::Restore { file, .. } => (file, false),
+            _ => return Ok(()),
+        };
+        let recovery = self.recovery();
+        let is_over = recovery.is_given_up || recovery.began == Time::ZERO;
+        if is_over || sent.resent.is_some() || self.is_returning_in_order() {
+            return Ok(());
+        }
+        let Some(stored) = self.visible(caller, file) else { return Ok(()) };
+        let awaited = self.tables.row::<Awaited>(&keys::awaited(stored.entry.id));
+        let awaited = awaited.filter(|it| it.began == recovery.began);
+        if awaited.is_some_and(|it| self.fate(caller, &it.latest) == Fate::Missing) {
+            return Err(invalid(
+                "the hub has lost changes to it; try again when they are back, or after \
+                 `rushes admin give-up`",
+            ));
+        }
+        let until = recovery.began + RESOLVE_WAIT;
+        let is_old = stored.entry.age().time() < recovery.began;
+        if is_resolve && is_old && self.now() < until && !self.is_everyone_back() {
+            return Err(invalid(format!(
+                "the hub has lost history, and a workstation that is not back may have resolved it; \
+                 try again when all are back, or after {until}"
+            )));
+        }
+        Ok(())
+    }
+}
