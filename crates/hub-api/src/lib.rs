@@ -8,6 +8,7 @@ mod client;
 mod enrolment;
 mod error;
 pub mod join;
+mod milestone;
 mod occupant;
 pub mod pasteable;
 pub mod protocol;
@@ -23,6 +24,7 @@ pub use enrolment::{
     default_port,
 };
 pub use error::HubError;
+pub use milestone::Milestone;
 pub use occupant::{Occupant, Reception};
 pub use protocol::{BackupStatus, Contact, HubStatus, Roster, Step};
 pub use report::{Carried, MAX_SILENCE, MachineStatus, REPORT_INTERVAL, Report, UplinkTotals};

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::activity::OfficeActivity;
 use crate::join::{Admission, Application};
 use crate::{
-    HubError, MachineStatus, Occupant, Pass, Reception, Report, Revocation, SignInCode, Standing,
+    HubError, MachineStatus, Milestone, Occupant, Pass, Reception, Report, Revocation, SignInCode,
+    Standing,
 };
 
 /// How often an attached client hears from its replica.
@@ -43,6 +44,7 @@ pub enum Request {
     Attach {
         /// The latest that the machine has seen.
         standing: Option<Standing>,
+        milestone: Option<Milestone>,
         /// From a running workstation. Commands run beside it, and have none.
         occupant: Option<(Occupant, Reception)>,
     },
@@ -125,6 +127,7 @@ pub enum Response {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pulse {
     pub leader: Leader,
+    pub milestone: Option<Milestone>,
     /// In the first pulse, and whenever it has changed.
     pub roster: Option<Roster>,
 }
@@ -148,6 +151,9 @@ pub struct Roster {
     pub revoked: Vec<MachineId>,
     #[serde(default)]
     pub standing: Option<Standing>,
+    /// From a recent pulse. The machine puts it here, so that it is saved.
+    #[serde(default)]
+    pub milestone: Option<Milestone>,
 }
 
 impl Roster {

@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::protocol::{HubProtocol, Leader, Pulse, Request, Response, unpack};
-use crate::{Enrolment, HubError, Occupant, Reception, Roster, Standing, standing};
+use crate::{Enrolment, HubError, Milestone, Occupant, Reception, Roster, Standing, standing};
 
 /// Two missed pulses and a half.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1000);
@@ -39,6 +39,8 @@ const MIN_REDIAL_DELAY: Duration = Duration::from_millis(200);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 /// A revoked machine would otherwise fill the hub's log with refusals.
 const REFUSED_REDIAL_DELAY: Duration = Duration::from_secs(30);
+/// Each costs a write of the roster.
+const MILESTONE_SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) type HubConnection = Connection<HubProtocol>;
 
@@ -86,6 +88,8 @@ pub(super) struct LinkKeeper {
     reception: Reception,
     link: watch::Sender<Link>,
     roster: watch::Sender<Arc<Roster>>,
+    milestone: Option<Milestone>,
+    milestone_saved_at: Option<Instant>,
     current: Option<Attachment>,
     dials: JoinSet<Dialled>,
     dialling: HashSet<String>,
@@ -110,7 +114,10 @@ impl LinkKeeper {
     ) -> (Self, watch::Receiver<Link>, watch::Receiver<Arc<Roster>>) {
         let (link, links) = watch::channel(Link::Starting);
         let (roster, rosters) = watch::channel(Arc::new(enrolment.last_roster()));
+        let milestone = roster.borrow().milestone;
         let keeper = Self {
+            milestone,
+            milestone_saved_at: None,
             enrolment: enrolment.clone(),
             identity: identity.clone(),
             occupant,
@@ -222,6 +229,7 @@ impl LinkKeeper {
             return;
         }
         let (identity, known) = (self.identity.clone(), self.roster.borrow().standing.clone());
+        let known = (known, self.milestone);
         let spare = self.spares.remove(&address).filter(|spare| !spare.is_closed());
         let occupant = self.occupant.map(|occupant| (occupant, self.reception));
         self.dials.spawn(async move {
@@ -252,16 +260,28 @@ impl LinkKeeper {
             // A replica that lags has an earlier one.
             roster.standing =
                 Standing::later(self.roster.borrow().standing.clone(), roster.standing);
+            roster.milestone = self.roster.borrow().milestone;
             self.identity.revoke(roster.revoked.iter().copied());
             if **self.roster.borrow() != roster {
                 self.roster.send_replace(Arc::new(roster));
             }
         }
+        self.note_milestone(pulse.milestone);
         if let Leader::At(address) = &pulse.leader {
             self.dial(address.clone());
         }
         if let Some(current) = &mut self.current {
             current.leader = pulse.leader;
+        }
+    }
+
+    fn note_milestone(&mut self, milestone: Option<Milestone>) {
+        self.milestone = milestone.or(self.milestone);
+        if self.roster.borrow().milestone != self.milestone
+            && self.milestone_saved_at.is_none_or(|at| at.elapsed() >= MILESTONE_SAVE_INTERVAL)
+        {
+            self.milestone_saved_at = Some(Instant::now());
+            self.roster.send_modify(|roster| Arc::make_mut(roster).milestone = self.milestone);
         }
     }
 
@@ -311,7 +331,7 @@ async fn attach(
     address: &str,
     spare: Option<HubConnection>,
     identity: &Identity,
-    known: Option<Standing>,
+    (known, milestone): (Option<Standing>, Option<Milestone>),
     occupant: Option<(Occupant, Reception)>,
 ) -> Result<(Call<HubProtocol>, Result<Pulse, HubError>), HubError> {
     let connection = match spare {
@@ -325,7 +345,7 @@ async fn attach(
             connected => connected?,
         },
     };
-    let request = Request::Attach { standing: known, occupant };
+    let request = Request::Attach { standing: known, milestone, occupant };
     let mut pulses = connection.call(request, Bytes::new(), Priority::Waiting);
     let pulse = next_pulse(&mut pulses).await;
     Ok((pulses, pulse))

@@ -79,6 +79,7 @@ impl Replica {
             && clocks.most_agree_with(now, membership.get_joint_config(), Instant::now())
             && proposer::propose(&self.shared, &[Command::TurnTimeBack(now)]).await.is_ok()
         {
+            self.shared.pace.turn_back(now);
             tracing::warn!("a wrong clock had put the hub's time at {logged}; it is now {now}");
         }
     }

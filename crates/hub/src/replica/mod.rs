@@ -16,6 +16,7 @@ mod log_store;
 mod membership;
 mod network;
 mod occupancy;
+mod pace;
 mod paced;
 mod proposer;
 mod protocol;
@@ -121,6 +122,8 @@ struct Shared {
     changing_membership: tokio::sync::Mutex<()>,
     log_held_until: Mutex<Option<Instant>>,
     time_ahead_since: Mutex<Option<Instant>>,
+    pace: pace::Pace,
+    asked: watch::Sender<Option<standing::Round>>,
     occupancy: occupancy::Occupancy,
     background: Mutex<Option<AbortOnDropHandle<()>>>,
     failure: SetOnce<String>,
@@ -165,6 +168,8 @@ impl Replica {
             changing_membership: Default::default(),
             log_held_until: Mutex::default(),
             time_ahead_since: Mutex::default(),
+            pace: Default::default(),
+            asked: watch::Sender::default(),
             occupancy: Default::default(),
             background: Mutex::default(),
             failure: SetOnce::new(),
@@ -221,11 +226,13 @@ impl Replica {
     /// A view with everything that was committed before the call.
     pub async fn catch_up(&self) -> Result<View, Unavailable> {
         self.shared.serving_raft()?;
+        self.shared.require_current().await?;
         self.shared.catch_up().await
     }
 
     /// A view that includes `seen`, or `None` if the hub has lost that part of its history.
     pub async fn reach(&self, seen: Position) -> Result<Option<View>, Unavailable> {
+        self.shared.require_current().await?;
         let mut view = self.view()?;
         if view.includes(seen) == History::Ahead {
             // Usually the commit is already on its way here, and asking the leader would be slower.
@@ -316,7 +323,10 @@ impl Shared {
             return Err(self.not_leader());
         }
         self.wait_for_right_time().await;
-        proposer::propose(self, commands).await
+        self.wait_for_witnesses(commands).await;
+        self.require_current().await?;
+        let decided = proposer::propose(self, commands).await?;
+        self.require_current().await.map(|()| decided)
     }
 
     /// The caller may be in an office that reaches this replica and not the leader.

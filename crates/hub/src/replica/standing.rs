@@ -14,15 +14,15 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use futures::executor::block_on;
 use futures::future::join_all;
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::standing::exchange;
-use rushes_hub_api::{Contact, Standing};
-use rushes_ledger::Member;
+use rushes_hub_api::{Contact, Milestone, Standing};
+use rushes_ledger::{Action, Command, Member};
 
 use super::log_store::{Header, LogStore};
 use super::state::{self, State};
@@ -30,9 +30,21 @@ use super::types::LogId;
 use super::{Replica, Shared, Unavailable, admission, files, recovery};
 
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than two rounds that both wait for a silent machine, so only a stall lets it run out.
+const MAX_UNASKED: Duration = Duration::from_millis(3500);
 const SUPERSEDED: &str = "an administrator: the hub was restored or overridden without this \
     replica. Erase it and join it again or, if that other hub is gone, see `rushes hub override --help`";
 const FORKED: &str = "this replica to restart: its disk is from when it was the only voter";
+
+/// When a round of asking began, by both clocks: the steady one stops while a machine is suspended.
+#[derive(Clone, Copy)]
+pub struct Round(Instant, SystemTime);
+
+impl Round {
+    fn is_recent(self) -> bool {
+        self.0.elapsed().max(self.1.elapsed().unwrap_or_default()) < MAX_UNASKED
+    }
+}
 
 impl Replica {
     /// The latest that this replica knows of.
@@ -43,6 +55,26 @@ impl Replica {
     /// Takes note of what another machine has seen. It fails if this replica must not serve.
     pub async fn hear(&self, theirs: Option<Standing>) -> Result<(), Unavailable> {
         self.shared.hear(theirs).await
+    }
+
+    pub fn milestone(&self) -> Option<Milestone> {
+        let (view, generation) = (self.local_view(), self.shared.log.header().generation?);
+        let time = rushes_ledger::time(&view);
+        Some(Milestone::new(&self.shared.standing_key, generation, view.position(), time))
+    }
+
+    /// Begins a recovery if this generation once got that far, and no longer has it.
+    pub async fn check_milestone(&self, theirs: Option<Milestone>) -> Result<(), Unavailable> {
+        let shared = &self.shared;
+        if let Some((theirs, generation)) = theirs.zip(shared.log.header().generation)
+            && theirs.is_of(&shared.standing_key, generation)
+            && self.reach(theirs.position).await?.is_none()
+        {
+            tracing::warn!("the hub had got as far as {}, and has lost that", theirs.time);
+            let (actor, action) = (MachineId(shared.id).into(), Action::NoteLoss(theirs.time));
+            self.propose(Command::Manage { actor, action }).await?;
+        }
+        Ok(())
     }
 
     /// Whether any of the stores at these addresses takes this generation for the studio's hub.
@@ -80,6 +112,22 @@ impl Shared {
         self.log.outdated()
     }
 
+    /// A replica that has just started or thawed may have been gone on without. It asks first.
+    pub(super) async fn require_current(&self) -> Result<(), Unavailable> {
+        let called = Instant::now();
+        let will_do = |it: &Option<Round>| it.is_some_and(|it| it.is_recent() || it.0 >= called);
+        let mut rounds = self.asked.subscribe();
+        let asked = tokio::time::timeout(2 * MAX_UNASKED, rounds.wait_for(will_do)).await.is_ok();
+        match asked {
+            true => self.require_not_outdated(),
+            false => Err(Unavailable::Waiting("the stores to be asked who the hub is".into())),
+        }
+    }
+
+    fn require_not_outdated(&self) -> Result<(), Unavailable> {
+        self.outdated().map_or(Ok(()), |what| Err(Unavailable::Waiting(what.into())))
+    }
+
     pub(super) fn standing(&self) -> Option<Standing> {
         let (header, membership) = (self.log.header(), self.state.view().progress.membership);
         let contact = |id| {
@@ -103,7 +151,7 @@ impl Shared {
             self.fail(&error);
             return Err(Unavailable::Waiting("this replica to be repaired".into()));
         }
-        self.outdated().map_or(Ok(()), |what| Err(Unavailable::Waiting(what.into())))
+        self.require_not_outdated()
     }
 
     async fn judge(&self, theirs: Standing) -> Result<()> {
@@ -159,6 +207,7 @@ impl Shared {
 
     /// Asks the stores, and wherever there should be a replica that is not answering as one of these.
     pub(super) async fn ask_around(&self) {
+        let round = Round(Instant::now(), SystemTime::now());
         let mut replicas = self.addresses.lock().clone();
         for (&id, seat) in self.membership().nodes() {
             match self.is_up(id) {
@@ -176,6 +225,7 @@ impl Shared {
             others.map(|(address, role)| self.compare_with(address, role)).collect::<Vec<_>>(),
         )
         .await;
+        self.asked.send_replace(Some(round));
     }
 }
 

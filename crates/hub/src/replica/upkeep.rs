@@ -26,8 +26,9 @@ pub async fn tick(shared: Arc<Shared>) -> Result<()> {
     let raft = shared.raft.wait().await;
     loop {
         tokio::time::sleep(LEADER_INTERVAL).await;
+        let now = shared.next_log_time();
         let is_due = |view| {
-            rushes_ledger::next_deadline(&view).is_some_and(|due| due <= shared.majority_time())
+            rushes_ledger::next_deadline(&view).is_some_and(|due| due <= now)
                 || !rushes_ledger::is_upgraded(&view)
         };
         if raft.is_leader() && is_due(shared.state.view()) {

@@ -138,7 +138,8 @@ impl Directory {
         loop {
             tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
             let clocks = self.state.lock().clocks();
-            replica.correct_time(&clocks).await;
+            replica.second_time(&clocks);
+            replica.correct_time(&Vec::from_iter(clocks.iter().map(|it| it.1))).await;
         }
     }
 
@@ -212,20 +213,22 @@ impl Directory {
 }
 
 impl State {
-    /// What the stores and workstations that have reported lately said that the time was. The first
+    /// What the stores and workstations that have reported lately take the time to be. The first
     /// to report may share a replica's computer, so none counts until workstations have had their say.
-    fn clocks(&self) -> Vec<ledger::Time> {
+    fn clocks(&self) -> Vec<(Role, ledger::Time)> {
         let State { reports, members, leading_since, .. } = self;
         let recent = reports.iter().filter(|(_, (at, _))| at.elapsed() <= MAX_SILENCE);
         let heard: Vec<_> = recent
-            .filter_map(|(id, (_, report))| Some((members.get(id)?.role, report.clock?)))
+            .filter_map(|(id, (at, report))| {
+                Some((members.get(id)?.role, report.clock? + at.elapsed()))
+            })
             .filter(|(role, _)| *role != Role::Hub)
             .collect();
         let is_workstation = |it: &Member| it.role == Role::Workstation && it.revoked.is_none();
         let have_spoken = leading_since.is_some_and(|since| since.elapsed() >= ROLL_CALL_TIME)
             && (heard.iter().any(|(role, _)| *role == Role::Workstation)
                 || !members.values().any(is_workstation));
-        heard.into_iter().filter(|_| have_spoken).map(|(_, clock)| clock).collect()
+        heard.into_iter().filter(|_| have_spoken).collect()
     }
 
     fn refresh_rosters(&mut self, beacon: &mut Beacon) {
@@ -241,6 +244,7 @@ impl State {
             stores: in_role(Role::Store).filter_map(contact).collect(),
             peers: Vec::new(),
             standing: self.standing.clone(),
+            milestone: None,
             revoked: revoked.iter().map(|member| member.id).collect(),
         };
 

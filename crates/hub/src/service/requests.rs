@@ -43,9 +43,13 @@ impl Service {
             {
                 Err(Refusal::Forbidden.into())
             }
-            Request::Attach { standing, occupant } => {
+            Request::Attach { standing, milestone, occupant } => {
                 let pulses = || self.pulse(peer, &responder);
-                let reason = match (self.replica.hear(standing).await, occupant) {
+                let heard = async {
+                    self.replica.hear(standing).await?;
+                    self.replica.check_milestone(milestone).await
+                };
+                let reason = match (heard.await, occupant) {
                     (Ok(()), Some(occupant)) => {
                         self.while_occupant(peer.id, occupant, &responder, pulses()).await
                     }
@@ -97,7 +101,11 @@ impl Service {
             };
             let is_new = !roster_sent.as_ref().is_some_and(|sent| Arc::ptr_eq(sent, &roster));
             let pulse = match leader {
-                Ok(leader) => Pulse { leader, roster: is_new.then(|| (*roster).clone()) },
+                Ok(leader) => Pulse {
+                    leader,
+                    milestone: self.replica.milestone(),
+                    roster: is_new.then(|| (*roster).clone()),
+                },
                 Err(reason) => return reason,
             };
             roster_sent = Some(roster);
