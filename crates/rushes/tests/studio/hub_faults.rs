@@ -2,7 +2,9 @@
 
 mod clocks;
 mod disks;
+mod load;
 mod outdated;
+mod recovering;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -26,6 +28,15 @@ pub fn commit(author: &Workstation, name: &str) {
     author.sync();
 }
 
+/// Whether a command that the hub may be away for succeeds.
+fn tries(desk: &Workstation, arguments: &[&str]) -> bool {
+    rushes(arguments).current_dir(&desk.mount).output().unwrap().status.success()
+}
+
+fn try_sync(desk: &Workstation) -> bool {
+    tries(desk, &["sync", ".", "--timeout", "1s"])
+}
+
 /// Each file is there, with one version, and nothing conflicts.
 #[track_caller]
 pub fn assert_has(reader: &Workstation, names: &[impl AsRef<str>]) {
@@ -42,6 +53,22 @@ pub fn hub_command(studio: &Studio, hub: &str, arguments: &[&str]) -> std::proce
     let mut command = rushes(&[&["hub"], arguments].concat());
     command.arg("--data").arg(studio.node(hub).unwrap().data);
     command
+}
+
+/// A replica that the lab does not run. It logs beside the others, so it goes with them at the latest.
+struct Outsider(std::process::Child);
+
+impl Outsider {
+    fn run(studio: &Studio, command: &mut std::process::Command) -> Self {
+        let log = std::fs::File::create(studio.logs().join("outsider.log")).unwrap();
+        Self(command.stdout(std::process::Stdio::null()).stderr(log).spawn().unwrap())
+    }
+}
+
+impl Drop for Outsider {
+    fn drop(&mut self) {
+        drop(self.0.kill().and_then(|()| self.0.wait()));
+    }
 }
 
 /// Runs `faults` while `author` commits one file after another, and returns the files' names.

@@ -1,7 +1,7 @@
 //! B2 on real processes: what machines bring back to a restored hub.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read, Write};
 use std::process::Command;
 
 use super::{restore, save_recovery_key};
@@ -140,4 +140,63 @@ fn b2_an_override_after_the_only_replicas_disk_went_back_brings_reservations_and
     [&b, &a, &b].iter().for_each(|desk| desk.sync());
     assert_eq!(b.history("film/cut"), history);
     assert_eq!(fs::write(b.path("film/cut"), "v4").unwrap_err().kind(), ErrorKind::ResourceBusy);
+}
+
+#[test]
+fn h12_a_reservation_granted_after_a_restore_is_pinned_and_a_save_after_its_end_is_a_conflict() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    let lose_hub = back_up(&studio);
+    let lost = a.json(&["reserve", "film", "--for", "3d"]);
+    a.rushes(&["release", "film"]);
+    lose_hub();
+    assert_told(&a, "lost part");
+    [&a, &b].iter().for_each(|desk| desk.sync());
+
+    let granted = a.json(&["reserve", "film", "--for", "8s"]);
+    let mut file = fs::File::options().read(true).write(true).open(a.path("film/cut")).unwrap();
+    assert_eq!(a.status()["reservations"].as_array().unwrap().len(), 1);
+    assert!(granted["number"].as_u64().unwrap() > lost["number"].as_u64().unwrap());
+    assert_eq!(granted["not_ready_offline"], Value::Null);
+    file.read_to_end(&mut Vec::new()).unwrap();
+    file.write_all(b"late").unwrap();
+    assert_told(&a, "no longer reserved");
+    drop(file);
+    sync(&a, &b);
+    assert_eq!(story(&b, "film/cut"), ["film/cut", "side:film/cutlate"]);
+}
+
+#[test]
+fn h32_a_lone_replica_that_went_back_unknowingly_recovers_as_if_overridden() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    let token = studio.administer(&["invite", "--office", "leith", "--user", "ben"]).unwrap();
+    let join = |folder: &str| {
+        let mut join = rushes(&["join", token.trim(), "--name", folder, "--listen", "127.0.0.1:1"]);
+        join.arg("--data").arg(studio.scratch().join(folder));
+        join
+    };
+    studio.stop(&["hub-1"]).unwrap();
+    studio.back_up_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    b.sync();
+    succeed(&mut join("first"));
+    b.read("film/cut");
+    b.write("film/cut", "v2");
+    sync(&b, &a);
+    let held = a.json(&["reserve", "film", "--for", "1h"])["number"].take();
+    a.read("film/cut");
+    a.write("film/cut", "v3");
+    sync(&a, &b);
+
+    studio.kill(&[&b.name]).unwrap();
+    studio.roll_back_disk("hub-1").unwrap();
+    studio.start(&["hub-1"]).unwrap();
+    assert_told(&a, "lost part");
+    // Its reservation is back first, and must not hold the save that came before it.
+    studio.start(&[&b.name]).unwrap();
+    [&b, &a, &b].iter().for_each(|desk| desk.sync());
+    assert_eq!(story(&b, "film/cut"), ["film/cut", "v2", "v3"]);
+    assert_eq!(b.json(&["reservations"])[0]["number"], held);
+    assert!(fail(&mut join("second")).contains("invitation"));
 }

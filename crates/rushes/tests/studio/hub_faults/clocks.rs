@@ -5,15 +5,25 @@ use std::process::Command;
 use super::*;
 use crate::backup::{restore, save_recovery_key};
 
+const WITH_FAKE_TIME: &str = r#"LD_PRELOAD=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) exec "$@""#;
+
 #[test]
 fn log_time_comes_back_once_a_clock_that_was_ahead_is_corrected() {
     let (studio, a, b) = Studio::pair();
     commit(&a, "film/cut");
     // An override is logged at the time that its clock says.
     studio.stop(&["hub-1"]).unwrap();
-    let script = r#"LD_PRELOAD=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) exec "$@""#;
     let mut ahead = Command::new("bash");
-    ahead.args(["-c", script, "-", RUSHES, "hub", "override", "--alone", "--others-are-gone"]);
+    ahead.args([
+        "-c",
+        WITH_FAKE_TIME,
+        "-",
+        RUSHES,
+        "hub",
+        "override",
+        "--alone",
+        "--others-are-gone",
+    ]);
     ahead.arg("--data").arg(studio.node("hub-1").unwrap().data);
     succeed(ahead.envs([("FAKETIME", "+30d"), ("DONT_FAKE_MONOTONIC", "1")]));
     start_and_wait(&studio, "hub-1");
@@ -34,4 +44,65 @@ fn log_time_comes_back_once_a_clock_that_was_ahead_is_corrected() {
     succeed(&mut restore(&studio, &key_file, &[]));
     studio.start(&["hub-1"]).unwrap();
     assert_has(&b, &["film/cut"]);
+}
+
+#[test]
+fn h22_a_lone_replica_whose_clock_jumps_ahead_ends_no_reservation_early() {
+    keeps_terms_though_the_clock_jumps("+30d");
+}
+
+#[test]
+fn h22_a_lone_replica_whose_clock_jumps_back_ends_no_reservation_late() {
+    keeps_terms_though_the_clock_jumps("-30m");
+}
+
+fn keeps_terms_though_the_clock_jumps(by: &str) {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    let offset = studio.scratch().join("offset");
+    let set_clock = |ahead: &str| {
+        std::fs::write(offset.with_extension("new"), ahead).unwrap();
+        std::fs::rename(offset.with_extension("new"), &offset).unwrap();
+    };
+    let run_hub = || {
+        let mut run = Command::new("bash");
+        run.args(["-c", WITH_FAKE_TIME, "-", RUSHES, "hub", "run", "--data"]);
+        run.arg(studio.node("hub-1").unwrap().data).env("FAKETIME_TIMESTAMP_FILE", &offset);
+        Outsider::run(&studio, run.envs([("FAKETIME_NO_CACHE", "1"), ("DONT_FAKE_MONOTONIC", "1")]))
+    };
+    let assert_reserved = |file| {
+        wait_until("it is online", || try_sync(&a) && try_sync(&b));
+        commit(&a, file);
+        assert!(b.rushes_fails(&["reserve", "film", "--for", "1h"]).contains("is reserved by"));
+    };
+    studio.stop(&["hub-1"]).unwrap();
+    set_clock("+0");
+    let hub = run_hub();
+    wait_until("it is online", || try_sync(&a));
+    a.rushes(&["reserve", "film", "--for", "1d"]);
+    set_clock(by);
+    assert_reserved("film/after-a-jump");
+    drop(hub);
+    let _hub = run_hub();
+    assert_reserved("film/after-a-restart");
+
+    // Time still passes.
+    commit(&a, "trailer/cut");
+    a.rushes(&["reserve", "trailer", "--for", "2s"]);
+    b.sync();
+    wait_until("that one has ended", || tries(&b, &["reserve", "trailer", "--for", "1h"]));
+}
+
+#[test]
+fn h22_a_reservation_that_ran_out_while_the_lone_replica_was_off_has_ended() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    commit(&b, "trailer/cut");
+    b.rushes(&["reserve", "trailer", "--for", "1d"]);
+    a.rushes(&["reserve", "film", "--for", "5s"]);
+    studio.kill(&["hub-1"]).unwrap();
+    std::thread::sleep(Duration::from_secs(5));
+    start_and_wait(&studio, "hub-1");
+    wait_until("it is online", || try_sync(&b));
+    b.rushes(&["reserve", "film", "--for", "1h"]);
 }

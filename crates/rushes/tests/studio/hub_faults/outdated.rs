@@ -3,6 +3,7 @@
 use std::fs;
 
 use super::*;
+use crate::backup::save_recovery_key;
 
 #[track_caller]
 fn wait_until_logged(studio: &Studio, name: &str, words: &str) {
@@ -142,4 +143,68 @@ fn a_replacement_that_is_itself_replaced_leaves_no_dead_voter() {
     wait_for_voters(&studio, &HUBS);
     studio.kill(&["hub-2"]).unwrap();
     commit(&a, "film/cut");
+}
+
+/// The only replica freezes with a save in its socket, and is restored elsewhere. It then thaws
+/// with only the store to tell it, if that. Returns whether it logged the save.
+fn confirms_on_thawing(is_store_up: bool) -> bool {
+    let (studio, a, b) = Studio::pair();
+    let (key_file, data) = (save_recovery_key(&studio, "hub-1"), studio.scratch().join("restored"));
+    // Machines look for the hub at the address of a replica that has joined.
+    let spare = studio.add(Role::Hub, None).unwrap();
+    let (address, token) =
+        (spare.address.to_string(), studio.administer(&["invite", "--role", "hub"]).unwrap());
+    succeed(rushes(&["join", token.trim(), "--listen", &address, "--data"]).arg(&spare.data));
+    b.write("film/cut", "film/cut");
+    b.rushes(&["sync", ".", "--archived"]);
+    studio.kill(&[&a.name]).unwrap();
+    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    let position = || studio.hub_status().unwrap()["position"].take();
+    let before = position();
+
+    studio.pause(&["hub-1"]).unwrap();
+    fs::create_dir(b.path("film/sound")).unwrap();
+    b.wait_for_status("online", false);
+    studio.pause(&[&b.name]).unwrap();
+    let store = studio.node("store-1").unwrap().address.to_string();
+    let mut restore = rushes(&["hub", "restore", "--store", &store, "--listen", &address]);
+    succeed(restore.arg("--key-file").arg(key_file).arg("--data").arg(&data));
+    let restored = Outsider::run(&studio, rushes(&["hub", "run", "--data"]).arg(&data));
+    wait_until("the store follows the restored hub", || {
+        rushes(&["hub", "backup", "--data"]).arg(&data).output().unwrap().status.success()
+    });
+    drop(restored);
+    if !is_store_up {
+        studio.kill(&["store-1"]).unwrap();
+    }
+    // A replica that has been still for longer than this asks before it confirms.
+    std::thread::sleep(SEVERAL_ELECTIONS);
+    studio.resume(&["hub-1"]).unwrap();
+    let log = studio.node("hub-1").unwrap().log;
+    wait_until("it has confirmed the save, or been told", || {
+        fs::read_to_string(&log).unwrap().contains("overridden without") || position() != before
+    });
+    position() != before
+}
+
+#[test]
+fn h9_a_replica_that_was_frozen_asks_the_stores_before_it_confirms_anything() {
+    assert!(!confirms_on_thawing(true));
+}
+
+#[test]
+#[should_panic(expected = "an outdated replica has confirmed a change")]
+fn known_bug_h9_an_outdated_replica_that_reaches_nobody_who_knows_confirms_nothing() {
+    assert!(!confirms_on_thawing(false), "an outdated replica has confirmed a change");
+}
+
+#[test]
+#[should_panic(expected = "an outdated replica has confirmed a change")]
+fn known_bug_h10_a_first_days_disk_that_reaches_nobody_who_knows_confirms_nothing() {
+    let (studio, _, b) = studio_whose_founder_went_back();
+    studio.stop(&["store-1", &b.name]).unwrap();
+    start_and_wait(&studio, "hub-1");
+    let mut invite = rushes(&["invite", "--role", "store", "--data"]);
+    let invited = invite.arg(studio.node("hub-1").unwrap().data).output().unwrap();
+    assert!(!invited.status.success(), "an outdated replica has confirmed a change");
 }
