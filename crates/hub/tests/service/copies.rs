@@ -46,7 +46,11 @@ async fn a19_a_copy_neither_commits_nor_stays_attached_through_a_follower() {
     let copy = Connection::<HubProtocol>::connect(&follower, &identity, hub).await.unwrap();
     let occupant = Occupant(1);
 
-    let attach = Request::Attach { standing: None, occupant: Some((occupant, Reception::Served)) };
+    let attach = Request::Attach {
+        standing: None,
+        milestone: None,
+        occupant: Some((occupant, Reception::Served)),
+    };
     let turned_away = async {
         loop {
             let mut pulses = copy.call(attach.clone(), Default::default(), Priority::Waiting);
