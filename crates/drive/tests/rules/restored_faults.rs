@@ -173,3 +173,22 @@ fn h5_work_that_followed_a_deletion_goes_on_once_that_is_refused() {
     assert!(a.was_told("did not take it again"));
     assert_eq!((b.status().queued, b.names("p/d")), (0, vec!["new".into(), "other".into()]));
 }
+
+#[test]
+fn h35_a_new_deletion_beside_a_lost_one_raises_no_alarm() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let backup = hub.back_up();
+    b.write(&process(), "p/g", "bob");
+    sync(&mut b, &mut a);
+    a.unlink("p/g").unwrap();
+    sync(&mut a, &mut b);
+    lose(&hub, backup, [&mut a, &mut b]);
+    come_back(&mut a);
+    a.unlink("p/f").unwrap();
+    a.sync();
+    assert_eq!(hub.history("p/f"), ["v1", "deleted"]);
+    come_back(&mut b);
+    settle(&mut a, &mut b);
+    assert_eq!(hub.history("p/g"), ["bob", "deleted"]);
+    assert!(!a.was_told("another order"));
+}

@@ -28,8 +28,11 @@ pub const FRAMES: Target = Target {
 pub const REPLIES: Target = Target {
     name: "replies",
     seeds: || {
-        let pulse =
-            Pulse { leader: Leader::At("hub:7700".into()), roster: Some(Roster::default()) };
+        let pulse = Pulse {
+            leader: Leader::At("hub:7700".into()),
+            milestone: None,
+            roster: Some(Roster::default()),
+        };
         let responses =
             commands::answer(commands::requests()).into_iter().chain([Response::Pulse(pulse)]);
         let both_ways = |reply: Reply| [codec::encode(&reply), pack(&reply).1.into()];

@@ -26,6 +26,9 @@ pub(super) struct Footprint {
     stamp: Stamp,
     /// The marks that it takes over.
     changes: BTreeSet<keys::Key>,
+    /// Its machine's marks in the folders that it takes something from. They order only a later
+    /// deletion of the folder, so another removal that has come first has not overtaken it.
+    removals: BTreeSet<keys::Key>,
     /// The marks that it only depends on.
     meets: BTreeSet<Deed>,
     has_given_up: bool,
@@ -125,6 +128,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.footprint = Some(Footprint {
             stamp,
             changes,
+            removals: BTreeSet::new(),
             meets,
             has_given_up,
             is_in_order,
@@ -153,7 +157,8 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// Leaves the operation's marks, and records what it followed.
     pub(super) fn leave_marks(&mut self, caller: &Caller, submission: &Submission, was_late: bool) {
-        let Some(Footprint { stamp, changes, meets, has_given_up, .. }) = self.footprint.take()
+        let Some(Footprint { stamp, changes, removals, mut meets, has_given_up, .. }) =
+            self.footprint.take()
         else {
             return;
         };
@@ -166,10 +171,11 @@ impl<T: TablesMut> Step<'_, T> {
             |first: &Resent| replaced.iter().any(|it| !first.trace.follows.contains(it));
         let is_out_of_order =
             has_given_up || submission.resent.as_deref().is_some_and(is_overtaken);
+        meets.extend(self.marks(&removals).into_iter().map(|it| it.by));
         let follows = replaced.union(&meets).copied().take(MAX_LISTED_IDS).collect();
         let trace = Trace { time: stamp.time, follows, was_late, is_out_of_order };
         self.tables.put_row(&keys::trace(stamp.by.machine, stamp.by.op), &trace);
-        changes.iter().for_each(|key| self.tables.put_row(key, &stamp));
+        changes.union(&removals).for_each(|key| self.tables.put_row(key, &stamp));
     }
 
     /// The operation in hand was sent again, and is now refused. Workstations that saw it succeed
@@ -196,7 +202,7 @@ impl<T: TablesMut> Step<'_, T> {
             footprint.changes.insert(keys::mark(old.parent, &old.name));
             // The folder's deletion must follow everything that emptied it.
             if !new.is_live() || old.parent != entry.parent {
-                footprint.changes.insert(keys::removal_mark(old.parent, stamp.by.machine));
+                footprint.removals.insert(keys::removal_mark(old.parent, stamp.by.machine));
             }
         }
         let last = earlier.as_ref().and_then(|it| it.entry.changed);
