@@ -141,7 +141,10 @@ impl Estimate {
                 size(read_bytes)
             ))?;
         }
-        report.unreadable.iter().for_each(|why| eprintln!("{}", rushes_terminal::inert(why)));
+        report
+            .unreadable
+            .iter()
+            .for_each(|why| rushes_terminal::complain(&rushes_terminal::inert(why)));
         Ok(())
     }
 }

@@ -36,7 +36,7 @@ fn main() -> ExitCode {
     match run(Arguments::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("rushes: {error:#}");
+            rushes_terminal::complain(&format!("rushes: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -50,7 +50,7 @@ impl Observation {
             .with_context(|| format!("RUSHES_LOG={filter:?} is not a log filter; try `debug`"))?;
         let logs = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(std::io::stderr)
+            .with_writer(|| rushes_terminal::Log)
             .with_ansi(std::io::stderr().is_terminal());
         match self.log_format {
             LogFormat::Text => logs.init(),

@@ -20,14 +20,37 @@ macro_rules! say {
     ($($arguments:tt)*) => { $crate::print(&(format!($($arguments)*) + "\n")) };
 }
 
+/// A line on standard error. If that fails too, there is nowhere left to say so.
+pub fn complain(line: &str) {
+    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+}
+
+/// Standard error, for logs. A node outlives a full disk or a closed pipe there.
+pub struct Log;
+
+impl Write for Log {
+    fn write(&mut self, event: &[u8]) -> io::Result<usize> {
+        let text = escape_as_in_json(&String::from_utf8_lossy(event));
+        let _ = io::stderr().write_all(text.as_bytes());
+        Ok(event.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 pub fn print_json(report: &impl Serialize) -> Result<()> {
-    // JSON escapes only the control characters below a space, and terminals obey others too.
+    print(&(escape_as_in_json(&serde_json::to_string_pretty(report)?) + "\n"))
+}
+
+/// JSON escapes only the control characters below a space, and terminals obey others too.
+fn escape_as_in_json(text: &str) -> String {
     let escape = |c: char| match is_active(c) && c > ' ' {
         true => format!("\\u{:04x}", c as u32),
         false => c.into(),
     };
-    let json: String = serde_json::to_string_pretty(report)?.chars().map(escape).collect();
-    print(&(json + "\n"))
+    text.chars().map(escape).collect()
 }
 
 /// Aligns the columns, and makes every cell [`inert`].

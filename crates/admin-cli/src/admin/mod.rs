@@ -104,8 +104,7 @@ impl Admin {
 
 async fn give_up(session: &Session) -> Result<()> {
     session.hub.manage(Action::GiveUpRecovery).await.context("cannot give up")?;
-    println!(
+    rushes_terminal::say!(
         "Nothing waits for lost changes now. Each workstation names what it loses, within a minute."
-    );
-    Ok(())
+    )
 }

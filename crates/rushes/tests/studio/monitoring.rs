@@ -37,3 +37,32 @@ fn every_node_serves_metrics_and_logs_json() {
         assert!(!log.is_empty() && log.lines().all(is_event), "{node} logged:\n{log}");
     }
 }
+
+#[test]
+fn t30_a_mount_whose_log_cannot_be_written_goes_on() {
+    let (studio, a, b) = Studio::pair();
+    studio.stop(&[&a.name]).unwrap();
+    let full = || std::fs::File::create("/dev/full").unwrap();
+    let mut mount = rushes(&["mount", a.mount.to_str().unwrap(), "--cache=64MiB", "--data"]);
+    let mut mount = mount.arg(&a.data).stdout(full()).stderr(full()).spawn().unwrap();
+    wait_until("it is mounted", || {
+        assert_eq!(mount.try_wait().unwrap(), None);
+        rushes(&["status"]).arg(&a.mount).output().unwrap().status.success()
+    });
+    share(&a, &b, ["p/cut"]);
+    let failed = rushes(&["history"]).arg(a.path("p/missing")).stderr(full()).status().unwrap();
+    succeed(std::process::Command::new("umount").arg(&a.mount));
+    assert_eq!((mount.wait().unwrap().code(), failed.code()), (Some(0), Some(1)));
+}
+
+#[test]
+fn n3_a_name_cannot_reorder_a_line_of_the_log() {
+    let (studio, a, b) = Studio::pair();
+    b.write("p/cut\u{202e}vom", "v1");
+    sync(&b, &a);
+    a.write("p/cut\u{202e}vom", "unread");
+    a.sync();
+    let log = || std::fs::read_to_string(studio.node(&b.name).unwrap().log).unwrap();
+    wait_until("its author is told", || log().contains("had not read it"));
+    assert!(log().contains(r"cut\u202evom"), "{}", log());
+}
