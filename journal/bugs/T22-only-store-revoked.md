@@ -10,3 +10,5 @@ revocable.
 **Test.** `console::honest::t21_t22_*`.
 
 **Cost.** None.
+
+**The only one that serves.** The page gave no warning if a second store was enrolled but dead. Test: `console::honest::t22_*`.

@@ -71,3 +71,8 @@ pub fn oldest_unsent(machine: &MachineStatus) -> Option<Duration> {
     let reported = Duration::from_secs(machine.report.as_ref()?.oldest_unsent_s?);
     Some(reported.saturating_add(Duration::from_millis(machine.report_age_ms)))
 }
+
+/// Whether a store answers, and can use its bucket.
+pub fn is_serving(store: &MachineStatus) -> bool {
+    store.online && store.report.as_ref().is_none_or(|report| report.bucket_trouble.is_none())
+}

@@ -32,6 +32,8 @@ pub struct Report {
     pub repaired_blocks_total: u64,
     pub queued_saves: u64,
     pub held_saves: u64,
+    /// Refused or damaged, and kept on that machine alone. A `set-aside` folder counts as one.
+    pub not_sent_saves: u64,
     /// How long the oldest save that is not committed has waited.
     pub oldest_unsent_s: Option<u64>,
     pub warmed_bytes_total: u64,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::people::person_url;
 use crate::Shared;
 use crate::error::PageResult;
-use crate::health::oldest_unsent;
+use crate::health::{is_serving, oldest_unsent};
 use crate::paging::Paging;
 use crate::sessions::Visitor;
 use crate::view::layout::{Refresh, Section, form_token, page};
@@ -100,21 +100,24 @@ pub async fn confirm_revoking(
     let member = member(&visitor, &id).await?;
     let machines = site.watch.machines(&visitor.hub).await?;
     let machine = machines.iter().find(|machine| machine.member.id == member.id);
-    let stores = machines.iter().filter(|machine| machine.member.role == Role::Store);
-    let is_only_store = stores.map(|store| store.member.id).eq([member.id]);
+    let mut others =
+        machines.iter().filter(|it| it.member.role == Role::Store && it.member.id != member.id);
+    let has_others = others.clone().next().is_some();
+    let is_last_store = member.role == Role::Store && !others.any(is_serving);
     let content = html! {
         h1.name { bdi { (member.name) } }
         @if let Some(time) = member.revoked {
             p.card.notice.off { (revoked_on(time)) }
         } @else {
-            @match machine.and_then(|it| Some((it.online, it.report.as_ref()?.queued_saves))) {
+            @match machine.and_then(|it| Some((it.online, only_there(it.report.as_ref()?)))) {
                 Some((_, queued @ 1..)) => p.card.notice.warn { "It has " (count(queued, "change")) " that no other machine has." },
                 Some((true, 0)) => {},
                 _ => p.card.notice.warn { "It is offline, and may have changes that no other machine has." },
             }
-            @if is_only_store {
+            @if is_last_store {
                 p.card.notice.warn {
-                    "It is the only store. Until another joins, saves wait, nothing is archived or \
+                    @if has_others { "No other store is serving. Until one does" } @else { "It is the only store. Until another joins" }
+                    ", saves wait, nothing is archived or \
                      backed up, and only what an office holds can be read."
                 }
             }
@@ -130,6 +133,10 @@ pub async fn confirm_revoking(
         p { a href=(office_url(member.office.as_deref())) { "Back to the machines" } }
     };
     Ok(page(&visitor, Section::Machines, Refresh::Still, content))
+}
+
+fn only_there(report: &Report) -> u64 {
+    report.queued_saves.saturating_add(report.not_sent_saves)
 }
 
 fn machine_row(machine: &MachineStatus, cells: impl IntoIterator<Item = Markup>) -> Row {
@@ -183,7 +190,12 @@ fn workstations(machines: &[MachineStatus]) -> Markup {
                 figure(&|report| bytes(report.pulled_bytes_total)),
                 figure(&|report| bytes(report.served_bytes_total)),
                 figure(&|report| number(report.queued_saves)),
-                html! { (oldest_unsent(machine).map_or(no_unsent.into(), span)) },
+                html! {
+                    @match machine.report.as_ref().map_or(0, |report| report.not_sent_saves) {
+                        0 => (oldest_unsent(machine).map_or(no_unsent.into(), span)),
+                        kept => span.key.bad { (number(kept)) " cannot be sent" },
+                    }
+                },
             ],
         )
     });

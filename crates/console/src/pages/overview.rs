@@ -24,6 +24,7 @@ use crate::watch::Rates;
 /// Saves wait this long in ordinary work, as a large one uploads.
 const USUAL_UNSENT_AGE: Duration = Duration::from_secs(300);
 const MAX_PULLS_SHOWN: usize = 3;
+const UNSENT: &str = "Oldest unsent save";
 
 pub async fn show(State(site): State<Shared>, visitor: Visitor) -> PageResult<Response> {
     if !visitor.rights.admin {
@@ -82,6 +83,11 @@ fn health_tile(health: Health, hub: &HubStatus, machines: &[MachineStatus]) -> M
 fn unsent_tile(machines: &[MachineStatus]) -> Markup {
     let unsent = machines.iter().filter_map(|it| Some((oldest_unsent(it)?, it)));
     let silent = || machines.iter().filter(|it| it.member.office.is_some() && !it.online);
+    let has_kept = |it: &&MachineStatus| it.report.as_ref().is_some_and(|it| it.not_sent_saves > 0);
+    if let Some(MachineStatus { member, .. }) = machines.iter().find(has_kept) {
+        let note = format!("on {}; see `rushes status` there", member.name);
+        return tile(&office_url(member.office.as_deref()), "bad", UNSENT, "Cannot be sent", &note);
+    }
     let (figure, note, tint, machine) = match (unsent.max_by_key(|it| it.0), silent().next()) {
         (Some((age, machine)), _) => {
             let doubt = if machine.online { "" } else { ", which is offline" };
@@ -97,7 +103,7 @@ fn unsent_tile(machines: &[MachineStatus]) -> Markup {
         (None, None) => ("None".into(), "on any workstation".into(), "", None),
     };
     let url = office_url(machine.and_then(|machine| machine.member.office.as_deref()));
-    tile(&url, tint, "Oldest unsent save", &figure, &note)
+    tile(&url, tint, UNSENT, &figure, &note)
 }
 
 fn total_tiles(totals: &Totals) -> Markup {

@@ -43,6 +43,17 @@ fn alter(folder: &Path, bytes: &[u8]) {
     File::options().write(true).open(path).unwrap().write_all_at(&[bytes[0] ^ 1], at).unwrap();
 }
 
+/// Makes a save on a workstation that is offline, which then comes back and cannot send it.
+pub fn damage_a_save(studio: &Studio, workstation: &Workstation, file: &str) {
+    let reel = random_bytes(1, MIB);
+    workstation.write(file, &reel);
+    studio.stop(&[&workstation.name]).unwrap();
+    alter(&workstation.data.join("staging"), &reel[5000..5032]);
+    studio.start(&[&workstation.name]).unwrap();
+    studio.go_online(workstation);
+    assert_told(workstation, "was not sent");
+}
+
 /// A sync that waits for all that can be sent, and then fails with that complaint.
 #[track_caller]
 pub fn sync_the_rest(from: &Workstation, to: &Workstation, words: &str) {
@@ -334,15 +345,39 @@ fn status_says_when_another_program_has_filled_the_disk() {
 
 #[test]
 fn t11_sync_fails_for_a_save_that_was_set_aside_and_only_for_its_path() {
-    let ((studio, a, _b), reel) = (offline_pair(), random_bytes(1, MIB));
-    a.write("p/reel", &reel);
-    studio.stop(&[&a.name]).unwrap();
-    alter(&a.data.join("staging"), &reel[5000..5032]);
-    studio.start(&[&a.name]).unwrap();
-    studio.go_online(&a);
-    assert_told(&a, "was not sent");
+    let (studio, a, _b) = offline_pair();
+    damage_a_save(&studio, &a, "p/reel");
     for path in [".", "p", "p/reel"] {
         assert!(a.rushes_fails(&["sync", path]).contains("on this workstation only"), "{path}");
     }
     a.rushes(&["sync", "p/first"]);
+}
+
+#[test]
+fn d5_a_page_that_has_lost_a_save_fails_sync_until_that_is_dealt_with() {
+    const SAVES: u64 = 400;
+    let (studio, a, b) = offline_pair();
+    (0..SAVES).for_each(|it| a.write(format!("p/take-{it:03}"), random_bytes(it, 10_000)));
+    studio.stop(&[&a.name]).unwrap();
+    let path = a.data.join("queue.db");
+    let mut database = fs::read(&path).unwrap();
+    let ends_in_a_save = |page: &&mut [u8]| {
+        let number = |at: usize| usize::from(u16::from_be_bytes([page[at], page[at + 1]]));
+        let last_row = || String::from_utf8_lossy(&page[number(6 + 2 * number(3))..]);
+        let is_save = |row: &str| {
+            row.split_once("action")
+                .is_some_and(|(key, rest)| key.len() < 300 && rest.contains("take-"))
+        };
+        page[0] == 10 && number(3) > 1 && is_save(&last_row())
+    };
+    // The low byte of a leaf's count of rows.
+    database.chunks_mut(4096).skip(1).find(ends_in_a_save).unwrap()[4] -= 1;
+    fs::write(path, database).unwrap();
+
+    studio.start(&[&a.name]).unwrap();
+    studio.go_online(&a);
+    sync_the_rest(&a, &b, "then delete the folder");
+    assert!(names_in(b.path("p")).len() as u64 >= SAVES);
+    assert_told(&a, "the disk damaged");
+    assert!(!a.rushes(&["status"]).contains("Everything saved here"));
 }

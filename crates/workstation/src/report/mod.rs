@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use self::reading::Readings;
 use crate::Parts;
 use crate::control::Progress;
+use crate::journal::set_aside;
 use crate::scopes::Owner;
 
 /// Readings are followed apart from reports, which must never wait for a folder to be listed.
@@ -53,6 +54,8 @@ fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
     jobs.truncate(MAX_JOBS);
 
     let oldest_unsent_s = queue.oldest_queued.map(|queued| now.wall().since(queued).as_secs());
+    let not_sent_saves = parts.local.peek(|drive| drive.saves_kept_here().len() as u64)
+        + u64::from(parts.data.join(set_aside::FOLDER).exists());
     metrics::gauge!("rushes_online").set(u8::from(queue.online));
     metrics::gauge!("rushes_queued_changes").set(queue.queued as f64);
     metrics::gauge!("rushes_queued_bytes").set(queue.queued_bytes as f64);
@@ -70,6 +73,7 @@ fn report(parts: &Parts, mut jobs: Vec<Job>) -> Report {
         repaired_blocks_total: upkeep.repaired_blocks_total,
         queued_saves: queue.queued,
         held_saves: queue.held,
+        not_sent_saves,
         oldest_unsent_s,
         warmed_bytes_total: parts.scopes.automatic.warmed_bytes(),
         warming_bytes_left,

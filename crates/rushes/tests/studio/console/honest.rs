@@ -174,3 +174,24 @@ fn t26_pages_show_inherited_reservations_and_rights_and_name_an_unknown_user() {
     let refused = visit.studio.administer(&["admin", "sign-in", "--user", "mya"]).unwrap_err();
     assert!(format!("{refused:#}").contains("nobody is called mya"), "{refused:#}");
 }
+
+#[test]
+fn t11_a_save_that_cannot_be_sent_shows_in_the_overview_and_before_revoking() {
+    let visit = Visit::with_film();
+    visit.studio.go_offline(&visit.a);
+    crate::queue_faults::damage_a_save(&visit.studio, &visit.a, "film/reel");
+    visit.open("/", "Cannot be sent");
+    visit.open("/machines?office=soho", "1 cannot be sent");
+    visit.with_control("tr", "soho-1", "control.querySelector('a[href$=revoke]').click()");
+    visit.wait_for_text("1 change that no other machine has");
+}
+
+#[test]
+fn t22_revoking_warns_when_the_other_store_does_not_answer() {
+    let visit = Visit::up(Spec { stores: 2, ..Visit::spec() });
+    visit.sign_in_from("hub-1");
+    visit.studio.stop(&["store-2"]).unwrap();
+    visit.open("/", "store-2 does not answer");
+    visit.open_revoking("store-1");
+    visit.wait_for_text("No other store is serving");
+}
