@@ -9,7 +9,8 @@ round bad pages by key, and replaces a first page that SQLite cannot read. A sav
 number is never given to another.
 
 **Left.** The unit of loss is a commit or a page, so saves that shared a sync go into `set-aside` together. A queue with a whole
-file missing, or with a database older than its logs, is still refused.
+file missing, or with a database older than its logs, is still refused. That loses nothing, and the file can be put back. Going on from
+an older database could give a queued save the record of a later one, since their numbers come round again.
 
 **Upper pages.** Going by key lost every row below a damaged upper page: 199 of 200 for a table's top. A start now also reads each
 page that SQLite's pointer map says is in use, as if it were the top. Scanning the whole file would bring deleted rows back from

@@ -12,3 +12,6 @@ file counts only if it has its name after the next sync, and any open conflict a
 **Test.** `truthful::import_fails_while_*`, `import_reports_a_source_*` and `import_tells_the_author_*`.
 
 **Cost.** The source is read twice. A later change that keeps size and time is still skipped by the next run, as documented.
+
+**A time past 2262** is kept as the last that the drive has. The import blamed a colleague for that, and could never succeed. It now
+compares times as the drive keeps them: `truthful::importing::a_file_dated_past_*`.

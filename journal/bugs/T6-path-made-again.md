@@ -18,3 +18,6 @@ every file's history at each scratch name that it had passed through.
 **Test.** `truthful::a_path_that_was_made_again_*` and `truthful::earlier_files::*`.
 
 **Cost.** A new query. It follows the latest page's worth at each name. `history` makes a query for each of those files.
+
+**A folder that stays in the trash.** With its name taken, a restored folder only gives up its files. `restore` then chose it again each
+time, said "Restored", and never reached an earlier one. It now passes over a folder with nothing left to give.

@@ -189,7 +189,9 @@ pub fn history(mut own: Vec<Version>) -> Result<()> {
 
 pub fn restored(all: Vec<Restored>) -> Result<()> {
     if all.is_empty() {
-        return say(["Nothing has changed since then".into()]);
+        return say([
+            "Nothing has changed since then, except for any renames and moves, which stay".into(),
+        ]);
     }
     say(all.into_iter().map(|Restored { path, version }| match version {
         Some(version) => format!("Restored {path} from version {version}"),

@@ -28,6 +28,11 @@ impl Drive {
         }
     }
 
+    /// Whether `file` is `top`, or lies under it, as this workstation shows them now.
+    pub fn is_under(&self, file: FileId, top: FileId) -> bool {
+        self.lineage(file).contains(&top)
+    }
+
     pub fn status(&self, under: FileId) -> Status {
         let stuck = self.queue.behind_holds();
         let mut status = Status { online: self.online, ..Status::default() };

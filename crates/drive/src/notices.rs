@@ -83,6 +83,10 @@ impl Notices {
     }
 }
 
+fn refusal(now: Now, path: DrivePath, reason: &str) -> Notice {
+    Notice { time: now.wall(), path, text: format!("{REFUSAL}{reason}") }
+}
+
 fn wording(notice: &Notice) -> String {
     match notice.text.starts_with(REFUSAL) {
         true => REFUSAL.into(),
@@ -101,12 +105,16 @@ impl Drive {
     }
 
     pub(crate) fn tell_refusal(&mut self, now: Now, path: DrivePath, reason: &str) {
-        let notice = Notice { time: now.wall(), path, text: format!("{REFUSAL}{reason}") };
         if now.steady < self.notices.next_refusal_popup {
-            return self.notices.add(notice);
+            return self.list_refusal(now, path, reason);
         }
         self.notices.next_refusal_popup = now.steady + REFUSAL_POPUP_INTERVAL;
-        self.announce(notice);
+        self.announce(refusal(now, path, reason));
+    }
+
+    /// With no popup.
+    pub(crate) fn list_refusal(&mut self, now: Now, path: DrivePath, reason: &str) {
+        self.notices.add(refusal(now, path, reason));
     }
 
     /// The mount has refused a change, as it could not tell which program asked.

@@ -147,6 +147,7 @@ impl Filesystem for Requests {
         let sender = sender(request);
         self.run(request, async move |volume| {
             let result = volume.set_attributes(sender, inode, handle, changes).await;
+            let result = volume.explained((inode, None), result);
             answer!(reply, result, attributes => reply.attr(&CACHE_TIME, &attributes));
         });
     }
@@ -178,13 +179,14 @@ impl Filesystem for Requests {
         reply: ReplyEntry,
     ) {
         if kind != FileType::RegularFile {
-            return reply.error(Errno::EPERM);
+            let reason = "pipes, sockets and devices cannot be stored";
+            return reply.error(self.volume.refuse((folder, Some(name)), Errno::EPERM, reason));
         }
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
         self.run(request, async move |volume| {
             let made =
                 volume.create(sender, folder, &name, mode, libc::O_WRONLY | libc::O_EXCL).await;
-            answer!(reply, made, (entry, handle, _) => {
+            answer!(reply, volume.explained((folder, Some(&name)), made), (entry, handle, _) => {
                 send_entry(reply, volume.close(sender, handle).await.map(|()| entry));
             });
         });
@@ -203,7 +205,8 @@ impl Filesystem for Requests {
     ) {
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
         self.run(request, async move |volume| {
-            send_entry(reply, volume.make_folder(sender, folder, &name, mode).await);
+            let made = volume.make_folder(sender, folder, &name, mode).await;
+            send_entry(reply, volume.explained((folder, Some(&name)), made));
         });
     }
 
@@ -220,26 +223,33 @@ impl Filesystem for Requests {
         let (sender, name, target) =
             (sender(request), name.to_owned(), target.as_os_str().to_owned());
         self.run(request, async move |volume| {
-            send_entry(reply, volume.symlink(sender, folder, &name, target.as_bytes()).await);
+            let made = volume.symlink(sender, folder, &name, target.as_bytes()).await;
+            send_entry(reply, volume.explained((folder, Some(&name)), made));
         });
     }
 
     /// A file has one name, which its history, conflicts and reservations all go by.
-    fn link(&self, _: &Request, _: INodeNo, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
-        reply.error(Errno::EPERM);
+    fn link(&self, _: &Request, _: INodeNo, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        reply.error(self.volume.refuse(
+            (folder, Some(name)),
+            Errno::EPERM,
+            "hard links cannot be stored",
+        ));
     }
 
     fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (sender, name) = (sender(request), name.to_owned());
         self.run(request, async move |volume| {
-            answer!(reply, volume.unlink(sender, folder, &name).await)
+            let removed = volume.unlink(sender, folder, &name).await;
+            answer!(reply, volume.explained((folder, Some(&name)), removed))
         });
     }
 
     fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (sender, name) = (sender(request), name.to_owned());
         self.run(request, async move |volume| {
-            answer!(reply, volume.remove_folder(sender, folder, &name).await)
+            let removed = volume.remove_folder(sender, folder, &name).await;
+            answer!(reply, volume.explained((folder, Some(&name)), removed))
         });
     }
 
@@ -257,7 +267,15 @@ impl Filesystem for Requests {
         let (sender, old_name, name) = (sender(request), old_name.to_owned(), name.to_owned());
         self.run(request, async move |volume| {
             let (from, to) = ((old_folder, &*old_name), (folder, &*name));
-            answer!(reply, volume.rename(sender, from, to, flags).await);
+            let (old, new) = ((old_folder, Some(&*old_name)), (folder, Some(&*name)));
+            let renamed = match volume.rename(sender, from, to, flags).await {
+                Err(errno @ Errno::EINVAL) if !RenameFlags::RENAME_NOREPLACE.contains(flags) => {
+                    Err(volume.refuse(old, errno, "two names cannot be exchanged in one step"))
+                }
+                refused @ Err(Errno::EACCES) => volume.explained(old, refused),
+                renamed => renamed,
+            };
+            answer!(reply, volume.explained(new, renamed));
         });
     }
 
@@ -265,6 +283,7 @@ impl Filesystem for Requests {
         let sender = sender(request);
         self.run(request, async move |volume| {
             let opened = volume.open(sender, inode, flags.0).await;
+            let opened = volume.explained((inode, None), opened);
             answer!(reply, opened, (handle, flags) => reply.opened(handle, flags));
         });
     }
@@ -284,7 +303,8 @@ impl Filesystem for Requests {
     ) {
         let (sender, name, mode) = (sender(request), name.to_owned(), mode.bits().into());
         self.run(request, async move |volume| {
-            answer!(reply, volume.create(sender, folder, &name, mode, flags.0).await, (entry, handle, flags) => {
+            let made = volume.create(sender, folder, &name, mode, flags.0).await;
+            answer!(reply, volume.explained((folder, Some(&name)), made), (entry, handle, flags) => {
                 let KernelName { attributes, name_time, attributes_time } = &entry;
                 reply.created_with_ttls(attributes_time, name_time, attributes, Generation(0), handle, flags);
             });
@@ -331,7 +351,7 @@ impl Filesystem for Requests {
     fn write(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         data: &[u8],
@@ -343,7 +363,8 @@ impl Filesystem for Requests {
         let (_turn, _runtime) = (self.solo.begin(request.pid(), data.len()), self.runtime.enter());
         let sender = (!origin.contains(WriteFlags::FUSE_WRITE_CACHE)).then(|| sender(request));
         let appends = sender.is_some() && flags.0 & libc::O_APPEND != 0;
-        let finish = match self.volume.write(sender, handle, (!appends).then_some(offset), data) {
+        let written = self.volume.write(sender, handle, (!appends).then_some(offset), data);
+        let finish = match self.volume.explained((inode, None), written) {
             Ok(finish) => finish,
             Err(errno) => return reply.error(errno),
         };
@@ -360,7 +381,7 @@ impl Filesystem for Requests {
     fn fallocate(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         len: u64,
@@ -369,7 +390,8 @@ impl Filesystem for Requests {
     ) {
         let sender = sender(request);
         self.run(request, async move |volume| {
-            answer!(reply, volume.allocate(sender, handle, offset, len, mode))
+            let allocated = volume.allocate(sender, handle, offset, len, mode);
+            answer!(reply, volume.explained((inode, None), allocated))
         });
     }
 
@@ -508,16 +530,18 @@ impl Filesystem for Requests {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        let (name, value) = (name.to_owned(), Some(value.to_vec()));
+        let (name, bytes, value) = (name.to_owned(), value.len(), Some(value.to_vec()));
         self.run(request, async move |volume| {
-            answer!(reply, volume.set_xattr(inode, &name, value, flags).await)
+            let set = volume.set_xattr(inode, &name, value, flags).await;
+            answer!(reply, volume.explained_xattr(inode, &name, bytes, set))
         });
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, flags) = (name.to_owned(), XattrFlags::empty());
         self.run(request, async move |volume| {
-            answer!(reply, volume.set_xattr(inode, &name, None, flags).await)
+            let removed = volume.set_xattr(inode, &name, None, flags).await;
+            answer!(reply, volume.explained((inode, None), removed))
         });
     }
 

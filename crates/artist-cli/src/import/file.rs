@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt as _, symlink};
+use std::os::unix::fs::{FileExt as _, MetadataExt, symlink};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -149,7 +149,13 @@ pub fn user_attributes(file: &File) -> impl Iterator<Item = OsString> {
 }
 
 fn looks_the_same(a: &Metadata, b: &Metadata) -> bool {
-    a.file_type() == b.file_type() && a.len() == b.len() && a.modified().ok() == b.modified().ok()
+    a.file_type() == b.file_type() && a.len() == b.len() && time_in_drive(a) == time_in_drive(b)
+}
+
+/// The drive counts nanoseconds in 64 bits, so it keeps no time before 1678 or after 2262.
+fn time_in_drive(file: &Metadata) -> i128 {
+    let ns = i128::from(file.mtime()) * 1_000_000_000 + i128::from(file.mtime_nsec());
+    ns.clamp((-i64::MAX).into(), i64::MAX.into())
 }
 
 /// For the errors whose usual words would mislead.

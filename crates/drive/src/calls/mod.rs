@@ -8,6 +8,7 @@ mod checks;
 mod closing;
 mod cut_short;
 pub(crate) mod databases;
+mod explaining;
 mod guard;
 mod joining;
 mod loading;

@@ -15,6 +15,7 @@ mod loading;
 mod locks;
 mod names;
 mod opening;
+mod refusals;
 mod saving;
 mod second_attempt;
 mod viewers;

@@ -2,6 +2,8 @@
 
 mod earlier_files;
 mod importing;
+mod letting_go;
+mod refusals;
 mod unseen_sides;
 
 use std::fs;

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context as _, anyhow, bail, ensure};
 use jiff::Timestamp;
-use rushes_ledger::{self as ledger, Action, Change, Verdict};
+use rushes_ledger::{self as ledger, Action, Change, Query, Verdict, WarmOrder};
 
 use super::settling::settle_or_fail;
 use super::{Context, is_within, sync};
 use crate::control::reports::{Kept, Reservation, Reserved};
-use crate::follow;
 use crate::scopes::{self, Owner};
+use crate::{ask, follow};
 
 pub(super) async fn pin(context: &Context<'_>) -> anyhow::Result<Kept> {
     sync::settle(context).await;
@@ -30,8 +30,12 @@ pub(super) async fn unpin(context: &Context<'_>) -> anyhow::Result<()> {
         Owner::Pin(file) => Some((file, path)),
         _ => None,
     });
+    // A pin's path is that of its last review, which a rename may since have outdated.
+    let named = context.stat(&context.path).await.ok().flatten().map(|(_, file)| file);
+    let is_under_named =
+        |file| context.parts.local.peek(|drive| named.is_some_and(|it| drive.is_under(file, it)));
     let (inside, outside): (Vec<_>, Vec<_>) =
-        pins.partition(|(_, path)| is_within(path, &context.path));
+        pins.partition(|(file, path)| is_under_named(*file) || is_within(path, &context.path));
     for (file, _) in &inside {
         scopes::unpin(context.parts, *file).await;
     }
@@ -63,9 +67,20 @@ pub(super) async fn warm(
 }
 
 pub(super) async fn unwarm(context: &Context<'_>) -> anyhow::Result<()> {
-    let scope = context.file_or_deleted().await?;
-    context.parts.hub.manage(Action::Unwarm { office: None, scope }).await?;
-    follow::catch_up(context.parts).await?;
+    sync::settle(context).await;
+    let (parts, named) = (context.parts, context.file_or_deleted().await?);
+    let mut orders: Vec<WarmOrder> = ask::pages(parts, |from| Query::WarmOrders { from }).await?;
+    orders.retain(|order| Some(&order.office) == parts.member.office.as_ref());
+    // By path too, since the folder that was ordered may have been deleted and made again.
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        orders.into_iter().partition(|it| it.scope == named || is_within(&it.path, &context.path));
+    for WarmOrder { scope, .. } in inside {
+        parts.hub.manage(Action::Unwarm { office: None, scope }).await?;
+    }
+    follow::catch_up(parts).await?;
+    if let Some(above) = outside.iter().find(|order| is_within(&context.path, &order.path)) {
+        bail!("it is still kept warm, as part of {}; unwarm that", above.path);
+    }
     Ok(())
 }
 

@@ -150,9 +150,28 @@ async fn existed(context: &Context<'_>, file: FileId, at: Time) -> anyhow::Resul
 /// A deleted folder comes back with what was deleted along with it.
 async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
     ensure!(!context.path.0.is_empty(), WHOLE_DRIVE);
-    let located = context.occupants().await?.into_iter().find(|it| it.deleted.is_some());
-    let located =
-        located.context("it is not in the trash; choose what to restore with --version or --at")?;
+    let (deleted, live): (Vec<_>, Vec<_>) =
+        context.occupants().await?.into_iter().partition(|it| it.deleted.is_some());
+    // A folder whose name another has taken stays in the trash, and only gives that one its files.
+    let has_twin =
+        |it: &Located| it.entry.is_folder() && live.iter().any(|it| it.entry.is_folder());
+    let mut is_in_trash = false;
+    for located in deleted {
+        let (stays, all) = (has_twin(&located), deleted_with(context, located).await?);
+        if !stays || all.len() > 1 {
+            return Ok(all.into_iter().map(|it| step(it.clone(), it.entry.version)).collect());
+        }
+        is_in_trash = true;
+    }
+    ensure!(
+        !is_in_trash,
+        "a folder has that name again, and the deleted one has nothing left to give it"
+    );
+    bail!("it is not in the trash; choose what to restore with --version or --at")
+}
+
+/// It, and then all that went with it.
+async fn deleted_with(context: &Context<'_>, located: Located) -> anyhow::Result<Vec<Located>> {
     let file = located.entry.id;
     let mut all = match located.entry.is_folder() {
         true => deleted_under(context, file).await?,
@@ -174,13 +193,7 @@ async fn undelete(context: &Context<'_>) -> anyhow::Result<Vec<RestoreStep>> {
     let mut paths = BTreeSet::new();
     all.retain(|inside| paths.insert(inside.path.clone()));
     all.insert(0, located);
-    Ok(all
-        .into_iter()
-        .map(|located| {
-            let version = located.entry.version;
-            step(located, version)
-        })
-        .collect())
+    Ok(all)
 }
 
 fn step(Located { entry, path, deleted }: Located, version: u64) -> RestoreStep {

@@ -55,3 +55,20 @@ fn t6_a_folder_does_not_hide_the_file_that_had_its_name() {
     assert_eq!(b.text(restored[0]["path"].as_str().unwrap()), "v1");
     assert_eq!(b.text("p/cut/frame"), "inside");
 }
+
+#[test]
+fn a_folder_that_was_made_again_gets_each_earlier_ones_files_and_then_no_more() {
+    let (_studio, a, _b) = Studio::pair();
+    for name in ["older", "newer"] {
+        a.write(format!("p/shots/{name}"), name);
+        a.sync();
+        a.shell("rm -r p/shots");
+        a.sync();
+    }
+    a.shell("mkdir p/shots");
+    for back in [&["newer"][..], &["newer", "older"]] {
+        a.rushes(&["restore", "p/shots"]);
+        assert_eq!(names_in(a.path("p/shots")), back);
+    }
+    assert!(a.rushes_fails(&["restore", "p/shots"]).contains("nothing left"));
+}

@@ -20,3 +20,12 @@ fn an_overwrite_that_is_refused_leaves_its_users_old_copy_outdated() {
     sync(&a, &b);
     assert_conflict(&[&b], "p/cut", "a day of editing", &["v1"]);
 }
+
+#[test]
+fn a_file_dated_past_the_drives_last_time_is_imported_once() {
+    let (studio, a, _b) = Studio::pair();
+    let source = outside(&studio, "nas/cut", "nas").replace("/cut", "");
+    a.shell(&format!("touch -d 2400-01-01 {source}/cut"));
+    assert_eq!(a.json(&["import", &source, "p"])["imported"], 1);
+    assert_eq!(a.json(&["import", &source, "p"])["already_there"], 1);
+}

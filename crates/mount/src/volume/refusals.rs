@@ -1,0 +1,70 @@
+//! Gives `rushes status` the reason for each refused change that the drive's rules have not told of.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
+use fuser::{Errno, INodeNo};
+use rushes_ledger::Name;
+
+use super::Volume;
+use crate::failure::Result;
+
+/// An inode, or a name in that folder.
+pub(crate) type Subject<'a> = (INodeNo, Option<&'a OsStr>);
+
+/// That of an access list which says no more than a mode does. `cp -p` tries one on every file.
+const PLAIN_ACL_BYTES: usize = 28;
+
+impl Volume {
+    /// For a refusal whose reason only its caller knows.
+    pub fn refuse(&self, subject: Subject, errno: Errno, reason: &str) -> Errno {
+        self.note_refusal(subject, Some(reason));
+        errno
+    }
+
+    /// Passes on the result of a change to `subject`.
+    pub fn explained<T>(&self, subject: Subject, result: Result<T>) -> Result<T> {
+        result.inspect_err(|errno| {
+            let reason = match *errno {
+                Errno::EEXIST | Errno::EACCES => None,
+                Errno::EFBIG => {
+                    Some("a file is at most 8 TiB, and a save 2,097,152 separate pieces")
+                }
+                Errno::EMFILE => Some("too many files are being written; close some"),
+                Errno::ENAMETOOLONG => Some("its name, its target or its path is too long"),
+                _ => return,
+            };
+            self.note_refusal(subject, reason);
+        })
+    }
+
+    /// As [`Self::explained`], for an extended attribute whose value has `bytes`.
+    pub fn explained_xattr(
+        &self,
+        inode: INodeNo,
+        name: &OsStr,
+        bytes: usize,
+        result: Result<()>,
+    ) -> Result<()> {
+        let is_probe = name.as_bytes().starts_with(b"system.") && bytes <= PLAIN_ACL_BYTES;
+        let refuse = |errno, reason| Err(self.refuse((inode, None), errno, reason));
+        match result {
+            Err(errno @ Errno::EOPNOTSUPP) if !is_probe => {
+                refuse(errno, "only `user.` attributes are kept, and no access lists")
+            }
+            Err(errno @ Errno::ENOSPC) if self.workstation.check_room_to_change().is_ok() => {
+                refuse(errno, "its extended attributes would pass their limit")
+            }
+            result => self.explained((inode, None), result),
+        }
+    }
+
+    fn note_refusal(&self, (inode, name): Subject, reason: Option<&str>) {
+        let name = name.and_then(|name| Name::new(name.as_bytes()).ok());
+        self.locked(|locked| {
+            if let Ok(node) = locked.inodes.node(inode) {
+                locked.drive.note_refusal(locked.now, node, name.as_ref(), reason);
+            }
+        });
+    }
+}

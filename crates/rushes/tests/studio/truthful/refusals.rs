@@ -1,0 +1,34 @@
+//! `rushes status` has the reason for each refused change (P79), and says nothing of ordinary work.
+
+use super::race;
+use crate::support::*;
+
+#[test]
+fn t32_status_has_the_reason_for_each_kind_of_refusal() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/Shot", "p/cut", "p/other"]);
+    a.shell("cp -a p/Shot p/copy; cp -a p q; mkdir -p p; sed -i s/1/2/ p/copy; ! mkdir p");
+    assert_eq!(a.status()["notices"], json!([]));
+
+    race(&studio, (&a, "echo a > p/cut"), (&b, "echo b > p/cut"));
+    let side = names_in(a.path("p")).into_iter().find(|it| it.contains("(conflict")).unwrap();
+    let large = "-v $(head -c 60000 /dev/zero | tr '\\0' x) other";
+    let large = format!("for n in 1 2 3; do setfattr -n user.$n {large} || exit 1; done");
+    for (script, name, words) in [
+        ("echo b > shot", "shot", "another spelling"),
+        (&format!("echo b > '{side}'"), &side, "read-only"),
+        ("mv other SHOT", "SHOT", "another spelling"),
+        (&format!("rm -f '{side}'"), &side, "read-only"),
+        ("ln Shot link", "link", "hard links"),
+        (&format!("mv '{side}' free"), &side, "read-only"),
+        ("mkfifo pipe", "pipe", "pipes"),
+        ("truncate -s 9T Shot", "Shot", "8 TiB"),
+        ("setfattr -n trusted.key -v 1 Shot", "Shot", "`user.`"),
+        (&large, "other", "their limit"),
+    ] {
+        a.shell(&format!("cd p; if ({script}); then exit 1; fi"));
+        let last = a.status()["notices"].as_array().unwrap().last().unwrap().clone();
+        assert_eq!(last["path"], json!(a.path("p").join(name)), "{script}");
+        assert!(last["text"].as_str().unwrap().contains(words), "{script}: {last}");
+    }
+}
