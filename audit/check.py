@@ -7,6 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 from checks import (
+    drilled,
     exclusive_reservations,
     full_disk,
     listings,
@@ -17,6 +18,7 @@ from checks import (
     screening,
     scripted,
     shared_locks,
+    sharers,
     two_losses,
     whole_reads,
 )
@@ -38,6 +40,10 @@ TRIAL_CHECKS = {
     "races": ("racer", races.check),
     "shared-locks": ("tally", shared_locks.check),
     "cases": ("cases", scripted.check),
+    "shared-files": ("counter", sharers.check_slots),
+    "own-saves": ("loner", sharers.check_loners),
+    "moves": ("mover", sharers.check_moves),
+    "drills": ("drills", drilled.check),
     "pictures": ("footage", screening.check_bytes),
     "plays-on": ("viewer", screening.check_plays_on),
     "full-disk": ("full", full_disk.check),
@@ -46,6 +52,17 @@ TRIAL_CHECKS = {
 REQUIRED_IN_PART = {
     "work": ["owner marker", "walker walk", "racer fill", "frames in conflict", "tally append"],
     "cases": ["cases case"],
+    "sharing": [
+        "counter count",
+        "counter history",
+        "loner empty",
+        "mover move",
+        "mover final-walk",
+    ],
+    "drills": ["drills expect"],
+    "long-drills": ["drills expect"],
+    "known-bugs": ["drills expect"],
+    "upgrade": ["drills expect"],
     "screening": ["viewer view", "viewer waited"],
     "full": ["failed full save", "failed full hold", "full final-read-back"],
 }

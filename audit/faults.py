@@ -2,16 +2,19 @@
 
 import random
 import time
+from functools import partial
 
+from disasters import DISASTERS
 from lab import STORES, UNDO, eventually
 from render import commit_render, read_render
 from studio import HUBS, MACHINES, OFFICES, Studio, machines_of
 
 
-def inflict(studio: Studio, seconds: float, chance: random.Random) -> None:
+def inflict(studio: Studio, seconds: float, chance: random.Random, disaster: str = "") -> None:
     """Outages throughout, with one loss of two office disks and one of a hub's disk among them."""
     start_s = time.monotonic()
-    losses = [(chance.uniform(0.2, 0.8) * seconds, loss) for loss in (_lose_two, _lose_hub)]
+    lose_hub = partial(_lose_history, disaster) if disaster else _lose_hub
+    losses = [(chance.uniform(0.2, 0.8) * seconds, loss) for loss in (_lose_two, lose_hub)]
     while (elapsed_s := time.monotonic() - start_s) < seconds or losses:
         time.sleep(chance.uniform(0.5, 2))
         if due := [loss for loss in losses if loss[0] <= elapsed_s]:
@@ -73,3 +76,10 @@ def _lose_hub(studio: Studio, chance: random.Random) -> None:
     studio.lab("wipe", hub)
     eventually(lambda: studio.lab("start", hub))
     studio.await_hub()
+
+
+def _lose_history(disaster: str, studio: Studio, chance: random.Random) -> None:
+    studio.await_hub()
+    strike = DISASTERS[disaster](studio.host)
+    time.sleep(chance.uniform(1, 5))
+    strike()

@@ -35,7 +35,7 @@ class Lab:
     def __init__(self, folder: Path, seed: int) -> None:
         self.folder, self.seed = folder / "lab", seed
         self.records = folder / "records"
-        self.records.mkdir(parents=True)
+        self.records.mkdir(parents=True, exist_ok=True)
         self.scripts: list[subprocess.Popen[bytes]] = []
 
     def lab(self, verb: str, *arguments: str, under: Sequence[str] = ()) -> None:
@@ -49,12 +49,27 @@ class Lab:
     def data(self, node: str) -> Path:
         return self.folder / "disks" / node / "data"
 
+    def state(self) -> Json:
+        return dict(json.loads((self.folder / "lab.json").read_text()))
+
+    def node(self, name: str) -> Json:
+        """An office's name gives its router."""
+        state = self.state()
+        return dict(next(n for n in state["nodes"] + state["offices"] if n["name"] == name))
+
+    def named(self, role: str) -> list[str]:
+        return [node["name"] for node in self.state()["nodes"] if node["role"] == role]
+
+    def inside(self, name: str) -> list[str]:
+        netns = self.node(name)["netns"]
+        return ["nsenter", f"--net=/run/netns/{netns}"] if netns else []
+
+    def on(self, node: str, *words: object) -> str:
+        """Runs a command as that node's administrator would."""
+        return rushes(*words, "--data", self.data(node), under=self.inside(node))
+
     def admin(self, hub: str, *arguments: str) -> Json:
-        nodes = json.loads((self.folder / "lab.json").read_text())["nodes"]
-        netns = next(node["netns"] for node in nodes if node["name"] == hub)
-        inside = ["nsenter", f"--net=/run/netns/{netns}"] if netns else []
-        answer = rushes("admin", *arguments, "--data", self.data(hub), "--json", under=inside)
-        return dict(json.loads(answer))
+        return dict(json.loads(self.on(hub, "admin", *arguments, "--json")))
 
     def up(self, offices: str, *flags: str) -> None:
         self.lab("up", "--offices", offices, *flags)

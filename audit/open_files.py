@@ -47,6 +47,39 @@ def a_writer_is_killed(a: Desk, b: Desk, purpose: str) -> None:
     b.editor("touch", "f")
 
 
+def a_closed_save_meets_a_second_writer(a: Desk, b: Desk) -> None:
+    a.editor("save", "f", "a0")
+    b.editor("read", "f", expect="a0")
+    writers = {"a1": a.run("editor"), "a2": a.run("player")}
+    for writer in writers.values():
+        writer("open", "f", "update")
+    for text, writer in writers.items():
+        writer("write", "f", text)
+        writer("close", "f")
+    a.editor.awaits("f", ["saved a0", "saved a1", "saved a2"])
+
+
+def another_closes_beside_a_killed_writer(a: Desk, b: Desk) -> None:
+    b.editor("save", "f", "b1b1b1")
+    replacer = a.run("player")
+    a.editor("open", "f", "update")
+    a.editor("write", "f", "a1")
+    replacer("open", "f", "truncate")
+    replacer("write", "f", "half")
+    a.editor("close", "f")
+    replacer.kill()
+    a.editor.awaits("f", ["saved b1b1b1", "saved a1b1b1", "unfinished half"])
+    b.editor("read", "f", expect="a1b1b1")
+
+
+def a_child_keeps_an_emptied_file_open(a: Desk, b: Desk) -> None:
+    b.editor("save", "f", "b1")
+    a.editor("open", "f", "truncate")
+    a.editor("share_with_a_child")
+    a.editor("close", "f")
+    a.run("player")("read", "f", expect="")
+
+
 def a_refill_is_killed(a: Desk, b: Desk, name: str) -> None:
     b.editor("save", "f", "b1")
     a.editor("read", "f", expect="b1")

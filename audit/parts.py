@@ -1,4 +1,4 @@
-"""The four parts of a round. Each has a lab of its own, as each allows different faults."""
+"""The parts of a round. Each has a lab of its own, as each allows different faults."""
 
 import random
 import time
@@ -10,8 +10,12 @@ from typing import TypeVar
 import faults
 import footage
 import outsider
+from drill import play_all
+from drills import DRILLS
+from drills.kit import KNOWN, LONG, QUICK, UPGRADE
 from full import MOUNT_DESCRIPTORS
 from lab import STORES, UNDO, Lab
+from sharing import sharing
 from studio import Studio
 
 Result = TypeVar("Result")
@@ -37,6 +41,10 @@ def work(lab: Lab, seconds: float, inflict: Callable[[Studio, float], None] | No
     studio.up()
     (inflict or partial(faults.inflict, chance=random.Random(lab.seed)))(studio, seconds)
     studio.finish()
+
+
+def work_through(lab: Lab, seconds: float, disaster: str) -> None:
+    work(lab, seconds, partial(faults.inflict, chance=random.Random(lab.seed), disaster=disaster))
 
 
 def cases(
@@ -151,9 +159,16 @@ def full(lab: Lab, _: float, free: Callable[[Path], None] = Path.unlink) -> None
     lab.run("full.py", colleague, "--read")
 
 
+def _drills_of(part: str) -> Callable[[Lab, float], None]:
+    return partial(play_all, [name for name, plan in DRILLS.items() if plan.part == part])
+
+
 PARTS: dict[str, Callable[[Lab, float], None]] = {
     "work": work,
     "cases": cases,
     "screening": screening,
     "full": full,
+    "sharing": sharing,
+    **{part: _drills_of(part) for part in (QUICK, LONG, UPGRADE, KNOWN)},
 }
+USUAL = ["work", "cases", "screening", "full", QUICK]

@@ -28,12 +28,15 @@ OPEN_FLAGS = {
 }
 LOCK_MODES = {"shared": fcntl.LOCK_SH, "exclusive": fcntl.LOCK_EX, "none": fcntl.LOCK_UN}
 NOTICE_PATIENCE_S = 10
+# Enough that the kernel does not read half of the file ahead of a peek.
+FILL_WORDS = 1 << 20
 QUEUE_PATIENCE_S = 60
 
 
 class Calls:
     def __init__(self) -> None:
         self.descriptor = -1
+        self.children: list[subprocess.Popen[bytes]] = []
 
     def look(self, path: Path) -> None:
         path.stat()
@@ -103,6 +106,28 @@ class Calls:
 
     def wait_for_lock(self, _: Path, kind: str, mode: str) -> None:
         LOCKS[kind](self.descriptor, LOCK_MODES[mode])
+
+    def read_open(self, _: Path, count: int = 1 << 20) -> str:
+        return os.pread(self.descriptor, count, 0).decode()
+
+    def advise(self, _: Path) -> None:
+        os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_WILLNEED)
+
+    def fill(self, _: Path, word: str) -> None:
+        os.pwrite(self.descriptor, word.encode() * FILL_WORDS, 0)
+
+    def fill_mapped(self, _: Path, word: str) -> None:
+        with mmap.mmap(self.descriptor, 0) as mapping:
+            mapping[:] = word.encode() * FILL_WORDS
+
+    def load(self, path: Path) -> str:
+        """Reads it all, and gives its first word."""
+        return path.read_text()[:2]
+
+    def share_with_a_child(self, _: Path) -> None:
+        """The child never uses the descriptor, and ends when this program does."""
+        child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[self.descriptor])
+        self.children.append(child)
 
     def write(self, _: Path, text: str) -> None:
         os.write(self.descriptor, text.encode())

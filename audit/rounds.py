@@ -7,12 +7,18 @@ import sys
 import tempfile
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from check import judge
+from disasters import DISASTERS
+from drill import play_all
+from drills import DRILLS
+from drills.kit import EARLIER, QUICK, UPGRADE
 from lab import Lab
-from parts import PARTS
+from parts import PARTS, USUAL, work_through
 from plants import PLANTS
+from sharing import sharing
 
 
 def record_part(part: str, seed: int, seconds: float, plant: str | None) -> Lab:
@@ -56,12 +62,24 @@ def main() -> None:
     flags.add_argument("--seconds", type=float, default=30, help="of load in each round")
     flags.add_argument("--rounds", type=int, default=1)
     flags.add_argument("--seed", type=int, default=1, help="the first round's")
-    flags.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS))
+    flags.add_argument("--parts", nargs="+", choices=PARTS, default=USUAL)
+    flags.add_argument("--drills", nargs="+", choices=DRILLS, metavar="NAME", help="only these")
+    flags.add_argument("--disaster", choices=DISASTERS, help="strikes in `work` and `sharing`")
+    flags.add_argument("--earlier", type=Path, help="the release that `upgrade` starts from")
     flags.add_argument("--plant", choices=PLANTS, help="misbehave, and pass only if it is caught")
     given = flags.parse_args()
     if given.binary.name != "rushes" or not given.binary.is_file():
         flags.error(f"{given.binary} is not a file named rushes; try target/release/rushes")
     os.environ["PATH"] = f"{given.binary.resolve().parent}:{os.environ['PATH']}"
+    if given.earlier:
+        os.environ[EARLIER] = str(given.earlier.resolve())
+    elif UPGRADE in [*given.parts, *(DRILLS[name].part for name in given.drills or [])]:
+        flags.error("an upgrade needs --earlier")
+    if given.disaster:
+        PARTS["work"] = partial(work_through, disaster=given.disaster)
+        PARTS["sharing"] = partial(sharing, disaster=given.disaster)
+    if given.drills:
+        given.parts, PARTS[QUICK] = [QUICK], partial(play_all, given.drills)
     seeds = range(given.seed, given.seed + given.rounds)
     parts = [PLANTS[given.plant][0]] if given.plant else given.parts
     if failed := [s for s in seeds if not run_round(parts, s, given.seconds, given.plant)]:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from functools import partial
 
 import open_files
+import stale_saves
 from desk import Desk
 from files import STYLES
 from tallies import LOCKS
@@ -146,6 +147,23 @@ def a_deleted_backup_meets_a_save(a: Desk, b: Desk, base: str) -> None:
     a.editor("delete", "f.old~")
     b.editor("save", "f", "b1")
     a.editor("close", "f")
+    a.editor("resolve", "f", "mine")
+    b.editor("read", "f", expect="a2")
+
+
+def a_conflict_opens_in_mid_save(a: Desk, b: Desk) -> None:
+    """A save that has emptied the name may fill it, however late."""
+    c = Desk(a.stage, "c")
+    a.editor("save", "f", "a1")
+    for desk in (b, c):
+        desk.editor("read", "f", expect="a1")
+        desk.editor("open", "f", "update")
+    a.editor("delete", "f")
+    a.editor("linger")
+    for desk in (b, c):
+        desk.editor("write", "f", f"{desk.name}1")
+        desk.editor("close", "f")
+    a.editor("save", "f", "a2")
     a.editor("resolve", "f", "mine")
     b.editor("read", "f", expect="a2")
 
@@ -363,6 +381,16 @@ def a_folder_comes_back_twice(a: Desk, b: Desk) -> None:
     a.editor("read", "d/h", expect="b2")
 
 
+def a_file_comes_back_to_a_new_folder(a: Desk, b: Desk) -> None:
+    a.editor("make_folder", "d")
+    a.editor("save", "d/f", "a1")
+    b.editor("delete_folder", "d")
+    a.editor("make_folder", "d")
+    b.editor("history", "d/f", expect=["saved a1", "deleted "])
+    b.editor("restore", "d/f")
+    a.editor("load", "d/f", expect="a1")
+
+
 def a_log_is_replaced_before_the_lock(a: Desk, b: Desk, style: str) -> None:
     b.editor("save", "f", "b1")
     a.editor("open", "f", "append")
@@ -443,6 +471,11 @@ _PLAIN = [
     a_folder_comes_back_twice,
     an_append_before_the_lock,
     a_folder_comes_back_as_it_was,
+    a_conflict_opens_in_mid_save,
+    a_file_comes_back_to_a_new_folder,
+    open_files.a_closed_save_meets_a_second_writer,
+    open_files.another_closes_beside_a_killed_writer,
+    open_files.a_child_keeps_an_emptied_file_open,
     open_files.a_mapping_outlives_its_close,
     open_files.a_folder_moves_under_an_open_file,
 ]
@@ -460,6 +493,8 @@ _VARIED: dict[Callable[[Desk, Desk, str], None], list[str]] = {
     a_temporary_name_is_deleted_by_another: ["f.tmp", "f~"],
     a_child_acts_first: ["reads", "saves"],
     listings_come_ahead: ["used", "unused"],
+    stale_saves.the_save_comes_after: list(stale_saves.NO_LOADS),
+    stale_saves.the_file_was_loaded: ["beside-a-writer", "once-replaced"],
     open_files.a_draft_is_shared: ["neither", "first", "second"],
     open_files.a_writer_is_killed: ["truncate", "append", "update"],
     open_files.a_refill_is_killed: [".f.Xy12zQ", "f@"],

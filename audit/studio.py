@@ -3,7 +3,8 @@
 import json
 import subprocess
 
-from command import CommandError, rushes
+from command import rushes
+from disasters import await_whole_hub
 from lab import RECOVERY_S, STORES, Lab, eventually
 from record import Log
 from survey import write_survey
@@ -35,18 +36,7 @@ class Studio:
 
     def await_hub(self) -> None:
         """Waits for a whole hub. Losing a disk while another replica waits needs an operator."""
-
-        def whole() -> None:
-            for hub in HUBS:
-                status = self.host.admin(hub, "status")
-                if (
-                    not status["leader"]
-                    or status["waiting_for"]
-                    or sorted(status["voters"]) != HUBS
-                ):
-                    raise CommandError(f"{hub} has not recovered: {status}")
-
-        eventually(whole)
+        await_whole_hub(self.host)
 
     def start(self, script: str, machine: str, *flags: str) -> subprocess.Popen[bytes]:
         return self.host.start(script, machine, f"--disk={self.disks[machine]}", *flags)

@@ -1,0 +1,113 @@
+"""Faults that take a hub back to an earlier state, and the manual's way out of each."""
+
+import shutil
+import subprocess
+from collections.abc import Callable
+from functools import partial
+
+from command import CommandError
+from lab import STORES, Lab, eventually
+
+Strike = Callable[[], None]
+
+
+def await_whole_hub(lab: Lab) -> None:
+    hubs = lab.named("hub")
+
+    def whole() -> None:
+        for hub in hubs:
+            status = lab.admin(hub, "status")
+            is_changing = status["waiting_for"] or status["learners"]
+            if not status["leader"] or is_changing or sorted(status["voters"]) != hubs:
+                raise CommandError(f"{hub} has not recovered: {status}")
+
+    eventually(whole)
+
+
+def where(lab: Lab, node: str) -> list[str]:
+    address = lab.node(node)["address"]
+    return ["--listen", address, "--advertise", address]
+
+
+def _regrow(lab: Lab) -> None:
+    """Starts the first replica, and joins the others to it from empty folders."""
+    first, *others = lab.named("hub")
+    lab.lab("start", first)
+
+    def join(hub: str) -> None:
+        token = lab.on(first, "invite", "--role=hub").strip()
+        lab.on(hub, "join", token, f"--name={hub}", *where(lab, hub))
+
+    for hub in others:
+        eventually(partial(join, hub))
+        lab.lab("start", hub)
+    await_whole_hub(lab)
+
+
+def copy_disk(lab: Lab, node: str) -> Strike:
+    """Returns how to kill the node and put the copy back."""
+    data = lab.data(node)
+    copy = data.with_name("earlier")
+    lab.lab("kill", node)
+    subprocess.run(["cp", "-a", "--sparse=always", data, copy], check=True)
+    lab.lab("start", node)
+
+    def put_back() -> None:
+        lab.lab("kill", node)
+        shutil.rmtree(data)
+        copy.rename(data)
+
+    return put_back
+
+
+def restore(lab: Lab) -> Strike:
+    """Every replica is lost, and a backup is restored."""
+    hubs, key = lab.named("hub"), lab.folder / "recovery-key"
+    key.write_text(lab.on(hubs[0], "hub", "recovery-key"))
+    number = lab.on(hubs[0], "hub", "backup").split()[2]
+
+    def strike() -> None:
+        lab.lab("wipe", *hubs)
+        source = ["--store", lab.node(STORES[0])["address"], "--backup", number, "--name", hubs[0]]
+        lab.on(hubs[0], "hub", "restore", "--key-file", key, *source, *where(lab, hubs[0]))
+        _regrow(lab)
+
+    return strike
+
+
+def override(lab: Lab) -> Strike:
+    """All that is left is an earlier disk of one replica, which goes on alone."""
+    first, *others = lab.named("hub")
+    put_back = copy_disk(lab, first)
+    await_whole_hub(lab)
+
+    def strike() -> None:
+        if others:
+            lab.lab("wipe", *others)
+        put_back()
+        lab.on(first, "hub", "override", "--alone", "--others-are-gone")
+        _regrow(lab)
+
+    return strike
+
+
+def roll_back(lab: Lab) -> Strike:
+    """One replica of several gets an earlier disk. No history may be lost."""
+    first = lab.named("hub")[0]
+    put_back = copy_disk(lab, first)
+    await_whole_hub(lab)
+
+    def strike() -> None:
+        put_back()
+        lab.lab("start", first)
+        await_whole_hub(lab)
+
+    return strike
+
+
+# Each marks the hub's present state, and returns the fault that takes it back there.
+DISASTERS: dict[str, Callable[[Lab], Strike]] = {
+    "roll-back": roll_back,
+    "restore": restore,
+    "override": override,
+}
