@@ -19,3 +19,8 @@ there, and the simulator showed the next backup burying it. Only the version tha
 
 **Cost.** One hub row for each backup's name, and `Put::backup_of`. Of two backups that race, the later now wins; it
 was left out. A backup with an unlisted ending is an ordinary file, and can conflict.
+
+**A file with a lock's name** that was made and deleted unsent left no trace either, if it was small or its writer deleted it. It was taken
+back because, sent as it was made, a lock that is over would conflict with a colleague's. Now each save with content goes as `SaveKind::Trashed`,
+which the hub puts straight in the trash, whatever has the name. The test is `o1_a_file_with_a_locks_name_*`. The cost is a file in the trash
+for each lock with content that is made offline or in a reservation, as there already was online.

@@ -10,3 +10,6 @@ folder that holds it all.
 **Test.** `telling::o18_*`, `notices::tests::o18_*`.
 
 **Cost.** `rushes status --json` can be some megabytes long.
+
+**Once for the folder.** A save on another program's load, or after a peek, was announced file by file, though it comes by whole folders and is
+usually harmless. It now goes on `Base::Doubted`, and one notice covers the folder (`telling::c26_*`). A version that nobody read is still named alone.

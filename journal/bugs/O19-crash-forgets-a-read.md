@@ -16,3 +16,6 @@ program both open is now marked on the disk before that open returns, and is rec
 **Tried.** Waiting for the journal was ruled out: it is one sync for every frame played.
 
 **Cost.** One small `write` for each first read.
+
+**Found afterwards.** A crash just after a program found a name missing forgot that too, and its save replaced a colleague's new file with only a
+notice. A new miss now goes to `first-reads` as well (`outliving::o19_*`), at one more small `write` for each.

@@ -10,10 +10,10 @@ and so saved nowhere.
 That was at first too wide: the audit showed a program that had deleted a file, and later read what a colleague had put
 back, opening it to write during the conflict. Reading another version there now ends the exemption.
 
-One slow save was then refused during an override of the hub. By reading its record, the conflict showed its old base again, which
-passed for a new read. The base that it had is now exempt too. Only a unit test covers that, and the load has not been run since.
+Slow saves were still refused under load, for two reasons. A conflict can show a program's old base again, which passed for a new read, so the
+base that it had is exempt too. And the drive kept the process only in memory, so a restart of the mount between the two steps forgot it.
+The load showed that one again once the first was mended. It is now kept with the bases, until the process ends.
 
-**Tests.** `o26_*` in `crates/drive/tests/rules/racing_names.rs`.
+**Tests.** `o26_*` in `racing_names.rs` and `outliving.rs`, in `crates/drive/tests/rules`.
 
-**Cost.** It is remembered in memory, for at least the last 65,536 removals. A script whose two steps are different
-processes is still refused, and keeps its source.
+**Cost.** A few bytes in the row of each emptied name. A script whose two steps are different processes is still refused, and keeps its source.

@@ -1,23 +1,21 @@
 # O28: a conflict at a backup's name blocked later saves
 
-**Seen.** After two people saved one file offline, `notes.txt~` or `shot.blend1` had a conflict of its own, and
-every program that makes that backup got EBUSY.
+**Seen.** After two people saved one file offline, `notes.txt~` or `shot.blend1` had a conflict of its own, and every program that makes that
+backup got EBUSY. After a first fix, every run of the promise check still showed it for slow saves.
 
-**Cause.** A rename was a backup only if the name was refilled within two seconds. And removing a backup that had
-been left out counted as deleting the colleague's.
+**Cause.** A rename was a backup only if the name was refilled within two seconds. Later it went as a move, which takes the file itself to the
+backup's name: its history, a colleague's newer save, and the edits that follow it there and conflict. Removing a backup that had been left out
+also counted as deleting the colleague's.
 
-**Fix.** The hub knows a backup by its two names, however slow the save, and lets it replace an earlier backup of
-that file. An outdated deletion does nothing if the file there is a backup, or if the version that it saw was
-refused.
+**Fix.** A rename to a backup's name is the first step of a save if its process has read or saved the file, or if the name is a temporary one
+such as `f~`. It goes as a copy of the version that was seen, and a deletion at the file's own name. So history and conflicts stay there, as when
+a program unlinks and creates. The hub lets a backup replace an earlier backup of its file. An outdated deletion does nothing if the file there is
+a backup, or if the version that it saw was refused.
 
-**Tests.** `o28_*` in `crates/drive/tests/rules/sibling_names.rs`.
+**Tests.** `o28_*` in `crates/drive/tests/rules/sibling_names.rs`. Five tests that expected the history to leave the name, or a conflict at `f~`,
+now expect them to stay. Two that are about real moves use other names.
 
-**Cost.** A slow rename onto someone's real work at such a name is still a conflict, as it must be. The simulator's
-checker now allows a backup over an earlier backup, and nothing else.
+**Tried.** Keeping the move, and excusing what it carried, case by case. Three cases were left after two attempts, and the history still went.
 
-**Found afterwards.** A slow rename carries a colleague's newer save to the backup's name, and deleting the backup then conflicted
-there too. It now goes to the trash if the save's own conflict shows that version. `late_saves::c11_removals_*` expected the second
-conflict, and was changed.
-
-**Left.** The deletion still conflicts if it overtakes the save's upload. So does a slow rename onto a backup's name that holds a
-colleague's save which an earlier slow rename carried there.
+**Cost.** A program that has read a file and renames it to `.bak` for good leaves its history in the trash, and a colleague's edit then conflicts
+instead of following. `mv f f.bak` is still a move. A slow rename onto someone's real work at such a name is a conflict, as it must be.

@@ -8,6 +8,9 @@ replaced it.
 **Fix.** The drive adds up how far the wall clock jumps against the steady one, keeps that on disk, and takes it out of each
 miss's term.
 
-**Test.** `guard::o32_*`.
+A clock is most often set while the machine starts, which that did not see. So the time between two runs counts as a jump too.
 
-**Cost.** One row. Time asleep does not count towards the ten minutes. A step made while the mount is stopped still does.
+**Test.** `guard::o32_*`, `outliving::o32_*`.
+
+**Cost.** One row, written at most once a minute. Time asleep or stopped does not count towards the ten minutes, nor does idle time just
+before a stop.

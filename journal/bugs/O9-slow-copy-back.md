@@ -12,3 +12,6 @@ commits, and the colleague is told.
 **Test.** `guard::o9_*`, `refilling::c5_a_users_base_outlives_*`.
 
 **Cost.** Deleting a file and waiting no longer gets round a conflict. Reading it does.
+
+**Found afterwards.** If the folder was made and removed once more in between, the copy only gave a notice: the hub was asked to check the latest
+former folder, which never had the file. It now checks the latest in which the name was used (`outliving::o9_*`).

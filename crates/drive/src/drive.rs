@@ -136,6 +136,7 @@ impl Drive {
         drive.queue.ops.load(&*disk)?;
         drive.queue.taken_back.load(&*disk)?;
         drive.drafts.all.load(&*disk)?;
+        drive.bases.steps.load(&*disk)?;
         drive.reservations.active.load(&*disk)?;
         drive.notices.recent.load(&*disk)?;
         drive.standing = drive.recorded.get(&()).cloned().unwrap_or_default();

@@ -40,7 +40,8 @@ impl Drive {
         let records = names.iter().flat_map(|(_, memory)| &memory.records);
         let records = records.chain(spilled.iter().map(|(_, record)| record));
         let behind = names.iter().flat_map(|(_, memory)| &memory.behind).map(|it| it.owner);
-        let owners = records.map(|record| record.owner).chain(behind);
+        let emptiers = names.iter().filter_map(|(_, it)| Some(Owner::Process(it.emptier?.process)));
+        let owners = records.map(|record| record.owner).chain(behind).chain(emptiers);
         let processes = BTreeSet::from_iter(owners.filter_map(|owner| match owner {
             Owner::Process(process) => Some(process),
             Owner::User(_) => None,
@@ -58,6 +59,7 @@ impl Drive {
         for (key, mut memory) in names {
             memory.records.retain(|it| it.holds_at(unstepped_ns) && !has_ended(it.owner));
             memory.behind.retain(|it| !has_ended(it.owner));
+            memory.emptier.take_if(|it| has_ended(Owner::Process(it.process)));
             memory.informed.retain(|_| !memory.behind.is_empty());
             memory.saved_by.take_if(|_| memory.records.is_empty());
             memory.forget_expired(now, unstepped_ns);

@@ -21,6 +21,7 @@ mod pruning;
 mod ranges;
 mod read_mode;
 mod requests;
+mod savers;
 mod solo;
 mod sqlite;
 mod volume;

@@ -8,15 +8,79 @@ use std::time::Duration;
 use rushes_ledger::{Base, Name, OpId, Place, SaveKind, Spot};
 
 use super::joining::delay;
-use crate::state::bases::Departure;
+use crate::state::bases::{Departure, Origin, Owner};
 use crate::state::queue::{Action, Put, Turn};
-use crate::{Drive, Now};
+use crate::{Caller, Drive, NodeId, Now};
 
 /// A backup goes alone if the new content takes longer than this to write, since moves and releases
 /// of the folders above it wait for it.
 const MAX_WAIT_FOR_SAVE: Duration = Duration::from_secs(30);
 
 impl Drive {
+    /// Whether renaming `from` to `to` is taken for the first step of a save, however long the second
+    /// is in coming. The file then keeps its name and its history, and the backup is a copy.
+    pub(super) fn begins_save(&self, now: Now, caller: &Caller, from: &Place, to: &Place) -> bool {
+        is_backup_place(to, from)
+            && (self.settings.is_temporary(&to.name) || self.has_had(now, caller, from))
+    }
+
+    /// Whether the process itself has read or saved the file, as `mv` has not.
+    fn has_had(&self, now: Now, caller: &Caller, at: &Place) -> bool {
+        let memory = self.bases.get(&at.spot(), &[caller.process]);
+        memory
+            .of(Owner::Process(caller.process), now)
+            .is_some_and(|it| it.origin != Origin::Missing)
+    }
+
+    /// Call it after a rename from that name. If that was the first step of a save, say how its
+    /// process ends to [`Self::handle_end_of_saver`], for as long as a step waits.
+    pub fn follow_saver(
+        &mut self,
+        now: Now,
+        caller: &Caller,
+        folder: NodeId,
+        name: &Name,
+    ) -> Option<OpId> {
+        let from = Place { folder: self.nodes.file(folder)?, name: name.clone() };
+        let turn = self.joinable(now, &from)?;
+        let to = &self.queue.ops[&turn].put()?.at;
+        let is_save = is_backup_place(to, &from) && self.has_had(now, caller, &from);
+        self.mark_followed(is_save.then_some(turn)?, true)
+    }
+
+    /// With `is_killed` false, the process has exited or gone on to another file.
+    pub fn handle_end_of_saver(&mut self, now: Now, step: OpId, is_killed: bool) {
+        match self.queue.turn_of(step) {
+            Some(turn) if is_killed => self.put_back(now, turn, "its program was killed"),
+            Some(turn) => _ = self.mark_followed(turn, false),
+            None => {}
+        }
+    }
+
+    fn mark_followed(&mut self, turn: Turn, is_followed: bool) -> Option<OpId> {
+        let op = self.queue.ops.edit(&turn)?;
+        let Action::Put(put) = &mut op.action else { return None };
+        put.is_followed = is_followed;
+        Some(op.id)
+    }
+
+    /// The save that began with the step at `turn` will never end, so its file stays as it was.
+    pub(super) fn put_back(&mut self, now: Now, turn: Turn, cause: &str) {
+        let Some(from) = self.queue.ops[&turn].taken().map(|it| it.at.clone()) else { return };
+        if self.joinable(now, &from) != Some(turn) || self.shown_at(&from.spot()).is_some() {
+            return;
+        }
+        self.observing(now.wall_ns, vec![from.clone()], |drive| {
+            drive.rejoin(now, &Caller::default(), &from);
+            // The old node has gone to the backup.
+            let node = drive.new_file_id().into();
+            drive.show_beneath(&from, node);
+            drive.queue.hasten(turn);
+        });
+        let text = format!("stays at its last save: {cause} just after renaming it to a backup");
+        self.tell(now, self.path_to(&from), text);
+    }
+
     /// Has the rename at `turn` leave its source where it is.
     pub(super) fn leave_copy(&mut self, now: Now, turn: Turn) {
         let original = self.queue.ops[&turn].taken().cloned();

@@ -8,6 +8,7 @@ use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, Seen, Spot};
 use crate::state::bases::{Departure, Memory, Origin, Owner, Record, has_loaded};
 use crate::state::behind::Behind;
 use crate::state::drafts::Basis;
+use crate::state::queue::Action;
 use crate::view::Shown;
 use crate::{Caller, Drive, NodeId, Now, ProcessId, Reach};
 
@@ -70,6 +71,11 @@ impl Drive {
             it.origin != Origin::Missing
                 || target.is_none_or(|target| it.base.version() != Some(target.version))
         });
+        // Until the hub has decided a deletion, it may yet turn out to have missed something.
+        let last = self.queue.last_at(&place.spot()).map(|turn| &self.queue.ops[&turn].action);
+        if matches!(last, Some(Action::Clear(_))) {
+            memory.note_unfinished_deletion();
+        }
         let own = memory.of(Owner::Process(caller.process), now);
         let is_render = self.settings.is_render(&caller.program, &place.name)
             && own.is_none_or(|it| it.origin != Origin::Reading);
@@ -121,7 +127,7 @@ impl Drive {
             Some(base) if self.speaks_for(owner, caller, memory) => Some((base, None)),
             _ => {
                 let base = self.former_base(now, caller, owner, &formers, &place.name, is_empty)?;
-                Some((base, formers.first().map(|it| it.folder)))
+                Some((base, self.replaced_folder(&formers, &place.name)))
             }
         })
     }
@@ -203,18 +209,27 @@ impl Drive {
         }
         self.bases.steps.observe(now);
         let owners = self.owners(caller);
-        let is_previewer = self.settings.is_previewer(&caller.program);
+        let (is_previewer, mut begun) = (self.settings.is_previewer(&caller.program), Vec::new());
         self.bases.update(&place.spot(), &[caller.process], |memory| {
             for owner in owners {
+                let miss = Record::by(caller, owner, Base::Nothing, Origin::Missing);
                 match owner {
-                    Owner::User(uid) if !is_previewer => memory.note_users_miss(uid, now),
+                    Owner::User(uid) if !is_previewer => {
+                        let holds = |it: &(u32, i64)| it.0 == uid && now.wall_ns < it.1;
+                        let is_new = !memory.misses.iter().any(holds);
+                        memory.note_users_miss(uid, now);
+                        let until_ns = memory.misses.last().map(|it| it.1);
+                        begun.extend(is_new.then_some(Record { until_ns, ..miss }));
+                    }
                     Owner::Process(_) if memory.of(owner, now).is_none() => {
-                        memory.set(Record::by(caller, owner, Base::Nothing, Origin::Missing))
+                        begun.push(miss);
+                        memory.set(miss);
                     }
                     _ => {}
                 }
             }
         });
+        self.bases.first_reads.extend(begun.into_iter().map(|it| (place.spot(), it)));
     }
 
     /// A child's save counts as its ancestors', if they have a base there.
@@ -235,6 +250,7 @@ impl Drive {
         self.note_save_among_users(now, author, &saved.at);
         self.bases.update(&saved.at.spot(), &family, |memory| {
             memory.note_filled_for(Some(saved.version), |uid| uid == author.uid);
+            memory.saved_by = Some(author.uid);
             let is_saver = |it: Owner| matches!(it, Owner::Process(it) if family.contains(&it));
             memory.behind.retain(|it| !(it.is_local && is_saver(it.owner)));
             let ancestors = author.ancestors.iter().map(|id| Owner::Process(*id));
@@ -444,13 +460,10 @@ impl Drive {
         });
     }
 
-    /// A deletion made here has become a side, so its program has not finished with the file.
+    /// A deletion made here has become a side, or found the file gone. So a colleague was first, and
+    /// its program has not finished with the file.
     pub(crate) fn note_deletion_contested(&mut self, spot: &Spot) {
-        self.bases.update(spot, &[], |memory| {
-            for record in &mut memory.records {
-                record.outlasts_file |= has_loaded(record.owner, record.origin);
-            }
-        });
+        self.bases.update(spot, &[], Memory::note_unfinished_deletion);
     }
 
     /// A person here has restored the file, or resolved its conflict. A program with the file loaded
@@ -488,6 +501,19 @@ impl Memory {
             Record { base: Base::Nothing, .. } => None,
             record => Some(if record.outlasts_file { record.base } else { Base::Nothing }),
         }
+    }
+
+    fn note_unfinished_deletion(&mut self) {
+        for record in &mut self.records {
+            record.outlasts_file |= has_loaded(record.owner, record.origin);
+        }
+    }
+
+    /// `version` has been renamed away here, and no colleague's save can go along any more. Those who
+    /// had it, and do not hold its content, may start a new file.
+    pub(super) fn finish_with(&mut self, version: OpId) {
+        let had_it = self.records.iter_mut().filter(|it| it.base == Base::Edited(version));
+        had_it.for_each(|it| it.outlasts_file &= has_loaded(it.owner, it.origin));
     }
 
     /// A process that has once read the file stays a reader.

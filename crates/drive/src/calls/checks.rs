@@ -36,7 +36,7 @@ impl Drive {
     ) -> Result<(), Stop> {
         let file = shown.map(|it| it.file).or_else(|| self.mirror.at(&place.spot()));
         let has_begun = file.is_some_and(|file| self.is_conflicted(file))
-            && (self.sweeps.emptiers.is_half_way(
+            && (self.is_half_way(
                 &place.spot(),
                 caller.process,
                 self.own_read_of(now, caller, place, shown),

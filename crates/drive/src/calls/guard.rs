@@ -10,7 +10,7 @@ use rushes_ledger::{Base, Entry, FileId, OpId, Place, Purpose, Seen, Spot};
 
 use super::bases::{Target, family};
 use super::renaming::unread_basis;
-use crate::state::bases::{Extent, Memory, Origin, Owner, Record};
+use crate::state::bases::{Departure, Extent, Memory, Origin, Owner, Record};
 use crate::state::behind::Behind;
 use crate::state::drafts::{Basis, Draft, Unread};
 use crate::state::queue::Action;
@@ -43,7 +43,14 @@ impl Drive {
             && !self.is_built_on_here(entry);
         let missed_render = entry.purpose == Purpose::Render;
         let sides = Vec::from_iter(entry.sides.iter().map(|side| side.op));
+        let is_refilled = is_missed && self.queue.last_at(&spot).is_none();
         self.bases.update_all(&spot, |memory| {
+            // No edit follows a rename once a colleague has filled the name again.
+            if is_refilled
+                && let Some(Departure::File { version: Some(left), .. }) = memory.departure
+            {
+                memory.finish_with(left);
+            }
             for record in memory.records.clone() {
                 let Some(known) = Some(Behind::of(&record)).filter(|it| it.knew != version) else {
                     continue;
@@ -83,13 +90,24 @@ impl Drive {
                     && memory.misses.iter().all(|(uid, _)| *uid != author.uid)
             };
             is_unread = memory.saved_by.is_some_and(|uid| uid != author.uid) && is_new(memory);
-            memory.saved_by = Some(author.uid);
         });
         if is_unread {
             let text = format!(
                 "was saved by user {} of this workstation, who had not read another's save; that \
                  stays in `rushes history`",
                 author.uid
+            );
+            self.tell(now, self.path_to(at), text);
+        }
+    }
+
+    /// Likewise for the deletion of a save that the caller has missed.
+    pub(super) fn note_deletion_among_users(&mut self, now: Now, caller: &Caller, at: &Place) {
+        if self.bases.get(&at.spot(), &[]).saved_by.is_some_and(|uid| uid != caller.uid) {
+            let text = format!(
+                "was deleted by user {} of this workstation, who had not read another's save; see \
+                 `rushes trash`",
+                caller.uid
             );
             self.tell(now, self.path_to(at), text);
         }
@@ -155,8 +173,13 @@ impl Drive {
                     record.is_some_and(|it| it.origin != Origin::Missing) || behind.is_some();
                 if let (Some(behind), Some(former)) = (&mut behind, at.checked_sub(1)) {
                     behind.is_removed_here |= self.took_along(formers[former], &place.name);
+                    // The hub lets a workstation replace its own saves in a former folder.
+                    if memory.saved_by.is_some_and(|uid| uid != caller.uid) {
+                        behind.knew = OpId::NONE;
+                    }
                 }
-                let replaced = formers.first().map(|it| it.folder).filter(|_| at > 0);
+                let replaced =
+                    (at > 0).then(|| self.replaced_folder(&formers, &place.name)).flatten();
                 let has_read =
                     |it| memory.of(it, now).is_some_and(|it| it.origin == Origin::Reading);
                 let is_readers_miss = record.is_some_and(|it| it.origin == Origin::Missing)
@@ -516,7 +539,7 @@ impl Knowledge {
             Base::Edited(it)
                 if is_doubtful && target.is_some_and(|target| target.version == it) =>
             {
-                Basis { base: Base::Unread(it), ..basis }
+                Basis { base: Base::Doubted(it), ..basis }
             }
             _ => basis,
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rushes_ledger::{Base, Place, Purpose, Seen, Spot};
 
 use super::bases::Target;
+use crate::state::bases::Emptier;
 use crate::state::queue::{Action, Op, Turn};
 use crate::view::same_spelling;
 use crate::{Caller, Drive, Now};
@@ -33,6 +34,9 @@ impl Drive {
         op.outdated_base = known.filter(|it| Some(*it) != removed);
         if let Action::Clear(seen) = &op.action {
             (op.outdated_base, op.is_outdated) = self.guard_deletion(now, caller, seen);
+            if op.outdated_base.is_some() && !op.is_outdated {
+                self.note_deletion_among_users(now, caller, from);
+            }
         }
         if self.settings.is_lock(&from.name) && !matches!(op.action, Action::Move { .. }) {
             // Whoever takes the lock next must find the saves that it protected.
@@ -43,7 +47,8 @@ impl Drive {
             delay(&mut op, now);
         }
         self.touch(from.folder, now.wall_ns);
-        self.sweeps.emptiers.note_emptied(from.spot(), caller.process, [removed, known]);
+        let emptier = Emptier { process: caller.process, had: [removed, known] };
+        self.note_emptier(&from.spot(), Some(emptier));
         self.queue.push_save(op);
     }
 
@@ -56,6 +61,9 @@ impl Drive {
                 op.progress.delayed_at = Some(now.steady);
                 op.progress.not_before = Some(now.steady + START_ALLOWANCE + JOIN_WINDOW);
             });
+            if self.queue.ops[&turn].put().is_some_and(|put| put.is_followed) {
+                self.put_back(now, turn, "this workstation stopped");
+            }
         }
     }
 
@@ -110,18 +118,22 @@ impl Drive {
     pub(super) fn undo_move(&mut self, now: Now, caller: &Caller, from: &Spot, to: &Place) -> bool {
         let is_last = |turn: &Turn| self.queue.index.names.last(from) == Some(*turn);
         let Some(turn) = self.joinable(now, to).filter(is_last) else { return false };
-        let Action::Move { from: seen, to: moved_to, filling, .. } = &self.queue.ops[&turn].action
-        else {
+        let op = &self.queue.ops[&turn];
+        let (Some(back), Some((at, version, filling))) = (op.taken().cloned(), op.filling()) else {
             return false;
         };
-        let (back, node, purpose) = (seen.clone(), filling.node, filling.purpose);
-        let (version, left) = (back.version, Seen { at: moved_to.clone(), ..back });
+        // A save over another file cannot be undone.
+        if op.put().is_some_and(|put| !put.is_creation || put.base != Base::Nothing) {
+            return false;
+        }
+        let (left, node, purpose) =
+            (Seen { at: at.clone(), version }, filling.node, filling.purpose);
         if self.shown_at(from).is_none_or(|it| it.node != node) {
             return false;
         }
         self.queue.take_back(turn);
         if purpose != Purpose::Placeholder {
-            self.note_taken_back(caller, &to.spot(), version);
+            self.note_taken_back(caller, &to.spot(), back.version);
             self.carry_bases(now, caller, &left, &back, false);
         }
         self.note_withdrawn(now, Some(caller), from, &[version]);

@@ -157,10 +157,15 @@ impl Drive {
             Owner::Process(process) => Some(process),
             Owner::User(_) => None,
         };
-        self.bases.update(&spot, process.as_slice(), |memory| {
-            if memory.records.iter().all(|it| it.owner != record.owner) {
-                memory.set(record);
-            }
+        let is_miss = record.origin == Origin::Missing;
+        // The journal has what came after it, and so whatever became of it.
+        if is_miss && self.shown_at(&spot).is_some() {
+            return;
+        }
+        self.bases.update(&spot, process.as_slice(), |memory| match record.owner {
+            Owner::User(uid) if is_miss => memory.misses.extend(Some(uid).zip(record.until_ns)),
+            owner if memory.records.iter().all(|it| it.owner != owner) => memory.set(record),
+            _ => {}
         });
     }
 

@@ -8,6 +8,7 @@ mod checks;
 mod closing;
 mod cut_short;
 pub(crate) mod databases;
+mod emptiers;
 mod explaining;
 mod guard;
 mod joining;
@@ -75,7 +76,7 @@ impl Drive {
                 put.attributes_seen = replaced.filter(|_| !put.is_creation).map(|it| it.attributes);
             }
             if let Some((at, ..)) = op.filling() {
-                self.sweeps.emptiers.note_filled(&at.spot());
+                self.note_emptier(&at.spot(), None);
             }
             self.note_if_marker(now, &mut op);
         }

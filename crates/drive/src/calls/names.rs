@@ -1,7 +1,7 @@
 //! Making and removing names.
 
 use rushes_ledger::limits::{MAX_FOLDER_DEPTH, MAX_SYMLINK_BYTES};
-use rushes_ledger::{Attributes, Name, Place, Purpose, SaveKind};
+use rushes_ledger::{Attributes, Base, Name, Place, Purpose, SaveKind, Spot};
 
 use super::joining::is_delayed;
 use super::reading::not_found;
@@ -11,9 +11,6 @@ use crate::state::queue::{Action, Filling, Op, Turn};
 use crate::state::start_of;
 use crate::view::{Shown, same_spelling};
 use crate::{Caller, Content, Drive, Errno, NodeId, Now, Stat, Stop};
-
-/// Room for what a program writes in its lock file to say who holds it.
-const MAX_LOCK_BYTES: u64 = 1024;
 
 pub(super) fn exists() -> Stop {
     Errno::Exists.because("that name is taken, perhaps in another letter case")
@@ -136,7 +133,7 @@ impl Drive {
         self.touch(from.folder, now.wall_ns);
         // No name in it can be refilled now.
         self.queue.hasten_within(folder);
-        self.sweeps.emptiers.note_folder_removed(folder);
+        self.end_saves_in(folder);
         self.note_folder_left(&from.spot(), folder, Some(now.wall_ns));
         self.note_removal(now, caller, &from);
         let since = self.sweeps.finish(folder, caller.process).unwrap_or_else(|| self.new_op_id());
@@ -150,19 +147,45 @@ impl Drive {
     pub(super) fn remove_file(&mut self, now: Now, caller: &Caller, shown: &Shown) {
         let spot = shown.place.spot();
         self.send_marks(now, &spot);
+        // Sent as it was made, a lock that is over would conflict with a colleague's.
+        let is_lock = |turns: &[Turn]| {
+            self.settings.is_lock(&shown.place.name)
+                && !self.queue.ops[&turns[0]].is_kind(SaveKind::Backup)
+                && self.is_only_writer(caller, shown.node)
+        };
         // An old disk can hold as unsent a file that the hub has had since. Its saves must stay, or
         // the hub would keep a file that has been deleted here.
         let unsent = self.unsent_creation(&spot).filter(|turns| {
             shown.saved.is_some()
                 && !self.mirror.entries.contains_key(&shown.file)
-                && self.is_disposable(now, caller, shown, turns)
+                && (self.is_disposable(now, caller, shown, turns) || is_lock(turns))
         });
+        let is_kept = unsent.as_ref().is_some_and(|it| !self.is_disposable(now, caller, shown, it));
         self.detach_drafts(now, caller, shown, shown.saved.is_none() || unsent.is_some());
         self.touch(shown.place.folder, now.wall_ns);
         match unsent {
+            Some(turns) if is_kept => self.send_to_trash(now, caller, &spot, turns),
             Some(turns) => self.withdraw(now, Some(caller), &spot, turns),
             None => self.clear(now, caller, shown),
         }
+    }
+
+    /// As [`Self::withdraw`], but the saves that have content still reach the trash.
+    fn send_to_trash(&mut self, now: Now, caller: &Caller, spot: &Spot, turns: Vec<Turn>) {
+        let versions = Vec::from_iter(turns.iter().map(|turn| self.queue.ops[turn].id));
+        for turn in turns {
+            if self.queue.ops[&turn].content() == Some(&Content::Empty) {
+                self.queue.take_back(turn);
+                continue;
+            }
+            self.queue.rewrite(turn, |op| {
+                if let Action::Put(put) = &mut op.action {
+                    (put.kind, put.base) = (Some(SaveKind::Trashed), Base::Nothing);
+                    put.is_creation = true;
+                }
+            });
+        }
+        self.note_withdrawn(now, Some(caller), spot, &versions);
     }
 
     pub(super) fn clear(&mut self, now: Now, caller: &Caller, shown: &Shown) {
@@ -176,19 +199,11 @@ impl Drive {
     /// Whether these saves of a deleted file may go without a trace. Anything else that a person
     /// saved must reach the trash.
     fn is_disposable(&self, now: Now, caller: &Caller, shown: &Shown, turns: &[Turn]) -> bool {
-        let (name, first) = (&shown.place.name, &self.queue.ops[&turns[0]]);
-        if first.is_kind(SaveKind::Backup) {
+        if self.queue.ops[&turns[0]].is_kind(SaveKind::Backup) {
             // What is written to a backup was meant for the file that it used to be.
             return turns.len() == 1 && self.drafts.of(shown.node).next().is_none();
         }
-        // A name can merely look like a lock's, as `Cargo.lock` does.
-        let is_lock = |op: &Op| {
-            self.settings.is_lock(name)
-                && (op.progress.saved_by.contains(&caller.process)
-                    || op.content().is_some_and(|it| it.size() <= MAX_LOCK_BYTES))
-        };
-        let is_worthless =
-            |turn: &Turn| is_lock(&self.queue.ops[turn]) || self.is_passing(now, caller, *turn);
+        let is_worthless = |turn: &Turn| self.is_passing(now, caller, *turn);
         shown.is_local
             || (self.is_only_writer(caller, shown.node) && turns.iter().all(is_worthless))
     }

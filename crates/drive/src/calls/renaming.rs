@@ -54,7 +54,9 @@ impl Drive {
         self.touch(to.folder, now.wall_ns);
         self.send_marks(now, &source.place.spot());
         if occupant.is_none() && self.undo_move(now, caller, &source.place.spot(), &to) {
-            self.move_drafts(source.node, source.file, &to, None);
+            let back = self.shown_before(&to.spot(), Turn::MAX);
+            let versions = source.version().zip(back.as_ref().and_then(Shown::version));
+            self.move_drafts(source.node, back.map_or(source.file, |it| it.file), &to, versions);
             return Ok(());
         }
         self.follow_order(caller, source.file, &to);
@@ -152,7 +154,10 @@ impl Drive {
             && !is_respelt
             && self.mirror.at(&left.at.spot()).is_some()
             && self.queue.turn_of(left.version).is_some();
-        let is_move = is_free && unsent.is_none() && !is_local && !is_shared_scratch;
+        let is_copy = basis.base == Base::Nothing
+            && source.purpose != Purpose::Placeholder
+            && self.begins_save(now, caller, &left.at, &to);
+        let is_move = is_free && unsent.is_none() && !is_local && !is_shared_scratch && !is_copy;
 
         let (file, action) = if is_move {
             let is_back = self.last_taken_from(&to.spot()) == Some(left.version);
@@ -202,6 +207,10 @@ impl Drive {
             self.queue.push(op);
         } else {
             self.note_emptied(now, caller, &source, is_finished);
+            // The hub checks this source as it does a deletion, so no newer version goes along.
+            if !is_move && !is_backup {
+                self.bases.update(&left.at.spot(), &[], |it| it.finish_with(left.version));
+            }
             self.vacate(now, caller, op, &left.at, !is_scratch);
         }
         if is_finished && is_scratch {

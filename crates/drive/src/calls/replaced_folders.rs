@@ -80,6 +80,20 @@ impl Drive {
         memory.departure.into_iter().chain(memory.earlier).filter_map(former)
     }
 
+    /// The former folder in which the hub is to check a base at `name`. That is the latest, unless
+    /// someone is behind in an earlier one and the name has not been used since.
+    pub(super) fn replaced_folder(&self, formers: &[Former], name: &Name) -> Option<FileId> {
+        let spots = || formers.iter().map(|it| spot_of(it.folder, name));
+        let has_missed = |spot: &Spot| !self.bases.get(spot, &[]).behind.is_empty();
+        let was_used = |spot: &Spot| {
+            has_missed(spot)
+                || self.shown_at(spot).is_some()
+                || self.bases.get(spot, &[]).departure.is_some()
+        };
+        let looks_back = formers.len() > 1 && spots().any(|it| has_missed(&it));
+        spots().find(|it| !looks_back || was_used(it)).map(|it| it.folder)
+    }
+
     pub(super) fn former_base(
         &self,
         now: Now,
@@ -128,7 +142,9 @@ impl Drive {
             if !seen.insert(folder) {
                 continue;
             }
-            let Some(replaced) = formers.first().map(|it| it.folder) else { continue };
+            if formers.is_empty() {
+                continue;
+            }
             let mut spot = start_of(folder);
             while self.next_stat(&mut spot).is_some() {
                 let Some(shown) = self.shown_at(&spot).filter(|it| !it.is_local) else { continue };
@@ -143,7 +159,9 @@ impl Drive {
                 let base =
                     owners.find_map(|it| self.former_base(now, caller, it, &formers, name, true));
                 let base = base.and_then(Base::version).filter(|_| !self.settings.is_lock(name));
-                let Some(base) = base else { continue };
+                let Some((base, replaced)) = base.zip(self.replaced_folder(&formers, name)) else {
+                    continue;
+                };
                 if shown.saved.is_some() {
                     let action = Action::Succeed { at: shown.place, replaced, base };
                     let op = self.new_op(now, shown.file, action);

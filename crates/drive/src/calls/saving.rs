@@ -16,6 +16,7 @@ impl Drive {
     /// After a crash, any of a draft's unsynced bytes may be missing. So they never replace
     /// content; they are kept as unfinished.
     pub fn recover_drafts(&mut self, now: Now) -> Vec<SnapshotTicket> {
+        self.bases.steps.observe(now);
         self.resume_waits(now);
         let (mut tickets, databases) = (Vec::new(), self.drop_interrupted_journals(now));
         for id in self.drafts.all.keys().copied().collect::<Vec<_>>() {
@@ -99,7 +100,7 @@ impl Drive {
         for other in self.drafts.ids_at(&place.spot()).into_iter().filter(|it| *it != id) {
             self.send_mark(now, other);
         }
-        self.sweeps.emptiers.note_filled(&place.spot());
+        self.note_emptier(&place.spot(), None);
         self.queue.uploads.hold(&content);
         let has_content = content != Content::Empty;
         let mark = Mark { saved: Saved { version, content }, modified_ns, purpose, is_cut_short };
@@ -240,7 +241,7 @@ impl Drive {
         is_unheard_of: bool,
     ) {
         self.send_marks(now, &shown.place.spot());
-        self.sweeps.emptiers.note_filled(&shown.place.spot());
+        self.note_emptier(&shown.place.spot(), None);
         let is_kept = !(is_unheard_of && self.is_only_writer(caller, shown.node));
         for id in self.drafts.ids_of(shown.node) {
             self.drafts.relink(id, |draft| draft.attachment = Attachment::Detached { is_kept });

@@ -158,7 +158,9 @@ impl Drive {
             if let Some(place) = op.placement().flatten() {
                 drive.note_if_displaced(&place.spot(), op.file);
             }
-            if let (Action::Clear(seen), Verdict::Conflict { .. }) = (&op.action, &verdict) {
+            if let (Action::Clear(seen), Verdict::Conflict { .. } | Verdict::Done) =
+                (&op.action, &verdict)
+            {
                 drive.note_deletion_contested(&seen.at.spot());
             }
             if let Verdict::Refused(refusal) = verdict {
@@ -199,7 +201,7 @@ impl Drive {
     }
 
     /// The hub found a folder of the same name, and `from` is now another id for it.
-    fn merge_folder(&mut self, from: FileId, into: FileId) {
+    pub(crate) fn merge_folder(&mut self, from: FileId, into: FileId) {
         self.nodes.merge(from, into);
         self.queue.follow_alias(from, into);
         self.bases.copy_folder(from, into);

@@ -230,10 +230,25 @@ impl Drive {
             None => self.resend_later(now, number, None, MIN_RETRY),
             Some((_, Outcome::Held(hold))) => self.hold_resent(now, number, hold),
             Some((at, Outcome::Decided { verdict, updates, trace })) => {
+                let change = &resending.window[&number].commit.submission.operation.change;
+                if let (&Change::MakeFolder { folder, .. }, Some(into)) = (change, verdict.file()) {
+                    self.merge_resent_folder(now, at, folder, into);
+                }
                 self.show_updates(now, at.index, updates);
                 self.settle_resent(now, number, at, verdict, trace);
             }
         }
+    }
+
+    /// A colleague may have made the folder first this time, and programs stand in the one made here.
+    fn merge_resent_folder(&mut self, now: Now, at: Position, folder: FileId, into: FileId) {
+        let known = self.mirror.entry(folder).filter(|_| into != folder);
+        let Some(place) = known.map(|it| it.place()) else { return };
+        self.stop_awaiting(folder);
+        self.observing(now.wall_ns, vec![place.clone()], |drive| {
+            drive.mirror.absent(place.folder, folder, at.index);
+            drive.merge_folder(folder, into);
+        });
     }
 
     fn hold_resent(&mut self, now: Now, number: u64, hold: Hold) {

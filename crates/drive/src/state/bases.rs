@@ -151,6 +151,16 @@ pub(crate) struct Memory {
     /// The user whose program last saved there, unless a colleague has since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub saved_by: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub emptier: Option<Emptier>,
+}
+
+/// The process that last emptied a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Emptier {
+    pub process: ProcessId,
+    /// The version that it removed, and its base there until then.
+    pub had: [Option<OpId>; 2],
 }
 
 /// What last left a name.
@@ -212,7 +222,7 @@ pub(crate) struct Bases {
 impl Bases {
     pub fn new(disk: &Arc<dyn StoredRows>) -> Self {
         let (names, spilled) = (DiskTable::new(disk.clone()), DiskTable::new(disk.clone()));
-        Self { names, spilled, steps: ClockSteps::new(disk), first_reads: Vec::new() }
+        Self { names, spilled, steps: ClockSteps::default(), first_reads: Vec::new() }
     }
 
     pub fn take_rows(&mut self, out: &mut Vec<Row>) {
@@ -302,6 +312,7 @@ impl Bases {
                 memory.misses.extend(copied.misses);
                 memory.has_spilled |= copied.has_spilled;
                 memory.earlier.extend(copied.earlier);
+                memory.emptier = copied.emptier.or(memory.emptier);
                 memory.departure = copied.departure.or(memory.departure);
             });
         }

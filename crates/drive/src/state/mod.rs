@@ -5,7 +5,6 @@ pub(crate) mod bases;
 pub(crate) mod behind;
 pub(crate) mod disk_table;
 pub(crate) mod drafts;
-pub(crate) mod emptiers;
 pub(crate) mod kept_places;
 pub(crate) mod mirror;
 pub(crate) mod nodes;

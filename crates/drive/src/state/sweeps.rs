@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use rushes_ledger::{FileId, OpId};
 
-use super::emptiers::Emptiers;
 use crate::{Now, ProcessId};
 
 const MAX_SWEEPS: usize = 4096;
@@ -23,7 +22,6 @@ struct Sweep {
 
 #[derive(Default)]
 pub(crate) struct Sweeps {
-    pub emptiers: Emptiers,
     current: BTreeMap<(FileId, ProcessId), Sweep>,
     /// Kept until `current` is full again, so that only idle sweeps are forgotten.
     older: BTreeMap<(FileId, ProcessId), Sweep>,

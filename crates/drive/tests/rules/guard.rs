@@ -224,23 +224,6 @@ fn l10_a_file_that_was_made_to_be_locked_can_be_written_through_another_open() {
 }
 
 #[test]
-#[should_panic(expected = "the scratch name is in conflict")]
-fn known_bug_o35_two_people_take_quick_turns_through_one_plain_scratch_name() {
-    let (hub, a, b) = pair_with_file();
-    let mut stations = [a, b];
-    for turn in 0..3 {
-        let station = &mut stations[turn % 2];
-        station.sync();
-        station.read(&process(), "p/f");
-        station.write(&shell(), "p/out", &turn.to_string());
-        station.sync();
-        assert!(hub.conflicts().is_empty(), "the scratch name is in conflict");
-        station.rename(&process(), "p/out", "p/f").unwrap();
-        station.sync();
-    }
-}
-
-#[test]
 fn o4_truncating_ends_an_appenders_exemption() {
     for (size, appends_first) in [(0, false), (1, false), (0, true)] {
         let editor = process();

@@ -191,7 +191,8 @@ fn r3_a_queued_save_shows_at_its_name_though_a_colleagues_slow_save_has_put_anot
         assert_eq!(a.peek("p/f"), "queued", "{is_open}");
         a.stall_uploads_from = u64::MAX;
         sync(&mut a, &mut b);
-        assert_eq!(hub.history("p/f"), ["v2", "side:bob", "side:queued"], "{is_open}");
+        let all = ["v1", "v2", "deleted", "v2", "side:bob", "side:queued"];
+        assert_eq!(hub.history("p/f"), all, "{is_open}");
         assert_eq!(a.names("p"), b.names("p"));
     }
 }
@@ -256,7 +257,7 @@ fn c2_a_refill_is_judged_against_the_file_that_its_queued_rename_really_moved() 
         a.disconnect();
         keep_current(&hub, &mut b);
         b.write(&process(), "p/f", "unseen");
-        a.rename(&editor, "p/f", "p/f.bak").unwrap();
+        a.rename(&editor, "p/f", "p/earlier").unwrap();
         if refills_first {
             hub.pass(Duration::from_secs(3));
             a.save(&editor, "p/f", "again", style).unwrap();
@@ -468,25 +469,30 @@ fn a_slow_save_shows_what_it_removed_however_often_others_have_emptied_the_name(
 }
 
 #[test]
-#[should_panic(expected = "the wait has changed the check")]
-fn known_bug_o34_a_slow_refill_commits_over_a_version_that_its_author_has_deleted() {
-    let conflicts = [false, true].map(|is_slow| {
+fn o34_a_refill_conflicts_with_what_a_colleague_has_saved_or_deleted_however_slow_it_is() {
+    let ways = [(false, false), (true, false), (true, true)];
+    for ((is_slow, has_heard), has_saved) in
+        ways.into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
         let (hub, mut a, mut b) = pair_with_file();
         let editor = process();
         a.read(&editor, "p/f");
         a.disconnect();
+        if has_saved {
+            b.write(&process(), "p/f", "bob");
+        }
+        b.unlink("p/f").unwrap();
+        b.sync();
         a.unlink_as(&editor, "p/f").unwrap();
+        if has_heard {
+            a.connect();
+        }
         if is_slow {
             a.sync();
         }
         a.write(&editor, "p/f", "ann");
-        b.write(&process(), "p/f", "bob");
-        b.sync();
-        b.unlink("p/f").unwrap();
-        b.sync();
         a.connect();
         sync(&mut a, &mut b);
-        hub.conflicts()
-    });
-    assert!(conflicts[0] == conflicts[1], "the wait has changed the check: {conflicts:?}");
+        assert_eq!(hub.conflicts(), ["/p/f"], "{is_slow} {has_heard} {has_saved}");
+    }
 }

@@ -10,6 +10,7 @@ mod locks;
 mod lost_access;
 mod names;
 mod offline;
+mod outliving;
 mod own_view;
 mod paths;
 mod pruning;

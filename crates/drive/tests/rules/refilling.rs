@@ -88,7 +88,8 @@ fn c13_a_slow_save_by_renaming_conflicts_with_an_edit_that_it_had_not_heard_of()
     a.write(&editor, "p/f", "ann");
     a.connect();
     a.sync();
-    assert_eq!(hub.history("p/f"), ["bob", "side:ann"]);
+    assert_eq!(hub.history("p/f"), ["v1", "bob", "side:deleted", "side:ann"]);
+    assert_eq!((hub.entry("p/f").sides.len(), a.sides("p")), (1, vec!["ann".into()]));
 }
 
 #[test]
@@ -113,7 +114,7 @@ fn c6_a_slow_refill_never_conflicts_with_its_own_workstations_saves() {
     empty(&mut a, &editor, true);
     a.write(&process(), "p/f.bak", "edited");
     a.write(&editor, "p/f", "new");
-    assert_eq!(hub.history("p/f"), ["new"]);
+    assert_eq!(hub.history("p/f"), ["v1", "deleted", "new"]);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -215,10 +216,10 @@ fn c9_removing_a_backup_whose_rename_was_refused_leaves_the_file_alone() {
         a.disconnect();
         b.write(&process(), "p/f", "bob");
         a.write(&editor, "p/f", "1");
-        a.rename(&editor, "p/f", "p/f~").unwrap();
+        a.rename(&process(), "p/f", "p/f.bak").unwrap();
         a.sync();
         a.write(&editor, "p/f", "2");
-        a.unlink("p/f~").unwrap();
+        a.unlink("p/f.bak").unwrap();
         if saves_again {
             a.save(&editor, "p/f", "3", Style::Vim).unwrap();
         }
@@ -466,4 +467,41 @@ fn c2_truncating_a_refill_whose_file_a_colleague_has_moved_does_not_borrow_its_b
         assert_eq!(kept, ["script"]);
         assert_eq!(hub.conflicts().len(), usize::from(!has_read));
     }
+}
+
+/// With `is_kept`, each result gets a new name. With `is_away`, neither sees the other's scratch file.
+fn take_turns_through_a_scratch_name(is_kept: bool, is_away: bool) {
+    let (hub, a, b) = pair_with_file();
+    let job = process();
+    let mut stations = [(a, None), (b, Some(job))];
+    for turn in 0..6 {
+        let (station, job) = &mut stations[turn % 2];
+        let target = if is_kept { format!("p/take{turn}") } else { "p/f".into() };
+        if is_away {
+            station.connect();
+        }
+        station.sync();
+        station.read(&job.clone().unwrap_or_else(process), "p/f");
+        station.write(&job.clone().unwrap_or_else(shell), "p/out", &turn.to_string());
+        station.sync();
+        assert!(hub.conflicts().is_empty(), "the scratch name is in conflict in turn {turn}");
+        station.rename(&job.clone().unwrap_or_else(process), "p/out", &target).unwrap();
+        station.sync();
+        if is_away {
+            station.disconnect();
+        }
+    }
+}
+
+#[test]
+fn o35_people_take_quick_turns_through_one_plain_scratch_name() {
+    for (is_kept, is_away) in [(false, false), (false, true), (true, false)] {
+        take_turns_through_a_scratch_name(is_kept, is_away);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the scratch name is in conflict")]
+fn known_bug_o35_turns_that_move_a_scratch_file_to_new_names_conflict_after_an_absence() {
+    take_turns_through_a_scratch_name(true, true);
 }

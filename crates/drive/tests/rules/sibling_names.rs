@@ -178,15 +178,31 @@ fn o28_slow_saves_leave_no_conflict_at_the_backups_name() {
 }
 
 #[test]
-#[should_panic(expected = "the save is in no history")]
-fn known_bug_o1_a_small_file_with_a_locks_name_that_is_deleted_unsent_is_not_in_the_trash() {
-    let (hub, mut a, _b) = pair_with_file();
-    a.disconnect();
-    a.write(&process(), "p/cut.lock", "picture lock notes");
-    a.unlink("p/cut.lock").unwrap();
-    a.connect();
-    a.sync();
-    assert!(hub.everything().contains_key("/p/cut.lock"), "the save is in no history");
+fn o1_a_file_with_a_locks_name_that_is_deleted_unsent_is_in_the_trash_and_disturbs_no_lock() {
+    for (is_writers, is_taken) in [(false, false), (true, false), (true, true)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let writer = process();
+        a.disconnect();
+        a.write(&writer, "p/cut.lock", "notes");
+        a.write(&writer, "p/cut.lock", "picture lock notes");
+        a.unlink_as(&if is_writers { writer } else { process() }, "p/cut.lock").unwrap();
+        a.restart();
+        assert_eq!(a.names("p"), ["f"]);
+        if is_taken {
+            b.write(&process(), "p/cut.lock", "bob");
+        }
+        a.connect();
+        sync(&mut a, &mut b);
+        let all = hub.everything().remove("/p/cut.lock").expect("the save is in no history");
+        let trashed = all.iter().filter(|(file, _)| file.deleted.is_some());
+        let contents = trashed.flat_map(|(_, history)| history).flat_map(|it| &it.content);
+        assert_eq!(
+            Vec::from_iter(contents.map(|it| hub.text(it))),
+            ["notes", "picture lock notes"]
+        );
+        assert_eq!(a.stat("p/cut.lock").is_ok(), is_taken);
+        assert!(hub.conflicts().is_empty() && a.status().notices.is_empty());
+    }
 }
 
 #[test]
@@ -210,7 +226,98 @@ fn o28_a_slow_backup_that_took_a_colleagues_save_goes_only_if_the_conflict_shows
             assert_eq!(hub.conflicts(), ["/p/f"]);
             assert_eq!((b.peek("p/f"), b.sides("p")), ("bob".into(), vec!["ann".into()]));
         } else {
-            assert_eq!((hub.conflicts(), b.peek("p/f~")), (vec!["/p/f~".into()], "bob".into()));
+            assert_eq!((hub.conflicts(), b.names("p")), (vec!["/p/f".into()], vec!["f".into()]));
+            assert_eq!(hub.history("p/f"), ["v1", "bob", "side:deleted"]);
         }
+    }
+}
+
+/// Ann, offline, has renamed `p/f` to `backup` as the first step of a slow save.
+fn begin_slow_save(a: &mut Station, backup: &str) -> Caller {
+    let editor = process();
+    a.read(&editor, "p/f");
+    a.disconnect();
+    a.rename(&editor, "p/f", backup).unwrap();
+    a.sync();
+    editor
+}
+
+#[test]
+fn o28_a_backups_deletion_that_overtakes_its_save_conflicts_at_the_files_own_name() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let editor = begin_slow_save(&mut a, "p/f~");
+    b.write(&process(), "p/f", "bob");
+    a.stall_uploads_from = 0;
+    a.write(&editor, "p/f", "ann");
+    a.unlink_as(&editor, "p/f~").unwrap();
+    a.connect();
+    a.sync();
+    a.stall_uploads_from = u64::MAX;
+    sync(&mut a, &mut b);
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+    assert_eq!((b.peek("p/f"), b.sides("p")), ("bob".into(), vec!["ann".into()]));
+    assert!(b.stat("p/f~").is_err());
+}
+
+#[test]
+fn o28_edits_made_during_a_slow_save_conflict_at_their_own_name() {
+    let (hub, mut a, mut b) = pair_with_file();
+    let mut c = third(&hub);
+    let editor = begin_slow_save(&mut a, "p/f~");
+    for (station, content) in [(&mut b, "bob"), (&mut c, "cy")] {
+        station.read(&process(), "p/f");
+        station.disconnect();
+        station.write(&process(), "p/f", content);
+    }
+    for station in [&mut a, &mut b, &mut c] {
+        station.connect();
+        station.run();
+        assert!(!hub.conflicts().contains(&"/p/f~".into()));
+    }
+    a.write(&editor, "p/f", "ann");
+    a.unlink_as(&editor, "p/f~").unwrap();
+    sync(&mut a, &mut b);
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+    assert_eq!((b.peek("p/f"), b.sides("p")), ("bob".into(), vec!["ann".into(), "cy".into()]));
+}
+
+#[test]
+fn o28_a_slow_save_leaves_the_history_at_its_name_and_a_plain_rename_takes_it_along() {
+    for (backup, is_editors) in [("p/f~", true), ("p/f~", false), ("p/f1", true), ("p/f1", false)] {
+        let (hub, mut a, _b) = pair_with_file();
+        let editor = process();
+        a.write(&editor, "p/f", "v2");
+        a.rename(&if is_editors { editor.clone() } else { process() }, "p/f", backup).unwrap();
+        a.sync();
+        a.write(&editor, "p/f", "v3");
+        a.sync();
+        let histories = [hub.history("p/f"), hub.history(backup)];
+        match is_editors || backup == "p/f~" {
+            true => assert_eq!(histories, [&["v1", "v2", "deleted", "v3"][..], &["v2"]]),
+            false => assert_eq!(histories, [&["v3"][..], &["v1", "v2"]]),
+        }
+    }
+}
+
+#[test]
+fn o31_a_save_that_ends_after_its_first_step_leaves_the_last_save() {
+    for (is_crash, is_killed) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (hub, mut a, mut b) = pair_with_file();
+        let (editor, folder) = (process(), a.stat("p").unwrap().node);
+        a.read(&editor, "p/f");
+        a.rename(&editor, "p/f", "p/f1").unwrap();
+        let step = a.drive.follow_saver(a.now(), &editor, folder, &Name::new("f").unwrap());
+        if !(is_crash && is_killed) {
+            a.drive.handle_end_of_saver(a.now(), step.unwrap(), is_killed);
+        }
+        if is_crash {
+            a.restart();
+            a.sync();
+        }
+        assert_eq!(a.names("p"), ["f", "f1"][usize::from(!is_killed)..]);
+        sync(&mut a, &mut b);
+        assert_eq!((b.names("p"), b.peek("p/f1")), (a.names("p"), "v1".into()));
+        assert_eq!(hub.history("p/f") == ["v1"], is_killed);
+        assert_eq!(a.was_told("stays at its last save"), is_killed);
     }
 }

@@ -93,3 +93,49 @@ fn o18_every_replaced_file_is_named_whatever_else_is_said() {
     b.restart();
     assert_eq!(notices(&b, "had not read it"), files.len());
 }
+
+#[test]
+fn c26_saves_on_another_programs_loads_are_announced_once_for_the_folder() {
+    let (hub, mut a, mut b) = pair();
+    a.mkdir("p/q").unwrap();
+    let files = ["p/f", "p/g", "p/h", "p/q/f"];
+    files.iter().for_each(|it| a.write(&process(), it, "v1"));
+    for round in 1..=2 {
+        sync(&mut a, &mut b);
+        files.iter().for_each(|it| _ = b.read(&process(), it));
+        files.iter().for_each(|it| b.write(&process(), it, "bob"));
+        sync(&mut b, &mut a);
+        files.iter().for_each(|it| _ = a.read(&process(), it));
+        files.iter().for_each(|it| a.write(&shell(), it, "ann"));
+        sync(&mut a, &mut b);
+        assert!(hub.conflicts().is_empty());
+        assert_eq!(notices(&b, "had not read it"), 2 * round);
+    }
+}
+
+#[test]
+fn o17_another_users_new_file_is_not_replaced_or_deleted_in_silence() {
+    let (_hub, mut a, _b) = pair();
+    let other = || Caller { uid: 2, ..shell() };
+    a.write(&other(), "p/f", "other");
+    a.write(&shell(), "p/f", "ann");
+    assert_eq!(notices(&a, "was saved by user 1000"), 1);
+    a.unlink_as(&other(), "p/f").unwrap();
+    assert_eq!(notices(&a, "was deleted by user 2"), 1);
+}
+
+#[test]
+fn o17_a_folder_that_is_copied_back_conflicts_with_another_users_save() {
+    let (hub, mut a, _b) = pair();
+    let other = Caller { uid: 2, ..process() };
+    a.mkdir("p/cut").unwrap();
+    a.write(&shell(), "p/cut/f", "v1");
+    a.read(&other, "p/cut/f");
+    a.write(&other, "p/cut/f", "other");
+    a.unlink("p/cut/f").unwrap();
+    a.rmdir("p/cut").unwrap();
+    a.mkdir("p/cut").unwrap();
+    a.write(&shell(), "p/cut/f", "ann");
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/cut/f"]);
+}

@@ -53,6 +53,13 @@ impl<T: TablesMut> Step<'_, T> {
         }
         let item = self.item(op, VersionKind::Saved, Some(put.content.clone()), &put.attributes);
         let item = Version { purpose: put.purpose, ..item };
+        if put.kind == SaveKind::Trashed {
+            self.require_free(op, site, put, None)?;
+            let receipt = self.check_receipt(op.caller, site, put, receipt)?;
+            let verdict = self.keep_in_trash(op, site, put, item);
+            self.note_receipt_of(op, put, receipt, &verdict);
+            return Ok(verdict);
+        }
         let target = self.target(op, site, put);
         if put.kind == SaveKind::Unfinished || (put.is_cut_short && target.buries_content(put)) {
             let receipt = self.check_receipt(op.caller, site, put, receipt)?;
@@ -302,7 +309,10 @@ impl<T: TablesMut> Step<'_, T> {
             && let Some(replaced) = self.tables.version(entry.id, entry.version)
         {
             let replaced = Version { purpose: entry.purpose, ..replaced };
-            self.tell_of_replacement(op, entry, &replaced, &item);
+            match base {
+                Base::Doubted(_) => self.tell_of_doubt(op, entry, &replaced, &item),
+                _ => self.tell_of_replacement(op, entry, &replaced, &item),
+            }
         }
         self.replace_version(op, old, &mut stored, item);
         self.store(Some(old), &stored);
@@ -451,15 +461,36 @@ impl<T: TablesMut> Step<'_, T> {
             None => {
                 let at = Place { folder: site.folder(), name: put.at.name.clone() };
                 let mut stored = self.blank(op, self.unused_id(put.new_file), at);
-                self.add_version(&mut stored, item);
-                let deletion = self.item(op, VersionKind::Deleted, None, &Attributes::default());
-                self.add_version(&mut stored, deletion);
-                (stored, 1)
+                let version = self.add_and_delete(op, &mut stored, item);
+                (stored, version)
             }
         };
         self.store(old.as_ref(), &stored);
         self.notify(author, &[&author.user], &stored.entry, NoticeKind::Unfinished { version });
         Verdict::Kept { file: stored.entry.id, version }
+    }
+
+    fn keep_in_trash(&mut self, op: &Op, site: &Site, put: &Put, item: Version) -> Verdict {
+        let old = self.tables.stored(put.new_file).filter(|old| {
+            !old.is_live()
+                && !old.entry.is_folder()
+                && old.entry.author.machine == op.caller.author.machine
+                && self.is_at(old, site, &put.at.name)
+        });
+        let at = Place { folder: site.folder(), name: put.at.name.clone() };
+        let mut stored =
+            old.clone().unwrap_or_else(|| self.blank(op, self.unused_id(put.new_file), at));
+        let version = self.add_and_delete(op, &mut stored, item);
+        self.store(old.as_ref(), &stored);
+        Verdict::Kept { file: stored.entry.id, version }
+    }
+
+    /// Returns the number that `item` gets.
+    fn add_and_delete(&mut self, op: &Op, stored: &mut Stored, item: Version) -> u64 {
+        self.add_version(stored, item);
+        let deletion = self.item(op, VersionKind::Deleted, None, &Attributes::default());
+        self.add_version(stored, deletion);
+        stored.entry.version
     }
 
     pub(super) fn is_placeholder(&self, stored: &Stored, version: OpId) -> bool {

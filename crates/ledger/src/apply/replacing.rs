@@ -143,6 +143,20 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
+    /// As [`Self::tell_of_replacement`], for a save on [`crate::Base::Doubted`].
+    pub(super) fn tell_of_doubt(&mut self, op: &Op, file: &Entry, old: &Version, new: &Version) {
+        let user = &old.author.user;
+        if is_news(op, old, new)
+            && self.is_first_in_folder(
+                &[&keys::rerendered(file.parent, user)[..], b"\0doubted"].concat(),
+                old,
+            )
+        {
+            let kind = NoticeKind::ReplacedInDoubt { version: old.number };
+            self.notify(&op.caller.author, &[user], file, kind);
+        }
+    }
+
     /// `new` has replaced what its sender had added, unread, to the last colleague's version of `file`.
     /// That is `since`, or a later one.
     pub(super) fn tell_of_burial(&mut self, op: &Op, file: FileId, since: OpId, new: &Version) {

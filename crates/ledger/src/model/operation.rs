@@ -224,6 +224,9 @@ pub enum Base {
     Refilled(OpId),
     /// As `Unread`, and like `Refilled` it never follows a rename.
     RefilledUnread(OpId),
+    /// As `Unread`, but its program or its user may have loaded it. That is so of whole folders at a
+    /// time, so its author is told once for the folder.
+    Doubted(OpId),
 }
 
 impl Base {
@@ -232,24 +235,25 @@ impl Base {
             Self::Nothing => None,
             Self::Edited(version)
             | Self::Unread(version)
+            | Self::Doubted(version)
             | Self::Refilled(version)
             | Self::RefilledUnread(version) => Some(version),
         }
     }
 
     pub fn is_unread(self) -> bool {
-        matches!(self, Self::Unread(_) | Self::RefilledUnread(_))
+        matches!(self, Self::Unread(_) | Self::RefilledUnread(_) | Self::Doubted(_))
     }
 
     pub fn may_follow(self) -> bool {
-        matches!(self, Self::Edited(_) | Self::Unread(_))
+        matches!(self, Self::Edited(_) | Self::Unread(_) | Self::Doubted(_))
     }
 
     /// The same base, for a save that must not follow a rename.
     pub fn staying(self) -> Self {
         match self {
             Self::Edited(version) => Self::Refilled(version),
-            Self::Unread(version) => Self::RefilledUnread(version),
+            Self::Unread(version) | Self::Doubted(version) => Self::RefilledUnread(version),
             other => other,
         }
     }
@@ -299,6 +303,9 @@ pub enum SaveKind {
     /// The old content that a program renamed away before it refilled the name. If that content is
     /// in the history of [`Put::backup_of`], then where this would make a conflict it is refused as stale.
     Backup,
+    /// A new file that was deleted before it was sent. It goes straight to the trash, and leaves
+    /// whatever has its name alone. Saves with one [`Put::new_file`] share a history.
+    Trashed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -193,6 +193,11 @@ pub enum NoticeKind {
          `rushes trash`"
     )]
     DeletedUnread,
+    #[error(
+        "was replaced, as files beside it may be, perhaps by someone who had not read it; yours is \
+         version {version} in `rushes history`"
+    )]
+    ReplacedInDoubt { version: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -45,6 +45,7 @@ use crate::inodes::Inodes;
 use crate::invalidation::KernelCache;
 use crate::process::Callers;
 use crate::read_mode::{DirectReads, ReadModes};
+use crate::savers::Savers;
 
 /// Changes are pushed to the kernel as they happen, so this only bounds the harm of a lost race.
 pub(crate) const CACHE_TIME: Duration = Duration::from_secs(60);
@@ -63,6 +64,7 @@ pub(crate) struct Volume {
     pub read_modes: ReadModes,
     owner: Owner,
     callers: Callers,
+    savers: Savers,
     databases: Databases,
     drafts: Mutex<HashMap<DraftId, Arc<OpenDraft>>>,
     handles: RwLock<HashMap<FileHandle, Arc<Handle>>>,
@@ -128,6 +130,7 @@ impl Volume {
             read_modes: ReadModes::default(),
             owner,
             callers: Callers::default(),
+            savers: Savers::default(),
             databases: Databases::default(),
             drafts: Mutex::default(),
             handles: RwLock::default(),

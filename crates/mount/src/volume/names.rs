@@ -214,7 +214,7 @@ impl Volume {
             return Err(Errno::EINVAL);
         }
         let caller = self.identify_writer(sender).await?;
-        self.change(|locked| {
+        let first_step = self.change(|locked| {
             let (old_folder, old_name) = locked.place_to_change(sender, from.0, from.1)?;
             let (folder, name) = locked.place_to_change(sender, to.0, to.1)?;
             let moved = locked.drive.lookup(locked.now, old_folder, &old_name)?;
@@ -231,9 +231,12 @@ impl Volume {
             if !locked.inodes.cache_name(folder, &name, moved.is_folder()) {
                 self.kernel().expire_name_soon(to.0, name);
             }
-            Ok(())
-        })
-        .await
+            Ok(locked.drive.follow_saver(locked.now, &caller, old_folder, &old_name))
+        });
+        if let Some(step) = first_step.await? {
+            self.savers.follow(&self.workstation, caller.process, step);
+        }
+        Ok(())
     }
 
     /// Has the kernel look the file's name up again.

@@ -78,14 +78,25 @@ fn c15_c22_a_save_at_the_path_that_a_folder_was_refused_conflicts_there() {
 }
 
 #[test]
-#[should_panic(expected = "the file is missing")]
-fn known_bug_o31_a_program_killed_between_the_steps_of_a_save_leaves_no_file() {
-    let (studio, a, b) = Studio::pair();
-    share(&a, &b, ["p/shot.blend"]);
-    let mut program = studio.program();
-    program.read(a.path("p/shot.blend")).unwrap();
-    program.rename(a.path("p/shot.blend"), a.path("p/shot.blend1")).unwrap();
-    program.kill().unwrap();
+fn o31_a_program_killed_between_the_steps_of_a_save_leaves_the_last_save() {
+    let (_studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/killed", "p/stopped", "p/done", "p/archived", "p/last", "p/deleted"]);
+    let run = |steps: &str| {
+        let back_up = "def back_up(f): open(f).read(); os.rename(f, f + '.bak')";
+        a.shell(&format!("cd p; python3 -c \"import os\n{back_up}\n{steps}\" || true"));
+    };
+    run("back_up('killed'); os.kill(os.getpid(), 9)");
+    run("back_up('stopped'); os.kill(os.getpid(), 15)");
+    run("back_up('done')");
+    run("back_up('archived'); back_up('last'); os.kill(os.getpid(), 9)");
+    run("open('deleted').read(); os.unlink('deleted'); os.kill(os.getpid(), 9)");
     converge(&a, &b);
-    assert!(b.path("p/shot.blend").exists(), "the file is missing");
+    for name in ["p/killed", "p/stopped", "p/last"] {
+        assert!(b.path(name).exists(), "{name} is missing");
+        assert_eq!([a.text(name), b.text(format!("{name}.bak"))], ["v1"; 2]);
+        assert_eq!(story(&b, name), ["v1"]);
+    }
+    for name in ["p/done", "p/archived", "p/deleted"] {
+        assert!(!b.path(name).exists(), "{name} is back");
+    }
 }

@@ -131,6 +131,9 @@ pub(crate) struct Put {
     /// Likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attributes_seen: Option<Attributes>,
+    /// It is the first step of a save, and its program has not been seen to end.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_followed: bool,
 }
 
 impl Put {
@@ -149,6 +152,7 @@ impl Put {
             buries_since: None,
             path_from: None,
             attributes_seen: None,
+            is_followed: false,
         }
     }
 
@@ -209,7 +213,9 @@ impl Op {
     /// The file that it leaves at a name, and that file's version.
     pub fn filling(&self) -> Option<(&Place, OpId, &Filling)> {
         match &self.action {
-            Action::Put(put) if put.kind != Some(SaveKind::Unfinished) => {
+            Action::Put(put)
+                if !matches!(put.kind, Some(SaveKind::Unfinished | SaveKind::Trashed)) =>
+            {
                 Some((&put.at, self.id, &put.filling))
             }
             Action::Move { from, to, filling, .. } => Some((to, from.version, filling)),

@@ -144,3 +144,61 @@ fn v9_a_folder_that_has_merged_leaves_no_listing_behind() {
     assert_eq!(hub.history("p/d/notes"), ["ann"]);
     assert!(hub.entry("p/d").id != old && !has_listing(&a));
 }
+
+/// Ann claims a frame and Bob fills it, each in a folder that they make. The hub is backed up after
+/// `kept` of those steps, and loses history after `made`.
+#[test]
+fn v10_a_placeholder_stays_in_sight_as_it_gives_way_around_a_restore() {
+    const FRAME: &str = "p/shot/f.exr";
+    let orders = ["AaBb", "ABab", "ABba", "BAab", "BAba", "BbAa"];
+    let spans = (0..=4).flat_map(|made| (0..made).map(move |kept| (kept, made)));
+    let cases = spans.flat_map(|span| orders.map(|order| (span, order)));
+    for (((kept, made), order), away) in cases.flat_map(|it| [0, 1, 2].map(|away| (it, away))) {
+        let (hub, a, b) = pair();
+        let (mut stations, mut backup, mut folder) = ([a, b], None, None);
+        let look = |ann: &mut Station, folder: Option<NodeId>| {
+            let Some(folder) = folder else { return };
+            let name = Name::new("f.exr").unwrap();
+            let by_node = ann.call(|drive, now| drive.lookup(now, folder, &name));
+            let errors = [by_node.err(), ann.stat(FRAME).err()];
+            assert!(!errors.contains(&Some(Errno::NotFound)), "{order} {kept} {made} {away}");
+        };
+        for (count, step) in order.chars().chain(['.']).enumerate() {
+            if count == kept {
+                backup = Some(hub.back_up());
+            } else if count == made {
+                stations.iter_mut().for_each(Station::disconnect);
+                hub.restore(backup.take().unwrap());
+                for at in [0, 1].into_iter().filter(|it| *it != away) {
+                    stations[at].connect();
+                    look(&mut stations[0], folder);
+                }
+            }
+            let [a, b] = &mut stations;
+            let renderer = Caller { program: "blender".into(), ..process() };
+            match step {
+                'A' => _ = a.mkdir("p/shot"),
+                'B' => _ = b.mkdir("p/shot"),
+                'a' if a.stat(FRAME).err() == Some(Errno::NotFound) => {
+                    if let Ok(claim) = a.open_empty(&renderer, FRAME) {
+                        a.close(&renderer, &claim);
+                        folder = Some(a.stat("p/shot").unwrap().node);
+                    }
+                }
+                'b' => _ = b.save(&renderer, FRAME, "frame", Style::Truncate),
+                _ => {}
+            }
+            look(a, folder);
+            if step.is_lowercase() {
+                stations[usize::from(step == 'b')].run();
+            }
+            look(&mut stations[0], folder);
+        }
+        for at in [1, 0, 1, 0] {
+            stations[at].connect();
+            look(&mut stations[0], folder);
+            stations[at].sync();
+            look(&mut stations[0], folder);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+# O31: a program killed between a save's two steps left the name empty
+
+**Seen.** A program renamed `shot.blend` to `shot.blend1` and was killed. Two seconds later the file was missing for the whole studio.
+
+**Cause.** Such a program has no file open, so the mount heard nothing of its death.
+
+**Fix.** When a process renames a file that it has read or saved to a backup's name, the mount holds a pidfd for it (`mount/src/savers.rs`).
+If a signal ends it while that step still waits, the file stays at its last save, the backup stays too, and the user is told. The same happens at
+the next start if the workstation crashes. Only a process's latest such rename counts, so a killed batch does not get all its files back.
+
+**Tests.** `bystanders::o31_*` through mounts, and `sibling_names::o31_*`, which also has the crash.
+
+**What no rule can mend.** `unlink` and then death is, call for call, a worker that has finished with a file, or a database that has committed by
+removing its journal. The gap in a save lasts microseconds and the wait two seconds, so nearly every such death follows a real deletion, which
+must hold once it has returned. That file stays in the trash. After the two seconds, colleagues have been shown the name empty.
+
+**Cost.** A descriptor for each such process for a few seconds, up to 64. A program that meant its rename, and is killed at once, leaves both
+names. Before Linux 6.15 the signal is known only if the mount looks before the parent has waited.
