@@ -11,8 +11,8 @@ workstations, a wiped or rolled-back replica, `hub restore` and `hub override --
 | A patch to a rejected side committed over a colleague's version | Fixed (O36) |
 | Queues stuck after a restore, in two of four runs; a folder still hidden nine minutes later | Fixed (H5, H14). One later run drained, which is weak evidence |
 | Reads went back when a new resolve came before a lost one | Fixed for a workstation that saw the lost changes (H33) |
-| A conflict at a slow save's backup | Open (O28) |
-| A moved folder nowhere offline; a slow refill with no conflict; `sync` with a damaged save | Open (V11, O34, T11) |
+| A conflict at a slow save's backup | Fixed since (O28) |
+| A moved folder nowhere offline; a slow refill with no conflict; `sync` with a damaged save | Fixed since (V11, O34, T11) |
 
 Three more runs at `83f9752` (restore, override, wipes) lost no save, overwrote nothing and left no queue stuck. Each showed O28, and one a
 slow save that was refused half way (O26). O36's case passed, and so did 128 of the 129 scripts of rank 1; the other is T8's.

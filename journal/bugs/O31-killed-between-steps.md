@@ -1,4 +1,4 @@
-# O31: a program killed between a save's two steps left the name empty
+# O31: a program killed between a save's two steps left the name empty (partly fixed)
 
 **Seen.** A program renamed `shot.blend` to `shot.blend1` and was killed. Two seconds later the file was missing for the whole studio.
 
@@ -12,7 +12,8 @@ the next start if the workstation crashes. Only a process's latest such rename c
 
 **What no rule can mend.** `unlink` and then death is, call for call, a worker that has finished with a file, or a database that has committed by
 removing its journal. The gap in a save lasts microseconds and the wait two seconds, so nearly every such death follows a real deletion, which
-must hold once it has returned. That file stays in the trash. After the two seconds, colleagues have been shown the name empty.
+must hold once it has returned. That file stays in the trash. After the two seconds, colleagues have been shown the name empty, and a
+later death says little about a rename (`known_bug_o31_*`).
 
 **Cost.** A descriptor for each such process for a few seconds, up to 64. A program that meant its rename, and is killed at once, leaves both
 names. Before Linux 6.15 the signal is known only if the mount looks before the parent has waited.

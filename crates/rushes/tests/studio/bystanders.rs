@@ -100,3 +100,17 @@ fn o31_a_program_killed_between_the_steps_of_a_save_leaves_the_last_save() {
         assert!(!b.path(name).exists(), "{name} is back");
     }
 }
+
+#[test]
+#[should_panic(expected = "the file is missing")]
+fn known_bug_o31_a_program_killed_after_its_first_step_was_sent_leaves_no_file() {
+    let (studio, a, b) = Studio::pair();
+    share(&a, &b, ["p/shot.blend"]);
+    let mut program = studio.program();
+    program.read(a.path("p/shot.blend")).unwrap();
+    program.rename(a.path("p/shot.blend"), a.path("p/shot.blend1")).unwrap();
+    a.sync();
+    program.kill().unwrap();
+    converge(&a, &b);
+    assert!(b.path("p/shot.blend").exists(), "the file is missing");
+}
