@@ -469,9 +469,10 @@ impl Drive {
     /// A person here has restored the file, or resolved its conflict. A program with the file loaded
     /// knows nothing of that, and choosing a colleague's version is not loading it. Otherwise the
     /// person knows what they chose, though among several users it is not known who that was.
-    pub(crate) fn note_chosen(&mut self, spot: &Spot) {
+    pub(crate) fn note_chosen(&mut self, spot: &Spot, version: OpId) {
         let chosen = self.mirror.at(spot).and_then(|file| self.mirror.entry(file));
-        if chosen.is_some_and(|it| it.author.machine != self.machine) {
+        // The answer may come after later saves.
+        if chosen.is_some_and(|it| it.author.machine != self.machine || it.made_by != version) {
             return;
         }
         let shown = self.shown_at(spot).filter(|it| it.has_content()).and_then(|it| it.version());

@@ -42,7 +42,9 @@ impl Drive {
             && entry.content.size() > 0
             && !self.is_built_on_here(entry);
         let missed_render = entry.purpose == Purpose::Render;
-        let sides = Vec::from_iter(entry.sides.iter().map(|side| side.op));
+        // A side that only repeats the version, as a rename away and back does, is no load of it.
+        let sides = entry.sides.iter().filter(|it| it.content.as_ref() != Some(&entry.content));
+        let sides = Vec::from_iter(sides.map(|side| side.op));
         let is_refilled = is_missed && self.queue.last_at(&spot).is_none();
         self.bases.update_all(&spot, |memory| {
             // No edit follows a rename once a colleague has filled the name again.
@@ -218,8 +220,8 @@ impl Drive {
         {
             let is_known = basis.base.version() == Some(target.version);
             let base = if is_known { basis.base } else { Base::Unread(target.version) };
-            let buries_since =
-                leaves_nothing.then(|| self.take_turn(now, caller, place, target)).flatten();
+            // The caller stays behind until its turn is saved.
+            let buries_since = known.missed_since().filter(|_| leaves_nothing);
             return Basis { base, replaced: None, buries_since, ..basis };
         }
         let Some(behind) = known.behind else { return known.told(target, reach, basis) };
@@ -283,10 +285,16 @@ impl Drive {
         caller: &Caller,
         seen: &Seen,
     ) -> (Option<OpId>, bool) {
-        let Some(Knowledge { owner, record, behind: Some(behind), .. }) =
+        let Some(Knowledge { owner, record, behind, replaced, .. }) =
             self.knowledge(now, caller, &seen.at)
         else {
             return (None, false);
+        };
+        let Some(behind) = behind else {
+            // What it knew in a former folder says nothing of what has been missed in this one.
+            let users = self.bases.get(&seen.at.spot(), &[]).behind_of(Owner::User(caller.uid));
+            let missed = users.filter(|it| replaced.is_some() && it.base() != seen.version);
+            return (missed.map(|it| it.base()), false);
         };
         let is_lock = self.settings.is_lock(&seen.at.name);
         let is_missed =
@@ -298,12 +306,21 @@ impl Drive {
         (is_missed.then_some(behind.base()), is_missed && has_loaded && !is_lock)
     }
 
-    /// Whom to judge when a rename takes `draft` away, and so deletes the version that it was to
-    /// replace: a writer that had loaded an older one, if there is any.
-    pub(super) fn deleter(&self, now: Now, caller: &Caller, draft: DraftId, of: &Shown) -> Caller {
-        let is_judged =
-            |by: &&Caller| of.seen().is_some_and(|it| self.guard_deletion(now, by, &it).1);
-        self.drafts.all[&draft].live.authors.iter().find(is_judged).unwrap_or(caller).clone()
+    /// A rename has taken `draft` away, and has just queued the deletion of the version that it was to
+    /// replace. That is judged by the draft's writers too, whichever has missed most.
+    pub(super) fn guard_writers_deletion(&mut self, now: Now, draft: DraftId, seen: &Seen) {
+        let writers = self.drafts.all[&draft].live.authors.iter();
+        let judged = writers.map(|it| self.guard_deletion(now, it, seen));
+        let rank = |(base, is_outdated): &(Option<OpId>, bool)| (*is_outdated, base.is_some());
+        if let Some((turn, judged)) =
+            self.queue.last_at(&seen.at.spot()).zip(judged.max_by_key(rank))
+        {
+            self.queue.rewrite(turn, |op| {
+                if rank(&judged) > rank(&(op.outdated_base, op.is_outdated)) {
+                    (op.outdated_base, op.is_outdated) = judged;
+                }
+            });
+        }
     }
 
     /// Nobody reads a lock in order to replace it. But `Cargo.lock` is no lock, and whoever has read a
@@ -330,24 +347,6 @@ impl Drive {
         self.locks.is_exclusive_for(target.file, &family(caller))
             && !known.is_reader()
             && !known.is_readers_miss
-    }
-
-    /// A turn replaces all of `target`. If that was saved here, on top of what the caller has missed,
-    /// this returns what it last knew, and the caller stays behind until the turn is saved.
-    fn take_turn(
-        &mut self,
-        now: Now,
-        caller: &Caller,
-        place: &Place,
-        target: Target,
-    ) -> Option<OpId> {
-        let behind = self.knowledge(now, caller, place).and_then(|it| it.behind);
-        let missed =
-            behind.filter(|it| !it.is_local && !self.is_colleagues(target.file, target.version));
-        if missed.is_none() {
-            self.start_afresh(caller, &place.spot());
-        }
-        missed.map(|it| it.knew)
     }
 
     /// A save of the draft is being queued. If it buries what its writers had missed, that is over.
@@ -380,12 +379,10 @@ impl Drive {
                 && draft.mark.is_none()
                 && writers.iter().all(is_blind)
             {
-                let mut basis = Basis::from(Base::Unread(target.version));
-                let replacers = if self.drafts.is_being_replaced(id) { &writers[..] } else { &[] };
-                for writer in replacers {
-                    let knew = self.take_turn(now, writer, &locked.place, target);
-                    basis.buries_since = basis.buries_since.or(knew);
-                }
+                let replacers = writers.iter().filter(|_| self.drafts.is_being_replaced(id));
+                let mut known = replacers.filter_map(|it| self.knowledge(now, it, &locked.place));
+                let buries_since = known.find_map(|it| it.missed_since());
+                let basis = Basis { buries_since, ..Base::Unread(target.version).into() };
                 self.drafts.relink(id, |it| it.basis = basis);
             }
         }
@@ -524,6 +521,11 @@ impl Drive {
 }
 
 impl Knowledge {
+    /// The last version that was known, if a colleague's has been missed.
+    fn missed_since(&self) -> Option<OpId> {
+        self.behind.filter(|it| !it.is_local).map(|it| it.knew)
+    }
+
     fn is_reader(&self) -> bool {
         self.behind.is_some_and(|it| it.is_reader)
             || self.record.is_some_and(|it| it.origin == Origin::Reading)

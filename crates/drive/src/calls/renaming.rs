@@ -5,6 +5,7 @@ use rushes_ledger::{Base, FileId, Name, OpId, Place, Purpose, ReservationId, Sav
 use super::backups::{extends, is_backup_place};
 use super::bases::{Target, family};
 use super::names::exists;
+use crate::state::bases::Emptier;
 use crate::state::drafts::{Attachment, Basis};
 use crate::state::queue::{Action, Filling, Put, Turn};
 use crate::view::{Shown, same_spelling};
@@ -131,6 +132,10 @@ impl Drive {
             return self.rename_draft(&new, &to, target, Some(basis));
         }
         let (Some(left), Some(mut filling)) = (source.seen(), source.filling()) else {
+            if !is_respelt {
+                let emptier = Emptier { process: caller.process, had: [None; 2] };
+                self.note_emptier(&source.place.spot(), Some(emptier));
+            }
             return self.rename_draft(&source, &to, target, (!is_respelt).then_some(basis));
         };
         let is_placeholder =
@@ -274,7 +279,10 @@ impl Drive {
         let is_unheard_of = !source.has_content() && self.mirror.entry(source.file).is_none();
         match self.unsent_creation(&spot).filter(|it| is_unheard_of && it.len() == 1) {
             Some(turns) => self.withdraw(now, Some(caller), &spot, turns),
-            None => self.clear(now, &self.deleter(now, caller, id, source), source),
+            None => {
+                self.clear(now, caller, source);
+                source.seen().inspect(|seen| self.guard_writers_deletion(now, id, seen));
+            }
         }
         self.drafts.relink(id, |draft| {
             draft.attachment = Attachment::Introduces { has_lost_file: false };

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rushes_format::{FileRef, Receipt};
 use rushes_ledger::{
-    Attributes, Change, FileId, Hold, Name, OpId, Outcome, Place, Position, Refusal, SaveKind,
-    Spot, Submission, Update, Verdict,
+    Attributes, Change, FileId, Hold, Keep, Name, OpId, Outcome, Place, Position, Refusal,
+    SaveKind, Spot, Submission, Update, Verdict,
 };
 
 use crate::state::queue::{Action, Op, Put, Turn};
@@ -173,6 +173,9 @@ impl Drive {
                     drive.keep_apart(released);
                 }
             }
+            // Its name may have been read while it hid a colleague's later version.
+            let shown = op.filling().and_then(|(at, ..)| drive.mirror.at(&at.spot()));
+            shown.into_iter().for_each(|file| drive.fall_behind(file));
             drive.keep_looks(&op, landed);
             if let Some(content) = sealed.filter(|_| op.put().is_some()) {
                 drive.tasks.push_back(Task::Committed { file: landed, content });
@@ -264,7 +267,7 @@ impl Drive {
                 }
                 (Change::Resolve { .. } | Change::Restore { .. }, Verdict::Committed { file }) => {
                     if let Some(place) = self.place_of(*file) {
-                        self.note_chosen(&place.spot());
+                        self.note_chosen(&place.spot(), chosen_by(op.id, &change));
                     }
                 }
                 _ => {}
@@ -328,6 +331,15 @@ impl Drive {
         let op = self.new_op(now, folder, Action::MakeFolder { place: place.clone(), attributes });
         let op = Op { goes_first: true, ..op };
         self.observing(now.wall_ns, vec![place], |drive| drive.queue.push(op));
+    }
+}
+
+/// The version that a resolve or a restore leaves current.
+fn chosen_by(id: OpId, change: &Change) -> OpId {
+    match change {
+        Change::Resolve { keep: Keep::Side(side), .. } => *side,
+        Change::Resolve { current, .. } => *current,
+        _ => id,
     }
 }
 

@@ -1,10 +1,12 @@
 //! Keeps the view from going back: the hub's word is not taken where it is older than what was seen.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rushes_ledger::limits::MAX_SUBMISSIONS;
 use rushes_ledger::{Entry, FileId, Reservation, ReservationId, Update};
 
+use super::Recovery;
 use super::doubts::Sighting;
 use crate::state::mirror::Freshness;
 use crate::{Drive, Now};
@@ -35,6 +37,9 @@ impl Drive {
         if !updates.is_empty() {
             self.recovery.unanswered.note_news();
         }
+        if !self.recovery.resending.is_over() {
+            updates.retain(|update| !self.ignores_as_passing(update));
+        }
         if !self.recovery.doubts.is_empty() {
             updates.retain(|update| {
                 let Some((file, seen)) = self.contradiction(update) else { return true };
@@ -48,6 +53,28 @@ impl Drive {
             });
         }
         updates
+    }
+
+    /// Whether it fills a name that was seen empty after a change that this machine has yet to send
+    /// again. A file that came and went in one batch was never seen here, so it is in no doubt.
+    fn ignores_as_passing(&mut self, update: &Update) -> bool {
+        let Update::Present(entry) = update else { return false };
+        let spot = entry.place().spot();
+        let is_passing = self.recovery.resending.has_work_at(&spot)
+            && self.mirror.at(&spot).is_none()
+            && self.mirror.entry(entry.id).is_none()
+            && self.mirror.listings.get(&spot.folder).is_some_and(|it| it.complete);
+        self.recovery.doubts.ignored.extend(is_passing.then_some(spot));
+        is_passing
+    }
+
+    /// Asks again about the names that were ignored, once this machine has no more to send there.
+    pub(super) fn list_ignored(&mut self) {
+        let Recovery { doubts, resending, .. } = &mut self.recovery;
+        let done = doubts.ignored.extract_if(.., |spot| !resending.has_work_at(spot));
+        for folder in BTreeSet::from_iter(done.map(|spot| spot.folder)) {
+            self.list_anew(folder);
+        }
     }
 
     fn contradiction(&mut self, update: &Update) -> Option<(FileId, Sighting)> {

@@ -56,6 +56,8 @@ pub(super) struct Doubts {
     pub let_go: BTreeSet<FileId>,
     /// Folders of which the hub has said something that was not believed.
     pub disbelieved: BTreeSet<FileId>,
+    /// Names where the hub has had a file on its way to this machine's later change.
+    pub ignored: BTreeSet<Spot>,
     /// A wait has ended since those were last listed.
     pub has_settled: bool,
     /// Folders in doubt whose own fate is known, so that the hub's word on them counts.

@@ -139,6 +139,7 @@ impl Drive {
     }
 
     pub(crate) fn recovery_batch(&mut self, now: Now) -> Vec<Submission> {
+        self.list_ignored();
         match self.take_recall(now) {
             Some(recall) => vec![recall],
             None => self.take_resent(now),

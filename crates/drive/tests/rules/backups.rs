@@ -256,3 +256,17 @@ fn c6_a_copy_can_go_back_to_a_name_that_another_file_has_had_since() {
     assert_eq!([b.peek("p/f"), b.peek("p/g")], ["v1", "ann"]);
     assert_eq!(hub.conflicts().len(), 0);
 }
+
+#[test]
+fn o41_a_name_that_only_looks_temporary_does_not_replace_a_colleagues_like_it() {
+    let (hub, mut a, mut b) = pair_with_file();
+    for (station, text) in [(&mut b, "bob"), (&mut a, "ann")] {
+        station.disconnect();
+        station.write(&process(), "p/f", text);
+        station.rename(&process(), "p/f", "p/mix.temp.wav").unwrap();
+        station.write(&process(), "p/f", "next");
+    }
+    [&mut b, &mut a].into_iter().for_each(Station::connect);
+    sync(&mut b, &mut a);
+    assert_eq!(hub.history("p/mix.temp.wav"), ["bob"]);
+}

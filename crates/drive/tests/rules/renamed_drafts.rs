@@ -1,6 +1,6 @@
 //! A file is renamed onto another while a program is rewriting it, so that only the draft moves.
 
-use crate::guard::behind_at;
+use crate::guard::{behind_at, child_of};
 use crate::support::*;
 
 /// Another of Ann's programs is rewriting `p/f` when it is renamed over her `p/g`.
@@ -65,4 +65,34 @@ fn o37_an_outdated_writer_is_judged_whoever_renames_its_draft() {
     a.sync();
     assert_eq!(hub.conflicts(), ["/p/f"]);
     assert_eq!(a.peek("p/f"), "bob");
+}
+
+#[test]
+fn o37_a_colleague_is_told_if_only_the_writers_parent_had_an_older_version() {
+    let editor = process();
+    let (_hub, mut a, mut b) = behind_at("p/f", &editor);
+    let (child, mover) = (child_of(&editor, process()), process());
+    a.write(&process(), "p/g", "old");
+    a.read(&mover, "p/f");
+    let opened = a.open_empty(&child, "p/f").unwrap();
+    a.put(&opened, "stale");
+    a.rename(&mover, "p/f", "p/g").unwrap();
+    a.close(&child, &opened);
+    sync(&mut a, &mut b);
+    assert!(b.was_told("deleted"), "{:?}", b.status().notices);
+}
+
+#[test]
+fn o38_a_slow_save_is_over_once_its_new_file_is_renamed_away() {
+    let ((hub, mut a, mut b), editor, bobs) = (pair_with_file(), process(), process());
+    b.read(&bobs, "p/f");
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    let opened = a.open_empty(&editor, "p/f").unwrap();
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    a.close(&editor, &opened);
+    b.write(&bobs, "p/f", "bob");
+    sync(&mut b, &mut a);
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+    assert_eq!(a.open_empty(&editor, "p/f").map(drop), Err(Errno::Busy));
 }

@@ -90,3 +90,26 @@ fn o39_having_found_the_name_missing_does_not_hide_what_its_user_has_read() {
     a.sync();
     assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
 }
+
+#[test]
+fn o33_a_turn_at_a_colleagues_version_forgives_nothing_until_it_is_saved() {
+    let ((_hub, mut a, mut b), job) = (pair_with_file(), shell());
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let opened = begin_turn(&mut a, &job, false, "half");
+    a.unlink("p/f").unwrap();
+    a.close(&job, &opened);
+    sync(&mut a, &mut b);
+    assert!(b.was_told("deleted"), "{:?}", b.status().notices);
+}
+
+#[test]
+fn l10_a_turn_at_a_colleagues_version_gives_one_notice() {
+    let (_hub, mut a, mut b) = pair_with_file();
+    b.write(&process(), "p/f", "bob");
+    sync(&mut b, &mut a);
+    let before = b.drive.last_notice();
+    take_turn(&mut a, false, "ann");
+    b.sync();
+    assert_eq!(b.drive.last_notice(), before.max(1) + 1);
+}

@@ -1,5 +1,8 @@
 //! An append or a peek never passes for a load, whatever the hub then makes of the file.
 
+use rushes_format::MachineId;
+use rushes_ledger::{Command, Reply};
+
 use crate::guard::{PEEK, append, behind_at, child_of, read_part};
 use crate::support::*;
 
@@ -115,4 +118,78 @@ fn o40_a_move_to_an_emptied_name_is_a_fresh_start_only_for_the_mover() {
     a.unlink_as(&child_of(&editor, process()), "p/f").unwrap();
     sync(&mut a, &mut b);
     assert!(b.was_told("deleted"), "{:?}", b.status().notices);
+}
+
+#[test]
+fn o41_a_base_in_a_former_folder_does_not_hide_what_its_user_has_missed_in_this_one() {
+    let ((_hub, mut a, mut b), editor) = (pair(), process());
+    a.mkdir("p/d").unwrap();
+    a.write(&editor, "p/d/f", "former");
+    a.rename(&process(), "p/d", "p/old").unwrap();
+    a.mkdir("p/d").unwrap();
+    a.write(&process(), "p/d/f", "v1");
+    sync(&mut a, &mut b);
+    append(&mut b, &process(), "p/d/f", "+bob");
+    a.sync();
+    a.unlink_as(&editor, "p/d/f").unwrap();
+    sync(&mut a, &mut b);
+    assert!(b.was_told("deleted"), "{:?}", b.status().notices);
+}
+
+/// Bob's next version is heard of before the answer to Ann's own, which her name shows meanwhile.
+#[test]
+fn o41_a_reader_of_a_queued_save_falls_behind_when_that_is_answered() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.divert_next_batch = true;
+    a.write(&process(), "p/f", "v2");
+    a.run();
+    let submissions = std::mem::take(&mut a.diverted);
+    let id = submissions[0].operation.id;
+    let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+    let (Reply::Outcomes(outcomes), position) = (reply, hub.position()) else { panic!() };
+    b.sync();
+    b.write(&process(), "p/f", "bob");
+    b.sync();
+    a.run();
+    assert_eq!(a.read(&editor, "p/f"), "v2");
+    a.drive.handle_outcomes(a.now(), position, [id].into_iter().zip(outcomes));
+    a.unlink_as(&editor, "p/f").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/f"]);
+}
+
+#[test]
+fn o41_a_late_answer_to_a_resolve_does_not_forgive_an_append_made_since() {
+    let (hub, mut a, mut b) = behind_at("p/f", &process());
+    a.write(&process(), "p/f", "outdated");
+    a.sync();
+    let entry = hub.entry("p/f");
+    let (file, current, seen) = (entry.id, entry.made_by, vec![entry.sides[0].op]);
+    let change = Change::Resolve { file, current, seen, keep: Keep::Current };
+    let id = a.call(|drive, now| drive.request(now, change.clone())).unwrap();
+    a.divert_next_batch = true;
+    a.run();
+    let submissions = std::mem::take(&mut a.diverted);
+    let reply = hub.run(Command::Submit { actor: MachineId(1).into(), submissions });
+    let (Reply::Outcomes(outcomes), position) = (reply, hub.position()) else { panic!() };
+    sync(&mut b, &mut a);
+    append(&mut a, &shell(), "p/f", "+note");
+    a.drive.handle_outcomes(a.now(), position, [id].into_iter().zip(outcomes));
+    a.write(&process(), "p/f", "ann");
+    assert_kept(&hub, &mut a, "bob+note");
+}
+
+#[test]
+fn o41_renaming_a_missed_version_away_and_back_is_no_load() {
+    let (hub, mut a, mut b) = behind_at("p/f", &process());
+    read_part(&mut a, &process(), "p/f", PEEK);
+    a.write(&process(), "p/g", "other");
+    a.sync();
+    a.rename(&process(), "p/f", "p/g").unwrap();
+    a.rename(&process(), "p/g", "p/f").unwrap();
+    a.sync();
+    resolve(&hub, &mut b, false);
+    a.sync();
+    a.write(&process(), "p/f", "ann");
+    assert_kept(&hub, &mut a, "bob");
 }

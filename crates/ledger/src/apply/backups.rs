@@ -42,7 +42,9 @@ impl<T: TablesMut> Step<'_, T> {
             SaveKind::Backup if !is_kept => SaveKind::Ordinary,
             kind => kind,
         };
-        let over_earlier = original.and_then(|of| match self.file_at(site, &put.at.name) {
+        // A name that merely looks temporary may be a colleague's work.
+        let named = original.filter(|of| backed_up(of, &put.at).is_some());
+        let over_earlier = named.and_then(|of| match self.file_at(site, &put.at.name) {
             _ if put.purpose == Purpose::Placeholder => None,
             Some(stored) => self.base_over_backup(site, &stored, &of.at, put.base),
             None => {

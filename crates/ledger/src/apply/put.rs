@@ -108,7 +108,7 @@ impl<T: TablesMut> Step<'_, T> {
             self.leave_trail(&own, put, &verdict, emptied_by);
         }
         if let (Verdict::Committed { file }, Some(since)) = (&verdict, put.buries_since) {
-            self.tell_of_burial(op, *file, since, &item);
+            self.tell_of_burial(op, *file, since, put.base, &item);
         }
         self.note_receipt_of(op, put, receipt, &verdict);
         if let (Verdict::Committed { .. }, Some(original)) = (&verdict, original(put)) {

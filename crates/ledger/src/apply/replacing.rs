@@ -9,7 +9,7 @@ use super::{Op, Step, Stop};
 use crate::rows::{Rows, RowsMut};
 use crate::tree::Tree;
 use crate::{
-    Access, ConflictReason, Content, DrivePath, Entry, FileId, Name, NoticeKind, OpId, Place,
+    Access, Base, ConflictReason, Content, DrivePath, Entry, FileId, Name, NoticeKind, OpId, Place,
     Purpose, Put, Refusal, SaveKind, TablesMut, Time, Verdict, Version, keys,
 };
 
@@ -159,12 +159,24 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// `new` has replaced what its sender had added, unread, to the last colleague's version of `file`.
     /// That is `since`, or a later one.
-    pub(super) fn tell_of_burial(&mut self, op: &Op, file: FileId, since: OpId, new: &Version) {
+    pub(super) fn tell_of_burial(
+        &mut self,
+        op: &Op,
+        file: FileId,
+        since: OpId,
+        base: Base,
+        new: &Version,
+    ) {
         let Some(stored) = self.tables.stored(file) else { return };
         let is_colleagues = |it: &Version| it.author.machine != op.caller.author.machine;
         let buried = (self.tables.history_backwards(&stored))
             .find(|it| it.kind.took_effect() && (it.op == since || is_colleagues(it)));
-        buried.iter().for_each(|old| self.tell_of_replacement(op, &stored.entry, old, new));
+        // The author of an unread base has been told already.
+        let is_untold = |it: &&Version| !base.is_unread() || base.version() != Some(it.op);
+        buried
+            .iter()
+            .filter(is_untold)
+            .for_each(|old| self.tell_of_replacement(op, &stored.entry, old, new));
     }
 
     /// Whether `old` needs a notice, where one covers all that its user had in the folder by then.
