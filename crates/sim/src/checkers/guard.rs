@@ -270,6 +270,8 @@ impl Guard {
         let deed = match (after, before) {
             (Some(new), _) if new.bytes.contains(mark) || new.bytes.is_empty() => return Ok(()),
             (Some(new), _) => Deed::Save(new.bytes[0]),
+            // A claim on a frame is exempt (C21), and the other checks judge it.
+            (None, _) if turn.after.is_some() => return Ok(()),
             (None, Some(old)) if !step.shown.contains(&old.bytes) => Deed::Deletion(old.op),
             (None, _) => return Ok(()),
         };

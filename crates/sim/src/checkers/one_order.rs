@@ -97,10 +97,10 @@ pub fn note_contested(record: &mut Record, step: &Step) {
     }
 }
 
-/// The machine renamed a file to its backup's name, and a conflict has shown `bytes` at the file's own.
-fn is_contested_backup(record: &Record, machine: MachineId, at: &NameKey, bytes: &Bytes) -> bool {
+/// A program renamed a file to its backup's name, and a conflict has shown `bytes` at the file's own.
+fn is_contested_backup(record: &Record, at: &NameKey, bytes: &Bytes) -> bool {
     let name = |key: &NameKey| Name::new(key.0.clone()).expect("a key is a valid name");
-    record.removals.iter().filter(|it| it.machine == machine).any(|it| {
+    record.removals.iter().any(|it| {
         it.to.as_ref() == Some(at)
             && name(at).is_backup_of(&name(&it.name))
             && record.contested.contains(&(it.name.clone(), bytes.clone()))
@@ -141,7 +141,7 @@ fn check_turn(record: &Record, step: &Step, turn: &Turn) -> Result<(), String> {
             record.removals(step.machine, &turn.name).any(|it| {
                 it.shown.contains(&old.bytes)
                     || it.to.is_some() && step.shown.contains(&old.bytes)
-                    || is_contested_backup(record, step.machine, &turn.name, &old.bytes)
+                    || is_contested_backup(record, &turn.name, &old.bytes)
             }),
             "{:?} was removed unseen",
             old.bytes

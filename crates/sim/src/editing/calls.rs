@@ -5,7 +5,8 @@
 use std::rc::Rc;
 
 use rushes_drive::{
-    BytesRead, Caller, Drive, Errno, Locker, NodeId, Now, OpenFlags, Opened, ProcessId, Stop,
+    BytesRead, Caller, DraftId, Drive, Errno, Locker, NodeId, Now, OpenFlags, Opened, ProcessId,
+    Stop,
 };
 use rushes_ledger::{Answer, Change, FileId, Keep, LockMode, Name, Query, Spot};
 
@@ -166,7 +167,7 @@ impl Desk {
         let saved = stat.saved.map(|it| (it.version, self.bytes(&it.content)));
         let draft =
             stat.draft.and_then(|it| self.run.machine.disk.borrow().drafts.get(&it).cloned());
-        Ok(Found { node: stat.node, saved, draft: draft.unwrap_or_default() })
+        Ok(Found { node: stat.node, saved, draft_id: stat.draft, draft: draft.unwrap_or_default() })
     }
 
     fn bytes(&self, content: &rushes_drive::Content) -> Bytes {
@@ -182,7 +183,15 @@ impl Desk {
             let is_whole = read.is_most();
             let read =
                 if self.run.world.bug == Some(Bug::PeeksAreLoads) { BytesRead::ALL } else { read };
-            if let Some(reading) = drive.reading(found.node, version) {
+            // As in the mount, a program that has the file open to write reads its draft.
+            let draft = found.draft_id.filter(|it| drive.sees_draft(told.process, *it));
+            let reading = match draft {
+                Some(draft) => drive.reading_of_draft(draft),
+                None => drive.reading(found.node, version),
+            };
+            let is_unsaved = draft.is_some() && found.draft != marks;
+            let marks = if is_unsaved { found.draft } else { marks };
+            if let Some(reading) = reading {
                 drive.note_read(now, told, &reading, read);
             }
             // It may be copying the file to a backup, which is no load.
@@ -191,7 +200,7 @@ impl Desk {
                 it.name.as_ref().is_none_or(|it| it.as_bytes().ends_with(BACKUP.as_bytes()))
             });
             trace!(self.run.world, "{} finds {marks:?} in {at}", self.run.machine.id.0);
-            self.note(by, |guard, by| match has_backup {
+            self.note(by, |guard, by| match has_backup || is_unsaved {
                 true => guard.note_doubtful_read(by, &self.spot(at), &marks),
                 false => guard.note_read(by, &self.spot(at), &marks, is_whole),
             });
@@ -379,6 +388,7 @@ fn is_exempt(name: &Name) -> bool {
 struct Found {
     node: NodeId,
     saved: Option<(rushes_ledger::OpId, Bytes)>,
+    draft_id: Option<DraftId>,
     draft: Bytes,
 }
 

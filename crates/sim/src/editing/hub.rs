@@ -160,6 +160,15 @@ impl Hub {
         found.map(describe).collect()
     }
 
+    /// The hub notes who is back, and what they wait for, though it decides nothing.
+    fn step_held(&mut self, machine: MachineId, sent: &Submission, outcome: &Outcome) {
+        let Applied { position, time, .. } = self.log.last().expect("it was appended").applied;
+        let is_behind = matches!(outcome, Outcome::Held(Hold::Behind(_)));
+        let submissions = Vec::from_iter((!is_behind).then(|| sent.clone()));
+        let command = Command::Submit { actor: machine.into(), submissions };
+        apply(&mut self.stepping, position.index, time, &[command]);
+    }
+
     /// What one operation of the last entry did to each name.
     fn step(
         &mut self,
@@ -237,7 +246,10 @@ pub fn submit(
         });
         let (index, what) = (entry.applied.position.index, describe(world, operation));
         trace!(world, "hub {index} from {}: {what} => {verdict:?}", machine.0);
-        let Ok(verdict) = verdict else { continue };
+        let Ok(verdict) = verdict else {
+            hub.step_held(machine, submission, outcome);
+            continue;
+        };
         let step = hub.step(&world.store.borrow(), machine, submission, verdict);
         if hub.decided.insert(operation.id) {
             judge(world, &mut hub, &step, knows_of_hold);
