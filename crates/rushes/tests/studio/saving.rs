@@ -169,13 +169,16 @@ fn s2_damage_to_the_queues_last_commit_is_reported_and_spares_earlier_saves() {
     studio.kill(&[&a.name]).unwrap();
     let path = studio.node(&a.name).unwrap().data.join("queue.log1");
     let mut log = fs::read(&path).unwrap();
-    *log.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
+    // The mark that ends the log starts with its generation, inverted.
+    let generation = u64::from_le_bytes(*log.first_chunk().unwrap());
+    let end = memchr::memmem::rfind(&log, &(!generation).to_le_bytes()).unwrap();
+    *log[..end].iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
     fs::write(path, log).unwrap();
     studio.heal(&[&a.name]).unwrap();
     studio.start(&[&a.name]).unwrap();
 
-    assert_told(&a, "a crash cut short or the disk damaged");
-    sync(&a, &b);
+    assert_told(&a, "the disk damaged");
+    crate::queue_faults::sync_the_rest(&a, &b, "then delete the folder");
     assert!(b.read("p/earlier") == random_bytes(1, MIB));
 }
 
