@@ -14,7 +14,7 @@ This page was written from the code and from `rushes lab bench bucket`. The opti
 |---|---|---|
 | A request fails | Each is repeated for 30 s, as long as a program waits | The S3 library's retries, which would hide a bucket that is away and be timed as one request |
 | A request stalls | A second is raced against it once it is late, by an estimate like TCP's. At most 24 at once | A fixed delay, which suits one bucket. With no cap, an overloaded bucket is asked for twice as much |
-| Receipts are slow | A tree is walked a level at a time, 128 requests at once, and a whole subtree is marked | One request after another |
+| Receipts are slow | A tree is walked a level at a time, 128 requests at once | One request after another. Whole subtrees were marked too, until [D2](bugs/D2-deduplicated-against-lost-blocks.md) |
 | Saves are read back | The store remembers which blocks are present, and the children of index blocks | Reading a block to learn either |
 | Absent blocks are polled for | Absence is believed for a minute, and stores tell each other what they store | Asking the bucket again for each waiting reader |
 | `If-None-Match` is ignored | The bucket's id is read before it is written, and read again a second later | Trusting the condition, which renamed the bucket at each start |

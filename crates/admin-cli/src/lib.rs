@@ -2,6 +2,7 @@
 
 mod admin;
 mod bucket;
+mod claiming;
 mod enrol;
 mod hub;
 mod recovery;

@@ -2,27 +2,20 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use rushes_format::{MachineId, Role};
-use rushes_hub_api::{Carried, Enrolment, HubClient, HubError, Report, UplinkTotals};
-use rushes_ledger::Action;
+use rushes_hub_api::{Carried, Enrolment, HubClient, Report, UplinkTotals};
 use rushes_store::{Backend, Bucket, Meter, Siblings, StampFile};
 use rushes_terminal::{DataFolder, stop_signal};
 use rushes_wire::Server;
-use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
 
 use crate::bucket::BucketOptions;
+use crate::claiming::Claimant;
 
 const ACCEPTED_BUCKET_FILE: &str = "bucket-id";
 const STAMP_FILE: &str = "bucket-stamp";
-const CLAIM_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// Each claim is an entry in the hub's log, so it is repeated seldom unless there is cause.
-const MIN_CLAIM_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_CLAIM_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum StoreCommand {
@@ -59,17 +52,17 @@ impl Run {
         let receipts =
             enrolment.secrets.receipts.clone().context("the enrolment has no receipt key")?;
         let waived = self.new_bucket.as_deref().map(str::to_ascii_lowercase);
-        let stamp_file = StampFile { path: enrolment.folder.join(STAMP_FILE), waived };
+        let stamp_file =
+            StampFile { path: enrolment.folder.join(STAMP_FILE), waived: waived.clone() };
         let bucket = Bucket::open_stamped(&self.backend(&enrolment)?, Some(stamp_file)).await?;
         let hub = HubClient::for_node(&enrolment, &identity);
 
-        // A bucket that the hub has accepted before may be served while the hub is away.
+        // A bucket that the hub has accepted before may be read while the hub is away.
         let (accepted, id) = (enrolment.folder.join(ACCEPTED_BUCKET_FILE), bucket.id().to_owned());
-        // Left in a service file, the option must not also accept an unmounted, empty folder.
-        let replace = self.new_bucket.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(&id));
+        let mut claimant = Claimant::new(&hub, &bucket, waived);
         if !fs::read_to_string(&accepted).is_ok_and(|known| known == id) {
             tracing::info!("asking the hub whether this is the studio's bucket");
-            claim_bucket(&hub, &id, replace).await?;
+            claimant.claim().await?;
             let recorded = File::create(&accepted)
                 .and_then(|mut file| file.write_all(id.as_bytes()).and_then(|()| file.sync_all()));
             recorded.with_context(|| format!("cannot write {}", accepted.display()))?;
@@ -81,12 +74,7 @@ impl Run {
         let server =
             rushes_hub_api::standing::serve(Server::bind(enrolment.listen, &identity)?, known);
         let others = watch::Sender::default();
-        let has_met_stranger = Arc::new(Notify::new());
-        let siblings = Siblings {
-            identity: identity.clone(),
-            addresses: others.subscribe(),
-            has_met_stranger: has_met_stranger.clone(),
-        };
+        let siblings = Siblings { identity: identity.clone(), addresses: others.subscribe() };
         let (meter, trouble) = (Meter::default(), bucket.trouble());
         let _listener =
             rushes_store::serve(server, bucket, receipts, meter.clone(), Some(siblings)).start();
@@ -96,7 +84,7 @@ impl Run {
             Ok(())
         };
         tokio::try_join!(
-            keep_claiming(&hub, &id, replace, &has_met_stranger),
+            claimant.keep_claiming(),
             list_others(&hub, identity.id(), others),
             reporting
         )
@@ -133,30 +121,4 @@ fn report(meter: &Meter, bucket_trouble: Option<String>) -> Report {
         (office, UplinkTotals { down: carried(usage.down), up: carried(usage.up) })
     });
     Report { uplinks: uplinks.collect(), bucket_trouble, ..Report::default() }
-}
-
-/// Fails once the studio has moved to another bucket, so that this store gives no more receipts.
-async fn keep_claiming(hub: &HubClient, id: &str, replace: bool, doubt: &Notify) -> Result<()> {
-    claim_bucket(hub, id, replace).await?;
-    loop {
-        let _ = timeout(MAX_CLAIM_INTERVAL, doubt.notified()).await;
-        claim_bucket(hub, id, false).await?;
-        sleep(MIN_CLAIM_INTERVAL).await;
-    }
-}
-
-/// Stores over different buckets would each hold only some of the studio's blocks. Waits for the
-/// hub as long as it takes.
-async fn claim_bucket(hub: &HubClient, id: &str, replace: bool) -> Result<()> {
-    loop {
-        match hub.manage(Action::ClaimBucket { id: id.into(), replace }).await {
-            Ok(_) => return Ok(()),
-            Err(error) if error.is_transient() => sleep(CLAIM_RETRY_DELAY).await,
-            Err(error @ HubError::Refused(_)) => bail!(
-                "cannot serve this bucket: {error}. Check --folder or --s3-bucket, and that its \
-                 disk is mounted; or pass --new-bucket {id} to give up the old one"
-            ),
-            Err(error) => return Err(error.into()),
-        }
-    }
 }

@@ -12,6 +12,7 @@ pub type Key = Vec<u8>;
 pub const HEAD: &[u8] = b"H";
 pub const AUDIT: &[u8] = b"A";
 pub const BUCKET: &[u8] = b"B";
+pub const BUCKET_RECORD: &[u8] = b"Br";
 pub const CONFLICTS: &[u8] = b"C";
 pub const DEADLINES: &[u8] = b"D";
 pub const INVITATIONS: &[u8] = b"I";

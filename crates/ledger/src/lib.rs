@@ -17,7 +17,7 @@ mod tables;
 mod tree;
 
 pub use access::{invitation_exists, member, members, rights};
-pub use apply::{apply, next_deadline, read_ahead};
+pub use apply::{apply, bucket_record, next_deadline, read_ahead};
 pub use keys::is_same_label;
 pub use model::*;
 pub use query::{outline, query};

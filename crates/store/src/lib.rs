@@ -21,7 +21,7 @@ mod uplink;
 mod walk;
 mod wanted;
 
-pub use bucket::{Backend, Bucket, S3Settings, StampFile};
+pub use bucket::{Backend, Bucket, Claim, OlderCopy, S3Settings, Stamp, StampFile};
 pub use client::{Pulled, StoreClient, StoreError, Walked};
 pub use meter::{Carried, Meter, Usage};
 pub use protocol::{MAX_IDS, MAX_OBJECT_BYTES, Referral};

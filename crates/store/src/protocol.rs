@@ -135,8 +135,6 @@ pub enum Response {
     News(News),
     /// The bucket failed. Another store may do better, or this one later.
     Ailing(String),
-    /// To `Follow`.
-    OtherBucket,
 }
 
 #[derive(Default, Serialize, Deserialize)]

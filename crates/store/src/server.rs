@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rushes_format::{BlockId, MAX_BLOCK_BYTES, MachineId, ReceiptKey, Role, VerifiedBlock, codec};
 use rushes_wire::{Due, Message, Pass, Peer, Priority, Responder, Server};
-use tokio::sync::{Notify, broadcast, watch};
+use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,8 +26,6 @@ use crate::walk::{self, Walk};
 use crate::wanted::Wanted;
 use crate::{Bucket, Siblings, siblings};
 
-/// Nothing is ever deleted, so no receipt has been voided.
-const RECEIPT_EPOCH: u64 = 0;
 /// With two round trips added, how long a silent sender may hold part of the window.
 const MAX_SENDER_SILENCE: Duration = Duration::from_millis(500);
 /// How long a transfer that has begun holds back others of the same block. A program may be waiting
@@ -45,14 +43,12 @@ pub fn serve(
     siblings: Option<Siblings>,
 ) -> Server {
     let (bucket, wanted) = (Arc::new(bucket), Arc::<Wanted>::default());
-    let has_met_stranger = siblings.as_ref().map(|it| it.has_met_stranger.clone());
     let following = siblings.map(|it| tokio::spawn(it.follow(bucket.clone(), wanted.clone())));
     let service = Arc::new(Service {
         bucket,
         receipt_key,
         meter,
         wanted,
-        has_met_stranger: has_met_stranger.unwrap_or_default(),
         attendance: Attendance::default(),
         _following: following.map(AbortOnDropHandle::new),
         uplinks: Mutex::default(),
@@ -66,7 +62,6 @@ struct Service {
     receipt_key: ReceiptKey,
     meter: Meter,
     wanted: Arc<Wanted>,
-    has_met_stranger: Arc<Notify>,
     attendance: Attendance,
     _following: Option<AbortOnDropHandle<()>>,
     uplinks: Mutex<HashMap<String, Arc<Uplink>>>,
@@ -194,6 +189,7 @@ impl Service {
             }
             Request::Missing { ids } => {
                 ensure!(ids.len() <= MAX_IDS, "{} ids is over the limit of {MAX_IDS}", ids.len());
+                Box::pin(self.bucket.epoch()).await?;
                 let lacking = Walk::new(&self.bucket).lacking(ids).await?;
                 Box::pin(self.bucket.confirm()).await?;
                 Some(Response::Blocks(lacking))
@@ -208,11 +204,8 @@ impl Service {
             Request::Ping => return Ok(Some(self.pong())),
             Request::Follow { bucket } => {
                 ensure!(peer.role == Role::Store, "only a store may follow this one");
-                if bucket == self.bucket.id() {
-                    match siblings::tell(responder, &self.bucket, &self.wanted).await? {}
-                }
-                self.has_met_stranger.notify_one();
-                Some(Response::OtherBucket)
+                ensure!(bucket == self.bucket.id(), "this store serves another bucket");
+                match siblings::tell(responder, &self.bucket, &self.wanted).await? {}
             }
             _ if peer.role != Role::Hub => bail!("only the hub may use the store's named objects"),
             Request::PutObject { name } => {
@@ -254,9 +247,10 @@ impl Service {
     }
 
     async fn walk(&self, root: BlockId, rigour: Rigour) -> Result<Option<Response>> {
+        let epoch = self.bucket.epoch().await?;
         let missing = walk::missing(&self.bucket, root, rigour).await?;
         if missing.is_empty() {
-            return Ok(Some(Response::Receipt(self.receipt_key.issue(root, RECEIPT_EPOCH))));
+            return Ok(Some(Response::Receipt(self.receipt_key.issue(root, epoch))));
         }
         Ok(Some(Response::Blocks(missing)))
     }

@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use rushes_wire::{Identity, Priority, Responder};
 use tokio::sync::broadcast::error::TryRecvError;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Bucket;
@@ -26,20 +26,16 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 pub struct Siblings {
     pub identity: Identity,
     pub addresses: watch::Receiver<Vec<String>>,
-    /// Told when one turns out to serve another bucket, which may be the studio's by now.
-    pub has_met_stranger: Arc<Notify>,
 }
 
 impl Siblings {
     pub(crate) async fn follow(mut self, bucket: Arc<Bucket>, wanted: Arc<Wanted>) {
         let (identity, bucket, wanted) = (&self.identity, &*bucket, &*wanted);
-        let has_met_stranger = &*self.has_met_stranger;
         loop {
             let addresses = self.addresses.borrow_and_update().clone();
             let following = addresses.iter().map(|address| async move {
                 loop {
-                    let Err(error) =
-                        listen(identity, address, bucket, wanted, has_met_stranger).await;
+                    let Err(error) = listen(identity, address, bucket, wanted).await;
                     tracing::debug!(address, "cannot follow another store: {error:#}");
                     if wanted.forget_sibling(address) {
                         bucket.handle_arrival(Arrival::Unknown);
@@ -62,7 +58,6 @@ async fn listen(
     address: &str,
     bucket: &Bucket,
     wanted: &Wanted,
-    has_met_stranger: &Notify,
 ) -> Result<std::convert::Infallible> {
     let connection = timeout(MAX_SILENCE, dial(identity, address)).await??;
     let follow = Request::Follow { bucket: bucket.id().into() };
@@ -71,10 +66,6 @@ async fn listen(
         let news = match timeout(MAX_SILENCE, call.next()).await??.head {
             Response::News(news) => news,
             Response::Failed(cause) => bail!(cause),
-            Response::OtherBucket => {
-                has_met_stranger.notify_one();
-                bail!("it serves another bucket")
-            }
             _ => bail!("it gave an answer of the wrong kind"),
         };
         bucket.handle_sibling_stamp(address, news.stamp.map(Stamp::from_be_bytes));

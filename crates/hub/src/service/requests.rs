@@ -126,9 +126,9 @@ impl Service {
         seen: Position,
     ) -> Reply {
         // Judging against a history that the sender does not know would make false conflicts.
-        self.view_including(seen).await?;
+        let epoch = ledger::bucket_record(&self.view_including(seen).await?).epoch;
         self.require_occupant(actor.machine, occupant).await?;
-        submissions.iter_mut().for_each(|submission| self.drop_false_receipt(submission));
+        submissions.iter_mut().for_each(|submission| self.drop_false_receipt(submission, epoch));
         metrics::counter!("rushes_hub_submissions_total").increment(submissions.len() as u64);
         match self.propose(Command::Submit { actor, submissions }).await? {
             (position, ledger::Reply::Outcomes(outcomes)) => {
@@ -139,15 +139,21 @@ impl Service {
     }
 
     /// The ledger has no key, and believes any store receipt that reaches it.
-    fn drop_false_receipt(&self, submission: &mut Submission) {
+    fn drop_false_receipt(&self, submission: &mut Submission, epoch: u64) {
         let content = match &submission.operation.change {
             Change::Put(put) => put.content.blocks(),
             _ => None,
         };
         submission.receipt.take_if(|receipt| {
             matches!(receipt, Receipt::Store { .. })
-                && !content.is_some_and(|file| self.receipts.confirms(file.root, receipt))
+                && !content.is_some_and(|file| self.is_current(receipt, file.root, epoch))
         });
+    }
+
+    /// A store that is cut off may not know that the studio has given its bucket up.
+    fn is_current(&self, receipt: &Receipt, root: BlockId, current: u64) -> bool {
+        matches!(receipt, Receipt::Store { epoch, .. } if *epoch == current)
+            && self.receipts.confirms(root, receipt)
     }
 
     async fn query(&self, asker: Actor, query: Query, at_least: Position) -> Reply {
@@ -177,7 +183,8 @@ impl Service {
     }
 
     pub(super) async fn archived(&self, roots: Vec<(BlockId, Receipt)>) -> Reply {
-        if !roots.iter().all(|(root, receipt)| self.receipts.confirms(*root, receipt)) {
+        let epoch = ledger::bucket_record(&self.replica.view()?).epoch;
+        if !roots.iter().all(|(root, receipt)| self.is_current(receipt, *root, epoch)) {
             return Err(Refusal::Invalid("a receipt is not the store's".into()).into());
         }
         let roots = roots.into_iter().map(|(root, _)| root).collect();

@@ -137,3 +137,35 @@ async fn a18_a_store_is_given_neither_the_studios_secret_nor_the_gossip_key() {
     };
     assert_eq!([&b"studio"[..], b"gossip", b"receipts"].map(is_stored), [false, false, true]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_from_a_bucket_that_has_been_given_up_commits_nothing() {
+    let rig = Rig::start(1).await;
+    let (_, client) = rig.workstation("ana", true).await;
+    let key = rig.enrolments[0].secrets.receipts.as_ref().unwrap();
+    let file = FileRef { root: BlockId([1; 32]), key: BlockKey([2; 32]), size: 3 };
+    let save = creation(FileId::ROOT, "f", Content::Blocks(file));
+    let receipt_after = async |action| {
+        let position = rig.admin.manage(action).await.unwrap();
+        let answer = rig.admin.query(Query::Bucket, position).await.unwrap().value;
+        let Answer::Bucket(Some((_, record))) = answer else { panic!("{answer:?}") };
+        key.issue(file.root, record.epoch)
+    };
+    let claim = |id: &str| Action::ClaimBucket { id: id.into(), replace: true };
+    let stamp =
+        |after, is_copy| Action::StampBucket { id: "b".into(), after, stamp: [1; 16], is_copy };
+    let (first, second) = (receipt_after(claim("a")).await, receipt_after(claim("b")).await);
+    assert_eq!(receipt_after(stamp(None, false)).await, second);
+    assert!(rig.admin.manage(stamp(None, false)).await.is_err(), "it follows no stamp");
+    let (_, guest) = rig.workstation("ben", false).await;
+    assert!(guest.manage(stamp(Some([1; 16]), true)).await.is_err(), "it is no store");
+    let current = receipt_after(stamp(Some([1; 16]), true)).await;
+
+    for void in [first, second] {
+        let attempt = Submission { receipt: Some(void.clone()), ..save.clone() };
+        let outcomes = client.submit(vec![attempt], Position::default()).await.unwrap().value;
+        assert_eq!(outcomes, [Outcome::Held(Hold::NoReceipt)]);
+        assert!(client.archived(vec![(file.root, void)]).await.is_err());
+    }
+    commit(&client, vec![Submission { receipt: Some(current), ..save }]).await;
+}

@@ -5,6 +5,7 @@
 mod attributes;
 mod awaited;
 mod backups;
+mod bucket;
 mod clear;
 mod conflicts;
 mod depth;
@@ -34,6 +35,7 @@ pub(crate) use self::locks::lock_elsewhere;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+pub use bucket::bucket_record;
 pub use read_ahead::read_ahead;
 pub use reservations::next_deadline;
 
@@ -177,6 +179,9 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Action::Grant { user, project, access } => self.grant(caller, user, *project, *access),
             Action::BreakReservation(id) => self.break_reservation(caller, *id),
             Action::ClaimBucket { id, replace } => self.claim_bucket(caller, id, *replace),
+            Action::StampBucket { id, after, stamp, is_copy } => {
+                self.stamp_bucket(caller, id, (*after, *stamp), *is_copy)
+            }
             Action::Warm { office, scope, at } => self.warm(caller, office.as_deref(), *scope, *at),
             Action::BeginRecovery => self.begin_recovery(caller),
             Action::NoteLoss(reached) => self.note_loss(caller, *reached),

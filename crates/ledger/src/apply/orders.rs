@@ -90,29 +90,6 @@ impl<T: TablesMut> Step<'_, T> {
         }
     }
 
-    pub(super) fn claim_bucket(
-        &mut self,
-        caller: &Caller,
-        id: &str,
-        replace: bool,
-    ) -> Result<(), Refusal> {
-        if member(self.tables, caller.author.machine).is_none_or(|it| it.role != Role::Store) {
-            caller.require_admin()?;
-        }
-        let id = label("bucket", id)?;
-        match self.tables.row::<String>(keys::BUCKET) {
-            Some(known) if known == id => Ok(()),
-            Some(known) if !replace => Err(invalid(format!(
-                "the studio keeps its blocks in bucket {known}, and this one is {id}; point the store at the studio's folder or bucket"
-            ))),
-            _ => {
-                self.tables.put_row(keys::BUCKET, &id);
-                self.audit(&caller.author, "bucket", id);
-                Ok(())
-            }
-        }
-    }
-
     pub(super) fn warm(
         &mut self,
         caller: &Caller,

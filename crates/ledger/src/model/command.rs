@@ -94,6 +94,14 @@ pub enum Action {
     NoteLoss(Time),
     /// Nothing waits any longer for the changes that the hub has lost.
     GiveUpRecovery,
+    /// Also for stores. Says that bucket `id` has `stamp`, and had the hub's, `after`, before it.
+    StampBucket {
+        id: String,
+        after: Option<[u8; 16]>,
+        stamp: [u8; 16],
+        /// It lacks `after`, and an operator has accepted it all the same.
+        is_copy: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -106,6 +106,8 @@ pub enum Query {
     Totals,
     /// The strongest lock that another machine holds on a file.
     Lock(FileId),
+    /// The id of the studio's bucket, and what tells it from a copy.
+    Bucket,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +131,7 @@ pub enum Answer {
     Roots(Vec<BlockId>),
     Totals(Totals),
     Lock(Option<LockMode>),
+    Bucket(Option<(String, BucketRecord)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +164,14 @@ pub struct RestoreStep {
     pub path: DrivePath,
     /// A `Restore` or a `Clear`.
     pub change: Change,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketRecord {
+    /// Changes when another bucket, or an older copy, is accepted. That voids earlier receipts.
+    pub epoch: u64,
+    /// The bucket has an object of this name, and a copy that was made earlier has not.
+    pub stamp: Option<[u8; 16]>,
 }
 
 /// Running counts for the whole studio.

@@ -108,6 +108,9 @@ pub fn query(tables: &impl Tables, asker: &Actor, query: &Query) -> Result<Answe
         Query::Lock(file) => {
             Answer::Lock(crate::apply::lock_elsewhere(tables, caller, view.start(*file)?))
         }
+        Query::Bucket => {
+            Answer::Bucket(tables.row(keys::BUCKET).map(|id| (id, crate::bucket_record(tables))))
+        }
         Query::Totals => Answer::Totals(tables.head().totals),
     })
 }

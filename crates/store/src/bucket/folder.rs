@@ -10,10 +10,10 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use rushes_format::MAX_BLOCK_BYTES;
-use rustix::fs::{Advice, AtFlags, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
-use super::objects::{ID_PATH, WRONG_ID};
+use super::objects::{ID_PATH, Outside, WRONG_ID};
 
 /// The bucket is there, but its disk cannot give this one object. That is how btrfs and ZFS report
 /// rot, and any disk a bad sector.
@@ -42,13 +42,13 @@ impl Folder {
         self.judge(self.read_file(name))
     }
 
-    pub fn size(&self, name: &Path) -> Result<Option<u64>> {
+    pub fn look_up(&self, name: &Path) -> Result<Option<Outside>> {
         let stat = rustix::fs::statat(&self.0, name, AtFlags::empty());
-        self.judge(stat.map(|stat| stat.st_size as u64).map_err(Into::into))
+        self.judge(stat.map(outside).map_err(Into::into))
     }
 
     /// Returns once the object is on stable storage.
-    pub fn write(&self, name: &Path, bytes: &[u8]) -> Result<()> {
+    pub fn write(&self, name: &Path, bytes: &[u8]) -> Result<Outside> {
         // Listings leave out names that end in this way.
         let draft = format!("{}#{}", name.display(), rand::random::<u64>());
         let create = || self.file(draft.as_ref(), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL);
@@ -60,7 +60,8 @@ impl Folder {
         let named =
             written.and_then(|()| Ok(rustix::fs::renameat(&self.0, &draft, &self.0, name)?));
         named.inspect_err(|_| _ = rustix::fs::unlinkat(&self.0, &draft, AtFlags::empty()))?;
-        Ok(self.settle(name)?)
+        self.settle(name)?;
+        Ok(outside(rustix::fs::fstat(&file)?))
     }
 
     /// Makes a name that shows in its folder as safe as one that was written here.
@@ -100,6 +101,10 @@ impl Folder {
             _ => self.reach_disk().and(Err(Unreadable(error.to_string()).into())),
         })
     }
+}
+
+fn outside(stat: Stat) -> Outside {
+    Outside::new(stat.st_size as u64, (stat.st_mtime, stat.st_mtime_nsec))
 }
 
 fn absent_as_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -10,6 +10,7 @@
 //! A bucket can lose what it held. So memory may say that a block is lacking, or spare a request
 //! while a file is incomplete, but whoever is told that a block is here is told by the bucket.
 
+mod claim;
 mod flow;
 mod folder;
 mod health;
@@ -23,18 +24,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+pub use claim::Claim;
 use folder::Unreadable;
 use object_store::path::Path;
 pub(crate) use objects::Ailing;
-use objects::Objects;
 pub use objects::{Backend, S3Settings};
+use objects::{Objects, Outside};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use records::Records;
 use rushes_format::{BlockId, BlockKind, Child, VerifiedBlock};
-pub(crate) use stamps::Stamp;
-pub use stamps::StampFile;
+pub use stamps::{OlderCopy, Stamp, StampFile};
 use tokio::sync::broadcast;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -61,6 +62,8 @@ pub struct Bucket {
     objects: Arc<Objects>,
     /// When each was last seen to be on stable storage.
     present: Cache<BlockId, Instant>,
+    /// How each looked when it was written, read or first found. One that has changed is read again.
+    outsides: Cache<BlockId, Outside>,
     absent_since: Cache<BlockId, Instant>,
     /// Those of which a reader found no sound copy.
     damaged: Mutex<BTreeSet<BlockId>>,
@@ -86,7 +89,8 @@ impl Bucket {
         Self::open_stamped(backend, None).await
     }
 
-    /// Also fails if it is a copy that lacks the stamp in `stamp_file`.
+    /// Also fails if it is a copy that lacks the stamp in `stamp_file`. With one, the bucket vouches
+    /// for nothing until its [`Claim`] has been told what the hub has.
     pub async fn open_stamped(backend: &Backend, stamp_file: Option<StampFile>) -> Result<Self> {
         Ok(Self::over(Objects::open(backend, stamp_file, true).await?))
     }
@@ -104,6 +108,7 @@ impl Bucket {
         Self {
             objects,
             present: Cache::new(BLOCKS_REMEMBERED),
+            outsides: Cache::new(BLOCKS_REMEMBERED),
             absent_since: Cache::new(BLOCKS_REMEMBERED),
             damaged: Mutex::default(),
             children: Cache::with_weighter(4096, BLOCKS_REMEMBERED as u64, ByChildren),
@@ -118,6 +123,10 @@ impl Bucket {
         self.objects.id()
     }
 
+    pub fn claim(&self) -> Claim {
+        Claim(self.objects.clone())
+    }
+
     /// Says what is wrong with the bucket, whenever it is asked.
     pub fn trouble(&self) -> impl Fn() -> Option<String> + use<> {
         let objects = self.objects.clone();
@@ -125,7 +134,7 @@ impl Bucket {
     }
 
     pub(crate) fn is_away(&self) -> bool {
-        self.objects.health.trouble.borrow().is_some()
+        self.objects.is_away()
     }
 
     pub(crate) fn is_impaired(&self) -> bool {
@@ -135,6 +144,11 @@ impl Bucket {
     /// Fails unless what has been found so far was found in the studio's bucket.
     pub(crate) async fn confirm(&self) -> Result<()> {
         self.objects.confirm().await
+    }
+
+    /// What a receipt must carry. Ask before vouching for any block, and [`Self::confirm`] afterwards.
+    pub(crate) async fn epoch(&self) -> Result<u64> {
+        self.objects.epoch().await
     }
 
     /// Fails if a write has only just done so.
@@ -159,9 +173,10 @@ impl Bucket {
 
     /// Returns once the block is on stable storage. Replaces a damaged copy.
     pub(crate) async fn put(&self, block: &VerifiedBlock) -> Result<()> {
+        self.epoch().await?;
         let id = block.id();
         let written = self.objects.write(&path(id), block.bytes()).await;
-        written.with_context(|| format!("cannot store block {id}"))?;
+        self.outsides.insert(id, written.with_context(|| format!("cannot store block {id}"))?);
         if let (Ok(BlockKind::Index), Ok(children)) = (block.kind(), block.children()) {
             self.children.insert(id, children.into());
         }
@@ -232,6 +247,7 @@ impl Bucket {
     /// Whether a machine that offers this block, perhaps its last other copy, need not send it.
     /// A folder's copy is read, since a disk may rot unnoticed. S3 checks its own, and charges for reads.
     pub(crate) async fn has_sound(&self, id: BlockId, bytes: u64) -> Result<bool> {
+        self.epoch().await?;
         let is_sound = match self.recall(id, None) {
             _ if self.is_damaged(id) => false,
             Some(false) => false,
@@ -271,15 +287,20 @@ impl Bucket {
 
     async fn look_up(&self, id: BlockId, is_right: impl Fn(u64) -> bool) -> Result<bool> {
         let began = Instant::now();
-        let size = match self.objects.size(&path(id)).await {
+        let found = match self.objects.look_up(&path(id)).await {
             Err(error) if error.is::<Unreadable>() => None,
-            size => size?,
+            found => found?,
         };
-        let is_found = size.is_some_and(is_right);
-        if !is_found {
+        let Some(outside) = found.filter(|it| is_right(it.bytes)) else {
             self.record_missing(id, began);
+            return self.record_lookup(id, false).await;
+        };
+        let has_changed = self.outsides.get(&id).is_some_and(|known| known != outside);
+        if has_changed && Box::pin(self.get_settled(id)).await?.is_none() {
+            return Ok(false);
         }
-        self.record_lookup(id, is_found).await
+        self.outsides.insert(id, outside);
+        self.record_lookup(id, true).await
     }
 
     async fn record_lookup(&self, id: BlockId, is_found: bool) -> Result<bool> {
@@ -332,7 +353,7 @@ impl Bucket {
     }
 
     pub(crate) async fn put_object(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.objects.write(&object_path(name)?, &bytes).await
+        self.objects.write(&object_path(name)?, &bytes).await.map(drop)
     }
 
     pub async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {

@@ -5,11 +5,12 @@
 //! works, and raced against a second once it is late. All are safe to repeat.
 
 use std::fs::File;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
@@ -20,7 +21,7 @@ use object_store::{
     ClientOptions, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
 };
 use rushes_format::MAX_BLOCK_BYTES;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,6 +38,8 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 const NAMING_TIME: Duration = Duration::from_secs(1);
 /// As long as a program waits for a read.
 const REQUEST_PATIENCE: Duration = Duration::from_secs(30);
+/// A store that has just started hears from the hub sooner than this, if the hub is there.
+const HUB_PATIENCE: Duration = Duration::from_secs(2);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(25);
 /// The end of an outage is noticed this late, at worst.
@@ -66,12 +69,27 @@ pub struct S3Settings {
 #[error("the bucket failed")]
 pub struct Ailing;
 
+/// What a lookup shows of an object. It changes whenever the object is written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Outside {
+    pub bytes: u64,
+    version: u64,
+}
+
+impl Outside {
+    pub fn new(bytes: u64, version: impl Hash) -> Self {
+        Self { bytes, version: BuildHasherDefault::<DefaultHasher>::new().hash_one(version) }
+    }
+}
+
 pub struct Objects {
     store: Arc<dyn ObjectStore>,
     /// `None` for S3.
     folder: Option<PathBuf>,
     id: OnceLock<String>,
     pub stamps: Stamps,
+    /// What receipts carry. `None` until the hub has named its stamp.
+    pub epoch: watch::Sender<Option<u64>>,
     /// When the last check began that found this to be the bucket.
     confirmed_at: Mutex<Instant>,
     pub health: Health,
@@ -107,6 +125,7 @@ impl Objects {
                 folder,
                 id,
                 stamps,
+                epoch: watch::Sender::new(stamp_file.is_none().then_some(0)),
                 confirmed_at: Instant::now().into(),
                 health,
                 hedges: Semaphore::new(MAX_HEDGES),
@@ -185,7 +204,7 @@ impl Objects {
     async fn check_identity(&self) -> Result<()> {
         let check = async |stamp| match self.has_stamp(stamp).await? {
             true => Ok(()),
-            false => bail!(self.stamps.refusal(stamp)),
+            false => Err(self.stamps.refusal(stamp)),
         };
         let stamped = try_join_all(self.stamps.expected().into_iter().map(check));
         let (id, stamped) = tokio::join!(self.read_id(), stamped);
@@ -195,7 +214,7 @@ impl Objects {
 
     async fn has_stamp(&self, stamp: Stamp) -> Result<bool> {
         let path = stamps::path(stamp);
-        Ok(self.request(&self.lookups, || self.size_once(&path)).await?.is_some())
+        Ok(self.request(&self.lookups, || self.look_up_once(&path)).await?.is_some())
     }
 
     /// Keeps a sibling's latest stamp, if it is in this bucket.
@@ -209,11 +228,34 @@ impl Objects {
         Ok(())
     }
 
-    /// Leaves a new stamp, which no copy made so far has.
+    /// Leaves a new stamp, and keeps it.
     pub async fn stamp(self: &Arc<Self>) -> Result<()> {
-        let (stamp, objects) = (rand::random(), self.clone());
-        self.write_timed(&self.stampings, &stamps::path(stamp), &Bytes::new()).await?;
+        let (stamp, objects) = (self.leave_stamp().await?, self.clone());
         Ok(spawn_blocking(move || objects.stamps.own.record(objects.id(), stamp)).await??)
+    }
+
+    pub async fn leave_stamp(&self) -> Result<Stamp> {
+        let stamp = rand::random();
+        self.write_timed(&self.stampings, &stamps::path(stamp), &Bytes::new()).await?;
+        Ok(stamp)
+    }
+
+    /// Fails unless the hub has named its stamp. That counts against this store's health.
+    pub async fn epoch(&self) -> Result<u64> {
+        if let Some(epoch) = *self.epoch.borrow() {
+            return Ok(epoch);
+        }
+        let mut epochs = self.epoch.subscribe();
+        let waiting = async {
+            let epoch = timeout(HUB_PATIENCE, epochs.wait_for(Option::is_some)).await;
+            let epoch = epoch.ok().and_then(|epoch| *epoch.ok()?);
+            epoch.context("the hub has not confirmed that this is the studio's bucket")
+        };
+        self.counted(&self.health.writing, waiting).await
+    }
+
+    pub fn is_away(&self) -> bool {
+        self.health.trouble.borrow().is_some()
     }
 
     pub fn is_folder(&self) -> bool {
@@ -237,10 +279,9 @@ impl Objects {
         let began = Instant::now();
         let read = self.counted(&self.health.reading, self.request(&self.reads, read)).await;
         // One object that never reads, in a bucket that is otherwise well, is as good as lost.
-        let is_well = || self.health.trouble.borrow().is_none();
         if let Err(error) = &read
             && began.elapsed() >= REQUEST_PATIENCE
-            && is_well()
+            && !self.is_away()
             && self.confirm().await.is_ok()
         {
             return self.blame(Err(Unreadable(format!("{error:#}")).into()));
@@ -258,38 +299,43 @@ impl Objects {
     }
 
     /// `None` if there is no such object.
-    pub async fn size(&self, path: &Path) -> Result<Option<u64>> {
-        self.counted(&self.health.reading, self.request(&self.lookups, || self.size_once(path)))
+    pub async fn look_up(&self, path: &Path) -> Result<Option<Outside>> {
+        self.counted(&self.health.reading, self.request(&self.lookups, || self.look_up_once(path)))
             .await
     }
 
-    async fn size_once(&self, path: &Path) -> Result<Option<u64>> {
+    async fn look_up_once(&self, path: &Path) -> Result<Option<Outside>> {
         let name = name_of(path);
         match self.is_folder() {
-            true => self.in_folder(move |folder| folder.size(&name)).await,
-            false => Ok(found(self.store.head(path).await)?.map(|object| object.size)),
+            true => self.in_folder(move |folder| folder.look_up(&name)).await,
+            false => {
+                Ok(found(self.store.head(path).await)?.map(|it| Outside::new(it.size, it.e_tag)))
+            }
         }
     }
 
     /// Returns once the object is on stable storage, in the studio's bucket.
-    pub async fn write(&self, path: &Path, bytes: &Bytes) -> Result<()> {
+    pub async fn write(&self, path: &Path, bytes: &Bytes) -> Result<Outside> {
         self.write_timed(&self.writes, path, bytes).await
     }
 
-    async fn write_timed(&self, latency: &Latency, path: &Path, bytes: &Bytes) -> Result<()> {
+    async fn write_timed(&self, latency: &Latency, path: &Path, bytes: &Bytes) -> Result<Outside> {
         let write = || async {
             let (name, bytes) = (name_of(path), bytes.clone());
             match self.is_folder() {
                 true => self.in_folder(move |folder| folder.write(&name, &bytes)).await,
-                false => Ok(self.store.put(path, bytes.into()).await.map(drop)?),
+                false => {
+                    let length = bytes.len() as u64;
+                    Ok(Outside::new(length, self.store.put(path, bytes.into()).await?.e_tag))
+                }
             }
         };
         // The bucket might come back between a write to its stand-in and the check that follows.
-        if self.health.trouble.borrow().is_some() {
+        if self.is_away() {
             self.confirm().await?;
         }
-        self.counted(&self.health.writing, self.request(latency, write)).await?;
-        self.confirm().await
+        let written = self.counted(&self.health.writing, self.request(latency, write)).await?;
+        self.confirm().await.map(|()| written)
     }
 
     /// Makes an object that was found as safe as one that was written. A file shows in its folder

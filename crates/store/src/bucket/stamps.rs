@@ -3,7 +3,7 @@
 //! After storing blocks, a store leaves an empty object with a random name, and remembers the name
 //! on its own disk. A copy that was made earlier lacks it. Stores tell each other their stamps, so
 //! one that runs over a copy finds out too, and one that stands by has a stamp to look for when it
-//! next starts. A crash loses at most the newest stamp.
+//! next starts. The hub keeps one too, for a store that has none or hears no other. A crash loses at most the newest stamp.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -12,8 +12,18 @@ use std::path::PathBuf;
 
 use object_store::path::Path;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 pub type Stamp = u128;
+
+/// The bucket lacks this stamp, which the hub or this store has kept.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it lacks what was last seen in it, so it is an older copy of the studio's bucket. Check that \
+     the right disk is mounted; or, if this copy is all that is left, start with --new-bucket \
+     {0:032x} and run `rushes admin verify`"
+)]
+pub struct OlderCopy(Stamp);
 
 /// Where a store keeps its stamp.
 #[derive(Clone)]
@@ -27,7 +37,7 @@ pub struct StampFile {
 #[derive(Default)]
 pub struct Kept {
     path: Option<PathBuf>,
-    stamp: Mutex<Option<Stamp>>,
+    stamp: watch::Sender<Option<Stamp>>,
 }
 
 #[derive(Default)]
@@ -35,6 +45,9 @@ pub struct Stamps {
     pub own: Kept,
     /// A sibling's.
     pub seen: Kept,
+    pub of_hub: Mutex<Option<Stamp>>,
+    /// The operator has accepted the bucket without `own` or `seen`.
+    pub is_waived: bool,
     /// The latest that a sibling has named, which may be in another copy.
     pub heard: Mutex<Option<Stamp>>,
     /// By address. One stays when its store goes, or a copy would take over just then.
@@ -45,9 +58,10 @@ impl Stamps {
     pub fn load(file: Option<StampFile>, bucket: &str) -> Self {
         let Some(StampFile { path, waived }) = file else { return Self::default() };
         let seen = Kept::load(path.with_added_extension("seen"), bucket);
-        let stamps = Self { own: Kept::load(path, bucket), seen, ..Self::default() };
+        let mut stamps = Self { own: Kept::load(path, bucket), seen, ..Self::default() };
         let waived = waived.and_then(|name| Stamp::from_str_radix(&name, 16).ok());
         if waived.is_some_and(|stamp| stamps.keeps(stamp)) {
+            stamps.is_waived = true;
             stamps.own.forget();
             stamps.seen.forget();
         }
@@ -55,12 +69,12 @@ impl Stamps {
     }
 
     fn keeps(&self, stamp: Stamp) -> bool {
-        [self.own.get(), self.seen.get()].contains(&Some(stamp))
+        [self.own.get(), self.seen.get(), *self.of_hub.lock()].contains(&Some(stamp))
     }
 
     /// Those that the bucket must have.
     pub fn expected(&self) -> BTreeSet<Stamp> {
-        let kept = self.own.get().into_iter().chain(self.seen.get());
+        let kept = self.own.get().into_iter().chain(self.seen.get()).chain(*self.of_hub.lock());
         self.of_siblings.lock().values().copied().chain(kept).collect()
     }
 
@@ -76,18 +90,14 @@ impl Stamps {
     }
 
     /// Why a bucket without `stamp` is refused, and what to do.
-    pub fn refusal(&self, stamp: Stamp) -> String {
+    pub fn refusal(&self, stamp: Stamp) -> anyhow::Error {
         if self.keeps(stamp) {
-            format!(
-                "it lacks what this store last saw in it, so it is an older copy of the studio's bucket. \
-                 Check that the right disk is mounted; or, if this copy is all that is left, start \
-                 with --new-bucket {stamp:032x} and run `rushes admin verify`"
-            )
-        } else {
+            return OlderCopy(stamp).into();
+        }
+        anyhow::anyhow!(
             "it lacks what another store last wrote, so the two run over different copies of the \
              studio's bucket. Point both at the same one, and restart them"
-                .into()
-        }
+        )
     }
 }
 
@@ -96,22 +106,26 @@ impl Kept {
         let text = fs::read_to_string(&path).unwrap_or_default();
         let stamp =
             text.strip_prefix(bucket).and_then(|it| Stamp::from_str_radix(it.trim(), 16).ok());
-        Self { path: Some(path), stamp: stamp.into() }
+        Self { path: Some(path), stamp: watch::Sender::new(stamp) }
     }
 
     pub fn get(&self) -> Option<Stamp> {
-        *self.stamp.lock()
+        *self.stamp.borrow()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Option<Stamp>> {
+        self.stamp.subscribe()
     }
 
     /// If its file will not go, the next start only asks the operator again.
     fn forget(&self) {
-        *self.stamp.lock() = None;
+        self.stamp.send_replace(None);
         let _ = self.path.as_ref().map(fs::remove_file);
     }
 
     /// The stamp is in the bucket. Blocks.
     pub fn record(&self, bucket: &str, stamp: Stamp) -> io::Result<()> {
-        *self.stamp.lock() = Some(stamp);
+        self.stamp.send_replace(Some(stamp));
         let Some(path) = &self.path else { return Ok(()) };
         let draft = path.with_added_extension("new");
         let mut file = File::create(&draft)?;

@@ -149,3 +149,21 @@ async fn a_small_change_to_a_large_file_gets_no_receipt_over_a_lost_block() {
     let walked = rig.client.receipt_of_upload(file.root).await.unwrap();
     assert!(matches!(walked, Walked::Missing(_)), "it vouches for a block that is gone");
 }
+
+#[tokio::test]
+async fn a_block_that_has_been_cut_short_or_written_over_gets_no_receipt() {
+    let (rig, (file, blocks)) = (Rig::start().await, file(3 << 20));
+    rig.put(&blocks).await;
+    let write = |block: &VerifiedBlock, bytes: &[u8]| {
+        fs::write(rig.file_of(block.id()), bytes).unwrap();
+        // The file system's clock may not have moved yet.
+        let written = fs::File::open(rig.file_of(block.id())).unwrap();
+        written.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
+    };
+    write(&blocks[0], &blocks[0].bytes()[..10]);
+    write(&blocks[1], &vec![0; blocks[1].bytes().len()]);
+    write(&blocks[2], blocks[2].bytes());
+    let (walked, lost) = (rig.client.receipt(file.root).await, [blocks[0].id(), blocks[1].id()]);
+    assert!(matches!(&walked, Ok(Walked::Missing(ids)) if *ids == lost), "{walked:?}");
+    assert!(is_asked_for(&rig, lost[0]).await && is_asked_for(&rig, lost[1]).await);
+}

@@ -1,0 +1,147 @@
+//! Keeps a store and the hub agreed on the studio's bucket. Stores over different buckets, or
+//! different copies of one, would each hold only some of the studio's blocks.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::TryFutureExt;
+use rushes_hub_api::{HubClient, HubError};
+use rushes_ledger::{Action, Answer, BucketRecord, Query};
+use rushes_store::{Bucket, Claim, OlderCopy, Stamp};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Claimant<'a> {
+    hub: &'a HubClient,
+    bucket: Claim,
+    id: String,
+    /// What `--new-bucket` names, until it has been used. Left in a service file, it must accept
+    /// nothing else, such as an unmounted, empty folder.
+    waived: Option<String>,
+    /// The operator has accepted an older copy, and the hub has yet to hear of it.
+    is_copy: bool,
+    /// Marked as seen once the hub has one as new.
+    own_stamp: watch::Receiver<Option<Stamp>>,
+    last_told: Option<Stamp>,
+}
+
+impl<'a> Claimant<'a> {
+    pub fn new(hub: &'a HubClient, bucket: &Bucket, waived: Option<String>) -> Self {
+        let (id, bucket) = (bucket.id().to_owned(), bucket.claim());
+        let (is_copy, own_stamp) = (bucket.is_waived(), bucket.own_stamp());
+        Self { hub, bucket, id, waived, is_copy, own_stamp, last_told: None }
+    }
+
+    /// Fails unless this is the studio's bucket. Waits for the hub as long as it takes.
+    pub async fn claim(&mut self) -> Result<()> {
+        let replace = self.waived.take_if(|waived| waived.eq_ignore_ascii_case(&self.id)).is_some();
+        self.claim_id(replace).await?;
+        let bucket = self.bucket.clone();
+        loop {
+            let record = self.record().await?;
+            match self.agree(&record).and_then(|()| bucket.confirm()).await {
+                Err(error) if !error.is::<OlderCopy>() => sleep(RETRY_DELAY).await,
+                agreed => break agreed.context("cannot serve this bucket"),
+            }
+        }
+    }
+
+    /// Fails once the studio has moved to another bucket. While this one is an older copy it is away.
+    pub async fn keep_claiming(mut self) -> Result<()> {
+        self.claim().await?;
+        loop {
+            if let Ok(Ok(())) = timeout(CHECK_INTERVAL, self.own_stamp.changed()).await {
+                self.own_stamp.mark_changed();
+            }
+            let record = self.record().await?;
+            let told = match self.agree(&record).await {
+                Ok(()) => self.tell_stamp(&record).await,
+                failed => failed,
+            };
+            if let Err(error) = told {
+                tracing::debug!("the hub lacks the bucket's latest stamp: {error:#}");
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn claim_id(&self, replace: bool) -> Result<()> {
+        let id = &self.id;
+        let claim = || self.hub.manage(Action::ClaimBucket { id: id.clone(), replace });
+        match patiently(claim).await {
+            Err(error @ HubError::Refused(_)) => bail!(
+                "cannot serve this bucket: {error}. Check --folder or --s3-bucket, and that its \
+                 disk is mounted; or pass --new-bucket {id} to give up the old one"
+            ),
+            claimed => Ok(claimed.map(drop)?),
+        }
+    }
+
+    /// The hub's latest, once that names this bucket.
+    async fn record(&self) -> Result<BucketRecord> {
+        let ask = || async { self.hub.query(Query::Bucket, self.hub.catch_up().await?).await };
+        loop {
+            match patiently(ask).await?.value {
+                Answer::Bucket(Some((id, record))) if id == self.id => break Ok(record),
+                // A hub that has been restored may know of none.
+                _ => self.claim_id(false).await?,
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Holds the bucket to `record`, or else puts an accepted copy in the record's place.
+    async fn agree(&mut self, record: &BucketRecord) -> Result<()> {
+        let stamp = record.stamp.map(Stamp::from_be_bytes);
+        let is_named =
+            |waived: &mut String| stamp.is_some_and(|it| *waived == format!("{it:032x}"));
+        self.is_copy |= self.waived.take_if(is_named).is_some();
+        if !self.is_copy {
+            self.bucket.handle_record(stamp, record.epoch);
+            return Ok(());
+        }
+        self.replace_stamp(record, self.bucket.leave_stamp().await?).await?;
+        self.is_copy = false;
+        bail!("the hub's record has just changed")
+    }
+
+    async fn tell_stamp(&mut self, record: &BucketRecord) -> Result<()> {
+        let stamp = record.stamp.map(Stamp::from_be_bytes);
+        if stamp.is_some() && !self.own_stamp.has_changed()? {
+            return Ok(());
+        }
+        // Another store's may be newer than this one's own, and must not give way to it.
+        let own = *self.own_stamp.borrow_and_update();
+        let told = async {
+            let newer = match own.filter(|_| stamp.is_some() && stamp == self.last_told) {
+                Some(own) => own,
+                None => self.bucket.leave_stamp().await?,
+            };
+            self.replace_stamp(record, newer).await
+        };
+        told.await.inspect_err(|_| self.own_stamp.mark_changed())
+    }
+
+    async fn replace_stamp(&mut self, record: &BucketRecord, stamp: Stamp) -> Result<()> {
+        let (id, after, is_copy) = (self.id.clone(), record.stamp, self.is_copy);
+        let action = Action::StampBucket { id, after, stamp: stamp.to_be_bytes(), is_copy };
+        self.hub.manage(action).await?;
+        self.last_told = Some(stamp);
+        metrics::counter!("rushes_store_stamps_total").increment(1);
+        Ok(())
+    }
+}
+
+async fn patiently<T, F: Future<Output = Result<T, HubError>>>(
+    ask: impl Fn() -> F,
+) -> Result<T, HubError> {
+    loop {
+        match ask().await {
+            Err(error) if error.is_transient() => sleep(RETRY_DELAY).await,
+            answer => return answer,
+        }
+    }
+}

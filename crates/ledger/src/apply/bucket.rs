@@ -1,0 +1,74 @@
+//! Which bucket is the studio's, and what tells it from a copy of it.
+
+use rushes_format::Role;
+
+use super::members::label;
+use super::{Step, invalid};
+use crate::access::{Caller, member};
+use crate::rows::{Rows, RowsMut};
+use crate::{BucketRecord, Refusal, Tables, TablesMut, keys};
+
+pub fn bucket_record(tables: &impl Tables) -> BucketRecord {
+    tables.row(keys::BUCKET_RECORD).unwrap_or_default()
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn claim_bucket(
+        &mut self,
+        caller: &Caller,
+        id: &str,
+        replace: bool,
+    ) -> Result<(), Refusal> {
+        self.require_store(caller)?;
+        let id = label("bucket", id)?;
+        match self.tables.row::<String>(keys::BUCKET) {
+            Some(known) if known == id => return Ok(()),
+            Some(known) if !replace => {
+                return Err(invalid(format!(
+                    "the studio keeps its blocks in bucket {known}, and this one is {id}; point the store at the studio's folder or bucket"
+                )));
+            }
+            Some(_) => self.void_receipts(None),
+            None => {}
+        }
+        self.tables.put_row(keys::BUCKET, &id);
+        self.audit(&caller.author, "bucket", id);
+        Ok(())
+    }
+
+    /// Each stamp follows the one before, so stores over two copies cannot both have theirs kept.
+    pub(super) fn stamp_bucket(
+        &mut self,
+        caller: &Caller,
+        id: &str,
+        (after, stamp): (Option<[u8; 16]>, [u8; 16]),
+        is_copy: bool,
+    ) -> Result<(), Refusal> {
+        self.require_store(caller)?;
+        let record = bucket_record(self.tables);
+        if self.tables.row::<String>(keys::BUCKET).as_deref() != Some(id) || record.stamp != after {
+            return Err(invalid("the bucket has been stamped or replaced since"));
+        }
+        if is_copy {
+            self.void_receipts(Some(stamp));
+            self.audit(&caller.author, "bucket", format!("an older copy of {id}"));
+        } else {
+            self.tables
+                .put_row(keys::BUCKET_RECORD, &BucketRecord { stamp: Some(stamp), ..record });
+        }
+        Ok(())
+    }
+
+    fn require_store(&self, caller: &Caller) -> Result<(), Refusal> {
+        match member(self.tables, caller.author.machine) {
+            Some(member) if member.role == Role::Store => Ok(()),
+            _ => caller.require_admin(),
+        }
+    }
+
+    /// By the time, so that a hub that has been restored does not use an epoch again.
+    fn void_receipts(&mut self, stamp: Option<[u8; 16]>) {
+        let epoch = self.now().0.max(bucket_record(self.tables).epoch + 1);
+        self.tables.put_row(keys::BUCKET_RECORD, &BucketRecord { epoch, stamp });
+    }
+}
