@@ -58,6 +58,8 @@ pub(crate) struct Inode {
     pub is_unlinked: bool,
     /// It serves only the handles that are open already.
     is_set_aside: bool,
+    /// The one process that may read it through the page cache, while it is in use.
+    cached_for: Option<u32>,
     lookups: u64,
     handles: u32,
     /// By threads whose second lookup gave it.
@@ -156,6 +158,7 @@ impl Inodes {
                 target: None,
                 is_unlinked: false,
                 is_set_aside: false,
+                cached_for: None,
                 lookups: 0,
                 handles: 0,
                 awaited: 0,
@@ -176,6 +179,12 @@ impl Inodes {
             inode.handles += 1;
             inode.body = Some(body.clone());
         });
+    }
+
+    /// Whether this process is the only one to ask for the page cache. A read that waits for the
+    /// network keeps its pages locked, and another's read of them would wait unheard by the drive.
+    pub fn claim_page_cache(&mut self, number: INodeNo, process: u32) -> bool {
+        self.get(number).is_ok_and(|inode| *inode.cached_for.get_or_insert(process) == process)
     }
 
     pub fn released(&mut self, number: INodeNo) {
@@ -358,7 +367,7 @@ impl Inodes {
         if inode.handles + inode.awaited > 0 {
             return;
         }
-        inode.body = None;
+        (inode.body, inode.cached_for) = (None, None);
         if inode.lookups == 0 && number != INodeNo::ROOT {
             let node = inode.node;
             self.by_number.remove(&number);

@@ -69,8 +69,12 @@ impl ReadModes {
 
     /// For an open whose every read must be seen, however the program reads.
     pub fn to_watch(&self, program: &str, watch: Option<Watch>) -> Option<DirectReads> {
-        let is_direct = watch == Some(Watch::Exact) && self.can_bypass_cache.get().is_some();
-        is_direct.then(|| DirectReads::by(program))
+        self.direct(program).filter(|_| watch == Some(Watch::Exact))
+    }
+
+    /// `None` if the kernel cannot do without its cache.
+    pub fn direct(&self, program: &str) -> Option<DirectReads> {
+        self.can_bypass_cache.get().map(|()| DirectReads::by(program))
     }
 
     pub fn choose_for_writer(&self, program: &str, can_read: bool) -> Option<DirectReads> {

@@ -114,6 +114,11 @@ impl Volume {
             Body::Version(snapshot) => {
                 let reads = self.read_modes.choose(&caller.program, snapshot.len());
                 let reads = reads.or_else(|| self.read_modes.to_watch(&caller.program, watch));
+                let reads = reads.or_else(|| {
+                    let is_shared = snapshot.as_stored().is_some()
+                        && !self.inodes.lock().claim_page_cache(number, caller.process.pid);
+                    is_shared.then(|| self.read_modes.direct(&caller.program))?
+                });
                 (reads.is_some_and(|reads| handle.direct_reads.set(reads).is_ok()), snapshot.len())
             }
             // Otherwise a page read just before a write that bypasses the cache could stay there.

@@ -90,33 +90,54 @@ fn r11_offline_a_player_stops_between_frames_and_not_inside_one() {
     studio.program().open(&last, libc::O_RDONLY).expect("any other program can read the header");
 }
 
-#[test]
-#[should_panic(expected = "it waits behind the player")]
-#[allow(non_snake_case)]
-fn known_bug_D20_offline_a_file_that_was_open_already_fails_at_once_behind_a_player() {
+/// Whether a program that has the file open waits, offline, for what a player is waiting for.
+fn is_held_up_by(play: impl FnOnce(&File) + Send) -> bool {
     let (studio, author, readers) = room(1);
-    let (movie, reader) =
-        ([(FILE.to_owned(), random_bytes(1, 900 * KIB))], readers[0].name.clone());
+    let (movie, reader) = ([(FILE.to_owned(), random_bytes(1, 900 * KIB))], &readers[0]);
     publish(&author, &movie, &readers);
     let mut other = studio.program();
-    let held = other.open(readers[0].path(FILE), libc::O_RDONLY).unwrap();
-    let file = File::open(readers[0].path(FILE)).unwrap();
+    let held = other.open(reader.path(FILE), libc::O_RDONLY).unwrap();
+    let file = File::open(reader.path(FILE)).unwrap();
     nix::fcntl::posix_fadvise(&file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM)
         .unwrap();
     file.read_exact_at(&mut [0; 100], 0).unwrap();
     studio.pause(&["store-1"]).unwrap();
-    let was_held_up = thread::scope(|scope| {
-        scope.spawn(|| file.read_exact_at(&mut [0; 100], 500 * KIB));
-        readers[0].wait_for_status("store_reachable", false);
+    thread::scope(|scope| {
+        let player = scope.spawn(|| play(&file));
+        reader.wait_for_status("store_reachable", false);
         sleep(2 * SECOND);
-        studio.cut(&[&reader]).unwrap();
-        readers[0].wait_for_status("online", false);
-        let reading = scope.spawn(move || other.read_at(held, 500 * KIB, 100));
-        sleep(4 * SECOND);
-        let was_held_up = !reading.is_finished();
-        studio.resume(&["store-1"]).and_then(|()| studio.heal(&[&reader])).unwrap();
-        was_held_up
-    });
-    drop((file, studio));
-    assert!(!was_held_up, "it waits behind the player");
+        studio.cut(&[&reader.name]).unwrap();
+        reader.wait_for_status("online", false);
+        let (ended, end) = std::sync::mpsc::channel();
+        scope.spawn(move || ended.send(other.read_at(held, 500 * KIB, 100)));
+        let read = end.recv_timeout(4 * SECOND);
+        assert!(!player.is_finished());
+        studio.resume(&["store-1"]).and_then(|()| studio.heal(&[&reader.name])).unwrap();
+        read.map(|read| assert_eq!(errno(read), libc::EIO)).is_err()
+    })
+}
+
+#[test]
+fn r4_offline_a_file_that_was_open_already_fails_at_once_behind_a_player() {
+    let play = |file: &File| file.read_exact_at(&mut [0; 100], 500 * KIB).unwrap();
+    assert!(!is_held_up_by(play), "it waits behind the player");
+}
+
+#[test]
+#[should_panic(expected = "it waits behind the player")]
+#[allow(non_snake_case)]
+fn known_bug_D20_offline_a_file_that_was_open_already_fails_at_once_behind_a_player_that_maps_it() {
+    let play = |file: &File| {
+        let script = "import mmap; mmap.mmap(0, 0, prot=mmap.PROT_READ)[500 << 10]";
+        let mut python = std::process::Command::new("python3");
+        assert!(
+            python
+                .args(["-c", script])
+                .stdin(file.try_clone().unwrap())
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    assert!(!is_held_up_by(play), "it waits behind the player");
 }
