@@ -11,5 +11,5 @@ store's giving up as final.
 
 **Cost.** A stream that meets a block which is lost for good fails after 30 to 40 s, and not 8.
 
-**Left.** Chaos still excuses a recorder's failed read of an unarchived save behind a cut, as it cannot tell whether that
-was a stream.
+**Chaos** excused any failed read of an unarchived save behind a cut. It now does so only if the save was out of reach for the whole 8 s
+that a first read waits, or the 30 s of one that has had bytes.

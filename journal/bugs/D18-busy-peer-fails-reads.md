@@ -10,6 +10,6 @@ itself for isolated.
 connection if need be, until it has been silent for 1.8 s. A machine that has heard a peer during an outage waits as long
 before it counts as isolated.
 
-**Test.** `outages::late_and_offline::r5_*`. Chaos no longer excuses a starved holder.
+**Test.** `outages::late_and_offline::r5_*`. Chaos no longer excuses a holder that is starved, or behind a full switch.
 
 **Cost.** With the uplink cut, the first read after a peer has died fails after 1.8 s, and not 1.2.

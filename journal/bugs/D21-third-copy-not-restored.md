@@ -4,13 +4,14 @@
 
 **Cause.** A join looked again only at unarchived blocks.
 
-**Fix.** A keeper notes each block whose repair or warming ended short, unless for want of room. At a join it announces
-those as losses, since the newcomer may be their keeper by then. Scheduling them itself would lose the note as slots changed
-hands.
+**Fix.** A keeper notes each block whose repair has begun, or whose warming ended short, until it has three copies or the office
+has no room. At a join it announces those as losses, since the newcomer may be their keeper by then. It keeps the list in
+`cache/owed`, and announces it again after a restart, or after it was given up for dead.
 
-**Test.** `a_repair_that_ended_short_is_taken_up_as_machines_join_one_by_one` in `swarm`.
+**What failed.** At first the list was only in memory. Repairing every block with too few copies whenever an office grows to three
+was ruled out: each morning the first machine would copy its whole cache to the next two.
 
-**Cost.** LAN traffic at a join, for those blocks only.
+**Test.** `a_repair_that_ended_short_*` in `swarm`, and `stores::false_comfort::copies_that_a_lone_machine_could_not_repair_*`.
 
-**Left.** The note is in memory. If that keeper restarts first, the copies are made at the next read or `warm`.
-Test: `known_bug_D21_*`.
+**Cost.** LAN traffic at a join, for those blocks only. While any is owed, a keeper goes through its records every second, or
+for a twentieth of its time at most. A crash within that time of a loss forgets it.

@@ -10,3 +10,6 @@ warns, and pins are still checked against the disk (T15).
 **Test.** `stores::false_comfort::a_second_mount_on_one_cache_folder_is_refused`.
 
 **Cost.** Each mount needs a folder of its own.
+
+**Later.** The lock went with the folder if that was deleted, and a second mount could then start. A file beside the folder is
+locked too. Test: `a_cache_whose_folder_has_been_deleted_*` in `cache`.

@@ -15,8 +15,9 @@ use crate::settings::Settings;
 /// More threads than this only contend, even at 10 Gbit/s.
 const MAX_DEFAULT_THREADS: usize = 8;
 
-/// Disk calls at once. Each thread keeps a stack, and a share of the allocator.
-const MAX_BLOCKING_THREADS: usize = 64;
+/// Disk calls at once, of which a cache that hangs must leave some for saves. Each thread that is in
+/// use keeps a stack, and a share of the allocator.
+const MAX_BLOCKING_THREADS: usize = 64 + rushes_swarm::MAX_DISK_THREADS;
 
 /// The default cache takes one part in this many of its disk.
 const CACHE_SHARE_DIVISOR: u64 = 4;
@@ -94,6 +95,7 @@ fn config(enrolment: Enrolment, settings: Settings, mount: PathBuf) -> Result<Co
         cache_folder,
         weight: settings.weight,
         switch: settings.switch,
+        computer: settings.computer,
         auto_warm: settings.auto_warm.unwrap_or(true),
         drive: settings.drive,
         swarm: rushes_swarm::Settings {

@@ -38,6 +38,9 @@ pub struct Settings {
     /// Any name that the machines on this one's network switch share [default: learnt from transfers]
     #[arg(long, value_name = "NAME")]
     pub switch: Option<String>,
+    /// Any name that the virtual machines on this one's computer share, with that computer itself
+    #[arg(long, value_name = "NAME", env = "RUSHES_COMPUTER")]
+    pub computer: Option<String>,
     /// Fetch new versions in folders lately read from, on idle uplink [default: on]
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     #[serde(deserialize_with = "switch_in_file")]
@@ -82,6 +85,7 @@ impl Settings {
             ("cache-folder", self.cache_folder.as_ref().map(|folder| folder.display().to_string())),
             ("weight", self.weight.map(|weight| weight.to_string())),
             ("switch", self.switch.clone()),
+            ("computer", self.computer.clone()),
             ("auto-warm", self.auto_warm.map(switch)),
             ("lan-first", self.lan_first.map(switch)),
             ("upload-limit", self.upload_limit.map(rate)),
@@ -105,6 +109,7 @@ impl Settings {
             cache_folder: self.cache_folder.or(file.cache_folder.map(|folder| data.join(folder))),
             weight: self.weight.or(file.weight),
             switch: self.switch.or(file.switch),
+            computer: self.computer.or(file.computer),
             auto_warm: self.auto_warm.or(file.auto_warm),
             lan_first: self.lan_first.or(file.lan_first),
             upload_limit: self.upload_limit.or(file.upload_limit),

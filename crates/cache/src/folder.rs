@@ -4,6 +4,7 @@
 //! disk                                  this cache's id
 //! blocks/X/ID.LENGTH.STANDING.DAY       one sealed block; X is the id's first hex digit
 //! pins/OWNER                            a list of block ids
+//! owed                                  a list of block ids
 //! ```
 //! A block's name holds all that the inventory needs, so nothing else has to be kept in step.
 
@@ -117,19 +118,29 @@ pub(crate) struct Folder {
     disk_id: DiskId,
 }
 
-/// Keeps other processes out of the folder until the file is closed. `None` if one is in it.
-pub(crate) fn lock(path: &Path) -> io::Result<Option<File>> {
+/// Keeps other processes out of the folder until the files are closed. `None` if one is in it.
+pub(crate) fn lock(path: &Path) -> io::Result<Option<Vec<File>>> {
     fs::create_dir_all(path)?;
-    let (folder, began) = (File::open(path)?, Instant::now());
+    // The folder's own lock goes if it is deleted. If no file can be made beside it, it cannot be.
+    let beside = File::options()
+        .append(true)
+        .create(true)
+        .open(path.canonicalize()?.with_added_extension("lock"));
+    let files = [File::open(path)?].into_iter().chain(beside);
+    Ok(files.map(|file| lock_file(file, path)).collect())
+}
+
+fn lock_file(file: File, path: &Path) -> Option<File> {
+    let began = Instant::now();
     loop {
-        match folder.try_lock() {
-            Err(TryLockError::WouldBlock) if began.elapsed() > LOCK_PATIENCE => return Ok(None),
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if began.elapsed() > LOCK_PATIENCE => return None,
             Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
             Err(TryLockError::Error(error)) => {
                 tracing::warn!(path = %path.display(), %error, "this file system cannot lock the cache");
-                return Ok(Some(folder));
+                return Some(file);
             }
-            Ok(()) => return Ok(Some(folder)),
+            Ok(()) => return Some(file),
         }
     }
 }
@@ -155,6 +166,14 @@ impl Folder {
 
     pub fn disk_id(&self) -> DiskId {
         self.disk_id
+    }
+
+    /// Whether the disk that the cache was opened on is there, and answers for itself.
+    pub fn is_present(&self) -> bool {
+        let path = self.path.join("disk");
+        let uncache = |file| Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?);
+        let found = File::open(&path).and_then(uncache).and_then(|()| read_record(&path));
+        found.is_ok_and(|found| found == Some(self.disk_id))
     }
 
     /// How much more the disk can spare; negative when the cache should give some back.
@@ -272,6 +291,14 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result.and_then(|()| File::open(self.path.join("pins"))?.sync_all()),
         }
+    }
+
+    pub fn owed(&self) -> Vec<BlockId> {
+        read_record(&self.path.join("owed")).ok().flatten().unwrap_or_default()
+    }
+
+    pub fn write_owed(&self, ids: &[BlockId]) -> io::Result<()> {
+        self.with_folders(|| write_file(&self.path.join("owed"), &codec::encode(ids), true))
     }
 
     fn block_path(&self, id: BlockId, label: Label) -> PathBuf {

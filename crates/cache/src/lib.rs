@@ -9,6 +9,7 @@
 mod folder;
 mod inventory;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
@@ -27,6 +28,10 @@ pub use inventory::{Class, Standing, Usage, footprint};
 
 /// A smaller file has too few pages to be worth writing over.
 const MIN_RECYCLED_BYTES: u32 = 256 << 10;
+
+/// If the disk never returns, these stay in memory. Any more are found at the next start.
+const MAX_MISLAID: usize = 1 << 20;
+const MISLAID_FOUND_PER_CALL: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CacheError {
@@ -68,14 +73,16 @@ struct Shared {
     stripes: [Mutex<()>; 256],
     /// Keeps the pin lists on disk in the order that they reach the inventory.
     pinning: Mutex<()>,
+    /// Copies that could not be read while their whole disk was away.
+    mislaid: Mutex<BTreeMap<BlockId, Label>>,
     watcher: OnceLock<Watcher>,
-    _lock: Option<File>,
+    _locks: Vec<File>,
 }
 
 impl Cache {
     /// Opens or creates the cache in `path`, shrinking it to `capacity_bytes` if it is larger.
     pub fn open(path: &Path, capacity_bytes: u64) -> Result<Self, CacheError> {
-        Self::open_with(path, capacity_bytes, None)
+        Self::open_with(path, capacity_bytes, Vec::new())
     }
 
     /// As [`Self::open`], for a process that will keep copies and pins there. Two would evict each
@@ -83,12 +90,12 @@ impl Cache {
     pub fn open_alone(path: &Path, capacity_bytes: u64) -> Result<Self, CacheError> {
         match folder::lock(path) {
             Ok(None) => Err(CacheError::InUse { path: path.to_owned() }),
-            Ok(lock) => Self::open_with(path, capacity_bytes, lock),
+            Ok(Some(locks)) => Self::open_with(path, capacity_bytes, locks),
             Err(source) => Err(CacheError::Disk { path: path.to_owned(), source }),
         }
     }
 
-    fn open_with(path: &Path, capacity_bytes: u64, lock: Option<File>) -> Result<Self, CacheError> {
+    fn open_with(path: &Path, capacity_bytes: u64, locks: Vec<File>) -> Result<Self, CacheError> {
         let failed = |source| CacheError::Disk { path: path.to_owned(), source };
         let folder = Folder::open(path).map_err(failed)?;
         let mut inventory = Inventory::default();
@@ -112,8 +119,9 @@ impl Cache {
             inventory: Mutex::new(inventory),
             stripes: std::array::from_fn(|_| Mutex::new(())),
             pinning: Mutex::new(()),
+            mislaid: Mutex::default(),
             watcher: OnceLock::new(),
-            _lock: lock,
+            _locks: locks,
         }));
         cache.shrink_to_fit();
         Ok(cache)
@@ -173,6 +181,36 @@ impl Cache {
         let label = self.read_or_discard(id).and_then(|_| self.inventory().label(id));
         let Some(label) = label else { return Ok(false) };
         self.0.folder.sync(id, label).map(|()| true).map_err(|error| self.disk_error(error))
+    }
+
+    /// Does no I/O.
+    pub fn has_mislaid(&self) -> bool {
+        !self.0.mislaid.lock().is_empty()
+    }
+
+    /// Takes back some of the copies that went with their disk. Returns whether the disk is back.
+    pub fn find_mislaid(&self) -> bool {
+        for _ in 0..MISLAID_FOUND_PER_CALL {
+            if !self.0.folder.is_present() {
+                return false;
+            }
+            let Some((id, label)) = self.0.mislaid.lock().pop_first() else { break };
+            let _stripe = self.stripe(id);
+            // One that was made meanwhile may have been written beneath the mount point.
+            let other = self.read_or_discard(id).and_then(|_| self.inventory().label(id));
+            let is_needed =
+                other.is_none_or(|it| label.standing.protected && !it.standing.protected);
+            let is_same_file = other.is_some_and(|it| it.file_name(id) == label.file_name(id));
+            if is_needed && !is_same_file && self.0.folder.has(id, label) {
+                self.inventory().insert(id, label, unix_time());
+                other.inspect(|&other| self.0.folder.remove(id, other));
+                self.report(id, Change::Added(label.standing));
+            } else if !is_same_file && other.is_some() {
+                self.0.folder.remove(id, label);
+            }
+        }
+        self.shrink_to_fit();
+        true
     }
 
     /// Whether one more block could be protected, so that none is fetched only to be refused.
@@ -258,6 +296,17 @@ impl Cache {
         self.0.folder.write_pin_list(owner, &ids).map_err(|error| self.disk_error(error))?;
         self.inventory().set_pins(owner, ids);
         Ok(())
+    }
+
+    /// Keeps a keeper's list of the blocks that its office has too few copies of.
+    pub fn set_owed(&self, ids: &[BlockId]) -> Result<(), CacheError> {
+        let _listing = self.0.pinning.lock();
+        self.0.folder.write_owed(ids).map_err(|error| self.disk_error(error))
+    }
+
+    /// Empty if the list cannot be read.
+    pub fn owed(&self) -> Vec<BlockId> {
+        self.0.folder.owed()
     }
 
     pub fn pin_owners(&self) -> Vec<PinOwner> {
@@ -370,10 +419,18 @@ impl Cache {
         match self.0.folder.read(id, label) {
             Ok(Some(block)) => return Some(block),
             Ok(None) => {
-                tracing::warn!(%id, "discarding a damaged copy from the cache");
-                metrics::counter!("rushes_cache_damaged_total").increment(1);
                 self.inventory().remove(id);
-                self.0.folder.remove(id, label);
+                if self.0.folder.is_present() {
+                    tracing::warn!(%id, "discarding a damaged copy from the cache");
+                    metrics::counter!("rushes_cache_damaged_total").increment(1);
+                    self.0.folder.remove(id, label);
+                } else {
+                    tracing::warn!(%id, "a copy is out of reach, with the cache's disk");
+                    let mut mislaid = self.0.mislaid.lock();
+                    if mislaid.len() < MAX_MISLAID {
+                        mislaid.entry(id).or_insert(label);
+                    }
+                }
                 self.report(id, Change::Damaged);
             }
             // Running out of descriptors or memory says nothing about the copy.

@@ -219,3 +219,31 @@ fn a_copy_that_cannot_be_renamed_is_released_all_the_same_and_can_be_protected_a
     cache.protect(&block(0), Class::Last).unwrap();
     assert_eq!((cache.protected().len(), cache.get(block(0).id())), (1, Some(block(0))));
 }
+
+#[test]
+fn copies_that_went_with_their_disk_come_back_with_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, away) = (dir.path().join("cache"), dir.path().join("away"));
+    let cache = Cache::open(&path, 16 * BLOCK_BYTES).unwrap();
+    (0..2).for_each(|number| cache.protect(&block(number), Class::Last).unwrap());
+    put_all(&cache, 2..4, Class::Last);
+    fs::rename(&path, &away).unwrap();
+    assert!((0..4).all(|number| cache.get(block(number).id()).is_none()));
+    assert!(held(&cache, 0..4) == 0 && !cache.find_mislaid());
+    // These land in the bare mount point.
+    put_all(&cache, 1..3, Class::Last);
+
+    fs::remove_dir_all(&path).and_then(|()| fs::rename(&away, &path)).unwrap();
+    assert!(cache.find_mislaid() && !cache.has_mislaid());
+    assert!((0..4).all(|number| cache.get(block(number).id()) == Some(block(number))));
+    assert_eq!((cache.protected().len(), files(&path).len()), (2, 4));
+}
+
+#[test]
+fn a_cache_whose_folder_has_been_deleted_is_still_in_use() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("cache");
+    let _first = Cache::open_alone(&path, BLOCK_BYTES).unwrap();
+    fs::remove_dir_all(&path).unwrap();
+    assert!(matches!(Cache::open_alone(&path, BLOCK_BYTES), Err(CacheError::InUse { .. })));
+}

@@ -177,6 +177,11 @@ impl Roster {
         self.host(id) == id && self.member(id).is_some_and(|member| member.weight > 0)
     }
 
+    /// Whether its copy of an unarchived block counts as one that outlasts the others.
+    pub fn is_holder(&self, id: MachineId) -> bool {
+        self.host(id) == id && self.member(id).is_some_and(|it| !crate::is_guest(it.disk))
+    }
+
     pub fn is_slow(&self, id: MachineId) -> bool {
         self.member(id).is_some_and(|member| member.is_slow)
     }

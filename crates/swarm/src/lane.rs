@@ -42,6 +42,14 @@ impl Lane {
         self.progress.lock().waiting_since.is_some_and(|since| since.elapsed() >= time)
     }
 
+    /// Returns once [`Self::is_stuck_for`] `time`.
+    pub async fn stall_of(&self, time: Duration) {
+        while !self.is_stuck_for(time) {
+            let since = self.progress.lock().waiting_since;
+            sleep_until(since.unwrap_or_else(Instant::now) + time).await;
+        }
+    }
+
     /// Waiting for a turn is never late while other calls keep returning.
     pub async fn call<T: Send + 'static>(
         &self,

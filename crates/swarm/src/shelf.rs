@@ -34,6 +34,8 @@ const READ_PATIENCE: Duration = Duration::from_secs(1);
 /// How long the disk is waited for when nobody else has the block: as long as a program waits.
 const LAST_PATIENCE: Duration = Duration::from_secs(30);
 
+pub const MAX_THREADS: usize = 3 * READS_AT_ONCE + WRITES_AT_ONCE;
+
 pub struct Shelf {
     pub cache: Cache,
     memory: Mutex<Memory>,

@@ -42,6 +42,8 @@ pub struct Config {
     pub weight: Option<u32>,
     /// The name of its switch. By default the office learns who is near.
     pub switch: Option<String>,
+    /// The name of the computer that it runs on, which a virtual machine cannot find out.
+    pub computer: Option<String>,
     pub auto_warm: bool,
     pub drive: rushes_drive::Settings,
     pub swarm: rushes_swarm::Settings,

@@ -8,7 +8,7 @@ use anyhow::Context;
 use futures::future::join_all;
 use rushes_cache::Cache;
 use rushes_hub_api::{ADDRESS_CHECK_INTERVAL, Contact, Enrolment, Roster};
-use rushes_office::{Office, OfficeConfig, Switch, host_disks, weight_for_cache};
+use rushes_office::{Office, OfficeConfig, Switch, host_disks, is_guest, weight_for_cache};
 use rushes_store::StoreClient;
 use rushes_swarm::Swarm;
 use rushes_wire::Identity;
@@ -31,6 +31,12 @@ pub(crate) fn join_swarm(
     let last_address = member.address.as_ref().and_then(|address| address.parse().ok());
     // The drive must not wait for DNS, or for a network. `follow_address` puts this right.
     let advertise = last_address.unwrap_or(*listen);
+    let disk = host_disks(config.computer.as_deref(), advertise.ip());
+    if is_guest(disk) {
+        tracing::info!(
+            "this is a virtual machine, so no save will commit on its word; name its --computer"
+        );
+    }
     let office = Office::start(OfficeConfig {
         id: member.id,
         office: member
@@ -41,7 +47,7 @@ pub(crate) fn join_swarm(
         advertise,
         weight: config.weight.unwrap_or_else(|| weight_for_cache(config.cache_bytes)),
         switch: config.switch.as_deref().map(Switch::named),
-        disk: host_disks(advertise.ip()).unwrap_or(cache.disk_id()),
+        disk,
         gossip_key: secrets.gossip.as_ref().context("the enrolment has no gossip key")?.0,
         peers_file: folder.join("peers"),
     })?;

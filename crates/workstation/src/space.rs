@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rushes_cache::Cache;
 use rushes_format::codec;
 use rushes_hub_api::FeedItem;
 use serde::Serialize;
@@ -63,8 +64,7 @@ pub(crate) async fn run(parts: Arc<Parts>) {
         if has_emptied || parts.local.journal.headroom().is_spent() {
             was_long |= !reclaim(&parts).await && has_emptied;
         } else if parts.local.journal.headroom().free_bytes() < LOW_BELOW_BYTES {
-            let cache = parts.swarm.cache().clone();
-            let _ = spawn_blocking(move || cache.shrink_to_fit()).await;
+            parts.swarm.on_disk(Cache::shrink_to_fit).await;
         }
     }
 }
@@ -94,10 +94,6 @@ fn row_bytes(items: &[impl Serialize]) -> u64 {
 async fn reclaim(parts: &Arc<Parts>) -> bool {
     let journal = parts.local.journal.clone();
     let _ = journal.durable_unless_full(journal.mark()).await;
-    let cache = parts.swarm.cache().clone();
-    let work = spawn_blocking(move || {
-        cache.shrink_to_fit();
-        journal.reclaim()
-    });
-    work.await.unwrap_or_default()
+    parts.swarm.on_disk(Cache::shrink_to_fit).await;
+    spawn_blocking(move || journal.reclaim()).await.unwrap_or_default()
 }

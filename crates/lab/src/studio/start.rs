@@ -187,6 +187,8 @@ impl Lab {
             }
         }
         command.arg("--data").arg(&node.data).args(&node.arguments);
+        // Each namespace stands for a computer.
+        command.envs(node.netns.as_ref().map(|name| ("RUSHES_COMPUTER", name)));
         command.envs(state.spec.environment.iter().cloned());
         Ok(self.spawn_on(node, process::silenced(&mut command), &node.name)?.id())
     }

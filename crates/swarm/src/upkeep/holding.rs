@@ -151,7 +151,7 @@ impl Swarm {
         let roster = self.0.office.roster();
         let ranked = roster.ranked(Slot::of(id)).map(|member| member.id).enumerate();
         let mut candidates = ranked
-            .filter(|&(_, machine)| machine != roster.host(self.id()))
+            .filter(|&(_, machine)| roster.is_holder(machine) && machine != roster.host(self.id()))
             .collect::<Vec<_>>()
             .into_iter();
         let (mut holders, mut ordered) = (Vec::new(), FuturesUnordered::new());
@@ -176,7 +176,7 @@ impl Swarm {
     pub(super) fn other_holder_count(&self) -> usize {
         let roster = self.0.office.roster();
         let others = roster.members().iter().filter(|member| member.id != roster.host(self.id()));
-        others.filter(|member| roster.keeps_for_others(member.id)).count()
+        others.filter(|member| roster.is_holder(member.id) && member.weight > 0).count()
     }
 
     /// Takes blocks out of `left` as they become safe without this machine.

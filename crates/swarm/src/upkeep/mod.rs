@@ -51,6 +51,9 @@ use placement::{Announcer, Directory, OFFICE_COPIES};
 const MAX_HAND_OVER_TIME: Duration = Duration::from_secs(20);
 
 const DISK_CALLS_AT_ONCE: usize = 64;
+/// How many of the runtime's blocking threads a cache that hangs can take. Make every call on the
+/// cache's disk through [`Swarm::on_disk`], and give the runtime more than these.
+pub const MAX_DISK_THREADS: usize = DISK_CALLS_AT_ONCE + crate::shelf::MAX_THREADS;
 /// A disk that takes longer over one call, a synced write included, is passed over.
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_UNHEARD_LOSSES: usize = 1024;
@@ -163,6 +166,10 @@ impl Swarm {
                 "shutting down with blocks that the store lacks and too few machines hold; start this machine again soon"
             );
         }
+        let owed = self.0.upkeep.directory.lock().owed();
+        if !owed.is_empty() {
+            self.write_debts(owed).await;
+        }
         self.0.office.leave().await;
         self.stop();
         left.len()
@@ -172,6 +179,7 @@ impl Swarm {
         self.start_keeping();
         self.start_archiving();
         self.spawn(self.clone().scrub());
+        self.spawn(self.clone().await_mislaid());
         self.spawn(self.clone().recount_placed());
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rushes_format::{BlockId, MachineId, Receipt, VerifiedBlock};
@@ -21,6 +22,9 @@ use crate::Swarm;
 /// A smaller save crosses a 1 Gbit/s uplink in about the time that placing and vouching
 /// would take.
 const MIN_LAN_FIRST_BYTES: u64 = 8 << 20;
+
+/// A save does not wait for its author's cache once that has made no progress for this long.
+const OWN_COPY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Each publication has its own window, so a small save never queues behind a large one.
 const BLOCKS_AT_ONCE: u32 = 24;
@@ -101,7 +105,7 @@ impl Swarm {
         let _loan = self.lend(&block);
         // Each version of a file has many of the last one's blocks, some too small to be offered.
         let is_seen = !to_office && self.cache().standing(id).is_some();
-        // The author's own copy is a bonus: a full cache must not stop a save.
+        // The author's own copy is a bonus: a full or hung cache must not stop a save.
         let keep = async {
             let (block, class) = (block.clone(), upkeep.class_of_read(id));
             let kept = self.on_disk(move |cache| match to_office {
@@ -121,6 +125,12 @@ impl Swarm {
             }
             self.upload(&block, tokio::sync::watch::channel(Due::Save).1, is_seen).await?;
             Ok(Vec::new())
+        };
+        let keep = async {
+            tokio::select! {
+                () = keep => {}
+                () = upkeep.disk.stall_of(OWN_COPY_PATIENCE) => {}
+            }
         };
         let ((), holders) = tokio::join!(keep, send);
         if to_office && let Ok(holders) = &holders {

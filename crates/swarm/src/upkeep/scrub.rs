@@ -1,8 +1,10 @@
-//! Rereads the cache slowly, so that a rotten copy is replaced before it is needed.
+//! Rereads the cache slowly, so that a rotten copy is replaced before it is needed, and takes copies
+//! back when their disk returns.
 
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
+use rushes_cache::Cache;
 use rushes_office::Slot;
 
 use crate::Swarm;
@@ -11,8 +13,18 @@ use crate::Swarm;
 const PASS_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 const MIN_PAUSE: Duration = Duration::from_millis(250);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
+const RETURN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Swarm {
+    pub(super) async fn await_mislaid(self) {
+        loop {
+            tokio::time::sleep(RETURN_CHECK_INTERVAL).await;
+            while self.cache().has_mislaid()
+                && self.on_disk(Cache::find_mislaid).await == Some(true)
+            {}
+        }
+    }
+
     pub(super) async fn scrub(self) {
         loop {
             // Shuffled, or a machine that restarts every day would never reach the later slots.

@@ -128,9 +128,8 @@ impl Swarm {
         }
         // Only one member of each computer counts, and none of this one.
         let roster = self.0.office.roster();
-        questions.retain(|&machine, _| {
-            roster.host(machine) == machine && machine != roster.host(self.id())
-        });
+        questions
+            .retain(|&machine, _| roster.is_holder(machine) && machine != roster.host(self.id()));
         self.check(questions, |id, standing, machine, checked| {
             if standing.protected && !checked.is_leaving && checked.disk != self.cache().disk_id() {
                 vouchers.handle_protected(id, Holder { machine, disk: checked.disk });

@@ -14,10 +14,12 @@ mod watching;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
+use anyhow::Context;
 use parking_lot::Mutex;
-use rushes_cache::PinOwner;
+use rushes_cache::{Cache, CacheError, PinOwner};
 use rushes_format::codec;
 use rushes_ledger::{DrivePath, FileId, News, ReservationId, Update};
+use rushes_swarm::Swarm;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -295,14 +297,25 @@ fn forget(parts: &Arc<Parts>, owner: Owner) -> tokio::task::JoinHandle<()> {
         let_go_of_folders(parts, followed.folders.into_iter().chain(followed.chain));
     }
     let parts = parts.clone();
-    tokio::task::spawn_blocking(move || {
-        let _one_at_a_time = parts.scopes.pinning.lock();
-        if let Some(pins) = owner.of_pins().filter(|_| !parts.scopes.contains(owner))
-            && let Err(error) = parts.swarm.cache().set_pins(pins, Vec::new())
-        {
+    tokio::spawn(async move {
+        let pinner = parts.clone();
+        let drop_pins = move |cache: &Cache| {
+            let _one_at_a_time = pinner.scopes.pinning.lock();
+            let pins = owner.of_pins().filter(|_| !pinner.scopes.contains(owner));
+            pins.map_or(Ok(()), |pins| cache.set_pins(pins, Vec::new()))
+        };
+        // A list that stays is dropped at the next start.
+        if let Err(error) = on_disk(&parts.swarm, drop_pins).await {
             tracing::warn!(%error, "cannot drop a pin");
         }
     })
+}
+
+async fn on_disk<T: Send + 'static>(
+    swarm: &Swarm,
+    call: impl FnOnce(&Cache) -> Result<T, CacheError> + Send + 'static,
+) -> anyhow::Result<T> {
+    Ok(swarm.on_disk(call).await.context("the disk of this machine's cache does not answer")??)
 }
 
 /// Lets the drive forget those of `folders` that no scope needs.

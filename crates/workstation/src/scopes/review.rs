@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use rushes_cache::{CacheError, Class, PinOwner};
+use rushes_cache::{Cache, CacheError, Class, PinOwner};
 use rushes_drive::Stat;
 use rushes_format::cut::DATA_BLOCK_BYTES;
 use rushes_format::{BlockId, FileRef};
@@ -16,7 +16,6 @@ use rushes_hub_api::HubError;
 use rushes_ledger::{DrivePath, FileId, Query, Refusal};
 use rushes_wire::Due;
 use tokio::sync::{broadcast, watch};
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::walk::{Contents, Manner, walk_as};
@@ -339,11 +338,11 @@ impl Reviewer {
             .copied()
             .collect();
         let pinner = parts.clone();
-        let set_pins = move || {
+        let set_pins = move |cache: &Cache| {
             let _one_at_a_time = pinner.scopes.pinning.lock();
-            pinner.scopes.contains(owner).then(|| pinner.swarm.cache().set_pins(pins, all))
+            pinner.scopes.contains(owner).then(|| cache.set_pins(pins, all)).transpose()
         };
-        spawn_blocking(set_pins).await?.context("it was unpinned")??;
+        super::on_disk(&parts.swarm, set_pins).await?.context("it was unpinned")?;
 
         // A copy that is here may be torn, or gone, or not yet on the disk.
         let mut blocks = weighted_blocks(&found);
@@ -353,13 +352,13 @@ impl Reviewer {
         let bring = |(id, bytes)| {
             let swarm = parts.swarm.clone();
             async move {
-                let (cache, own) = (swarm.cache().clone(), swarm.cache().clone());
-                if !spawn_blocking(move || own.secure(id)).await?? {
+                if !super::on_disk(&swarm, move |cache| cache.secure(id)).await? {
                     let block = swarm.fetch(id, Due::Pinning).await?;
-                    let keep =
-                        move || cache.put(&block, Class::Read).and_then(|()| cache.secure(id));
+                    let keep = move |cache: &Cache| {
+                        cache.put(&block, Class::Read).and_then(|()| cache.secure(id))
+                    };
                     ensure!(
-                        spawn_blocking(keep).await??,
+                        super::on_disk(&swarm, keep).await?,
                         "this machine's disk does not keep what is written to it"
                     );
                 }

@@ -138,3 +138,46 @@ fn a_second_mount_on_one_cache_folder_is_refused() {
     let log = fs::read_to_string(studio.node("soho-2").unwrap().log).unwrap();
     assert!(log.contains("another mount is using the cache"), "{log}");
 }
+
+#[test]
+fn copies_that_a_lone_machine_could_not_repair_are_made_though_it_has_crashed_since() {
+    let studio = Studio::with_offices(&[("soho", 3)]);
+    let survivor = studio.workstation("soho-1");
+    survivor.write(REEL, random_bytes(1, 6 * MIB));
+    survivor.rushes(&["sync", ".", "--archived"]);
+    survivor.rushes(&["warm", "show"]);
+    studio.wipe(&["soho-2", "soho-3"]).unwrap();
+    survivor.wait_for_status("office_machines", 1);
+    let blocks = survivor.data.join("cache/blocks");
+    let blocks = succeed(std::process::Command::new("find").arg(blocks).args(["-type", "f"]));
+    wait_until("it has noted every block", || {
+        let list = fs::metadata(survivor.data.join("cache/owed"));
+        list.is_ok_and(|list| list.len() >= 32 * blocks.lines().count() as u64)
+    });
+    // Warming again would make the copies too.
+    survivor.rushes(&["unwarm", "show"]);
+    studio.crash_and_restart("soho-1");
+    studio.start(&["soho-2", "soho-3"]).unwrap();
+    wait_until("there are three copies", || {
+        studio.report("copies", &survivor.path("show")).unwrap()["min_copies"] == 3
+    });
+}
+
+#[test]
+fn containers_of_one_computer_do_not_commit_a_render_on_each_others_word() {
+    let mut spec = Studio::spec(&[("soho", 4)]);
+    spec.links.namespaces = true;
+    // The lab would name a computer for each namespace.
+    spec.environment.push(("RUSHES_COMPUTER".into(), String::new()));
+    let studio = Studio::up(&spec);
+    let author = studio.workstation("soho-1");
+    author.wait_for_status("office_machines", 4);
+    studio.stop(&["store-1"]).unwrap();
+    author.write(REEL, random_bytes(1, 12 * MIB));
+    author.rushes_fails(&["sync", "show/renders", "--timeout", "3s"]);
+    for name in ["soho-2", "soho-3", "soho-4"] {
+        studio.set_arguments(name, &["--computer", name]).unwrap();
+        studio.stop(&[name]).and_then(|()| studio.start(&[name])).unwrap();
+    }
+    author.sync();
+}

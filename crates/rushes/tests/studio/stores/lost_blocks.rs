@@ -84,22 +84,40 @@ fn a_store_that_has_only_stood_by_refuses_an_older_copy_too() {
 }
 
 #[test]
-#[should_panic(expected = "it took the backup for the bucket")]
-#[allow(non_snake_case)]
-fn known_bug_D22_a_new_store_that_hears_no_other_refuses_an_older_copy() {
-    let studio = Studio::up(&Spec { stores: 2, ..Studio::spec(&[("soho", 1)]) });
-    let (node, backup) = (studio.node("store-1").unwrap(), studio.scratch().join("backup"));
+fn a_store_that_hears_no_other_learns_from_the_hub_that_it_has_an_older_copy() {
+    let spec = Spec { stores: 2, node_metrics: true, ..Studio::spec(&[("soho", 1)]) };
+    let studio = Studio::up(&spec);
+    let (author, backup) = (studio.workstation("soho-1"), studio.scratch().join("backup"));
+    let (bucket, node) =
+        (studio.node("store-1").unwrap().bucket(), studio.node("store-2").unwrap());
+    archive(&author, "show/old.mov", &random_bytes(3, MIB));
     studio.stop(&["store-1", "store-2"]).unwrap();
-    copy(&node.bucket(), &backup);
+    copy(&bucket, &backup);
     studio.start(&["store-1"]).unwrap();
-    archive(&studio.workstation("soho-1"), REEL, &random_bytes(1, MIB));
-    wait_until("the store has left a stamp", || node.data.join("bucket-stamp").exists());
+    archive(&author, REEL, &random_bytes(1, MIB));
+    let told = || studio.metric("store-1", "rushes_store_stamps_total").unwrap();
+    wait_until("the hub has a later stamp", || told() > 0.0);
     studio.kill(&["store-1"]).unwrap();
-    fs::remove_dir_all(node.bucket()).unwrap();
-    copy(&backup, &node.bucket());
-    let is_refused = studio.start(&["store-2"]).is_err();
-    drop(studio);
-    assert!(is_refused, "it took the backup for the bucket");
+
+    let store = || {
+        let mut store = rushes(&["store", "run", "--folder"]);
+        store.arg(&backup).arg("--data").arg(&node.data);
+        store
+    };
+    assert!(fail(&mut store()).contains("older copy"), "it has served before");
+    for file in ["bucket-id", "bucket-stamp", "bucket-stamp.seen"] {
+        let _ = fs::remove_file(node.data.join(file));
+    }
+    let complaint = fail(&mut store());
+    let (_, advice) = complaint.split_once("--new-bucket ").expect(&complaint);
+    let option = ["--new-bucket", advice.split(' ').next().unwrap()];
+    let mut accepted = studio.spawn_on(&node, store().args(option), "on-the-backup").unwrap();
+    archive(&author, "show/next.mov", &random_bytes(2, MIB));
+    accepted.kill().and_then(|()| accepted.wait()).unwrap();
+    let first = studio.node("store-1").unwrap().data;
+    let complaint =
+        fail(rushes(&["store", "run", "--folder"]).arg(bucket).arg("--data").arg(first));
+    assert!(complaint.contains("cannot serve this bucket"), "the other was given up: {complaint}");
 }
 
 #[test]
@@ -120,7 +138,9 @@ fn a_store_over_a_copy_or_over_a_bucket_that_was_given_up_stops_serving() {
     archive(&author, REEL, &random_bytes(1, MIB));
     let mut over_copy = studio.spawn_on(&node, &mut store("copy"), "over-copy").unwrap();
     let said = || log(&studio.logs().join("over-copy.log"));
-    wait_until("it knows that it has a copy", || said().contains("different copies"));
+    wait_until("it knows that it has a copy", || {
+        said().contains("different copies") || said().contains("older copy")
+    });
     over_copy.kill().and_then(|()| over_copy.wait()).unwrap();
     assert!(!log(&first.log).contains("different copies"));
 
@@ -154,6 +174,27 @@ fn r7_a_keeper_whose_disk_hangs_holds_up_neither_its_office_nor_itself() {
         assert!(read.expect("it hangs").unwrap() == reel);
     }
     studio.kill(&["soho-1"]).unwrap();
+}
+
+#[test]
+fn a_workstation_whose_cache_hangs_goes_on_saving_and_reading() {
+    let studio = Studio::with_offices(&[("soho", 4)]);
+    let (author, reel) = (studio.workstation("soho-1"), random_bytes(1, 120 * MIB));
+    archive(&author, "show/pinned.mov", &random_bytes(2, 30 * MIB));
+    author.rushes(&["pin", "show"]);
+    let (finished, finish) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        let work = || {
+            scope.spawn(|| {
+                archive(&author, REEL, &reel);
+                archive(&author, "show/notes.txt", &random_bytes(3, 90 * KIB));
+                finished.send(author.read(REEL) == reel)
+            });
+            finish.recv_timeout(PATIENCE)
+        };
+        let outcome = studio.hang_folder(&author.data.join("cache"), work).unwrap();
+        assert_eq!(outcome, Ok(true), "it waits for its cache");
+    });
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A keeper's record of who holds the blocks of its slots, and the work of keeping them copied.
 //!
-//! It lives in memory only: holders tell a new or restarted keeper again. Only a departure or damage
+//! It lives in memory, but for the list of blocks that are [owed](Directory::owed) copies: holders
+//! tell a new or restarted keeper again. Only a departure or damage
 //! starts a repair. An eviction never does. A join moves no archived block, but it takes up a repair
 //! or a warming that ended short for want of machines.
 //!
@@ -100,6 +101,8 @@ pub struct Directory {
     repair_count: u64,
     /// Blocks that newcomers could hold, for [`Self::poll_short`].
     short: BTreeSet<BlockId>,
+    /// If not, no record is owed.
+    may_owe: bool,
 }
 
 impl Directory {
@@ -119,6 +122,7 @@ impl Directory {
             ordered_count: 0,
             repair_count: 0,
             short: BTreeSet::new(),
+            may_owe: false,
         }
     }
 
@@ -236,8 +240,7 @@ impl Directory {
             self.generations.entry(newcomer.id).and_modify(|it| *it = newcomer.generation.min(*it));
         }
         if !newcomers.is_empty() {
-            let owed = self.records.iter().filter(|(_, record)| record.is_owed);
-            self.short.extend(owed.map(|(id, _)| *id));
+            self.pass_on_debts();
             if old.members().len() == 1 {
                 self.informed_at = now + RETELLING_TIME;
             }
@@ -259,9 +262,27 @@ impl Directory {
         std::mem::take(&mut self.short)
     }
 
+    /// The blocks that are to get more copies when machines join. No holder knows that, so after a
+    /// restart announce each as a [`Cause::Loss`].
+    pub fn owed(&mut self) -> Vec<BlockId> {
+        if !self.may_owe {
+            return Vec::new();
+        }
+        let owed = self.records.iter().filter(|(_, record)| record.is_owed);
+        let owed = Vec::from_iter(owed.map(|(id, _)| *id));
+        self.may_owe = !owed.is_empty();
+        owed
+    }
+
+    fn pass_on_debts(&mut self) {
+        let owed = self.owed();
+        self.short.extend(owed);
+    }
+
     fn note_debt(&mut self, id: BlockId) {
         let is_owed = self.situation(id).kept().len() < OFFICE_COPIES;
         self.records.entry(id).and_modify(|record| record.is_owed = is_owed);
+        self.may_owe |= is_owed;
     }
 
     pub fn poll_order(&mut self, now: Duration) -> Option<(Member, Order)> {
@@ -336,6 +357,7 @@ impl Directory {
     fn begin_generation(&mut self, generation: u64) {
         if generation > self.generation {
             self.generation = generation;
+            self.pass_on_debts();
             self.records.clear();
             self.generations.clear();
         }
@@ -457,6 +479,10 @@ impl Directory {
     }
 
     fn schedule(&mut self, id: BlockId, goal: Goal, at: Duration) {
+        // The slot may pass to a newcomer, or this machine stop, before the repair has ended.
+        if goal == Goal::Repair {
+            self.note_debt(id);
+        }
         if let Some(job) = self.jobs.get_mut(&id) {
             // The more far-reaching goal sets the time, since its delay is what guards its copying.
             let is_raised = goal > job.goal;

@@ -65,7 +65,8 @@ impl Situation<'_> {
     /// On different computers.
     pub fn protected_count(&self) -> usize {
         let protected = self.copies.iter().filter(|(_, standing)| standing.protected);
-        BTreeSet::from_iter(protected.map(|(machine, _)| self.roster.host(*machine))).len()
+        let hosts = protected.map(|(machine, _)| self.roster.host(*machine));
+        BTreeSet::from_iter(hosts.filter(|host| self.roster.is_holder(*host))).len()
     }
 
     /// The copies that the office counts on, the one to give up last first.
@@ -97,8 +98,10 @@ impl Situation<'_> {
         let protect = || {
             let is_unprotected =
                 |&machine: &MachineId| !standing_of(machine).is_some_and(|s| s.protected);
+            // A copy that cannot be counted is better than none.
             let machine =
-                ranked.clone().find(is_unprotected).filter(|_| self.is_short_of_protection())?;
+                ranked.clone().filter(is_unprotected).min_by_key(|it| !self.roster.is_holder(*it));
+            let machine = machine.filter(|_| self.is_short_of_protection())?;
             let class = standing_of(machine).map_or(next_class, |standing| standing.class);
             Some((machine, Standing { class, protected: true }))
         };

@@ -432,17 +432,34 @@ fn unarchived_copies_are_counted_by_computer() {
 }
 
 #[test]
-#[should_panic(expected = "copies are still short")]
-#[allow(non_snake_case)]
-fn known_bug_D21_a_repair_that_ended_short_is_taken_up_after_its_keeper_has_restarted() {
+fn a_repair_that_ended_short_is_taken_up_after_its_keeper_has_restarted() {
     let mut office = Office::of(3);
     office.write(1, 0..100, Class::Last.into());
     office.lose(2);
     office.lose(3);
     office.settle();
+    let owed = office.directory(MachineId(1)).owed();
     office.start(1, 1, office.machines[&MachineId(1)].held.clone());
-    (4..=6).for_each(|number| office.start(number, 1, BTreeMap::new()));
-    office.settle();
+    let announcer = &mut office.machines.get_mut(&MachineId(1)).unwrap().announcer;
+    owed.into_iter().for_each(|id| announcer.handle_change(id, Cause::Loss));
+    // The first comes before the keeper has tried the repairs again.
+    office.run_for_steps(1);
+    for number in 4..=6 {
+        office.start(number, 1, BTreeMap::new());
+        office.settle();
+    }
     let fewest = ids(0..100).map(|id| office.standings(id).len()).min();
     assert_eq!(fewest, Some(3), "copies are still short");
+}
+
+#[test]
+fn unarchived_copies_on_virtual_machines_of_unknown_computers_are_not_counted() {
+    let mut office = Office::of(8);
+    office.members[..4].iter_mut().for_each(|it| it.disk = rushes_office::guest(it.disk));
+    office.publish_roster();
+    office.write(1, 0..100, PROTECTED);
+    for number in 1..=5 {
+        office.machines.remove(&MachineId(number));
+    }
+    assert_eq!(ids(0..100).map(|id| office.standings(id).len()).min(), Some(3));
 }
