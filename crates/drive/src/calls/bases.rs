@@ -301,9 +301,8 @@ impl Drive {
         let outdated =
             callers.iter().find_map(|it| source.of(*it, now)).filter(|it| !is_current(it));
         self.bases.update(&arrived.at.spot(), &family, |memory| {
-            let readers =
-                memory.records.iter().filter(|it| !is_backup && !callers.contains(&it.owner));
-            let readers = Vec::from_iter(readers.map(Behind::of).filter(|it| it.is_reader));
+            let readers = memory.records.iter().filter(|_| !is_backup).map(Behind::of);
+            let readers = Vec::from_iter(readers.filter(|it| it.is_reader));
             for record in source.records.iter().filter(|it| !(is_backup && is_current(it))) {
                 if callers.contains(&record.owner) || memory.of(record.owner, now).is_none() {
                     let current = Base::Edited(arrived.version);
@@ -314,6 +313,9 @@ impl Drive {
             // Nobody has read a backup, whose name programs clear as they please.
             for carried in &source.behind {
                 let behind = match readers.iter().find(|it| it.owner == carried.owner) {
+                    Some(own) if callers.contains(&own.owner) => {
+                        Behind { had_read: carried.had_read.max(own.had_read), ..*carried }
+                    }
                     // Its base stays the file that it had read here.
                     Some(own) => Behind { is_local: carried.is_local, ..*own },
                     None => Behind { is_reader: carried.is_reader && !is_backup, ..*carried },

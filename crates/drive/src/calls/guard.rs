@@ -23,8 +23,8 @@ pub(super) struct Knowledge {
     pub owner: Owner,
     pub record: Option<Record>,
     pub behind: Option<Behind>,
-    /// It has only found the name missing, and an ancestor or its user has read the file.
-    is_readers_miss: bool,
+    /// An ancestor has read the file. Or its user has, and it has only found the name missing.
+    is_for_reader: bool,
     /// The folder that it was learnt in, if another has taken its path.
     replaced: Option<FileId>,
 }
@@ -184,13 +184,17 @@ impl Drive {
                     (at > 0).then(|| self.replaced_folder(&formers, &place.name)).flatten();
                 let has_read =
                     |it| memory.of(it, now).is_some_and(|it| it.origin == Origin::Reading);
-                let is_readers_miss = record.is_some_and(|it| it.origin == Origin::Missing)
-                    && self.deciders(caller).any(has_read);
+                let is_miss = record.is_some_and(|it| it.origin == Origin::Missing);
+                let is_for_reader = self.deciders(caller).any(|it| {
+                    has_read(it)
+                        && self.speaks_for(it, caller, memory)
+                        && (is_miss || matches!(it, Owner::Process(_)))
+                });
                 (is_known && self.speaks_for(owner, caller, memory)).then_some(Knowledge {
                     owner,
                     record,
                     behind,
-                    is_readers_miss,
+                    is_for_reader,
                     replaced,
                 })
             })
@@ -346,7 +350,7 @@ impl Drive {
     fn is_turn_under_lock(&self, caller: &Caller, known: &Knowledge, target: Target) -> bool {
         self.locks.is_exclusive_for(target.file, &family(caller))
             && !known.is_reader()
-            && !known.is_readers_miss
+            && !known.is_for_reader
     }
 
     /// A save of the draft is being queued. If it buries what its writers had missed, that is over.

@@ -163,6 +163,9 @@ impl Drive {
             {
                 drive.note_deletion_contested(&seen.at.spot());
             }
+            // Its name may have been read while it hid a colleague's later version.
+            let shown = op.filling().and_then(|(at, ..)| drive.mirror.at(&at.spot()));
+            shown.into_iter().for_each(|file| drive.fall_behind(file));
             if let Verdict::Refused(refusal) = verdict {
                 return drive.refused(now, *op, &refusal);
             }
@@ -173,9 +176,6 @@ impl Drive {
                     drive.keep_apart(released);
                 }
             }
-            // Its name may have been read while it hid a colleague's later version.
-            let shown = op.filling().and_then(|(at, ..)| drive.mirror.at(&at.spot()));
-            shown.into_iter().for_each(|file| drive.fall_behind(file));
             drive.keep_looks(&op, landed);
             if let Some(content) = sealed.filter(|_| op.put().is_some()) {
                 drive.tasks.push_back(Task::Committed { file: landed, content });

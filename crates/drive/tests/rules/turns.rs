@@ -1,6 +1,6 @@
 //! L10: programs that never read a file take turns at it under a lock, and bury nothing in silence.
 
-use crate::guard::{append, lock};
+use crate::guard::{append, behind_at, child_of, lock};
 use crate::support::*;
 
 /// Ann has added to Bob's version without reading it.
@@ -112,4 +112,19 @@ fn l10_a_turn_at_a_colleagues_version_gives_one_notice() {
     take_turn(&mut a, false, "ann");
     b.sync();
     assert_eq!(b.drive.last_notice(), before.max(1) + 1);
+}
+
+#[test]
+fn o39_a_child_that_appends_first_does_not_hide_what_its_parent_has_read() {
+    let editor = process();
+    let (hub, mut a, _b) = behind_at("p/f", &editor);
+    let child = child_of(&editor, process());
+    let opened = a.open(&child, "p/f", OpenFlags { truncate: false, append: true }).unwrap();
+    a.put(&opened, "bob+note");
+    lock(&mut a, &opened);
+    a.drive.truncated(a.now(), opened.handle, None, 0);
+    a.put(&opened, "ann");
+    a.close(&child, &opened);
+    a.sync();
+    assert_eq!((hub.conflicts(), a.peek("p/f")), (vec!["/p/f".into()], "bob".into()));
 }

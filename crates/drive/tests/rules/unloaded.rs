@@ -193,3 +193,44 @@ fn o41_renaming_a_missed_version_away_and_back_is_no_load() {
     a.write(&process(), "p/f", "ann");
     assert_kept(&hub, &mut a, "bob");
 }
+
+#[test]
+fn o39_a_peek_at_the_file_that_a_program_renames_does_not_shorten_its_load_of_this_one() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.write(&process(), "p/g", "g1");
+    read_part(&mut a, &editor, "p/g", PEEK);
+    a.read(&editor, "p/f");
+    sync(&mut a, &mut b);
+    ["p/f", "p/g"].iter().for_each(|file| b.write(&process(), file, "bob"));
+    b.write(&process(), "p/h", "other");
+    b.rename(&process(), "p/h", "p/g").unwrap();
+    sync(&mut b, &mut a);
+    a.read(&editor, "p/f");
+    a.rename(&editor, "p/g", "p/f").unwrap();
+    sync(&mut a, &mut b);
+    b.read(&process(), "p/f");
+    b.write(&process(), "p/f", "bob again");
+    sync(&mut b, &mut a);
+    read_part(&mut a, &editor, "p/f", PEEK);
+    a.write(&editor, "p/f", "ann");
+    assert_kept(&hub, &mut a, "bob again");
+}
+
+#[test]
+fn o41_a_reader_of_a_backup_that_is_left_out_falls_behind_what_has_its_name() {
+    let ((hub, mut a, mut b), editor) = (pair_with_file(), process());
+    a.names("p");
+    a.disconnect();
+    b.write(&process(), "p/x.tmp", "bob");
+    b.sync();
+    a.rename(&process(), "p/f", "p/x.tmp").unwrap();
+    a.write(&process(), "p/f", "v2");
+    a.connect();
+    a.run();
+    assert_eq!(a.read(&editor, "p/x.tmp"), "v1");
+    a.sync();
+    assert_eq!(a.peek("p/x.tmp"), "bob");
+    a.unlink_as(&editor, "p/x.tmp").unwrap();
+    a.sync();
+    assert_eq!(hub.conflicts(), ["/p/x.tmp"]);
+}
