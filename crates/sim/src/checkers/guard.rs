@@ -102,8 +102,11 @@ impl Guard {
             if is_whole || !known.has_had_all || self.peekers.contains(&(who, name.clone())) {
                 self.loaded.entry(who).or_default().extend(marks);
             }
-            if is_whole {
-                self.peekers.remove(&(who, name.clone()));
+            match is_whole {
+                true => _ = self.peekers.remove(&(who, name.clone())),
+                false => self.peekers.extend(
+                    (!known.has_loaded).then(|| (who, name.clone())).filter(|_| !known.has_had_all),
+                ),
             }
             known.has_read = true;
             known.has_loaded |= is_whole;
@@ -199,10 +202,8 @@ impl Guard {
     }
 
     pub fn note_deed(&mut self, by: Actor, name: &Spot, deed: Deed) {
-        let is_writer = by
-            .family()
-            .iter()
-            .any(|it| matches!(it, Who::Process(it) if self.writers.contains(it)));
+        let mut processes = by.caller.ancestors.iter().chain([&by.caller.process]);
+        let is_writer = processes.any(|it| self.writers.contains(it));
         let mut loaded = BTreeSet::new();
         let grounds = by.family().into_iter().find_map(|who| {
             loaded.extend(self.loaded.get(&who).into_iter().flatten());

@@ -279,8 +279,9 @@ impl Desk {
     async fn lock(&mut self, file: usize) -> Result<(), Errno> {
         let File { by, opened, name, .. } = &self.files[file];
         self.files.iter().all(|it| !it.is_locked).then_some(()).ok_or(Errno::Busy)?;
-        if let Some(at) = name {
-            self.note(by, |guard, by| guard.note_lock(by.machine, &self.spot(at)));
+        // One that has been renamed may have any name.
+        for at in name.clone().map_or(NAMES.map(super::mount::name).to_vec(), |it| vec![it]) {
+            self.note(by, |guard, by| guard.note_lock(by.machine, &self.spot(&at)));
         }
         let locker = Locker::Draft(opened.draft);
         let locked = self
