@@ -30,6 +30,13 @@ pub enum HubError {
          it stops. Each computer needs its own `rushes join`, into an empty folder"
     )]
     Copied,
+    #[error(
+        "this data folder was copied or moved from another place, where this machine still holds \
+         a reservation or a lock; saves stay queued here until that ends. If it was moved, run \
+         `rushes admin break` on each reservation. A copy needs its own `rushes join`, into an \
+         empty folder"
+    )]
+    HeldElsewhere,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("the request or its answer is too large; send less at a time")]
@@ -46,7 +53,11 @@ impl HubError {
 
     /// Whether the hub answers, and will not serve this machine.
     pub fn is_shut_out(&self) -> bool {
-        matches!(self, Self::ShutOut(_) | Self::Copied)
+        matches!(self, Self::ShutOut(_)) || self.is_for_a_copy()
+    }
+
+    pub fn is_for_a_copy(&self) -> bool {
+        matches!(self, Self::Copied | Self::HeldElsewhere)
     }
 
     pub fn wrong_reply() -> Self {

@@ -154,6 +154,9 @@ pub struct Roster {
     /// From a recent pulse. The machine puts it here, so that it is saved.
     #[serde(default)]
     pub milestone: Option<Milestone>,
+    /// For workstations.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gossip: Option<crate::gossip::Epoch>,
 }
 
 impl Roster {
@@ -199,6 +202,9 @@ pub struct BackupStatus {
     /// How far the last backup goes that this replica made and read back; the default if none.
     #[serde(default)]
     pub covered: Position,
+    /// This replica's last attempt to put the revocations and rights in the bucket failed.
+    #[serde(default)]
+    pub is_register_behind: bool,
 }
 
 /// Drawn at random for each subscription.

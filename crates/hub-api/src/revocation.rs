@@ -3,7 +3,7 @@
 use rushes_format::{BlockId, MachineId, Receipt, ReceiptKey};
 use serde::{Deserialize, Serialize};
 
-/// Every node keeps these, and shows them to a hub that has lost history. No workstation can make one.
+/// Every node keeps these, and shows them to a hub that has lost history. Only a hub can make one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
     pub machine: MachineId,

@@ -22,6 +22,7 @@ pub const USERS: &[u8] = b"U";
 pub const WARM_ORDERS: &[u8] = b"W";
 pub const UNARCHIVED: &[u8] = b"X";
 pub const RECOVERY: &[u8] = b"Z";
+pub const AWAITS_REGISTERS: &[u8] = b"G";
 
 pub fn position(index: u64) -> Key {
     [b"p", &index.to_be_bytes()[..]].concat()
@@ -58,8 +59,9 @@ pub fn resending(machine: MachineId) -> Key {
 }
 
 /// The time up to which a reservation is known to have ended.
-pub fn ended_reservation(id: ReservationId) -> Key {
-    [RECOVERY, b"r", &id.0.to_be_bytes()].concat()
+/// Under its holder, so that nobody else's word can replace it.
+pub fn ended_reservation(id: ReservationId, holder: MachineId) -> Key {
+    [RECOVERY, b"r", &id.0.to_be_bytes(), &holder.0.to_be_bytes()].concat()
 }
 
 /// The folders that a reservation's holder says that it is under, while the hub has it elsewhere.
@@ -75,6 +77,12 @@ pub fn wanted(machine: MachineId, op: OpId) -> Key {
 /// How far workstations have seen a file go that the hub has older.
 pub fn awaited(file: FileId) -> Key {
     [RECOVERY, b"a", &file.0].concat()
+}
+
+/// Marks a page of a lost history's register as applied.
+pub fn heeded(register: &crate::Register) -> Key {
+    let parts = [register.position.index, register.position.hash, register.page];
+    [AWAITS_REGISTERS, parts.map(u64::to_be_bytes).as_flattened()].concat()
 }
 
 pub fn file(id: FileId) -> Key {
@@ -138,6 +146,11 @@ pub fn former_places(folder: FileId) -> Key {
 /// Where a folder was when one above it came to its present project, if it has moved since.
 pub fn place_on_arrival(folder: FileId) -> Key {
     [b"x", &folder.0[..], b"a"].concat()
+}
+
+/// The user whose new folder of this id merged with another.
+pub fn merged_by(folder: FileId) -> Key {
+    [b"x", &folder.0[..], b"m"].concat()
 }
 
 /// A bound on how deep folders nest below this one.
@@ -224,6 +237,11 @@ pub fn invitation_origin(id: InvitationId) -> Key {
 /// The invitation that a machine joined with.
 pub fn joined_with(machine: MachineId) -> Key {
     [b"j", &machine.0.to_be_bytes()[..]].concat()
+}
+
+/// Where a workstation's data folder last ran.
+pub fn home(machine: MachineId) -> Key {
+    [&joined_with(machine)[..], b"h"].concat()
 }
 
 /// Marks a user whose name a machine chose, until an admin confirms it.

@@ -17,7 +17,10 @@ mod tables;
 mod tree;
 
 pub use access::{invitation_exists, member, members, rights};
-pub use apply::{apply, bucket_record, next_deadline, read_ahead};
+pub use apply::{
+    apply, awaits_registers, bucket_record, holds_elsewhere, home, is_unheeded, next_deadline,
+    read_ahead, register,
+};
 pub use keys::is_same_label;
 pub use model::*;
 pub use query::{outline, query};

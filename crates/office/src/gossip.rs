@@ -39,7 +39,8 @@ struct Gossip {
     switches: watch::Sender<Arc<Switches>>,
     awaiting_survey: Vec<oneshot::Sender<Vec<MachineId>>>,
     socket: UdpSocket,
-    key: OfficeKey,
+    office: String,
+    key: Option<OfficeKey>,
     started: Instant,
     roster: watch::Sender<Arc<Roster>>,
     roster_is_stale: bool,
@@ -73,7 +74,8 @@ pub(crate) fn spawn(config: OfficeConfig, socket: std::net::UdpSocket) -> io::Re
         switches,
         awaiting_survey: Vec::new(),
         socket,
-        key: OfficeKey::new(&config.gossip_key, &config.office),
+        key: Some(OfficeKey::new(&config.gossip_key, &config.office)),
+        office: config.office,
         started: Instant::now(),
         roster,
         roster_is_stale: false,
@@ -148,6 +150,10 @@ impl Gossip {
                         self.change(Member { address, ..self.membership.me() });
                     }
                     Some(Command::SetSlow(is_slow)) => self.change(Member { is_slow, ..self.membership.me() }),
+                    Some(Command::SetKey(key)) => {
+                        self.key = key.map(|key| OfficeKey::new(&key, &self.office));
+                        self.membership.call_roll();
+                    }
                     Some(Command::SlowTransfers) => self.nearness.handle_slow_transfers(self.peers(), self.started.elapsed()),
                     Some(Command::Survey(report)) => {
                         self.awaiting_survey.push(report);
@@ -184,7 +190,7 @@ impl Gossip {
             let Ok((length, arrived_at)) = self.socket.try_io(Interest::READABLE, receive) else {
                 break;
             };
-            match self.key.open(&buffer[..length]) {
+            match self.key.as_ref().and_then(|key| key.open(&buffer[..length])) {
                 Some(Datagram::Sounding(from, sounding)) => {
                     self.nearness.handle(from, sounding, arrived_at, self.started.elapsed());
                 }
@@ -196,9 +202,10 @@ impl Gossip {
 
     async fn transmit(&mut self) {
         while let Some((address, datagram)) = self.next_datagram() {
+            let Some(key) = &self.key else { continue };
             // Datagrams for a machine that has left the network wait in the socket's buffer for
             // its address to resolve. Waiting for room behind them would silence this one too.
-            let bytes = self.key.seal(&datagram);
+            let bytes = key.seal(&datagram);
             let sent = tokio::time::timeout(Duration::ZERO, self.socket.send_to(&bytes, address));
             if !matches!(sent.await, Ok(Ok(_))) {
                 metrics::counter!("rushes_gossip_unsent_total").increment(1);

@@ -61,6 +61,7 @@ enum Command {
     CallRoll,
     Move(SocketAddr),
     SetSlow(bool),
+    SetKey(Option<[u8; 32]>),
     SlowTransfers,
     Survey(oneshot::Sender<Vec<MachineId>>),
     Leave,
@@ -121,6 +122,11 @@ impl Office {
     /// Says whether this machine's port is far slower than the others'. If that is news, it rejoins.
     pub async fn set_slow(&self, is_slow: bool) {
         let _ = self.commands.send(Command::SetSlow(is_slow)).await;
+    }
+
+    /// Gossips under another key from now on. With none it neither speaks nor listens.
+    pub async fn set_key(&self, key: Option<[u8; 32]>) {
+        let _ = self.commands.send(Command::SetKey(key)).await;
     }
 
     /// Which machines have been found to be near each other. Empty until a trunk has filled.

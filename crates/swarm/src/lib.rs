@@ -77,8 +77,16 @@ struct Shared {
 impl Swarm {
     /// Must be called inside a Tokio runtime.
     pub fn start(parts: Parts) -> Result<Self, rushes_wire::Error> {
+        Self::start_beside(parts, |server| server)
+    }
+
+    /// `others` adds further protocols to the swarm's port.
+    pub fn start_beside(
+        parts: Parts,
+        others: impl FnOnce(Server) -> Server,
+    ) -> Result<Self, rushes_wire::Error> {
         let Parts { identity, listen, cache, office, store, settings } = parts;
-        let server = Server::bind(listen, &identity)?;
+        let server = others(Server::bind(listen, &identity)?);
         let is_weight_fixed = settings.is_weight_fixed;
         let swarm = Self(Arc::new(Shared {
             links: links::Links::new(identity, office.clone()),

@@ -61,7 +61,7 @@ impl Workstation {
         let identity = enrolment.identity()?;
         let hub = HubClient::for_node(enrolment, &identity);
         let feed = hub.follow(local.peek(|drive| drive.position()));
-        let (swarm, stores) = network::join_swarm(&config, identity)?;
+        let (swarm, stores) = network::join_swarm(&config, identity.clone(), hub.roster())?;
         let control_socket = data.join(control::SOCKET_NAME);
         let listener = control::server::bind(&control_socket)
             .with_context(|| format!("cannot listen on {}", control_socket.display()))?;
@@ -99,6 +99,7 @@ impl Workstation {
         parts.spawn(archive::run(parts.clone()));
         parts.spawn(network::follow_roster(parts.clone(), stores));
         parts.spawn(network::follow_address(parts.clone(), enrolment.clone()));
+        parts.spawn(network::follow_gossip_key(parts.clone(), enrolment.clone(), identity));
         parts.spawn(report::run(parts.clone()));
         parts.spawn(space::run(parts.clone()));
         parts.spawn(desktop::run(notice_receiver));

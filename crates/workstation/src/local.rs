@@ -182,7 +182,7 @@ impl Local {
                 Task::Invalidate(invalidation) => items.push(invalidation),
                 Task::DropDraft(draft) => self.staged.drop_draft(draft),
                 Task::Answer { request, outcome } => {
-                    self.requests.lock().remove(&request).map(|asker| asker.send(outcome));
+                    self.requests.lock().remove(&request).map(|asker| asker.send(outcome).is_ok());
                 }
                 // It fails only at shutdown, and the next start asks for the task again.
                 task => drop(self.tasks.send(Errand::Start(task))),

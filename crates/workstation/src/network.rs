@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::join_all;
 use rushes_cache::Cache;
+use rushes_hub_api::gossip::{self, Epoch};
 use rushes_hub_api::{ADDRESS_CHECK_INTERVAL, Contact, Enrolment, Roster};
 use rushes_office::{Office, OfficeConfig, Switch, host_disks, is_guest, weight_for_cache};
 use rushes_store::StoreClient;
@@ -20,11 +21,13 @@ use crate::{Config, Parts};
 /// A name that takes longer is left for the next round, so that it holds up no revocation.
 const NAME_PATIENCE: Duration = Duration::from_millis(500);
 const NAME_REFRESH_AGE: Duration = Duration::from_secs(10);
+const KEY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the swarm, and the way to tell it of the stores' addresses.
 pub(crate) fn join_swarm(
     config: &Config,
     identity: Identity,
+    rosters: watch::Receiver<Arc<Roster>>,
 ) -> anyhow::Result<(Swarm, watch::Sender<Vec<String>>)> {
     let Enrolment { folder, member, secrets, listen, .. } = &config.enrolment;
     let cache = Cache::open_alone(&config.cache_folder, config.cache_bytes)?;
@@ -37,6 +40,8 @@ pub(crate) fn join_swarm(
             "this is a virtual machine, so no save will commit on its word; name its --computer"
         );
     }
+    let first_key = secrets.gossip.as_ref().context("the enrolment has no gossip key")?;
+    let gossip_key = Epoch::key(rosters.borrow().gossip.as_ref(), first_key);
     let office = Office::start(OfficeConfig {
         id: member.id,
         office: member
@@ -48,20 +53,22 @@ pub(crate) fn join_swarm(
         weight: config.weight.unwrap_or_else(|| weight_for_cache(config.cache_bytes)),
         switch: config.switch.as_deref().map(Switch::named),
         disk,
-        gossip_key: secrets.gossip.as_ref().context("the enrolment has no gossip key")?.0,
+        gossip_key,
         peers_file: folder.join("peers"),
     })?;
     let stores = watch::Sender::new(store_addresses(&config.enrolment.last_roster()));
     let store = StoreClient::start(identity.clone(), stores.subscribe());
     let settings = config.swarm.clone();
-    let swarm = Swarm::start(rushes_swarm::Parts {
-        identity,
+    let parts = rushes_swarm::Parts {
+        identity: identity.clone(),
         listen: *listen,
         cache,
         office,
         store,
         settings,
-    })?;
+    };
+    let tell_key = |server| gossip::serve(server, identity, move || rosters.borrow().gossip);
+    let swarm = Swarm::start_beside(parts, tell_key)?;
     Ok((swarm, stores))
 }
 
@@ -80,6 +87,37 @@ pub(crate) async fn follow_roster(parts: Arc<Parts>, stores: watch::Sender<Vec<S
         tokio::select! {
             changed = rosters.changed() => if changed.is_err() { return },
             () = sleep(ADDRESS_CHECK_INTERVAL), if is_short => {}
+        }
+    }
+}
+
+/// With the hub away, a neighbour who is not heard may have a later key. A copy that the hub has
+/// turned away keeps quiet, or the office would take it for the machine that it was copied from.
+pub(crate) async fn follow_gossip_key(parts: Arc<Parts>, enrolment: Enrolment, identity: Identity) {
+    let Some(first) = enrolment.secrets.gossip else { return };
+    let (office, mut rosters) = (parts.swarm.office(), parts.hub.roster());
+    let (mut epoch, mut in_use) = (rosters.borrow().gossip, None);
+    for turn in 0.. {
+        let roster = rosters.borrow_and_update().clone();
+        if parts.hub.is_online() {
+            epoch = roster.gossip;
+        }
+        let is_copy = parts.hub.offline_reason().is_some_and(|it| it.is_for_a_copy());
+        let key = (!is_copy).then(|| Epoch::key(epoch.as_ref(), &first));
+        if in_use.replace(key) != Some(key) {
+            office.set_key(key).await;
+        }
+        let present = office.roster();
+        let absent =
+            Vec::from_iter(roster.peers.iter().filter(|it| present.member(it.id).is_none()));
+        let asking = async {
+            sleep(KEY_CHECK_INTERVAL).await;
+            parts.hub.offline_reason().filter(|it| !it.is_shut_out())?;
+            gossip::ask(absent.get(turn % absent.len().max(1))?, &identity).await
+        };
+        tokio::select! {
+            Ok(()) = rosters.changed() => {}
+            theirs = asking => epoch = theirs.filter(|it| epoch.is_some_and(|own| it.follows(&own))).or(epoch),
         }
     }
 }

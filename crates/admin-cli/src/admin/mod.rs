@@ -85,13 +85,15 @@ impl Admin {
         match self.task {
             Task::Status => status::show(folder, output).await,
             Task::Machines => machines::list(&session.await?, output).await,
-            Task::Revoke { machine } => machines::revoke(&session.await?, &machine).await,
+            Task::Revoke { machine } => {
+                withdrawing(session.await?, async |it| machines::revoke(it, &machine).await).await
+            }
             Task::Readdress(addresses) => readdress(load_enrolment(folder)?, &addresses).await,
             Task::Invitations => machines::list_invitations(&session.await?, output).await,
             Task::Uninvite { invitation } => machines::uninvite(&session.await?, &invitation).await,
             Task::Users => access::list(&session.await?, output).await,
-            Task::User(user) => user.run(&session.await?).await,
-            Task::Grant(grant) => grant.run(&session.await?).await,
+            Task::User(user) => withdrawing(session.await?, async |it| user.run(it).await).await,
+            Task::Grant(grant) => withdrawing(session.await?, async |it| grant.run(it).await).await,
             Task::SignIn(sign_in) => sign_in.run(&session.await?).await,
             Task::Reservations => reservations::list(&session.await?, output).await,
             Task::Break { path } => reservations::end(&session.await?, &path).await,
@@ -100,6 +102,20 @@ impl Admin {
             Task::Verify { path } => verify::run(&session.await?, &path, output).await,
         }
     }
+}
+
+/// Runs a task that may take something away, and says if only the hub knows of that so far.
+async fn withdrawing(
+    session: Session,
+    task: impl AsyncFnOnce(&Session) -> Result<()>,
+) -> Result<()> {
+    task(&session).await?;
+    if session.hub.status().await.is_ok_and(|status| status.backup.is_register_behind) {
+        rushes_terminal::say!(
+            "No store has recorded this yet. If the hub is restored before one is back, repeat it."
+        )?;
+    }
+    Ok(())
 }
 
 async fn give_up(session: &Session) -> Result<()> {

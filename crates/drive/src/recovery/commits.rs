@@ -260,8 +260,13 @@ impl Drive {
         {
             let last = self.mirror.entry(op.file).and_then(|entry| entry.changed);
             let follows = Vec::from_iter(last.map(|stamp| stamp.by));
-            let trace =
-                Trace { time: Time::NEVER, follows, was_late: false, is_out_of_order: false };
+            let trace = Trace {
+                time: Time::NEVER,
+                follows,
+                was_late: false,
+                is_out_of_order: false,
+                seal: None,
+            };
             let span = commits.edit();
             span.provisional.insert(op.id, span.kept.end);
             commits.push(Commit { trace: Some(trace), ..commit });

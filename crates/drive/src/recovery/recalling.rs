@@ -101,6 +101,7 @@ impl Drive {
             granted: it.granted,
             until: it.until,
             holder: it.holder.machine,
+            seal: it.seal,
         });
         let commands = self.dropped_requests().chain(self.recovery.commits.doubtful());
         let forgotten = self.recovery.commits.forgotten_in_doubt().map(Recollection::Operation);

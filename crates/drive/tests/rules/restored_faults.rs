@@ -45,8 +45,13 @@ fn l2_with_no_restore_no_claim_of_lost_history_passes_or_ends_a_reservation() {
     b.divert_next_batch = true;
     b.sync();
     let mut save = b.diverted.remove(0);
-    let trace =
-        Trace { time: Time::ZERO, follows: Vec::new(), was_late: false, is_out_of_order: false };
+    let trace = Trace {
+        time: Time::ZERO,
+        follows: Vec::new(),
+        was_late: false,
+        is_out_of_order: false,
+        seal: None,
+    };
     save.resent = Some(Box::new(Resent { trace, waits_for: Patience::Nobody, refused_by: None }));
     let recall = |id| Recollection::Reservation {
         id: ReservationId(id),
@@ -55,6 +60,7 @@ fn l2_with_no_restore_no_claim_of_lost_history_passes_or_ends_a_reservation() {
         granted: Time::ZERO,
         until: held.until + DAY,
         holder: MachineId(2),
+        seal: None,
     };
     let change = Change::Recall([held.id.0 - 1, held.id.0, held.id.0 + 1].map(recall).into());
     let recall = Operation { id: (9, 9).into(), reservation: None, made: Time::ZERO, change };

@@ -5,6 +5,7 @@
 //! Workstations resubmit what was committed after the last backup.
 
 mod key;
+mod registers;
 mod restore;
 mod shelf;
 
@@ -56,6 +57,7 @@ pub struct Backups {
     identity: Identity,
     key: RecoveryKey,
     one_at_a_time: tokio::sync::Mutex<()>,
+    registering: tokio::sync::Mutex<()>,
     status: Mutex<BackupStatus>,
 }
 
@@ -75,6 +77,7 @@ impl Backups {
             identity,
             key,
             one_at_a_time: Default::default(),
+            registering: Default::default(),
             status: Mutex::default(),
         })
     }

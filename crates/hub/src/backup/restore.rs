@@ -66,6 +66,7 @@ impl Recovery {
     ) -> Result<Enrolment> {
         let Self { key, peer, credentials, shelf } = self;
         let last_rank = shelf.list().await?.iter().map(|backup| backup.rank).max().unwrap_or(0);
+        let registers = shelf.registers().await?;
         let founding = Founding::begin(folder)?;
         let applicant = Applicant {
             id: peer.id,
@@ -79,7 +80,7 @@ impl Recovery {
             let parts = (0..backup.parts).map(|index| runtime.block_on(shelf.part(&backup, index)));
             let parts =
                 parts.inspect(|part| fetched(part.as_ref().map_or(0, |part| part.len() as u64)));
-            let member = Replica::restore(&dir, applicant, parts)?;
+            let member = Replica::restore(&dir, applicant, parts, registers)?;
             Replica::outrank(&dir, member.id, last_rank).map(|()| member)
         });
         let member = restoring.await?.with_context(|| format!("cannot restore backup {number}"))?;

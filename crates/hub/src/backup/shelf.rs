@@ -12,8 +12,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rushes_format::{MachineId, codec};
-use rushes_ledger::{Position, Time};
+use rushes_ledger::{Position, Register, Time};
 use rushes_store::{Bucket, StoreClient, StoreError};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::key::{Cipher, RecoveryKey};
@@ -27,6 +28,7 @@ const DAILY_SLOTS: [&str; 8] =
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// It sorts after every part's name, so that a listing need not pass those.
 const MANIFEST_PREFIX: &str = "hub-shelf-";
+const REGISTER_PREFIX: &str = "hub-register-";
 const MANIFESTS_READ_AT_ONCE: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,22 +74,36 @@ impl Shelf {
     pub async fn list(&self) -> Result<Vec<Manifest>> {
         let mut names = self.access.list(MANIFEST_PREFIX).await?;
         names.extend(RECENT_SLOTS.iter().chain(&DAILY_SLOTS).map(|slot| manifest_name(None, slot)));
-        let reads = stream::iter(names).map(|name| self.manifest(name));
-        let found: Vec<_> = reads.buffered(MANIFESTS_READ_AT_ONCE).try_collect().await?;
-        let mut manifests: Vec<_> = found.into_iter().flatten().collect();
+        let mut manifests: Vec<Manifest> = self.records(names).await?;
         manifests.sort_by_key(|manifest| Reverse((manifest.number, manifest.position.index)));
         Ok(manifests)
     }
 
-    async fn manifest(&self, name: String) -> Result<Option<Manifest>> {
+    /// Every page that any replica has left.
+    pub async fn registers(&self) -> Result<Vec<Register>> {
+        self.records(self.access.list(REGISTER_PREFIX).await?).await
+    }
+
+    pub async fn put_register(&self, writer: MachineId, register: &Register) -> Result<()> {
+        let name = format!("{REGISTER_PREFIX}{:016x}-{:06}", writer.0, register.page);
+        self.access.put(&name, self.cipher.seal(&name, &codec::encode(register))?).await
+    }
+
+    async fn records<T: DeserializeOwned>(&self, names: Vec<String>) -> Result<Vec<T>> {
+        let reads = stream::iter(names).map(|name| self.record(name));
+        let found: Vec<_> = reads.buffered(MANIFESTS_READ_AT_ONCE).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    async fn record<T: DeserializeOwned>(&self, name: String) -> Result<Option<T>> {
         let Some(sealed) = self.access.get(&name).await?.filter(|it| !it.is_empty()) else {
             return Ok(None);
         };
-        let Some(manifest) = self.cipher.open(&name, &sealed) else {
+        let Some(record) = self.cipher.open(&name, &sealed) else {
             tracing::warn!("the store's {name} is damaged, or is another studio's");
             return Ok(None);
         };
-        Ok(Some(codec::decode(&manifest)?))
+        Ok(Some(codec::decode(&record)?))
     }
 
     /// Frees a slot for its owner. One that nobody will write again also gives up its space.

@@ -107,8 +107,12 @@ impl Shared {
 mod tests {
     use super::*;
 
+    fn run(run: u64) -> Occupant {
+        Occupant { run, ..Occupant::default() }
+    }
+
     fn claim(occupant: u64) -> Claim {
-        let (machine, occupant) = (MachineId(1), Occupant(occupant));
+        let (machine, occupant) = (MachineId(1), run(occupant));
         Claim { machine, occupant, silence: Duration::ZERO, was_turned_away: false }
     }
 
@@ -119,9 +123,9 @@ mod tests {
         assert!(is_granted(claim(1), Duration::ZERO));
         assert!(!is_granted(claim(2), MAX_SILENCE / 2));
         assert!(is_granted(claim(2), MAX_SILENCE));
-        occupancy.leave(MachineId(1), Occupant(1));
+        occupancy.leave(MachineId(1), run(1));
         assert!(!is_granted(claim(3), MAX_SILENCE));
-        occupancy.leave(MachineId(1), Occupant(2));
+        occupancy.leave(MachineId(1), run(2));
         is_granted(Claim { silence: MAX_SILENCE, ..claim(1) }, MAX_SILENCE);
         assert!(is_granted(claim(3), MAX_SILENCE));
     }

@@ -11,7 +11,7 @@ use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use rushes_format::{MachineId, Role, codec};
 use rushes_ledger::{
-    Action, Applicant, Command, Invitation, InvitationId, Member, Position, Reply, Time,
+    Action, Applicant, Command, Invitation, InvitationId, Member, Position, Register, Reply, Time,
 };
 use rushes_wire::{Connection, Expect, Identity, Priority};
 
@@ -55,6 +55,7 @@ impl Replica {
         dir: &Path,
         applicant: Applicant,
         chunks: impl Iterator<Item = Result<Bytes>>,
+        registers: Vec<Register>,
     ) -> Result<Member> {
         ensure!(!files::log(dir).exists(), "{} already holds a hub replica", dir.display());
         create_folder(dir)?;
@@ -62,8 +63,11 @@ impl Replica {
             (applicant.id, applicant.address.clone().context("a replica needs an address")?);
         let seat = Seat { name: applicant.name.clone(), address, replaces: None };
         let exported = state::import(&files::state(dir), chunks)?;
-        let commands =
+        let mut commands =
             [enrol_replica(&exported, applicant)?, leave_old_history(&exported, id)].concat();
+        let heeding =
+            registers.into_iter().map(Action::Heed).chain([Action::StopAwaitingRegisters]);
+        commands.extend(heeding.map(|action| Command::Manage { actor: id.into(), action }));
         drop(exported);
         let (log, state) = open_files(dir, id)?;
         begin_generation(log, &state, id, seat, &commands)?;

@@ -40,7 +40,7 @@ impl Service {
             return Ok(page.next);
         }
 
-        let roster = self.directory.beacon().borrow().roster_for("");
+        let roster = self.directory.beacon().borrow().roster_for(identity.peer());
         let (_addresses, addresses) = watch::channel(roster.store_addresses());
         let store = &StoreClient::start(identity.clone(), addresses);
         let walks = stream::iter(page.items).map(|version| async move {

@@ -1,10 +1,12 @@
-//! Turning away a workstation while another copy of its data folder is running.
+//! Turning away a workstation while another copy of its data folder is running, or holds a
+//! reservation or a lock.
 
 use std::time::{Duration, Instant};
 
 use rushes_format::MachineId;
 use rushes_hub_api::protocol::{HubProtocol, PULSE_INTERVAL};
 use rushes_hub_api::{HubError, Occupant, Reception};
+use rushes_ledger::{self as ledger, Action, Command, Refusal, Time};
 use rushes_wire::Responder;
 use tokio::time::sleep;
 
@@ -29,6 +31,9 @@ impl Service {
             Claim { machine, occupant, silence, was_turned_away }
         };
         let serving = async {
+            if let Err(reason) = self.require_home(machine, occupant) {
+                return reason;
+            }
             let is_admitted = match reception {
                 Reception::NoneYet => self.contest(|| claim(false)).await,
                 // In a failover its first pulse cannot wait for a leader.
@@ -42,12 +47,19 @@ impl Service {
             }
             let displacement = async {
                 while self.contest(|| claim(false)).await {
+                    // A machine's first home can wait for its first change.
+                    if ledger::home(&self.replica.local_view(), machine).is_some()
+                        && self.move_in(machine, occupant).await == Err(HubError::HeldElsewhere)
+                    {
+                        return HubError::HeldElsewhere;
+                    }
                     sleep(PULSE_INTERVAL).await;
                 }
+                HubError::Copied
             };
             tokio::select! {
                 biased;
-                () = displacement => HubError::Copied,
+                reason = displacement => reason,
                 reason = pulses => reason,
             }
         };
@@ -84,12 +96,34 @@ impl Service {
         occupant: Option<Occupant>,
     ) -> Result<(), HubError> {
         let Some(occupant) = occupant else { return Ok(()) };
+        self.require_home(machine, occupant)?;
         let claim = Claim { machine, occupant, silence: Duration::ZERO, was_turned_away: false };
         match self.replica.claim(claim).await.ok_or(HubError::NotLeader(None))? {
-            Ruling::Granted => Ok(()),
+            Ruling::Granted => self.move_in(machine, occupant).await,
             Ruling::Occupied(_) => Err(HubError::Unavailable(
                 "it is finding out whether a copy of this machine is running".into(),
             )),
+        }
+    }
+
+    /// Asked before any claim, so that a copy never takes the place of one that will return.
+    fn require_home(&self, machine: MachineId, occupant: Occupant) -> Result<(), HubError> {
+        let (view, now) = (self.replica.local_view(), Time(self.replica.now_ms()));
+        match ledger::holds_elsewhere(&view, machine, &occupant.home, now) {
+            true => Err(HubError::HeldElsewhere),
+            false => Ok(()),
+        }
+    }
+
+    async fn move_in(&self, machine: MachineId, occupant: Occupant) -> Result<(), HubError> {
+        let last = ledger::home(&self.replica.local_view(), machine);
+        if last.is_some_and(|it| it.is_same(&occupant.home)) {
+            return Ok(());
+        }
+        let action = Action::MoveIn(occupant.home);
+        match self.propose(Command::Manage { actor: machine.into(), action }).await {
+            Err(HubError::Refused(Refusal::Forbidden)) => Err(HubError::HeldElsewhere),
+            other => other.map(drop),
         }
     }
 }

@@ -40,7 +40,7 @@ impl Service {
         };
         tracing::info!(name = member.name, role = %member.role, "a machine has joined");
         let beacon = self.directory.beacon();
-        let roster = beacon.borrow().roster_for(member.office.as_deref().unwrap_or_default());
+        let roster = beacon.borrow().roster_for(&peer_of(&member));
         Ok(Box::new(Admission {
             authority: self.authority.certificate().clone(),
             certificate: self.certify(&member)?,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::activity::OfficeActivity;
+use rushes_hub_api::gossip::Epoch;
 use rushes_hub_api::protocol::Leader;
 use rushes_hub_api::{
     Contact, HubError, MAX_SILENCE, MachineStatus, Report, Roster, Standing as HubStanding,
@@ -44,6 +45,9 @@ struct State {
     leading_since: Option<Instant>,
     standing: Option<HubStanding>,
     rosters_are_stale: bool,
+    gossip_seed: [u8; 32],
+    /// Kept, as it is slow to work out.
+    gossip: Option<Epoch>,
 }
 
 struct Attendance {
@@ -61,8 +65,11 @@ pub(super) struct Beacon {
 }
 
 impl Beacon {
-    pub fn roster_for(&self, office: &str) -> Arc<Roster> {
-        self.offices.get(office).unwrap_or(&self.common).clone()
+    /// An office's has the gossip key, which a revoked machine must not get in its last pulse.
+    pub fn roster_for(&self, peer: &Peer) -> Arc<Roster> {
+        let is_for =
+            |it: &&Arc<Roster>| peer.role == Role::Workstation && !it.revoked.contains(&peer.id);
+        self.offices.get(&peer.office).filter(is_for).unwrap_or(&self.common).clone()
     }
 }
 
@@ -73,13 +80,14 @@ pub(super) struct Presence<'a> {
 }
 
 impl Directory {
-    pub fn new(identity: Identity) -> Self {
+    pub fn new(identity: Identity, gossip_seed: [u8; 32]) -> Self {
         let beacon = Beacon {
             leader: Err(HubError::Unavailable("it is starting".into())),
             common: Arc::default(),
             offices: HashMap::new(),
         };
-        Self { identity, state: Mutex::default(), beacon: watch::Sender::new(beacon) }
+        let state = Mutex::new(State { gossip_seed, ..State::default() });
+        Self { identity, state, beacon: watch::Sender::new(beacon) }
     }
 
     pub fn beacon(&self) -> watch::Receiver<Beacon> {
@@ -246,12 +254,17 @@ impl State {
             standing: self.standing.clone(),
             milestone: None,
             revoked: revoked.iter().map(|member| member.id).collect(),
+            gossip: None,
         };
+        let number = revoked.iter().filter(|member| member.role == Role::Workstation).count();
+        let known = self.gossip.filter(|it| it.number == number);
+        self.gossip = known.or_else(|| Some(Epoch::new(self.gossip_seed, number)));
 
         let mut offices = BTreeMap::<&str, Vec<&Member>>::new();
         for member in in_role(Role::Workstation) {
             offices.entry(member.office.as_deref().unwrap_or_default()).or_default().push(member);
         }
+        beacon.offices.retain(|office, _| offices.contains_key(&**office));
         for (office, mut members) in offices {
             // Those attached longest are likeliest to stay, which also keeps the roster steady.
             members.sort_by_cached_key(|member| {
@@ -260,7 +273,7 @@ impl State {
             });
             let peers = members.into_iter().filter_map(contact).take(FIRST_PEERS).collect();
             let slot = beacon.offices.entry(office.into()).or_default();
-            replace_if_different(slot, Roster { peers, ..common.clone() });
+            replace_if_different(slot, Roster { peers, gossip: self.gossip, ..common.clone() });
         }
         replace_if_different(&mut beacon.common, common);
     }

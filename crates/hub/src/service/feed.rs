@@ -175,7 +175,14 @@ impl Follower {
     ) -> Result<(), HubError> {
         let mut must_speak = always;
         loop {
-            let (message, position) = self.service.fanout.take(id, goal)?;
+            let (mut message, position) = self.service.fanout.take(id, goal)?;
+            if let FeedMessage::Changes { steps, .. } = &mut message {
+                for news in steps.iter_mut().flat_map(|step| &mut step.news) {
+                    if let ledger::News::Reserved(reservation) = news {
+                        self.service.seals.seal_reservation(reservation);
+                    }
+                }
+            }
             if std::mem::take(&mut must_speak) || position != self.sent {
                 self.sent = position;
                 self.send(message).await?;

@@ -2,8 +2,10 @@
 
 use rushes_format::{MachineId, Role};
 use rushes_hub_api::join::{Admission, Application};
+use rushes_hub_api::protocol::Request;
 use rushes_hub_api::{HubError, Revocation};
 use rushes_ledger::{self as ledger, Action, Command};
+use rushes_wire::Peer;
 
 use super::Service;
 
@@ -13,7 +15,7 @@ impl Service {
         &self,
         lost: Vec<Revocation>,
     ) -> Result<Vec<Revocation>, HubError> {
-        for revocation in lost.iter().filter(|it| it.is_genuine(&self.receipts)) {
+        for revocation in lost.iter().filter(|it| it.is_genuine(&self.revocations)) {
             // A replica that has begun a new generation is the hub, whatever the old one thought.
             let member = ledger::member(&self.replica.view()?, revocation.machine);
             if let Some(member) = member.filter(|it| it.revoked.is_none() && it.role != Role::Hub) {
@@ -27,7 +29,14 @@ impl Service {
         }
         let members = ledger::members(&self.replica.view()?).into_iter();
         let revoked = members.filter(|member| member.revoked.is_some());
-        Ok(revoked.map(|member| Revocation::new(&self.receipts, member.id)).collect())
+        Ok(revoked.map(|member| Revocation::new(&self.revocations, member.id)).collect())
+    }
+
+    /// A hub that has lost history cannot tell a revoked workstation until it has read the bucket.
+    pub(super) fn must_wait(&self, peer: &Peer, request: &Request) -> bool {
+        peer.role == Role::Workstation
+            && !matches!(request, Request::Status | Request::Report(_) | Request::Steer { .. })
+            && ledger::awaits_registers(&self.replica.local_view())
     }
 
     /// It has this studio's certificate, so it did join.

@@ -15,6 +15,7 @@ pub(crate) mod founding;
 mod lost_members;
 pub(crate) mod node;
 mod requests;
+mod seals;
 mod sign_in;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::directory::Directory;
 use self::fanout::Fanout;
 use self::feed::Feeds;
 pub use self::node::{Hub, found_studio, replica_folder, seat_of};
+use self::seals::Seals;
 use self::sign_in::OpenCodes;
 use crate::backup::Backups;
 use crate::replica::{Replica, Unavailable, View};
@@ -50,6 +52,9 @@ struct Service {
     secrets: Secrets,
     authority: Authority,
     receipts: ReceiptKey,
+    /// Not `receipts`, which stores have too.
+    revocations: ReceiptKey,
+    seals: Seals,
     directory: Directory,
     fanout: Fanout,
     feeds: Feeds,
@@ -67,12 +72,15 @@ impl Service {
     ) -> Result<Arc<Self>> {
         let lacking = "this enrolment lacks a hub's keys; join with `rushes invite --role hub`";
         let view = replica.local_view();
-        let directory = Directory::new(identity.clone());
+        let authority = secrets.authority.clone().context(lacking)?;
+        let directory = Directory::new(identity.clone(), authority.derive_key("rushes gossip 1"));
         directory.reload(&view);
         Ok(Arc::new(Self {
             id: identity.id(),
             secrets: secrets.clone(),
-            authority: secrets.authority.clone().context(lacking)?,
+            revocations: ReceiptKey(authority.derive_key("rushes revocations 1")),
+            seals: Seals(authority.derive_key("rushes hub seals 1")),
+            authority,
             receipts: secrets.receipts.clone().context(lacking)?,
             directory,
             fanout: Fanout::new(view.position()),
@@ -92,6 +100,12 @@ impl Service {
                 let service = service.clone();
                 // Orders for a feed are queued before this closure returns, to keep their order.
                 match message.head {
+                    request if service.must_wait(&peer, &request) => {
+                        let what = "a store, to learn who was revoked in the history that it lost";
+                        let waiting = Unavailable::Waiting(what.into()).into();
+                        finish(responder, &Err(waiting), Priority::Waiting);
+                        async {}.boxed()
+                    }
                     Request::Follow { feed, after, folders, unlisted, reset } => {
                         let follower =
                             feed::Follower::open(service, peer.id, feed, unlisted, responder);

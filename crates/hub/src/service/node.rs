@@ -26,6 +26,7 @@ pub struct Hub {
     listener: Listener,
     _clocks: AbortOnDropHandle<()>,
     _backups: AbortOnDropHandle<()>,
+    _register: AbortOnDropHandle<()>,
     _service: AbortOnDropHandle<()>,
     _reporting: AbortOnDropHandle<()>,
 }
@@ -129,6 +130,7 @@ impl Hub {
             _clocks: AbortOnDropHandle::new(tokio::spawn(clocks)),
             _reporting: AbortOnDropHandle::new(tokio::spawn(reporting)),
             _service: AbortOnDropHandle::new(tokio::spawn(service.run(identity.clone()))),
+            _register: AbortOnDropHandle::new(tokio::spawn(backups.clone().keep_register())),
             _backups: AbortOnDropHandle::new(tokio::spawn(backups.run())),
             listener: server.start(),
             client,

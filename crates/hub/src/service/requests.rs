@@ -97,7 +97,7 @@ impl Service {
         loop {
             let (leader, roster) = {
                 let beacon = beacon.borrow_and_update();
-                (beacon.leader.clone(), beacon.roster_for(&peer.office))
+                (beacon.leader.clone(), beacon.roster_for(peer))
             };
             let is_new = !roster_sent.as_ref().is_some_and(|sent| Arc::ptr_eq(sent, &roster));
             let pulse = match leader {
@@ -128,10 +128,18 @@ impl Service {
         // Judging against a history that the sender does not know would make false conflicts.
         let epoch = ledger::bucket_record(&self.view_including(seen).await?).epoch;
         self.require_occupant(actor.machine, occupant).await?;
-        submissions.iter_mut().for_each(|submission| self.drop_false_receipt(submission, epoch));
+        let mut deeds = Vec::new();
+        for submission in &mut submissions {
+            self.drop_false_receipt(submission, epoch);
+            self.seals.discount_false_claims(actor.machine, submission);
+            deeds.push(ledger::Deed { machine: actor.machine, op: submission.operation.id });
+        }
         metrics::counter!("rushes_hub_submissions_total").increment(submissions.len() as u64);
         match self.propose(Command::Submit { actor, submissions }).await? {
-            (position, ledger::Reply::Outcomes(outcomes)) => {
+            (position, ledger::Reply::Outcomes(mut outcomes)) => {
+                for (deed, outcome) in deeds.into_iter().zip(&mut outcomes) {
+                    self.seals.seal_outcome(deed, outcome);
+                }
                 Ok(Response::Outcomes { position, outcomes })
             }
             (_, other) => unreachable!("submissions were answered with {other:?}"),
@@ -158,7 +166,10 @@ impl Service {
 
     async fn query(&self, asker: Actor, query: Query, at_least: Position) -> Reply {
         let view = self.view_including(at_least).await?;
-        let answer = self.read(&view, move |view| ledger::query(view, &asker, &query)).await?;
+        let mut answer = self.read(&view, move |view| ledger::query(view, &asker, &query)).await?;
+        if let Ok(Answer::Reservations(page)) = &mut answer {
+            page.items.iter_mut().for_each(|it| self.seals.seal_reservation(it));
+        }
         Ok(Response::Answer { position: view.position(), answer })
     }
 
@@ -166,7 +177,13 @@ impl Service {
         if let Action::Revoke(machine) = action {
             self.unseat(&actor, machine).await?;
         }
-        Ok(Response::Position(self.propose(Command::Manage { actor, action }).await?.0))
+        let may_take_away =
+            matches!(action, Action::Revoke(_) | Action::SetUser { .. } | Action::Grant { .. });
+        let (position, _) = self.propose(Command::Manage { actor, action }).await?;
+        if may_take_away {
+            self.backups.record_withdrawal().await;
+        }
+        Ok(Response::Position(position))
     }
 
     /// A hub replica leaves the voters first: once revoked, it could not help to vote itself out.

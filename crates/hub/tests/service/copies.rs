@@ -44,7 +44,7 @@ async fn a19_a_copy_neither_commits_nor_stays_attached_through_a_follower() {
     let follower = rig.enrolments[(rig.leader() + 1) % 3].listen.to_string();
     let (identity, hub) = (enrolment.identity().unwrap(), Expect::Role(rushes_format::Role::Hub));
     let copy = Connection::<HubProtocol>::connect(&follower, &identity, hub).await.unwrap();
-    let occupant = Occupant(1);
+    let occupant = Occupant::default();
 
     let attach = Request::Attach {
         standing: None,
@@ -83,4 +83,44 @@ async fn a19_a_folder_that_was_put_back_follows_a_run_that_fell_silent_with_its_
     let (_folder, next) = start_copy(&enrolment);
     next.wait_for_hub(PATIENCE).await.unwrap();
     make_project(&next, "film").await;
+}
+
+/// A workstation that has made a project, has asked for `hold` on it, and has then gone off.
+async fn holding(rig: &Rig, hold: impl FnOnce(FileId) -> Change) -> (Enrolment, Verdict) {
+    let (enrolment, original) = rig.workstation("ana", true).await;
+    let film = make_project(&original, "film").await;
+    let answered = original.submit(vec![submission(|_| hold(film)).1], Position::default()).await;
+    let Outcome::Decided { verdict, .. } = answered.unwrap().value.remove(0) else { panic!() };
+    (enrolment, verdict)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a19_a_copy_is_kept_out_while_the_original_is_off_with_a_reservation() {
+    let rig = Rig::start(1).await;
+    let term = Duration::from_secs(3600);
+    let (enrolment, verdict) = holding(&rig, |scope| Change::Reserve { scope, term }).await;
+    let Verdict::Reserved(reservation) = verdict else { panic!("{verdict:?}") };
+    let (_folder, copy) = start_copy(&enrolment);
+    assert_eq!(copy.wait_for_hub(PATIENCE).await, Err(HubError::HeldElsewhere));
+
+    let original = HubClient::for_node(&enrolment, &enrolment.identity().unwrap());
+    make_folder(&original, reservation.scope, "reel").await;
+    drop(original);
+
+    // As for a folder that was moved.
+    let command = HubClient::for_command(&enrolment).unwrap();
+    command.manage(Action::BreakReservation(reservation.id)).await.unwrap();
+    let (_folder, moved) = start_copy(&enrolment);
+    moved.wait_for_hub(PATIENCE).await.unwrap();
+    make_project(&moved, "advert").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a19_a_copy_is_kept_out_while_the_original_is_off_with_a_lock() {
+    let rig = Rig::start(1).await;
+    let lock = |file| Change::Lock { file, mode: LockMode::Exclusive, base: None };
+    let (enrolment, verdict) = holding(&rig, lock).await;
+    assert_eq!(verdict, Verdict::Done);
+    let (_folder, copy) = start_copy(&enrolment);
+    assert_eq!(copy.wait_for_hub(PATIENCE).await, Err(HubError::HeldElsewhere));
 }

@@ -1,6 +1,7 @@
 //! The hub's service, through its real client.
 
 mod bounds;
+mod claims;
 mod copies;
 mod feed;
 mod members;

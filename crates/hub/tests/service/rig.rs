@@ -131,7 +131,7 @@ pub async fn next_news(feed: &mut Feed) -> FeedItem {
     }
 }
 
-fn submission(change: impl FnOnce(FileId) -> Change) -> (FileId, Submission) {
+pub fn submission(change: impl FnOnce(FileId) -> Change) -> (FileId, Submission) {
     static NEXT: AtomicU64 = AtomicU64::new(1);
     let sequence = NEXT.fetch_add(1, Ordering::Relaxed);
     let (id, file) = (OpId { incarnation: 1, sequence }, FileId::new(1, sequence));

@@ -3,7 +3,7 @@
 use super::depth::too_deep;
 use super::{Op, Step, Stop, invalid};
 use crate::limits::MAX_FOLDER_DEPTH;
-use crate::rows::Rows;
+use crate::rows::{Rows, RowsMut};
 use crate::tree::{Stored, Tree, project_of};
 use crate::{
     Access, Attributes, Content, Cursor, FileId, Hold, Name, NoticeKind, OpId, Place, Refusal,
@@ -156,6 +156,7 @@ impl<T: TablesMut> Step<'_, T> {
             && !self.succeeds_unmoved(op, &twin.entry, id)
         {
             self.alias(id, twin.entry.id);
+            self.tables.put_row(&keys::merged_by(id), &op.caller.author.user);
             return Ok(Verdict::Committed { file: twin.entry.id });
         }
         self.add_folder(op, &site, id, place.clone(), attributes);

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use rushes_format::MachineId;
 use serde::{Deserialize, Serialize};
 
 use super::{Op, Step, invalid};
@@ -34,6 +35,24 @@ pub(crate) fn lock_elsewhere(
     let leases: Vec<Lease> = tables.row(&keys::lock(file))?;
     let now = tables.head().totals.time;
     leases.iter().filter(|it| it.binds(asker, now)).map(|it| it.mode).max()
+}
+
+fn all_leases(tables: &impl Tables) -> Vec<(FileId, Vec<Lease>)> {
+    let (first, last) = (keys::lock(FileId([0; 16])), keys::lock(FileId([u8::MAX; 16])));
+    let mut rows = Vec::new();
+    tables.scan(&first, &[&last[..], &[0]].concat(), &mut |key, row| {
+        rows.extend(key.last_chunk().map(|id| (FileId(*id), decode(row))));
+        ControlFlow::Continue(())
+    });
+    rows
+}
+
+/// The files that a machine has locked, each with the end of its lease.
+pub(super) fn leases_of(tables: &impl Tables, machine: MachineId) -> Vec<(FileId, Time)> {
+    let own = |(file, leases): (FileId, Vec<Lease>)| {
+        Some((file, leases.iter().find(|it| it.holder.machine == machine)?.until))
+    };
+    all_leases(tables).into_iter().filter_map(own).collect()
 }
 
 impl Lease {
@@ -88,6 +107,14 @@ impl<T: TablesMut> Step<'_, T> {
         Verdict::Done
     }
 
+    pub(super) fn end_leases_of(&mut self, caller: &Caller) {
+        for (file, _) in leases_of(self.tables, caller.author.machine) {
+            if let Some(stored) = self.tables.stored(file) {
+                self.end_lease(&stored.entry, |it| it.is_held_by(caller));
+            }
+        }
+    }
+
     fn end_lease(&mut self, entry: &Entry, ends: impl Fn(&Lease) -> bool) {
         let mut leases = self.leases(entry.id);
         if let Some(own) = leases.iter().position(ends) {
@@ -134,16 +161,10 @@ impl<T: TablesMut> Step<'_, T> {
 
     /// Once log time has been turned back, a dead machine's locks must still lapse.
     pub(super) fn shorten_leases(&mut self) {
-        let (first, last) = (keys::lock(FileId([0; 16])), keys::lock(FileId([u8::MAX; 16])));
-        let mut rows: Vec<(Vec<u8>, Vec<Lease>)> = Vec::new();
-        self.tables.scan(&first, &[&last[..], &[0]].concat(), &mut |key, row| {
-            rows.push((key.to_vec(), decode(row)));
-            ControlFlow::Continue(())
-        });
         let latest = self.now() + LOCK_LEASE;
-        for (key, mut leases) in rows {
+        for (file, mut leases) in all_leases(self.tables) {
             leases.iter_mut().for_each(|lease| lease.until = lease.until.min(latest));
-            self.tables.put_row(&key, &leases);
+            self.tables.put_row(&keys::lock(file), &leases);
         }
     }
 

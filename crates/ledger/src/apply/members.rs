@@ -128,7 +128,7 @@ impl<T: TablesMut> Step<'_, T> {
         self.put_member(member.clone());
     }
 
-    fn put_member(&mut self, member: Member) {
+    pub(super) fn put_member(&mut self, member: Member) {
         self.tables.put_row(&keys::member(member.id), &member);
         self.announce(Audience::Everyone, News::Member(Box::new(member)));
     }

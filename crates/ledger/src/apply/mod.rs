@@ -10,8 +10,10 @@ mod clear;
 mod conflicts;
 mod depth;
 mod folders;
+mod homes;
 mod invitations;
 mod locks;
+mod lost_ids;
 mod members;
 mod moves;
 mod order;
@@ -20,6 +22,7 @@ mod people;
 mod put;
 mod read_ahead;
 mod recovery;
+mod registers;
 mod removals;
 mod replacing;
 mod reservations;
@@ -36,7 +39,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 pub use bucket::bucket_record;
+pub use homes::{holds_elsewhere, home};
 pub use read_ahead::read_ahead;
+pub use registers::{awaits_registers, is_unheeded, register};
 pub use reservations::next_deadline;
 
 use crate::access::Caller;
@@ -172,6 +177,7 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Action::CancelInvitation(id) => self.cancel_invitation(caller, *id),
             Action::Revoke(machine) => self.revoke(caller, *machine),
             Action::SetAddress(address) => self.set_address(caller, address),
+            Action::MoveIn(home) => self.move_in(caller, home),
             Action::SetUser { user, admin, all_projects } => {
                 self.set_user(caller, user, *admin, *all_projects)
             }
@@ -185,7 +191,12 @@ impl<'a, T: TablesMut> Step<'a, T> {
             Action::Warm { office, scope, at } => self.warm(caller, office.as_deref(), *scope, *at),
             Action::BeginRecovery => self.begin_recovery(caller),
             Action::NoteLoss(reached) => self.note_loss(caller, *reached),
-            Action::GiveUpRecovery => self.give_up_recovery(caller),
+            Action::GiveUpRecovery => {
+                self.stop_awaiting_registers(caller)?;
+                self.give_up_recovery(caller)
+            }
+            Action::Heed(register) => self.heed(caller, register),
+            Action::StopAwaitingRegisters => self.stop_awaiting_registers(caller),
             Action::Unwarm { office, scope } => self.unwarm(caller, office.as_deref(), *scope),
         }
     }

@@ -76,34 +76,38 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     /// Call it before the operation changes anything.
-    pub(super) fn begin_footprint(&mut self, by: Deed, submission: &Submission) {
+    pub(super) fn begin_footprint(&mut self, caller: &Caller, submission: &Submission) {
+        let by = Deed { machine: caller.author.machine, op: submission.operation.id };
         let change = &submission.operation.change;
-        let (mut changes, mut folders) = (BTreeSet::new(), BTreeSet::new());
+        let (mut names, mut folders) = (Vec::new(), BTreeSet::new());
         let own = subject(change).and_then(|id| self.tables.stored(id)).map(|it| it.entry.place());
         for place in places(change).chain(&own) {
-            changes.insert(self.mark_at(place.folder, &place.name));
+            names.push((place.folder, &place.name));
             folders.insert(place.folder);
         }
         let mut meets = Vec::new();
         match change {
             Change::Put(put) => {
-                changes.extend(put.replaced.map(|old| self.mark_at(old, &put.at.name)));
+                names.extend(put.replaced.map(|old| (old, &put.at.name)));
                 folders.extend(put.replaced);
-                changes
-                    .extend(put.backup_of.iter().map(|it| self.mark_at(it.at.folder, &it.at.name)));
+                names.extend(put.backup_of.iter().map(|it| (it.at.folder, &it.at.name)));
             }
             Change::Succeed { at, replaced, .. } => {
-                changes.insert(self.mark_at(*replaced, &at.name));
+                names.push((*replaced, &at.name));
                 folders.insert(*replaced);
             }
             // Two moves of folders can each be legal only after the other.
             Change::MoveFolder { to, .. } => folders.extend(&self.lineage(to.folder).ids),
-            Change::DeleteFolder { folder, .. } => {
+            Change::DeleteFolder { folder, .. } if self.may_mark_in(caller, *folder) => {
                 let folder = self.lineage(*folder).ids.last().copied().unwrap_or(*folder);
                 meets.extend(self.tables.all::<Stamp>(&keys::removal_marks(folder)));
             }
             _ => {}
         }
+        // A mark tells that its name was used, and makes colleagues wait for its author.
+        names.retain(|&(folder, name)| self.may_mark_at(caller, folder, name));
+        folders.retain(|&folder| self.may_mark_in(caller, folder));
+        let changes = names.into_iter().map(|(folder, name)| self.mark_at(folder, name)).collect();
         for folder in folders {
             let lineage = self.lineage(folder);
             let above = lineage.ids.iter().rev().nth(1).copied().unwrap_or(FileId::ROOT);
@@ -173,7 +177,7 @@ impl<T: TablesMut> Step<'_, T> {
             has_given_up || submission.resent.as_deref().is_some_and(is_overtaken);
         meets.extend(self.marks(&removals).into_iter().map(|it| it.by));
         let follows = replaced.union(&meets).copied().take(MAX_LISTED_IDS).collect();
-        let trace = Trace { time: stamp.time, follows, was_late, is_out_of_order };
+        let trace = Trace { time: stamp.time, follows, was_late, is_out_of_order, seal: None };
         self.tables.put_row(&keys::trace(stamp.by.machine, stamp.by.op), &trace);
         changes.union(&removals).for_each(|key| self.tables.put_row(key, &stamp));
     }
@@ -213,6 +217,19 @@ impl<T: TablesMut> Step<'_, T> {
             new.entry.changed = Some(Stamp { time: stamp.time.max(least), ..stamp });
         }
         new
+    }
+
+    /// An unknown folder may be made later.
+    fn may_mark_in(&mut self, caller: &Caller, folder: FileId) -> bool {
+        self.lineage(folder).ids.first().is_none_or(|&project| caller.may(Access::Editor, project))
+    }
+
+    fn may_mark_at(&mut self, caller: &Caller, folder: FileId, name: &Name) -> bool {
+        if folder != FileId::ROOT {
+            return self.may_mark_in(caller, folder);
+        }
+        let there = self.tables.child(folder, name);
+        caller.may(Access::Editor, there.map_or(FileId::ROOT, |it| self.project(&it.entry)))
     }
 
     fn marks(&self, keys: &BTreeSet<keys::Key>) -> Vec<Stamp> {

@@ -33,7 +33,7 @@ impl<T: TablesMut> Step<'_, T> {
     }
 
     pub(super) fn note_end_of(&mut self, id: ReservationId, holder: MachineId, until: Time) {
-        self.tables.put_row(&keys::ended_reservation(id), &(holder, until));
+        self.tables.put_row(&keys::ended_reservation(id, holder), &until);
     }
 
     pub(super) fn highest_number(&self) -> u64 {
@@ -74,6 +74,7 @@ impl<T: TablesMut> Step<'_, T> {
         let first_new_reservation = self.head.last_reservation + 1;
         let recovery = Recovery { first_new_reservation, is_given_up: false, began: self.now() };
         self.tables.put_row(keys::RECOVERY, &recovery);
+        self.await_registers();
         // The lost history may have withdrawn any of them, or revoked a machine that knows one.
         for invitation in self.tables.all::<Invitation>(keys::INVITATIONS) {
             if invitation.uses_left > 0 {
@@ -119,7 +120,11 @@ impl<T: TablesMut> Step<'_, T> {
     pub(super) fn fate(&mut self, caller: &Caller, recollection: &Recollection) -> Fate {
         match *recollection {
             Recollection::File { file, age, .. } => {
-                let stored = self.tables.stored(file);
+                let stored = self.visible(caller, file);
+                // A file in a closed project must not tell how far it has got.
+                if stored.is_none() && self.tables.stored(file).is_some() {
+                    return age.changed.map_or(Fate::Back, |stamp| self.fate_of(stamp.by));
+                }
                 let is_back = stored.is_some_and(|it| !it.entry.age().is_behind(age));
                 match age.changed.map_or(Fate::Missing, |stamp| self.fate_of(stamp.by)) {
                     _ if is_back => Fate::Back,
@@ -141,15 +146,18 @@ impl<T: TablesMut> Step<'_, T> {
                     fate => fate,
                 }
             }
-            Recollection::Reservation { id, scope, ref ancestors, granted, until, holder } => {
-                let ended: Option<(MachineId, Time)> =
-                    self.tables.row(&keys::ended_reservation(id));
-                if self.reservation(id).is_some_and(|it| it.until >= until) {
+            Recollection::Reservation {
+                id, scope, ref ancestors, granted, until, holder, ..
+            } => {
+                let ended: Option<Time> = self.tables.row(&keys::ended_reservation(id, holder));
+                let active = self.reservation(id).filter(|it| it.holder.machine == holder);
+                if active.as_ref().is_some_and(|it| self.visible(caller, it.scope).is_none()) {
+                    // The sender would never hear of its end.
+                    Fate::Over
+                } else if active.is_some_and(|it| it.until >= until) {
                     self.note_way(caller, id, ancestors);
                     Fate::Back
-                } else if until <= self.now()
-                    || ended.is_some_and(|it| it.0 == holder && it.1 >= until)
-                {
+                } else if until <= self.now() || ended >= Some(until) {
                     Fate::Over
                 } else if holder == caller.author.machine {
                     self.grant_again(caller, id, scope, ancestors, granted, until)
@@ -199,6 +207,7 @@ impl<T: TablesMut> Step<'_, T> {
         others.retain(|it| it.id != id);
         let shorter = self.reservation(id);
         let is_possible = caller.may(Access::Editor, lineage.project_of(&entry))
+            && granted < until
             && id.0 <= self.highest_number()
             && until <= self.now() + MAX_RESERVATION_TERM
             && self.head.totals.reservations < MAX_RESERVATIONS
@@ -234,6 +243,7 @@ impl<T: TablesMut> Step<'_, T> {
             granted_index: self.head.position.index,
             granted,
             until,
+            seal: None,
         };
         self.index(&reservation);
         self.note_way(caller, id, ancestors);

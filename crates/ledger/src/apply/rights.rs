@@ -93,6 +93,7 @@ impl<T: TablesMut> Step<'_, T> {
     ) -> Result<Option<Change>, Stop> {
         let (sent, known) = (&submission.operation.change, &submission.ancestors[..]);
         self.require_own_projects(op, sent)?;
+        self.require_true_folders(sent, known)?;
         let is_claim = matches!(sent, Change::Put(put) if put.kind == SaveKind::Exclusive);
         if known.is_empty() || is_claim || self.is_allowed(op, sent) {
             return Ok(None);

@@ -6,7 +6,7 @@ use crate::access::Caller;
 use crate::limits::{MAX_ANCESTORS, MAX_LISTED_IDS, MAX_SUBMISSIONS};
 use crate::rows::{Rows, RowsMut};
 use crate::{
-    Change, Deed, DrivePath, FileId, Hold, Operation, Place, Refusal, Seen, Submission, TablesMut,
+    Change, DrivePath, FileId, Hold, Operation, Place, Refusal, Seen, Submission, TablesMut,
     Verdict, keys,
 };
 
@@ -77,7 +77,7 @@ impl<T: TablesMut> Step<'_, T> {
             None => operation.reservation.is_some_and(|id| !self.holds(caller, id)),
         };
         if operation.change.lasts(&Verdict::Done) {
-            self.begin_footprint(Deed { machine: sender, op: operation.id }, submission);
+            self.begin_footprint(caller, submission);
         }
         let op = Op { id: operation.id, caller, is_late, made: operation.made };
         let verdict = match self.permitted_change(&op, submission) {

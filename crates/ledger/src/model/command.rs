@@ -56,6 +56,8 @@ pub enum Action {
     Revoke(MachineId),
     /// Any machine, for itself.
     SetAddress(String),
+    /// Any machine, for itself. Forbidden while it holds anything from another home.
+    MoveIn(crate::Home),
     /// Creates the user if need be. `None` leaves a right as it is.
     SetUser {
         user: String,
@@ -102,6 +104,10 @@ pub enum Action {
         /// It lacks `after`, and an operator has accepted it all the same.
         is_copy: bool,
     },
+    /// For hubs: takes away again what a lost history had taken away.
+    Heed(crate::Register),
+    /// Every register in the bucket has been heeded.
+    StopAwaitingRegisters,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -125,6 +125,8 @@ pub struct Reservation {
     pub granted_index: u64,
     pub granted: Time,
     pub until: Time,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<crate::Seal>,
 }
 
 impl Reservation {

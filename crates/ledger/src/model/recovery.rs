@@ -34,6 +34,11 @@ pub struct Stamp {
     pub by: Deed,
 }
 
+/// The hub's signature on something that a workstation may have to give back. The hub's service adds
+/// and checks it; the ledger has no key, and believes what reaches it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal(#[serde(with = "serde_bytes")] pub [u8; 16]);
+
 /// Where an operation stood in the hub's order. Its author keeps this, to give it back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trace {
@@ -45,6 +50,8 @@ pub struct Trace {
     pub was_late: bool,
     /// It was sent again, and did not meet what it had followed the first time.
     pub is_out_of_order: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<Seal>,
 }
 
 /// Goes with an operation that a hub has decided before.
@@ -116,6 +123,7 @@ pub enum Recollection {
         granted: Time,
         until: Time,
         holder: MachineId,
+        seal: Option<Seal>,
     },
     /// One of the sender's own.
     Operation(OpId),

@@ -174,6 +174,7 @@ impl<T: TablesMut> Step<'_, T> {
                     granted_index: self.head.position.index,
                     granted: self.now(),
                     until,
+                    seal: None,
                 }
             }
         };

@@ -14,12 +14,114 @@ fn with_closed_project() -> (Studio, Entry, Entry) {
     (studio, own, secret)
 }
 
+fn last_outcome(studio: &Studio, changes: Vec<Change>) -> Outcome {
+    let mut studio = studio.clone();
+    let batch = Vec::from_iter(changes.into_iter().map(|change| studio.submission(change)));
+    studio.submit(GUEST, &batch).pop().unwrap()
+}
+
+fn recall(studio: &mut Studio, who: MachineId, it: Recollection) -> Fate {
+    match studio.attempt(who, Change::Recall(vec![it])) {
+        Ok(Verdict::Recalled(fates)) => fates[0],
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn no_answer_tells_a_name_in_a_closed_project_from_one_that_was_never_used() {
+    let (mut studio, own, secret) = with_closed_project();
+    let (film, closed) = (studio.project, secret.parent);
+    let gone = studio.create(A, film, "gone", 2);
+    studio.commit(A, rename_of(&gone, closed, "arrived"));
+    let came = studio.create(A, closed, "left", 3);
+    studio.commit(A, rename_of(&came, film, "came"));
+    let put = |at| Put { at, ..save_of(&own, 4) };
+    let probes: [&dyn Fn(Place) -> Vec<Change>; 8] = [
+        &|to| vec![Change::Move { from: seen(&own), to, is_render: false }],
+        &|to| vec![Change::Move { from: seen(&gone), to, is_render: false }],
+        &|at| {
+            vec![Change::Move {
+                from: Seen { at, ..seen(&own) },
+                to: own.place(),
+                is_render: false,
+            }]
+        },
+        &|at| {
+            vec![Change::SetAttributes { of: Seen { at, ..seen(&own) }, patch: Default::default() }]
+        },
+        &|at| vec![Change::Clear(Seen { at, ..seen(&own) })],
+        &|at| vec![Change::Succeed { at, replaced: film, base: own.made_by }],
+        &|at| vec![Put { backup_of: Some(Seen { at, ..seen(&own) }), ..save_of(&own, 4) }.into()],
+        &|at| vec![put(at).into(), Change::Unlock { file: secret.id }],
+    ];
+    let names =
+        [(closed, "secret"), (closed, "arrived"), (closed, "left"), (FileId::ROOT, "closed")];
+    let mut told = Vec::new();
+    for (number, probe) in probes.iter().enumerate() {
+        for (folder, name) in names {
+            let answer = |name| last_outcome(&studio, probe(place(folder, name)));
+            told.extend((answer(name) != answer("unused")).then_some((number, name)));
+        }
+    }
+    assert_eq!(told, []);
+}
+
+#[test]
+fn an_outsider_or_a_viewer_leaves_nothing_in_a_projects_order_or_audit_log() {
+    for access in [None, Some(Access::Viewer)] {
+        let (mut studio, own, secret) = with_closed_project();
+        let sub = studio.folder(A, secret.parent, "sub");
+        grant(&mut studio, secret.parent, access);
+        let audited = studio.totals().last_audit;
+        let attributes = Attributes::default();
+        let _ = studio.attempt(GUEST, rename_of(&own, secret.parent, "secret"));
+        let again = Change::MakeFolder { folder: sub.id, place: sub.place(), attributes };
+        let _ = studio.attempt(GUEST, again);
+        assert_eq!(studio.totals().last_audit, audited);
+
+        // After a restore, a save waits for all that it followed.
+        let save = studio.submission(save_of(&secret, 78));
+        let Outcome::Decided { trace, .. } = studio.submit(A, &[save]).remove(0) else { panic!() };
+        assert!(trace.unwrap().follows.iter().all(|it| it.machine == A));
+    }
+}
+
+#[test]
+fn recalling_a_file_in_a_closed_project_does_not_tell_when_it_changed() {
+    let (mut studio, _, secret) = with_closed_project();
+    let [before, after] = [Time::ZERO, studio.now + HOUR].map(|committed| {
+        let age = Age { changed: None, committed };
+        recall(&mut studio, GUEST, Recollection::File { file: secret.id, age, versions: 0 })
+    });
+    assert_eq!(before, after);
+}
+
 #[test]
 fn a_save_is_not_told_that_its_file_was_deleted_in_a_closed_project() {
     let (mut studio, own, secret) = with_closed_project();
     let moved = studio.commit(A, rename_of(&own, secret.parent, "own"));
     studio.commit(B, delete_of(&moved));
     assert_eq!(studio.commit(GUEST, save_of(&own, 2)).place(), own.place());
+}
+
+fn recollection(of: &Reservation, until: Time) -> Recollection {
+    let Reservation { id, scope, ref ancestors, granted, ref holder, .. } = *of;
+    let (ancestors, holder) = (ancestors.clone(), holder.machine);
+    Recollection::Reservation { id, scope, ancestors, granted, until, holder, seal: None }
+}
+
+#[test]
+fn an_outsider_neither_learns_when_a_reservation_ends_nor_erases_that_it_has() {
+    let (mut studio, _, secret) = with_closed_project();
+    let held = studio.reserve(A, secret.id);
+    let [early, late] = [studio.now + HOUR / 2, studio.now + HOUR * 2]
+        .map(|until| recall(&mut studio, GUEST, recollection(&held, until)));
+    assert_eq!(early, late);
+
+    studio.manage(HUB, Action::BreakReservation(held.id));
+    studio.manage(HUB, Action::BeginRecovery);
+    let _ = studio.attempt(GUEST, Change::Release { reservation: held.id });
+    assert_eq!(recall(&mut studio, A, recollection(&held, held.until)), Fate::Over);
 }
 
 #[test]

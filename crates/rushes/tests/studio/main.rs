@@ -51,6 +51,7 @@ mod reservations;
 mod s3;
 mod saving;
 mod shared_file_model;
+mod shut_out;
 mod smb;
 mod stores;
 mod truthful;

@@ -97,8 +97,7 @@ fn a6_any_machine_that_knew_of_a_revocation_brings_it_back() {
 }
 
 #[test]
-#[should_panic(expected = "the hub has let it back in")]
-fn known_bug_a6_a_revoked_machine_that_is_first_to_the_restored_hub_stays_out() {
+fn a6_a_revoked_machine_that_is_first_to_the_restored_hub_stays_out() {
     let (studio, a, b) = Studio::pair();
     let key_file = save_recovery_key(&studio, "hub-1");
     let written = succeed(&mut hub_command(&studio, "hub-1", &["backup"]));

@@ -1,0 +1,104 @@
+//! The key of the offices' gossip, which changes whenever a workstation is revoked.
+//!
+//! The keys are one chain of hashes, given out from its far end. So nobody can work out the next,
+//! and a machine that cannot reach the hub can check one that a neighbour gives it.
+
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rushes_format::Role;
+use rushes_wire::{Connection, Expect, Identity, Priority, Protocol, Server};
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, GossipKey};
+
+/// Further revocations leave the key as it is.
+const CHAIN_LENGTH: usize = 1 << 18;
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// How many workstations have been revoked.
+    pub number: usize,
+    #[serde(with = "serde_bytes")]
+    link: [u8; 32],
+}
+
+impl Epoch {
+    /// `seed` is one that only hubs have.
+    pub fn new(seed: [u8; 32], number: usize) -> Self {
+        Self {
+            number,
+            link: Self { number: CHAIN_LENGTH, link: seed }.link_at(number.min(CHAIN_LENGTH - 1)),
+        }
+    }
+
+    pub fn follows(&self, earlier: &Self) -> bool {
+        (earlier.number + 1..CHAIN_LENGTH).contains(&self.number)
+            && self.link_at(earlier.number) == earlier.link
+    }
+
+    /// Until the first revocation it is the one that machines are given as they join.
+    pub fn key(epoch: Option<&Self>, first: &GossipKey) -> [u8; 32] {
+        epoch.filter(|it| it.number > 0).map_or(first.0, |it| it.link)
+    }
+
+    fn link_at(&self, earlier: usize) -> [u8; 32] {
+        (earlier..self.number).fold(self.link, |link, _| blake3::hash(&link).into())
+    }
+}
+
+impl fmt::Debug for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Epoch({})", self.number)
+    }
+}
+
+struct EpochProtocol;
+
+impl Protocol for EpochProtocol {
+    const NAME: &'static str = "rushes-gossip-key/1";
+    const MAX_PAYLOAD_BYTES: usize = 0;
+    const MAX_HEAD_BYTES: usize = 1 << 10;
+    const CALLERS: &'static [Role] = &[Role::Workstation];
+
+    type Request = ();
+    type Response = Option<Epoch>;
+}
+
+/// A neighbour's epoch, if it answers. It may be false: see [`Epoch::follows`].
+pub async fn ask(neighbour: &Contact, identity: &Identity) -> Option<Epoch> {
+    let asking = async {
+        let (address, expect) = (&*neighbour.address, Expect::Machine(neighbour.id));
+        let neighbour = Connection::<EpochProtocol>::connect(address, identity, expect).await?;
+        neighbour.ask((), Bytes::new(), Priority::Waiting).await
+    };
+    tokio::time::timeout(ASK_TIMEOUT, asking).await.ok()?.ok()?.head
+}
+
+/// `own` must give only what came from the hub, with the revocations that it stands for.
+pub fn serve(
+    server: Server,
+    identity: Identity,
+    own: impl Fn() -> Option<Epoch> + Send + Sync + 'static,
+) -> Server {
+    server.serve_at_once::<EpochProtocol>(move |caller, _, responder| {
+        let own = own().filter(|_| !identity.is_revoked(caller.id));
+        responder.finish(own, Bytes::new(), Priority::Waiting)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_later_link_of_the_same_chain_follows() {
+        let [old, new] = [1, 3].map(|number| Epoch::new([7; 32], number));
+        assert!(new.follows(&old) && !old.follows(&new) && !old.follows(&old));
+        assert!(!Epoch::new([8; 32], 3).follows(&old));
+        assert!(!Epoch { number: 2, ..old }.follows(&old));
+        assert!(!Epoch { number: usize::MAX, ..new }.follows(&old));
+    }
+}

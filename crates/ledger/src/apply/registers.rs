@@ -1,0 +1,102 @@
+//! Revocations and withdrawn rights outlast the hub's history, in the [`Register`]s in the bucket.
+//!
+//! A register from a history that this hub has lost can only take away. Each is heeded once, so that
+//! what an admin gives back afterwards stays.
+
+use rushes_format::Role;
+
+use super::Step;
+use crate::access::{Caller, member, members};
+use crate::rows::{Rows, RowsMut, knows, position};
+use crate::tree::Tree;
+use crate::{Refusal, Register, Registered, Tables, TablesMut, User, keys};
+
+/// A page ends with the line that takes it past this. It must fit one object, and one log entry.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// The register as it stands.
+pub fn register(tables: &impl Tables) -> Vec<Register> {
+    // A replica that has begun a new generation is the hub, whatever the old one thought.
+    let revoked =
+        members(tables).into_iter().filter(|it| it.revoked.is_some() && it.role != Role::Hub);
+    let users = tables.all(keys::USERS).into_iter().map(Registered::User);
+    let (mut pages, mut bytes) = (Vec::<Register>::new(), PAGE_BYTES);
+    for line in revoked.map(Registered::Revoked).chain(users) {
+        if bytes >= PAGE_BYTES {
+            pages.push(Register {
+                position: position(tables),
+                page: pages.len() as u64,
+                lines: Vec::new(),
+            });
+            bytes = 0;
+        }
+        bytes += rushes_format::codec::encoded_bytes(&line);
+        pages.last_mut().expect("one was just added").lines.push(line);
+    }
+    pages
+}
+
+pub fn is_unheeded(tables: &impl Tables, register: &Register) -> bool {
+    !knows(tables, register.position) && tables.get(&keys::heeded(register)).is_none()
+}
+
+/// Whether history was lost, and the bucket not read since. No workstation may be served.
+pub fn awaits_registers(tables: &impl Tables) -> bool {
+    tables.get(keys::AWAITS_REGISTERS).is_some()
+}
+
+impl<T: TablesMut> Step<'_, T> {
+    pub(super) fn await_registers(&mut self) {
+        if members(self.tables).iter().any(|it| it.role == Role::Store && it.revoked.is_none()) {
+            self.tables.put_row(keys::AWAITS_REGISTERS, &());
+        }
+    }
+
+    pub(super) fn stop_awaiting_registers(&mut self, caller: &Caller) -> Result<(), Refusal> {
+        caller.require_admin()?;
+        self.tables.delete(keys::AWAITS_REGISTERS);
+        Ok(())
+    }
+
+    pub(super) fn heed(&mut self, caller: &Caller, register: &Register) -> Result<(), Refusal> {
+        if member(self.tables, caller.author.machine).is_none_or(|it| it.role != Role::Hub) {
+            return Err(Refusal::Forbidden);
+        }
+        caller.require_admin()?;
+        if !is_unheeded(self.tables, register) {
+            return Ok(());
+        }
+        self.tables.put_row(&keys::heeded(register), &());
+        for line in &register.lines {
+            match line {
+                // It joined in the lost history too, and other machines must still refuse it.
+                Registered::Revoked(it) if member(self.tables, it.id).is_none() => {
+                    self.put_member(it.clone())
+                }
+                Registered::Revoked(it) => self.revoke(caller, it.id)?,
+                Registered::User(later) => self.confine(caller, later),
+            }
+        }
+        Ok(())
+    }
+
+    fn confine(&mut self, caller: &Caller, later: &User) {
+        let Some(before) = self.tables.row::<User>(&keys::user(&later.name)) else { return };
+        let kept = later.projects.iter().filter_map(|(&project, &access)| {
+            let exists = project == crate::FileId::ROOT || self.tables.stored(project).is_some();
+            Some((project, before.access(project).filter(|_| exists)?.min(access)))
+        });
+        let user = User {
+            name: before.name.clone(),
+            admin: before.admin && later.admin,
+            all_projects: later.all_projects && before.may_create_projects(),
+            projects: kept.collect(),
+        };
+        if user != before {
+            let detail = format!("{}: no more than in the lost history", user.name);
+            self.audit(&caller.author, "rights", detail);
+            self.withdraw_invitations_of_user(&caller.author, &before, &user);
+            self.put_user(user);
+        }
+    }
+}

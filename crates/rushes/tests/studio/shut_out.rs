@@ -1,0 +1,117 @@
+//! Revoked machines, withdrawn rights and copied data folders stay out, whatever else is down.
+
+use std::fs;
+use std::process::Command;
+
+use rushes_hub_api::Enrolment;
+
+use crate::backup::{restore, save_recovery_key};
+use crate::hub_faults::{commit, hub_command};
+use crate::support::*;
+
+fn is_revoked(desk: &Workstation) -> bool {
+    desk.status()["offline_reason"].to_string().contains("has been revoked")
+}
+
+#[test]
+fn a6_a_restore_gives_back_neither_a_machine_nor_a_right_with_nobody_left_to_tell_it() {
+    let (studio, a, b) = Studio::pair();
+    commit(&a, "film/cut");
+    let key_file = save_recovery_key(&studio, "hub-1");
+    let written = succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    studio.kill(&[&a.name, &b.name]).unwrap();
+    studio.administer(&["admin", "user", &a.user, "--all-projects", "false"]).unwrap();
+    studio.administer(&["admin", "revoke", &b.name]).unwrap();
+    studio.wipe(&["hub-1"]).unwrap();
+    succeed(&mut restore(&studio, &key_file, &["--backup", written.split(' ').nth(2).unwrap()]));
+    studio.kill(&["store-1"]).unwrap();
+    studio.start(&["hub-1", &a.name, &b.name]).unwrap();
+    assert!(!studio.administer(&["admin", "machines"]).unwrap().contains(&b.name));
+    wait_until("it is refused", || is_revoked(&b));
+    wait_until("the project has gone", || names_in(a.path("")).is_empty());
+
+    let said = studio.administer(&["admin", "grant", &a.user, "film", "viewer"]).unwrap();
+    assert!(said.contains("No store has recorded this"), "{said}");
+    studio.start(&["store-1"]).unwrap();
+    succeed(&mut hub_command(&studio, "hub-1", &["backup"]));
+    let said = studio.administer(&["admin", "user", &b.user, "--admin", "false"]).unwrap();
+    assert!(!said.contains("No store"), "{said}");
+    assert!(studio.administer(&["admin", "users"]).unwrap().contains("film"));
+}
+
+#[test]
+fn a6_an_overridden_hub_serves_no_workstation_until_it_has_read_the_bucket() {
+    let (studio, a, b) = Studio::pair();
+    let (data, copy) = (studio.node("hub-1").unwrap().data, studio.scratch().join("snapshot"));
+    studio.kill(&["hub-1", &a.name, &b.name]).unwrap();
+    succeed(Command::new("cp").arg("-a").arg(&data).arg(&copy));
+    studio.start(&["hub-1"]).unwrap();
+    studio.administer(&["admin", "revoke", &b.name]).unwrap();
+    studio.kill(&["hub-1", "store-1"]).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    succeed(Command::new("cp").arg("-a").arg(&copy).arg(&data));
+    // Only the bucket knows.
+    _ = fs::remove_file(studio.node("store-1").unwrap().data.join("revocations"));
+    succeed(&mut hub_command(&studio, "hub-1", &["override", "--alone", "--others-are-gone"]));
+    studio.start(&["hub-1", &a.name, &b.name]).unwrap();
+    wait_until("it is told to wait", || {
+        let status = b.status();
+        assert_eq!(status["online"], false);
+        status["offline_reason"].to_string().contains("waiting for a store")
+    });
+    studio.start(&["store-1"]).unwrap();
+    commit(&a, "film/cut");
+    wait_until("it is refused", || is_revoked(&b));
+}
+
+#[test]
+fn a11_gossip_leaves_out_a_revoked_machine_and_takes_in_one_that_missed_the_news() {
+    let studio = Studio::with_offices(&[("soho", 3)]);
+    let [a, away, revoked] = ["soho-1", "soho-2", "soho-3"].map(|name| studio.workstation(name));
+    revoked.wait_for_status("office_machines", 3);
+    studio.kill(&[&away.name]).unwrap();
+    studio.administer(&["admin", "revoke", &revoked.name]).unwrap();
+    revoked.wait_for_status("office_machines", 1);
+    a.wait_for_status("office_machines", 1);
+
+    studio.kill(&["hub-1"]).unwrap();
+    studio.start(&[&away.name]).unwrap();
+    a.wait_for_status("office_machines", 2);
+    revoked.wait_for_status("office_machines", 1);
+}
+
+/// Gives a stopped machine the identity of another, and nothing of its own but its address.
+fn make_copy(of: &Workstation, on: &Workstation) {
+    let Enrolment { folder, listen, advertise, .. } = Enrolment::load(&on.data).unwrap();
+    let original = Enrolment::load(&of.data).unwrap();
+    let roster = Enrolment::load(&on.data).unwrap().last_roster();
+    fs::remove_dir_all(&folder).unwrap();
+    Enrolment::prepare_folder(&folder).unwrap();
+    let copy = Enrolment { folder, listen, advertise, ..original };
+    copy.save().and_then(|()| copy.save_roster(&roster)).unwrap();
+}
+
+#[test]
+fn a19_a_copy_neither_takes_a_reservation_nor_gossips_while_the_original_is_off() {
+    let studio = Studio::with_offices(&[("soho", 3)]);
+    let [a, b, copy] = ["soho-1", "soho-2", "soho-3"].map(|name| studio.workstation(name));
+    commit(&a, "film/cut");
+    succeed(rushes(&["reserve", "--for", "1h"]).arg(a.path("film")));
+    studio.kill(&[&a.name, &copy.name]).unwrap();
+    b.wait_for_status("office_machines", 1);
+    make_copy(&a, &copy);
+    studio.start(&[&copy.name]).unwrap();
+    wait_until("it is turned away", || {
+        let status = copy.status();
+        assert_eq!(status["online"], false);
+        status["offline_reason"].to_string().contains("copied or moved")
+    });
+    [&copy, &b].iter().for_each(|desk| desk.wait_for_status("office_machines", 1));
+
+    studio.start(&[&a.name]).unwrap();
+    a.read("film/cut");
+    a.write("film/cut", "v2");
+    [&a, &b].iter().for_each(|desk| desk.sync());
+    assert_eq!(b.text("film/cut"), "v2");
+    b.wait_for_status("office_machines", 2);
+}
